@@ -92,6 +92,23 @@ std::string move_aside_command(const fs::path& folder) {
                      quoted_for_shell(path.string() + ".old"));
 }
 
+std::string renaming_advice(const fs::path& folder) {
+  const auto has_data = [](const fs::path& part) { return has_written_files(part / "worker-0"); };
+  if (has_data(folder)) return "";
+  std::error_code unreadable;
+  for (const fs::path& other : fs::directory_iterator(folder.parent_path(), unreadable)) {
+    if (other.extension() == ".old" || !holds_store(other) || !has_data(other)) continue;
+    return fmt::format(
+        "{} holds part of a store, from a job in which a host had that name. For a new store, "
+        "choose "
+        "another --dir. If it was this host, list it by that name again. Or rename its folder, and "
+        "then rebuild the ledger: {} && mv -T {} {}",
+        other.string(), move_aside_command(folder), quoted_for_shell(other),
+        quoted_for_shell(folder));
+  }
+  return "";
+}
+
 std::string with_advice(std::string cause, JobOptions options) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
   if (options.folder.empty()) return cause;

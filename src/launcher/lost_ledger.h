@@ -18,6 +18,10 @@ std::string new_store_advice(const JobOptions& options);
 /// The command that moves a host's folder out of the way, with all that it holds.
 std::string move_aside_command(const std::filesystem::path& folder);
 
+/// For a host whose own `folder` has no data, while another beside it has. The host may have been
+/// listed under that folder's name before. Empty if there is no such folder.
+std::string renaming_advice(const std::filesystem::path& folder);
+
 /// Adds the command to run to the cause of a job's failure, if the cause is a lost or outdated
 /// ledger, missing machines or a full disk.
 std::string with_advice(std::string cause, JobOptions options);

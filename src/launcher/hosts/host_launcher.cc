@@ -93,10 +93,27 @@ void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
   }
 }
 
+/// Unlike the workers' digest it leaves out the files, which may have changed when a host returns.
+JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
+  const auto digest = [](const std::vector<std::string>& words) {
+    const std::string text = fmt::format("{}", fmt::join(words, std::string_view("\0", 1)));
+    return scramble(checksum(std::as_bytes(std::span(text))));
+  };
+  std::vector<std::string> program = options.program;
+  std::erase(program, hosts.self);
+  std::vector<std::string> listed = hosts.hosts;
+  std::ranges::sort(listed);
+  const fs::path folder =
+      options.folder.empty() ? ""
+                             : (fs::absolute(options.folder) / "").lexically_normal().parent_path();
+  return {.command = digest(program), .hosts = digest(listed), .folder = folder};
+}
+
 LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options,
                                    const StoreFolder& folder) {
   return {.hosts = hosts.hosts,
           .self = hosts.self,
+          .job = identify_job(hosts, options),
           .at_site = !options.worker.etcd_endpoints.empty(),
           .may_be_new = options.may_be_new,
           .rebuild = options.rebuild_ledger,
@@ -108,7 +125,8 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
           .move_aside_command = move_aside_command(folder.path()),
           .open_ports_command = fmt::format("firewall-cmd --add-port={}-{}/tcp",
                                             hosts.etcd_client_url(hosts.self).port,
-                                            hosts.etcd_peer_url(hosts.self).port)};
+                                            hosts.etcd_peer_url(hosts.self).port),
+          .renaming_advice = options.folder.empty() ? "" : renaming_advice(folder.path())};
 }
 
 /// Lives on the loop.

@@ -9,13 +9,16 @@
 #include "ledger/record/ledger_record.h"
 #include "monitoring/display/console.h"
 #include "platform/loop/awaitable.h"
+#include "storage/store/inspect.h"
+#include "storage/store/replay.h"
 
 namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, state, binding, member, progress,
-                                   has_data, saved_epochs, obstacle, has_failed, disks, busy,
-                                   job_is_over, age_ms, workers_age_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_ending)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
+                                   binding, member, progress, has_data, saved_epochs, obstacle,
+                                   has_failed, disks, busy, job_is_over, age_ms, workers_age_ms)
 
 namespace {
 
@@ -222,20 +225,27 @@ LedgerBinding RealLedgerEnv::read_binding() const {
                                binding_file_.parent_path().string(), member_ ? "with" : "without"));
 }
 
-LedgerEnv::Found RealLedgerEnv::examine_folder() {
-  Found found{.binding = read_binding()};
+LedgerEnv::Found RealLedgerEnv::examine_disks() const {
+  Found found;
   for (const Settings& worker : workers_) {
     found.has_data |= has_written_files(worker.data_folder);
-    if (found.binding.member_id == 0) continue;  // Only members' hosts are asked what they record.
     try {
-      const DiskSummary disk = summarize_folder(worker.data_folder, worker.name);
+      const DiskSummary disk =
+          summarize_manifest(StoreInspector(worker.data_folder).manifest(), worker.name);
       if (disk.store() == 0) continue;
       uint64_t& epoch = found.saved_epochs[history_of(disk.store(), disk.ledger().incarnation())];
       epoch = std::max(epoch, disk.committed().commit().epoch());
+      found.hosts_with_blocks.insert(disk.machines().begin(), disk.machines().end());
     } catch (const std::exception&) {
       // That folder's worker will report it.
     }
   }
+  return found;
+}
+
+LedgerEnv::Found RealLedgerEnv::examine_folder() {
+  Found found = examine_disks();
+  found.binding = read_binding();
   if (member_) found.progress = member_->read_progress();
   found.member_is_intact = member_ && member_->is_intact();
   return found;

@@ -29,6 +29,7 @@ class RealLedgerEnv final : public LedgerEnv {
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
                                          PollOptions options) override;
   Found examine_folder() override;
+  SavedEpochs read_saved_epochs() override { return examine_disks().saved_epochs; }
   void save(const LedgerBinding& binding) override;
   void save_progress(uint64_t index) override { member_->save_progress(index); }
   MemberState member_state() const override;
@@ -48,6 +49,7 @@ class RealLedgerEnv final : public LedgerEnv {
   class Api;
   Task<> ask(std::string host, PollOptions options, std::optional<LauncherStatus>& answer);
   LedgerBinding read_binding() const;
+  Found examine_disks() const;
   std::vector<std::string> endpoints_of(const LedgerBinding& binding) const;
 
   RealLoop& loop_;

@@ -113,7 +113,8 @@ Task<> Controller::refresh(std::vector<std::string> hosts) {
     const bool belongs =
         answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
     if (belongs) merge_into(saved_epochs_, answer.saved_epochs);
-    if (belongs || answer.binding.ledger == 0) hosts_[answer.host] = answer;
+    const bool may_join = answer.binding.ledger == 0 && !is_foreign(setup_.self, answer);
+    if (belongs || may_join) hosts_[answer.host] = answer;
   }
 }
 
@@ -201,9 +202,9 @@ Task<bool> Controller::is_level_with_another_voter(std::vector<EtcdMember> membe
   std::erase_if(members, [](const EtcdMember& member) { return member.learner; });
   if (members.size() == 1) co_return true;
   for (const EtcdMember& member : members) {
-    if (member.host == setup_.self) continue;
+    if (member.host == setup_.self.host) continue;
     const uint64_t other = co_await env_.revision_on(member.host, setup_.ledger);
-    const uint64_t own = co_await env_.revision_on(setup_.self, setup_.ledger);
+    const uint64_t own = co_await env_.revision_on(setup_.self.host, setup_.ledger);
     if (other != 0 && other <= own) co_return true;
   }
   co_return false;
@@ -216,8 +217,9 @@ Task<bool> Controller::is_outdated() {
   if (saved_epochs_ == checked_epochs_) co_return false;
   SavedEpochs on_disks = saved_epochs_;
   const SavedEpochs in_ledger = co_await etcd_.last_commit();
-  for (const auto& [history, epoch] : in_ledger) {
-    if (on_disks.contains(history) && on_disks.at(history) > epoch) co_return true;
+  for (const auto& [history, epoch] : on_disks) {
+    const bool is_ahead = in_ledger.contains(history) && epoch > in_ledger.at(history);
+    if (is_ahead || (in_ledger.empty() && epoch > 0)) co_return true;
   }
   checked_epochs_ = std::move(on_disks);
   co_return false;

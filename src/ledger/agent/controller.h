@@ -19,7 +19,8 @@ class Controller {
     const std::vector<std::string>& listed_hosts;
     const std::vector<std::string>& known_hosts;
     std::string open_ports_command;
-    std::string self;
+    /// The launcher that this controller runs in.
+    const LauncherStatus& self;
   };
   Controller(Loop& loop, LedgerEnv& env, const Setup& setup);
 
@@ -50,7 +51,8 @@ class Controller {
   const Setup setup_;
   const Time began_ = loop_.now();
 
-  /// The answers to the latest poll, of the hosts that belong to this store or to none yet.
+  /// The answers to the latest poll, of the hosts that belong to this store, or to this job and to
+  /// no store yet.
   std::map<std::string, LauncherStatus> hosts_;
   bool has_polled_hosts_ = false;
   /// True from when a voter is down and a spare host is known, until no change is left to make.

@@ -43,12 +43,15 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
   LedgerEnv::Found found = env.examine_folder();
   self_ = {.host = options_.self,
            .launcher = loop.random() | 1,
+           .job = options_.job,
+           .is_listed_first = order_ == 0,
            .state = found.binding.ledger != 0 ? State::waiting : State::searching,
            .binding = std::move(found.binding),
            .progress = found.progress,
-           .has_data = found.has_data,
+           .has_data = found.has_data || !options_.renaming_advice.empty(),
            .saved_epochs = std::move(found.saved_epochs),
            .obstacle = "no host answers"};
+  hosts_with_blocks_ = std::move(found.hosts_with_blocks);
   if (options_.rebuild) {
     self_.state = State::checking;
     self_.disks = env.summarize_disks();
@@ -66,7 +69,8 @@ Task<> LedgerAgent::wait_until_ready() {
     const Duration limit =
         kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     std::string why = self_.obstacle;
-    if (expects_store && (!reading_ || age() >= limit)) why += ". " + options_.rebuild_advice;
+    if (expects_store && (!reading_ || age() >= limit) && !peers_.is_contested(target().ledger))
+      why += ". " + options_.rebuild_advice;
     if (age() >= limit && !self_.has_failed) {
       if (self_.state >= State::searching)
         throw std::runtime_error("there is no ledger to use: " + why);
@@ -91,6 +95,8 @@ LauncherStatus LedgerAgent::status(bool with_disks) const {
     status.member = MemberState::healthy;
   status.age_ms = age() / 1ms;
   if (!with_disks) status.disks.clear();
+  if (with_disks && self_.state == State::ready)
+    merge_into(status.saved_epochs, env_.read_saved_epochs());
   return status;
 }
 
@@ -131,22 +137,35 @@ Task<> LedgerAgent::consult_peers() {
   }
 }
 
-Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> hosts) {
+Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> hosts,
+                                                   bool with_disks) {
   std::ranges::sort(hosts);
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   const Duration asked_at = age();
-  LedgerEnv::PollOptions options;
+  LedgerEnv::PollOptions options{.with_disks = with_disks};
   // Nobody waits for a host that is not a seed, so such a host can afford a long timeout. If
   // hundreds of them gave up their handshakes and began again, that would only add to the seeds'
   // load.
-  if (order_ >= kSeedHosts) options.timeout = kSlowestPoll;
+  if (order_ >= kSeedHosts || with_disks) options.timeout = kSlowestPoll;
   std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   some_were_silent_ = answers.size() < hosts.size();
-  co_return peers_.update(hosts, std::move(answers), asked_at, self_.binding.ledger);
+  for (const LauncherStatus& answer : answers) {
+    if (answer.host != self_.host) self_.job.learn_from(answer.job);
+  }
+  co_return peers_.update(hosts, std::move(answers), asked_at, self_);
+}
+
+Task<std::vector<LauncherStatus>> LedgerAgent::poll_own_job(std::vector<std::string> hosts,
+                                                            LedgerEnv::PollOptions options) {
+  std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  std::erase_if(answers,
+                [this](const LauncherStatus& answer) { return is_foreign(self_, answer); });
+  co_return answers;
 }
 
 /// A launcher asks the same hosts in every round, because a new connection costs far more than a
-/// request. It adds a random one only if too few have answered, or some were silent.
+/// request. It adds a random one only if too few have answered, or some were silent. Only to
+/// choose between two stores does it ask them all.
 std::vector<std::string> LedgerAgent::a_few_hosts() {
   const std::vector<std::string>& listed = options_.hosts;
   const size_t seeds = std::min(kSeedHosts, listed.size());
@@ -155,6 +174,9 @@ std::vector<std::string> LedgerAgent::a_few_hosts() {
   for (size_t i = 1; i <= kNeighbours; ++i) hosts.push_back(listed[(order_ + i) % listed.size()]);
   if (some_were_silent_ || !peers_.has_sample())
     hosts.push_back(listed[loop_.random() % listed.size()]);
+  const uint64_t ledger = peers_.best_known_ledger(self_.binding.ledger).ledger;
+  if (self_.state != State::ready && peers_.is_contested(ledger))
+    std::ranges::copy(listed, std::back_inserter(hosts));
   return hosts;
 }
 
@@ -168,6 +190,8 @@ Task<> LedgerAgent::search() {
   if (best.members.empty() != options_.at_site) {
     self_.obstacle = fmt::format("other hosts were started {} --etcd, unlike this one",
                                  options_.at_site ? "without" : "with");
+  } else if (is_held_by_another_store(best.ledger)) {
+    co_return;
   } else if (has_heard_enough()) {
     heard_of_ = best;
     self_.obstacle = silent_ledger_obstacle(answers) +
@@ -191,9 +215,11 @@ Task<> LedgerAgent::create_if_all_are_empty() {
   const std::vector<std::string> missing = peers_.hosts_not_known_empty();
   const size_t listed = options_.hosts.size();
   first = peers_.first_host();
-  if (std::string sign = peers_.sign_of_a_store(); !sign.empty()) {
+  if (!options_.renaming_advice.empty()) {
+    self_.obstacle = options_.renaming_advice;
+  } else if (std::string sign = peers_.sign_of_a_store(); !sign.empty()) {
     self_.obstacle = std::move(sign);
-  } else if (is_creator && !self_.has_data &&
+  } else if (is_creator && !self_.has_data && !peers_.yields_first_place(options_.self) &&
              (missing.empty() || (may_go_without_some && 2 * missing.size() < listed))) {
     co_await create(/*tentative=*/!missing.empty(), "");
   } else if (first != nullptr && first->host != options_.self) {
@@ -221,6 +247,7 @@ Task<> LedgerAgent::create(bool tentative, std::string record) {
 Task<> LedgerAgent::help_ledger_back() {
   std::vector<std::string> asked = a_few_hosts();
   std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
+  std::ranges::copy(witnesses(), std::back_inserter(asked));
   const std::vector<LauncherStatus> answers = co_await ask(asked);
   if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
     co_return fail(
@@ -232,22 +259,56 @@ Task<> LedgerAgent::help_ledger_back() {
     if (answer.binding.ledger == self_.binding.ledger)
       merge_into(self_.saved_epochs, answer.saved_epochs);
   }
+  const bool is_held = self_.state == State::waiting && is_held_by_another_store(target().ledger);
   if (reading_ || options_.at_site) co_return;
 
-  self_.obstacle = silent_ledger_obstacle(answers);
+  if (!is_held) self_.obstacle = silent_ledger_obstacle(answers);
   LedgerBinding newest = peers_.best_known_ledger(self_.binding.ledger);
   newest.member_id = self_.binding.member_id;
   if (newest.revision > self_.binding.revision) co_return bind(newest);
-  if (env_.member_state() == MemberState::quarantined && may_start_without_quorum(self_, answers)) {
-    start_member();
-  }
+  if (env_.member_state() != MemberState::quarantined || !may_start_without_quorum(self_, answers))
+    co_return;
+  if (!is_only_voter(self_)) co_return start_member();
+  if (without_witness(self_, answers, witnesses()).empty()) co_await start_only_voter();
+}
+
+/// The hosts that a quarantined member must hear from if it is the only voter. Its disk may be old,
+/// so any listed host may have taken part in commits that it has forgotten.
+std::vector<std::string> LedgerAgent::witnesses() const {
+  if (env_.member_state() != MemberState::quarantined || !is_only_voter(self_)) return {};
+  std::set<std::string> hosts = hosts_with_blocks_;
+  if (!options_.may_be_new) hosts.insert(options_.hosts.begin(), options_.hosts.end());
+  return {hosts.begin(), hosts.end()};
+}
+
+/// No other member remembers what the only voter has forgotten, but each commit is recorded on the
+/// disks of two hosts. So it first learns what the witnesses' disks record now. The controller
+/// holds that against the ledger before any worker starts.
+Task<> LedgerAgent::start_only_voter() {
+  const std::vector<std::string> hosts = witnesses();
+  const std::vector<LauncherStatus> answers = co_await ask(hosts, /*with_disks=*/true);
+  if (!without_witness(self_, answers, hosts).empty()) co_return;
+  for (const LauncherStatus& answer : answers) merge_into(self_.saved_epochs, answer.saved_epochs);
+  if (env_.member_state() == MemberState::quarantined) start_member();
+}
+
+/// Whether the job must not run on `ledger`, because it might run on another one too. The launcher
+/// fails once there is nobody left to wait for.
+bool LedgerAgent::is_held_by_another_store(uint64_t ledger) {
+  if (!peers_.is_contested(ledger)) return false;
+  self_.obstacle = fmt::format(
+      "{}. Leave the hosts of all but one out of --hosts, or give them an empty --dir, as after: "
+      "{}",
+      peers_.describe_stores(), options_.move_aside_command);
+  if (peers_.count_unheard() == 0 && age() >= kGrace) fail(self_.obstacle);
+  return true;
 }
 
 std::string LedgerAgent::silent_ledger_obstacle(const std::vector<LauncherStatus>& answers) const {
   std::vector<std::string> hosts = hosts_of(target().members);
   std::string text = fmt::format("most of its members must be up, on {}", fmt::join(hosts, ", "));
-  std::erase_if(hosts,
-                [&](const std::string& host) { return find_host(answers, host) != nullptr; });
+  if (std::vector<std::string> more = witnesses(); !more.empty()) hosts = std::move(more);
+  hosts = without_witness(self_, answers, std::move(hosts));
   if (env_.member_state() != MemberState::quarantined || hosts.empty()) return text;
   return fmt::format(
       "{}. This host's member may have an old disk, as after any reboot, so it waits for the "
@@ -288,7 +349,7 @@ Task<> LedgerAgent::coordinate_rebuild() {
   std::vector<std::string> missing = options_.hosts;
   std::erase_if(missing, has_offered);
   const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
-  std::vector<LauncherStatus> answers = co_await env_.poll(missing, options);
+  std::vector<LauncherStatus> answers = co_await poll_own_job(missing, options);
   for (LauncherStatus& answer : answers) {
     if (answer.state > State::forgotten) continue;
     if (answer.has_failed) co_return fail(answer.obstacle);
@@ -314,7 +375,7 @@ Task<> LedgerAgent::coordinate_rebuild() {
 Task<> LedgerAgent::follow_rebuild() {
   const std::vector<std::string> coordinator{options_.hosts.front()};
   const LedgerEnv::PollOptions options{.timeout = kSlowestPoll};
-  const std::vector<LauncherStatus> answers = co_await env_.poll(coordinator, options);
+  const std::vector<LauncherStatus> answers = co_await poll_own_job(coordinator, options);
   if (self_.state > State::forgotten) co_return;  // The new ledger has answered meanwhile.
   const LauncherStatus* first = find_host(answers, coordinator.front());
   if (first == nullptr || (self_.state == State::offering && first->state > State::forgotten)) {
@@ -371,7 +432,7 @@ Task<> LedgerAgent::follow_ledger() {
   apply_status(reading);
   if (is_quarantined && member_starts_ == starts) end_quarantine();
   if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
-  if (self_.state == State::ready) co_return;
+  if (self_.state == State::ready || is_held_by_another_store(ledger)) co_return;
 
   const ClusterStatus& status = reading.status;
   if (status.outdated) {
@@ -460,10 +521,10 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   // A member that is only slow to answer may still lead. Its controller checks that in each round.
   if (!leads && (probe || env_.member_state() != MemberState::started)) controller_.reset();
   if (leads && (!controller_ || controller_->term() != probe->term)) {
-    controller_.emplace(loop_, env_,
-                        Controller::Setup{self_.binding.ledger, probe->term,
-                                          options_.failure_timeout, options_.hosts, known_hosts_,
-                                          options_.open_ports_command, options_.self});
+    controller_.emplace(
+        loop_, env_,
+        Controller::Setup{self_.binding.ledger, probe->term, options_.failure_timeout,
+                          options_.hosts, known_hosts_, options_.open_ports_command, self_});
   }
   if (member_is_healthy_) env_.note_healthy();
   if (member_is_healthy_ &&

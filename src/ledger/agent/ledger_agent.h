@@ -15,6 +15,7 @@ class LedgerAgent {
     /// The hosts of --hosts. `self` is not among them if it joins a job that is under way.
     std::vector<std::string> hosts;
     std::string self;
+    JobIdentity job;
     /// The ledger is in a site's etcd, so there are no members to look after.
     bool at_site = false;
     /// --new: the operator vouches that the hosts which stay silent hold no store.
@@ -30,6 +31,9 @@ class LedgerAgent {
     /// Commands that move this host's folder away, and that open etcd's ports in a firewall.
     std::string move_aside_command;
     std::string open_ports_command;
+    /// Not empty if --dir holds data under another host's name, which may have been this host's.
+    /// It names that folder, and says how to go on with it. No new store is made beside it.
+    std::string renaming_advice;
   };
 
   /// Throws UsageError if this host's folder can't be used.
@@ -52,12 +56,17 @@ class LedgerAgent {
   // Asking other launchers.
   Task<> consult_peers_forever();
   Task<> consult_peers();
-  Task<std::vector<LauncherStatus>> ask(std::vector<std::string> hosts);
+  Task<std::vector<LauncherStatus>> ask(std::vector<std::string> hosts, bool with_disks = false);
+  Task<std::vector<LauncherStatus>> poll_own_job(std::vector<std::string> hosts,
+                                                 LedgerEnv::PollOptions options);
   std::vector<std::string> a_few_hosts();
   Task<> search();
   Task<> create_if_all_are_empty();
   Task<> create(bool tentative, std::string record);
   Task<> help_ledger_back();
+  std::vector<std::string> witnesses() const;
+  Task<> start_only_voter();
+  bool is_held_by_another_store(uint64_t ledger);
 
   // Rebuilding.
   Task<> check_absent_members();
@@ -100,6 +109,7 @@ class LedgerAgent {
   LauncherStatus self_;
   PeerTable peers_;
   bool some_were_silent_ = false;
+  std::set<std::string> hosts_with_blocks_;
   /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.
   LedgerBinding heard_of_;
   /// While this host coordinates a rebuild: the summaries of the disks, by host.

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/log.h"
 #include "io/task.h"
 #include "ledger/agent/cluster_status.h"
+#include "ledger/agent/job_identity.h"
 
 namespace epocharray {
 
@@ -51,14 +53,17 @@ struct LauncherStatus {
   std::string host;
   /// A random number that names this launcher process.
   uint64_t launcher = 0;
+  JobIdentity job;
+  /// It is the first of its own --hosts.
+  bool is_listed_first = false;
   LauncherState state = LauncherState::searching;
   LedgerBinding binding;
   MemberState member = MemberState::none;
   /// The Raft index that its member was last seen to have committed.
   uint64_t progress = 0;
   bool has_data = false;
-  /// What its own disks recorded when it started, merged with what the hosts that it has polled
-  /// report.
+  /// What its own disks recorded when it started, or now if it was asked `with_disks`. That is
+  /// merged with what the hosts that it has polled report.
   SavedEpochs saved_epochs;
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
@@ -130,8 +135,12 @@ class LedgerEnv {
     uint64_t progress = 0;
     /// The member's files are known to be exactly as its last launcher left them.
     bool member_is_intact = false;
+    /// The hosts that hold the store's blocks, as of the last commit that its disks record.
+    std::set<std::string> hosts_with_blocks;
   };
   virtual Found examine_folder() = 0;
+  /// What the workers' disks record now. They may be in use.
+  virtual SavedEpochs read_saved_epochs() = 0;
   /// Writes ledger.json durably.
   virtual void save(const LedgerBinding& binding) = 0;
   /// Saves the member's Raft index, not durably. It goes in the member's folder, so that a rollback

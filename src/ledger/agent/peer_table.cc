@@ -1,5 +1,7 @@
 #include "ledger/agent/peer_table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -13,24 +15,35 @@ constexpr Duration kTimeToHearOfEnd = 1s;
 /// Among hundreds of hosts, a launcher decides by a sample of this many answers, and does not wait
 /// for a true majority.
 constexpr size_t kLargestSample = 5;
+/// The workers of one machine alone commit nothing.
+constexpr int kHostsToCommit = 2;
+constexpr size_t kMostHostsNamed = 8;
 
 /// How many voters' hosts may stay silent. Any commit is on a quorum of members. After taking away
 /// the silent ones and one with an old disk, one of that quorum must be left.
 int silence_allowed(int voters) { return std::max(0, voters / 2 + 1 - 2); }
 
+const LauncherStatus* find_witness(const LauncherStatus& self,
+                                   const std::vector<LauncherStatus>& answers,
+                                   const std::string& host) {
+  const LauncherStatus* peer = find_host(answers, host);
+  const uint64_t ledger = peer != nullptr ? peer->binding.ledger : 0;
+  return ledger == 0 || ledger == self.binding.ledger ? peer : nullptr;
+}
+
 }  // namespace
 
 bool PeerTable::Entry::is_empty() const {
-  return !is_of_previous_job && status.state == LauncherState::searching && !status.has_data;
+  return is_believed() && status.state == LauncherState::searching && !status.has_data;
 }
 
 uint64_t PeerTable::Entry::ledger() const {
-  return !is_of_previous_job && status.state >= LauncherState::waiting ? status.binding.ledger : 0;
+  return is_believed() && status.state >= LauncherState::waiting ? status.binding.ledger : 0;
 }
 
 std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& asked,
                                               std::vector<LauncherStatus> answers, Duration age,
-                                              uint64_t own_ledger) {
+                                              const LauncherStatus& self) {
   // Forget that a host was empty, unless it says so again. Any other answer is a sign of a store,
   // and is kept until that host itself says otherwise.
   for (const std::string& host : asked) {
@@ -42,6 +55,7 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
     if (answer.job_is_over && answer.workers_age_ms * 1ms > age)
       ended.insert(answer.binding.ledger);
   }
+  const uint64_t own_ledger = self.binding.ledger;
   std::vector<LauncherStatus> believed;
   for (LauncherStatus& answer : answers) {
     // A job that was running before this launcher started may be one that this host is to join. Or
@@ -50,15 +64,16 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
         answer.workers_age_ms * 1ms > age && (age < kTimeToHearOfEnd || !answer.busy);
     const uint64_t ledger = answer.binding.ledger;
     const bool is_previous = ledger != own_ledger && (may_be_ending || ended.contains(ledger));
-    entries_[answer.host] = {answer, is_previous};
-    if (!is_previous) believed.push_back(std::move(answer));
+    entries_[answer.host] = {answer, is_previous ? Entry::Job::previous : Entry::Job::this_one};
+    if (is_foreign(self, answer)) entries_[answer.host].job = Entry::Job::another;
+    if (entries_[answer.host].is_believed()) believed.push_back(std::move(answer));
   }
   return believed;
 }
 
 size_t PeerTable::count_believed() const {
   return std::ranges::count_if(entries_,
-                               [](const auto& entry) { return !entry.second.is_of_previous_job; });
+                               [](const auto& entry) { return entry.second.is_believed(); });
 }
 
 size_t PeerTable::sample_size() const { return std::min(listed_.size() / 2 + 1, kLargestSample); }
@@ -85,6 +100,42 @@ bool PeerTable::outvotes(uint64_t ledger) const {
   return others >= sample_size() && 2 * others > count_believed();
 }
 
+bool PeerTable::is_contested(uint64_t ledger) const {
+  int own = 0, own_at_work = 0, others = 0, others_at_work = 0;
+  for (const auto& [host, entry] : entries_) {
+    if (entry.ledger() == 0) continue;
+    const LauncherStatus& status = entry.status;
+    const bool is_own = entry.ledger() == ledger;
+    ++(is_own ? own : others);
+    (is_own ? own_at_work : others_at_work) +=
+        status.state == LauncherState::ready && status.busy && !status.job_is_over;
+  }
+  if (others == 0 || own_at_work >= kHostsToCommit) return false;
+  return others_at_work >= kHostsToCommit || own <= others + count_unheard();
+}
+
+int PeerTable::count_unheard() const {
+  return int(std::ranges::count_if(listed_, [this](const std::string& host) {
+    return !entries_.contains(host) || !entries_.at(host).is_believed();
+  }));
+}
+
+std::string PeerTable::describe_stores() const {
+  std::map<uint64_t, std::vector<std::string>> hosts_by_ledger;
+  for (const auto& [host, entry] : entries_) {
+    if (entry.ledger() != 0) hosts_by_ledger[entry.ledger()].push_back(host);
+  }
+  std::vector<std::string> groups;
+  for (auto& [ledger, hosts] : hosts_by_ledger) {
+    if (const size_t count = hosts.size(); count > kMostHostsNamed) {
+      hosts.resize(kMostHostsNamed);
+      hosts.back() += fmt::format(" and {} more", count - kMostHostsNamed);
+    }
+    groups.push_back(fmt::format("on {}", fmt::join(hosts, ", ")));
+  }
+  return fmt::format("there is one store {}", fmt::join(groups, ", and another store "));
+}
+
 std::vector<std::string> PeerTable::hosts_not_known_empty() const {
   std::vector<std::string> hosts = listed_;
   std::erase_if(hosts, [this](const std::string& host) {
@@ -96,7 +147,14 @@ std::vector<std::string> PeerTable::hosts_not_known_empty() const {
 std::string PeerTable::sign_of_a_store() const {
   for (const auto& [host, entry] : entries_) {
     if (entry.is_empty()) continue;
-    if (entry.is_of_previous_job)
+    if (entry.job == Entry::Job::another) {
+      return fmt::format(
+          "{} runs another job, with --dir {}. Wait for its end, leave that host out of --hosts, "
+          "or "
+          "choose another --port. To add this host to that job, run that job's command here",
+          host, entry.status.job.folder);
+    }
+    if (entry.job == Entry::Job::previous)
       return host + " was ending another job, and has not started this one";
     if (entry.status.state < LauncherState::searching) return host + " runs with --rebuild-ledger";
     if (entry.status.state > LauncherState::searching) return host + " has a ledger";
@@ -111,6 +169,31 @@ const LauncherStatus* PeerTable::first_host() const {
   return first == listed_.end() ? nullptr : &entries_.at(*first).status;
 }
 
+bool PeerTable::yields_first_place(const std::string& self) const {
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    return entry.second.status.is_listed_first && entry.first < self;
+  });
+}
+
+bool is_foreign(const LauncherStatus& self, const LauncherStatus& peer) {
+  const bool shares_ledger = peer.binding.ledger != 0 && peer.binding.ledger == self.binding.ledger;
+  return !shares_ledger && are_different_jobs(self.job, peer.job);
+}
+
+std::vector<std::string> without_witness(const LauncherStatus& self,
+                                         const std::vector<LauncherStatus>& answers,
+                                         std::vector<std::string> hosts) {
+  std::erase_if(
+      hosts, [&](const std::string& host) { return find_witness(self, answers, host) != nullptr; });
+  return hosts;
+}
+
+bool is_only_voter(const LauncherStatus& self) {
+  return std::ranges::all_of(self.binding.members, [&](const EtcdMember& member) {
+    return member.learner || member.id == self.binding.member_id;
+  });
+}
+
 bool may_start_without_quorum(const LauncherStatus& self,
                               const std::vector<LauncherStatus>& answers) {
   const std::vector<EtcdMember>& members = self.binding.members;
@@ -118,7 +201,7 @@ bool may_start_without_quorum(const LauncherStatus& self,
   if (own == members.end()) return false;
   int voters = 0, silent = 0, silent_voters = 0, ahead = 0;
   for (const EtcdMember& member : members) {
-    const LauncherStatus* peer = find_host(answers, member.host);
+    const LauncherStatus* peer = find_witness(self, answers, member.host);
     silent += peer == nullptr;
     if (member.learner) continue;
     ++voters;

@@ -12,12 +12,12 @@ class PeerTable {
   /// `listed` are the hosts of --hosts, and must outlive it.
   explicit PeerTable(const std::vector<std::string>& listed) : listed_(listed) {}
 
-  /// Takes in a poll of `asked`, made when this launcher had run for `age` and belonged to
-  /// `own_ledger`, or 0. Returns the answers that can be believed: a launcher of the previous job
-  /// on these hosts says nothing about the folder that this job will use there.
+  /// Takes in a poll of `asked`, which the launcher `self` made when it had run for `age`. Returns
+  /// the answers that can be believed: a launcher of another job, or of the previous one on these
+  /// hosts, says nothing about the folder that this job uses there.
   std::vector<LauncherStatus> update(const std::vector<std::string>& asked,
                                      std::vector<LauncherStatus> answers, Duration age,
-                                     uint64_t own_ledger);
+                                     const LauncherStatus& self);
 
   /// Whether enough hosts have answered to tell which store most of them belong to.
   bool has_sample() const { return count_believed() >= sample_size(); }
@@ -26,6 +26,14 @@ class PeerTable {
   LedgerBinding best_known_ledger(uint64_t only = 0) const;
   /// Whether most hosts belong to a ledger other than `ledger`.
   bool outvotes(uint64_t ledger) const;
+  /// Whether some host belongs to another ledger, which this job could run on as well as on
+  /// `ledger`. A job runs on the ledger that its workers use already. If there is none, it runs on
+  /// the one that has more hosts than all others could have, even if the silent hosts were theirs.
+  bool is_contested(uint64_t ledger) const;
+  /// In words for the operator, which hosts belong to which store.
+  std::string describe_stores() const;
+  /// How many listed hosts have not said which ledger they belong to, if any.
+  int count_unheard() const;
 
   /// The listed hosts whose latest answer was not "I hold nothing, and am looking for a ledger".
   std::vector<std::string> hosts_not_known_empty() const;
@@ -34,11 +42,14 @@ class PeerTable {
   std::string sign_of_a_store() const;
   /// The first listed host that has answered, or null.
   const LauncherStatus* first_host() const;
+  /// If the hosts list each other in different orders, several may be first. The lowest name wins.
+  bool yields_first_place(const std::string& self) const;
 
  private:
   struct Entry {
     LauncherStatus status;
-    bool is_of_previous_job = false;
+    enum class Job { this_one, previous, another } job = Job::this_one;
+    bool is_believed() const { return job == Job::this_one; }
     bool is_empty() const;
     /// 0 unless this host can be believed to belong to a ledger.
     uint64_t ledger() const;
@@ -49,6 +60,19 @@ class PeerTable {
   const std::vector<std::string>& listed_;
   std::map<std::string, Entry> entries_;
 };
+
+/// Whether `peer` is neither of the ledger nor of the job of `self`. It then counts as silent.
+bool is_foreign(const LauncherStatus& self, const LauncherStatus& peer);
+
+/// Those of `hosts` from which no launcher has answered that can speak for its part of the store of
+/// `self`, because it has that part or has lost it. One of another ledger knows nothing of this
+/// one.
+std::vector<std::string> without_witness(const LauncherStatus& self,
+                                         const std::vector<LauncherStatus>& answers,
+                                         std::vector<std::string> hosts);
+
+/// Whether the member of `self` would be a quorum by itself.
+bool is_only_voter(const LauncherStatus& self);
 
 /// Whether a quarantined member may start although the ledger has no quorum. `self` is its
 /// launcher, with the newest list of members that it has heard of, and `answers` are fresh ones
@@ -65,6 +89,8 @@ class PeerTable {
 /// Second, only a bare quorum starts: the members whose logs had got furthest. A bare quorum needs
 /// every one of its votes to elect a leader, and the member with the best log votes only for a log
 /// that is as good.
+///
+/// Neither rule helps a ledger's only voter. `LedgerAgent::start_only_voter` has a third for that.
 bool may_start_without_quorum(const LauncherStatus& self,
                               const std::vector<LauncherStatus>& answers);
 

@@ -98,6 +98,26 @@ class Faults {
     }
   }
 
+  /// A store of two hosts has one voter, whose disk is put back. More hosts are then listed, with
+  /// which it could commit. The second host, which remembers, is cut off or has run all along.
+  void start_on_two_hosts_and_restore_the_voter() {
+    options_.listed = {machines_[0], machines_[1]};
+    launch(options_.listed, 100ms);
+    if (random_.percent(80)) goes_on();
+    const Folder snapshot = folder(machines_[0]);
+    for (int commit = 0; commit < 3; ++commit) goes_on();
+    hosts_.crash(machines_[0]);
+    folder(machines_[0]) = snapshot;
+    if (random_.percent(50)) hosts_.crash(machines_[1]);
+    if (random_.percent(50)) isolate(machines_[1]);
+    options_.listed = machines_;
+    launch(machines_, 1s);
+    wait(40s);
+    hosts_.heal();
+    wait(20s);
+    rebuild_after_a_blackout();
+  }
+
   // ---- Faults that need nobody's help
 
   void crash_some() {
@@ -222,7 +242,7 @@ class Faults {
   }
 
   /// Some members miss commits, and one forgets them. Together they are a majority, and must not go
-  /// on without the members that remember, which are away.
+  /// on without the members that remember, which are away, or whose hosts run another job.
   void lose_the_voters_that_remember() {
     Names remembering = shuffled(voters());
     const std::string forgetful = remembering.back();
@@ -242,11 +262,22 @@ class Faults {
     folder(forgetful) = snapshot;
     for (const std::string& host : remembering)
       random_.percent(50) ? hosts_.pause(host) : hosts_.crash(host);
+    const Names taken = random_.percent(30) ? remembering : Names();
+    launch_another_job(taken, forgetful);
     if (random_.percent(50)) crash(lagging);
     hosts_.heal_cuts();
     launch(lagging, 0s);
     hosts_.launch(forgetful, options_);
     wait(30s);
+    crash(taken);
+  }
+
+  /// Its hosts find this job's launcher on a host that they list, and must not join its ledger.
+  void overlap_with_another_job() {
+    const Names three = some(3), taken(three.begin() + 1, three.end());
+    launch_another_job(taken, three[0]);
+    wait(30s);
+    crash(taken);
   }
 
   /// Each loss follows the first commit after the last.
@@ -479,6 +510,13 @@ class Faults {
       wait(spread / names.size());
     }
   }
+  /// On the other store. It lists one more host, on which it does not get to run.
+  void launch_another_job(const Names& names, const std::string& also_listed) {
+    crash(names);
+    LaunchOptions other{.listed = names, .store = 1 - options_.store};
+    other.listed.push_back(also_listed);
+    for (const std::string& host : names) hosts_.launch(host, other);
+  }
   void crash(const Names& names) {
     for (const std::string& host : names) hosts_.crash(host);
   }
@@ -539,7 +577,8 @@ class Faults {
                                          EA_FAULT(start_with_a_power_failure, 2),
                                          EA_FAULT(start_with_a_crash_of_a_new_learner, 3),
                                          EA_FAULT(start_with_a_slow_learner_and_pause_two, 5),
-                                         EA_FAULT(start_with_new_and_two_creators, 3)};
+                                         EA_FAULT(start_with_new_and_two_creators, 3),
+                                         EA_FAULT(start_on_two_hosts_and_restore_the_voter, 3)};
   static constexpr std::array kKinds = {EA_FAULT(crash_some, 2),
                                         EA_FAULT(crash_one_for_long, 3),
                                         EA_FAULT(pause_some, 2),
@@ -562,6 +601,7 @@ class Faults {
                                         EA_FAULT(stop_and_start_again, 2),
                                         EA_FAULT(start_again_without_a_voter, 3),
                                         EA_FAULT(run_another_job, 2),
+                                        EA_FAULT(overlap_with_another_job, 4),
                                         EA_FAULT(start_with_most_folders_empty, 3),
                                         EA_FAULT(lose_every_member, 2),
                                         EA_FAULT(restore_every_member, 2),

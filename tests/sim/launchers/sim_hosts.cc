@@ -15,6 +15,13 @@ constexpr Duration kCallLimit = 4s;
 /// As in commit/commit_point.cc.
 constexpr Duration kVoterTimeout = 20s;
 
+/// The two stores' jobs have one program, and each has its --dir.
+JobIdentity identify_job(const LaunchOptions& options) {
+  JobIdentity job{.folder = fmt::format("/store-{}", options.store)};
+  for (const std::string& host : options.listed) job.hosts |= 1 << (host[0] - 'a');
+  return job;
+}
+
 /// A client of the model, as EtcdClient is of etcd.
 class Api final : public EtcdApi {
  public:
@@ -157,6 +164,7 @@ class Launcher final : public LedgerEnv {
     agent_.emplace(loop_, *this,
                    LedgerAgent::Options{.hosts = options.listed,
                                         .self = host.name,
+                                        .job = identify_job(options),
                                         .may_be_new = options.may_be_new,
                                         .rebuild = options.rebuild,
                                         .failure_timeout = Hosts::kFailureTimeout,
@@ -194,8 +202,10 @@ class Launcher final : public LedgerEnv {
   }
 
   Found examine_folder() override {
-    return {folder_.binding, !folder_.commit.empty(), folder_.commit, folder_.progress, is_intact_};
+    return {folder_.binding, !folder_.commit.empty(),  folder_.commit, folder_.progress,
+            is_intact_,      folder_.hosts_with_blocks};
   }
+  SavedEpochs read_saved_epochs() override { return folder_.commit; }
   void save(const LedgerBinding& binding) override {
     if (hosts_.stores_.at(1 - store_).ledgers.contains(binding.ledger)) {
       hosts_.report(host_.name + " has joined the ledger of the other job's store");
@@ -396,7 +406,12 @@ class Launcher final : public LedgerEnv {
     store.commit_began = began;
     store.machines = machines;
     if (epoch < store.epoch) co_return;  // A later sync has returned first.
-    for (Launcher* other : job) other->folder_.commit = {{history, epoch}};
+    std::set<std::string> hosts_with_blocks;
+    for (const Launcher* other : job) hosts_with_blocks.insert(other->host_.name);
+    for (Launcher* other : job) {
+      other->folder_.commit = {{history, epoch}};
+      other->folder_.hosts_with_blocks = hosts_with_blocks;
+    }
   }
 
   Hosts& hosts_;

@@ -17,6 +17,7 @@ struct Folder {
   uint64_t mark = 0;
   /// What its workers' disks record.
   SavedEpochs commit;
+  std::set<std::string> hosts_with_blocks;
 };
 
 class Launcher;

@@ -1,0 +1,30 @@
+// How a launcher tells the launchers of its own job from those of another. One user's jobs share
+// the secret and the port, so it proves nothing that a listed host answers.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace epocharray {
+
+struct JobIdentity {
+  /// Digests of the program's words, and of the set of hosts in --hosts.
+  uint64_t command = 0;
+  uint64_t hosts = 0;
+  /// This host's --dir, as an absolute path.
+  std::string folder;
+  /// The end of that path which the --dir of each other host of the job has too, as far as they
+  /// have answered. Usually all of it. Empty if they have nothing in common.
+  std::string common_ending;
+  bool has_compared_folders = false;
+
+  /// Shortens `common_ending` to fit another host, if that has the same command and hosts.
+  void learn_from(const JobIdentity& other);
+};
+
+/// Whether the two differ in at least two of their program, their hosts and their folder. One alone
+/// may differ within a job: a host is added with a longer list, mounts its disk elsewhere, or
+/// starts the program through a wrapper. Workers compare their own commands before they join a job.
+bool are_different_jobs(const JobIdentity& one, const JobIdentity& other);
+
+}  // namespace epocharray

@@ -1,0 +1,121 @@
+"""Listed hosts that belong to another job, another store or another time, and must not count."""
+import json
+import subprocess
+
+import pytest
+
+from harness import copy_folder, wait_until
+from test_rebuild_ledger import (IMPATIENT, REBUILD, advice_of, are_refused, launch, passes,
+                                 wait_for_commit)
+
+
+def put_back(hosts, host, snapshot):
+    hosts.destroy(host)
+    hosts.erase_marks(host)
+    copy_folder(snapshot, hosts.folder(host))
+
+
+def launch_elsewhere(start, hosts, among, *arguments, only=None):
+    """Another job of the same user, with the same secret and port, and a --dir of its own."""
+    return {host: start("run", "--hosts", ",".join(hosts.addresses[each] for each in among),
+                        "--secret-file", hosts.secret_file, "--dir", hosts.folder(host) / "other",
+                        *arguments, wrapper=hosts.wrapper(host)) for host in only or among}
+
+
+def ledgers_in(folder):
+    return {json.loads(file.read_text())["ledger"] for file in folder.glob("*/*/ledger.json")}
+
+
+@pytest.mark.parametrize("witness", ["is not listed", "has run all along"])
+def test_the_old_disk_of_the_only_voter_undoes_nothing(make_hosts, folder, witness):
+    hosts = make_hosts(3)
+    passes(launch(hosts, [0, 1], write=1))
+    copy_folder(hosts.folder(0), folder / "snapshot")
+    second = wait_for_commit(launch(hosts, [0, 1], expect=1, write=2, linger=1))
+    put_back(hosts, 0, folder / "snapshot")
+    if witness == "is not listed":
+        hosts.crash(1)
+        third = launch(hosts, [0, 2], *IMPATIENT, expect=1)
+        assert advice_of(third[0]) and hosts.addresses[1] in third[0].cause
+    else:
+        third = launch(hosts, [0, 1, 2], "--start-timeout", 1, only=[0, 2], expect=1)
+        assert advice_of(third[0]) and "record later commits" in third[0].cause
+    assert third[2].wait(60) != 0
+    hosts.crash(*second)
+    passes(launch(hosts, [0, 1, 2], REBUILD, expect=2))
+
+
+def test_the_only_voter_starts_after_a_reboot_once_the_other_host_answers(make_hosts):
+    hosts = make_hosts(2)
+    passes(launch(hosts, [0, 1], write=1))
+    hosts.erase_marks(0)
+    passes(launch(hosts, [0, 1], expect=1))
+
+
+def test_the_launcher_of_another_job_is_no_witness(make_hosts, start, folder):
+    hosts = make_hosts(3)
+    passes(launch(hosts, [0, 1, 2], write=1))
+    copy_folder(hosts.folder(1), folder / "snapshot")
+    passes(launch(hosts, [0, 1], expect=1, write=2))
+    put_back(hosts, 1, folder / "snapshot")
+    other = launch_elsewhere(start, hosts, [0], "--", "sh", "-c", "echo runs; sleep 600")
+    other[0].wait_for_output("runs")
+    for launcher in launch(hosts, [1, 2], *IMPATIENT, expect=1).values():
+        assert advice_of(launcher)
+    hosts.crash(0)
+    passes(launch(hosts, [0, 1, 2], expect=2))
+
+
+def test_a_job_does_not_join_another_that_has_one_of_its_hosts(make_hosts, start, folder):
+    hosts = make_hosts(4)
+    running = wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))
+    for launcher in launch_elsewhere(start, hosts, [1, 2, 3], *IMPATIENT, "--", "true",
+                                     only=[2, 3]).values():
+        assert launcher.wait(60) != 0
+        assert f"{hosts.addresses[1]} runs another job, with --dir {hosts.folder(1)}" in launcher.cause
+    assert not list(folder.glob("*/other/*/ledger.json"))
+    (folder / "go on.flag").touch()
+    passes(running)
+
+
+def test_a_host_is_added_with_a_longer_list(make_hosts, folder):
+    hosts = make_hosts(3)
+    running = wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))
+    added = launch(hosts, [0, 1, 2], only=[2], write=1, linger=1)
+    wait_until(added[2].workers, "its worker to start", 90)
+    assert len(ledgers_in(folder)) == 1 and (hosts.launcher_folder(2) / "ledger.json").exists()
+    hosts.crash(*running, *added)
+
+
+def test_a_job_runs_on_neither_of_two_stores_that_have_as_many_hosts(make_hosts):
+    hosts = make_hosts(5)
+    passes(launch(hosts, [0, 1], write=1))
+    passes(launch(hosts, [2, 3], write=2))
+    refused = launch(hosts, range(5), "--start-timeout", 30)
+    are_refused(refused, "another store on")
+    assert not (hosts.launcher_folder(4) / "ledger.json").exists()
+    passes(launch(hosts, [2, 3], expect=2))
+
+
+def test_hosts_that_each_list_themselves_first_make_one_store(make_hosts, folder):
+    hosts = make_hosts(4)
+    launchers = [hosts.launch(host, "--", "true", among=sorted(range(4), key=host.__ne__))
+                 for host in range(4)]
+    for launcher in launchers:
+        launcher.succeeds(90)
+    assert len(ledgers_in(folder)) == 1
+
+
+def test_renamed_hosts_make_no_new_store_and_say_how_to_go_on(make_hosts):
+    hosts = make_hosts(2)
+    passes(launch(hosts, [0, 1], write=1))
+    for host in 0, 1:
+        hosts.addresses[host] = f"10.42.7.{host + 1}"
+        subprocess.run([*hosts.wrapper(host), "ip", "address", "add", f"{hosts.addresses[host]}/16",
+                        "dev", "eth0"], check=True)
+    for launcher in launch(hosts, [0, 1], *IMPATIENT).values():
+        assert advice_of(launcher) and "holds part of a store" in launcher.cause
+        renaming = launcher.cause.partition("rebuild the ledger: ")[2].partition(". If ")[0]
+        subprocess.run(renaming, shell=True, check=True)
+    passes(launch(hosts, [0, 1], REBUILD, expect=1, write=2))
+    passes(launch(hosts, [0, 1], expect=2))

@@ -111,22 +111,23 @@ JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
 
 LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options,
                                    const StoreFolder& folder) {
-  return {.hosts = hosts.hosts,
-          .self = hosts.self,
-          .job = identify_job(hosts, options),
-          .at_site = !options.worker.etcd_endpoints.empty(),
-          .may_be_new = options.may_be_new,
-          .rebuild = options.rebuild_ledger,
-          .failure_timeout = options.worker.failure_timeout,
-          .start_timeout = options.worker.start_timeout,
-          .unavailable_timeout = options.worker.unavailable_timeout,
-          .new_advice = new_store_advice(options),
-          .rebuild_advice = rebuild_advice(options),
-          .move_aside_command = move_aside_command(folder.path()),
-          .open_ports_command = fmt::format("firewall-cmd --add-port={}-{}/tcp",
-                                            hosts.etcd_client_url(hosts.self).port,
-                                            hosts.etcd_peer_url(hosts.self).port),
-          .renaming_advice = options.folder.empty() ? "" : renaming_advice(folder.path())};
+  return {
+      .hosts = hosts.hosts,
+      .self = hosts.self,
+      .job = identify_job(hosts, options),
+      .at_site = !options.worker.etcd_endpoints.empty(),
+      .may_be_new = options.may_be_new,
+      .rebuild = options.rebuild_ledger,
+      .failure_timeout = options.worker.failure_timeout,
+      .start_timeout = options.worker.start_timeout,
+      .unavailable_timeout = options.worker.unavailable_timeout,
+      .new_advice = new_store_advice(options),
+      .rebuild_advice = rebuild_advice(options),
+      .move_aside_command = move_aside_command(folder.path()),
+      .open_ports_command = fmt::format(
+          "firewall-cmd --add-port={0}-{1}/tcp && firewall-cmd --permanent --add-port={0}-{1}/tcp",
+          hosts.etcd_client_url(hosts.self).port, hosts.etcd_peer_url(hosts.self).port),
+      .renaming_advice = options.folder.empty() ? "" : renaming_advice(folder.path())};
 }
 
 /// Lives on the loop.

@@ -265,11 +265,21 @@ Task<> LedgerAgent::help_ledger_back() {
   if (!is_held) self_.obstacle = silent_ledger_obstacle(answers);
   LedgerBinding newest = peers_.best_known_ledger(self_.binding.ledger);
   newest.member_id = self_.binding.member_id;
-  if (newest.revision > self_.binding.revision) co_return bind(newest);
-  if (env_.member_state() != MemberState::quarantined || !may_start_without_quorum(self_, answers))
+  if (newest.revision > self_.binding.revision) co_return take_newer_list(newest);
+  if (env_.member_state() != MemberState::quarantined ||
+      !may_start_without_quorum(self_, answers, /*is_slow=*/age() >= kGrace))
     co_return;
   if (!is_only_voter(self_)) co_return start_member();
   if (without_witness(self_, answers, witnesses()).empty()) co_await start_only_voter();
+}
+
+/// A quarantined member that last knew itself as the only voter would elect itself, whatever the
+/// others' logs hold. So it is given up, provided that they have a quorum without it.
+void LedgerAgent::take_newer_list(const LedgerBinding& newer) {
+  const auto voters = std::ranges::count(newer.members, false, &EtcdMember::learner);
+  if (env_.member_state() == MemberState::quarantined && is_only_voter(self_) && voters >= 3)
+    env_.erase_member();
+  bind(newer);
 }
 
 /// The hosts that a quarantined member must hear from if it is the only voter. Its disk may be old,
@@ -459,6 +469,8 @@ Task<> LedgerAgent::follow_ledger() {
 }
 
 void LedgerAgent::apply_status(const StatusReading& reading) {
+  // A member with a damaged database may answer with a list from before this host's member joined.
+  if (reading.revision < self_.binding.revision && self_.binding.member_id != 0) return;
   const std::vector<EtcdMember>& members = reading.status.members;
   LedgerBinding binding{target().ledger, members, reading.revision, self_.binding.member_id};
   const auto own = std::ranges::find(members, options_.self, &EtcdMember::host);

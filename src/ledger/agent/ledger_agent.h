@@ -64,6 +64,7 @@ class LedgerAgent {
   Task<> create_if_all_are_empty();
   Task<> create(bool tentative, std::string record);
   Task<> help_ledger_back();
+  void take_newer_list(const LedgerBinding& newer);
   std::vector<std::string> witnesses() const;
   Task<> start_only_voter();
   bool is_held_by_another_store(uint64_t ledger);

@@ -195,7 +195,7 @@ bool is_only_voter(const LauncherStatus& self) {
 }
 
 bool may_start_without_quorum(const LauncherStatus& self,
-                              const std::vector<LauncherStatus>& answers) {
+                              const std::vector<LauncherStatus>& answers, bool is_slow) {
   const std::vector<EtcdMember>& members = self.binding.members;
   const auto own = std::ranges::find(members, self.binding.member_id, &EtcdMember::id);
   if (own == members.end()) return false;
@@ -212,6 +212,8 @@ bool may_start_without_quorum(const LauncherStatus& self,
         std::tie(peer->progress, peer->host) > std::tie(self.progress, self.host);
     ahead += runs || (peer->member == MemberState::quarantined && is_further);
   }
+  if (is_slow && voters == std::ssize(members))
+    ahead -= std::max(0, silence_allowed(voters) - silent);
   // A learner may have been promoted since the list was made. So the limit on silent hosts must
   // hold both with and without counting learners as voters.
   return silent_voters <= silence_allowed(voters) &&

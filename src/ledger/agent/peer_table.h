@@ -90,9 +90,13 @@ bool is_only_voter(const LauncherStatus& self);
 /// every one of its votes to elect a leader, and the member with the best log votes only for a log
 /// that is as good.
 ///
+/// One of that bare quorum may be unable to reach the others. So if the start `is_slow`, one more
+/// member starts for each host that could have been silent and is not. That is as safe, since a
+/// silent host's member may be running too.
+///
 /// Neither rule helps a ledger's only voter. `LedgerAgent::start_only_voter` has a third for that.
 bool may_start_without_quorum(const LauncherStatus& self,
-                              const std::vector<LauncherStatus>& answers);
+                              const std::vector<LauncherStatus>& answers, bool is_slow);
 
 /// Null if that host is not among them.
 const LauncherStatus* find_host(const std::vector<LauncherStatus>& answers,

@@ -118,6 +118,23 @@ class Faults {
     rebuild_after_a_blackout();
   }
 
+  /// The restored member's list has no other voter, and the others must not believe that.
+  void start_on_two_hosts_grow_and_restore_the_first() {
+    options_.listed = {machines_[0], machines_[1]};
+    launch(options_.listed, 100ms);
+    goes_on();
+    const Folder snapshot = folder(machines_[0]);
+    crash(machines_);
+    options_.listed = machines_;
+    become_whole();
+    crash(machines_);
+    folder(machines_[0]) = snapshot;
+    for (const std::string& host : machines_) {
+      hosts_.launch(host, options_);
+      wait(4s);
+    }
+  }
+
   // ---- Faults that need nobody's help
 
   void crash_some() {
@@ -381,6 +398,14 @@ class Faults {
     goes_on();
   }
 
+  void reboot_with_a_voter_cut_off() {
+    const std::string host = random_.pick(voters());
+    crash(machines_);
+    hosts_.at(host).is_cut_from_etcd = true;
+    launch(machines_, 1s);
+    goes_on();
+  }
+
   /// One host starts the next job, on the other store, before the others hear that this one is
   /// over.
   void run_another_job() {
@@ -573,12 +598,14 @@ class Faults {
   };
 #define EA_FAULT(name, fewest_machines) \
   Kind { #name, &Faults::name, fewest_machines }
-  static constexpr std::array kStarts = {EA_FAULT(start_with_late_hosts, 2),
-                                         EA_FAULT(start_with_a_power_failure, 2),
-                                         EA_FAULT(start_with_a_crash_of_a_new_learner, 3),
-                                         EA_FAULT(start_with_a_slow_learner_and_pause_two, 5),
-                                         EA_FAULT(start_with_new_and_two_creators, 3),
-                                         EA_FAULT(start_on_two_hosts_and_restore_the_voter, 3)};
+  static constexpr std::array kStarts = {
+      EA_FAULT(start_with_late_hosts, 2),
+      EA_FAULT(start_with_a_power_failure, 2),
+      EA_FAULT(start_with_a_crash_of_a_new_learner, 3),
+      EA_FAULT(start_with_a_slow_learner_and_pause_two, 5),
+      EA_FAULT(start_with_new_and_two_creators, 3),
+      EA_FAULT(start_on_two_hosts_and_restore_the_voter, 3),
+      EA_FAULT(start_on_two_hosts_grow_and_restore_the_first, 3)};
   static constexpr std::array kKinds = {EA_FAULT(crash_some, 2),
                                         EA_FAULT(crash_one_for_long, 3),
                                         EA_FAULT(pause_some, 2),
@@ -600,6 +627,7 @@ class Faults {
                                         EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
                                         EA_FAULT(stop_and_start_again, 2),
                                         EA_FAULT(start_again_without_a_voter, 3),
+                                        EA_FAULT(reboot_with_a_voter_cut_off, 4),
                                         EA_FAULT(run_another_job, 2),
                                         EA_FAULT(overlap_with_another_job, 4),
                                         EA_FAULT(start_with_most_folders_empty, 3),

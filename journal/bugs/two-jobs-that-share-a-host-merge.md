@@ -1,0 +1,16 @@
+# Two jobs whose hosts overlapped became one
+
+**How it showed.** The empty hosts of a second job joined the ledger of a first, which they found on a host in both lists. Both jobs printed one wrong
+answer, with exit code 0.
+
+**Cause.** A launcher took the ledger of any launcher that had the secret.
+
+**Fix.** Launchers show their program, their set of hosts and their `--dir` (`JobIdentity`). One that differs in two of the three is of another job:
+it is no source of a ledger, no spare and no part of a rebuild, and the error names it. One difference alone does not tell, because a host may be
+added with a longer list, or have its disk elsewhere. A `--dir` differs if it lacks the ending that the job's other folders share.
+
+**Test.** `test_a_job_does_not_join_another_that_has_one_of_its_hosts` in `tests/cluster/test_other_stores.py`, and the fault
+`overlap_with_another_job` of `simulate_launchers`.
+
+**Cost.** Protocol: the launchers' status has new fields, so launchers of different versions take each other for silent. An empty host can't be added
+with both another `--hosts` and another `--dir` than the job's.

@@ -41,6 +41,8 @@ struct DiskRequest {
   Buffer buffer;
   /// If set, a read is of this file, and not of `file`.
   std::shared_ptr<const ForeignFile> foreign_file;
+  /// Space for blocks is refused well before the file system is full: see base/free_space.h.
+  bool is_for_blocks = false;
 };
 
 /// Requests run concurrently, and end in any order, or never. After a power loss, any sector of a

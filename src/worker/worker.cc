@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/free_space.h"
 #include "ledger/record/transitions.h"
 
 namespace epocharray {
@@ -150,7 +151,15 @@ Task<> Worker::roll_back(Cause cause) {
     co_await view_change.wait();
   }
   co_await durable_state_->store().quiesce();
-  set_abort_cause(durable_state_->reconcile(ledger_.record()));
+  const bool has_commit = durable_state_->reconcile(ledger_.record());
+  if (has_commit && !last_cause(ledger_.record()).value_or(Cause()).worth_retrying()) {
+    // No retry will reuse the epoch's space, and the program may exit once it has the cause. The
+    // wait is bounded, because the program may also go on, and the view change would not wait.
+    TaskGroup releasing(context_.loop);
+    releasing.spawn(durable_state_->store().give_back_space());
+    co_await releasing.wait_for(Duration(context_.settings.failure_timeout) / 4);
+  }
+  set_abort_cause(has_commit);
 }
 
 /// The wait is bounded, since a machine that has just died accepts no bytes. A worker that misses
@@ -313,6 +322,9 @@ std::optional<Cause> Worker::obstacle() const {
     return Cause{ErrorKind::data_unavailable, generation_state_->obstacle()};
   }
   if (ledger_.trouble().empty()) return std::nullopt;
+  if (tells_of_full_disk(ledger_.trouble())) {
+    return Cause{ErrorKind::out_of_disk, "the ledger is out of disk: " + ledger_.trouble()};
+  }
   return Cause{ErrorKind::fenced, fmt::format("worker {} can't reach the ledger: {}",
                                               context_.settings.name, ledger_.trouble())};
 }

@@ -76,6 +76,7 @@ Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata
   metadata_ = std::move(metadata);
   metadata_.set_ledger(copy_for_disk(record, context_.settings.machine));
   is_ledger_copy_durable_ = true;
+  has_inherited_space_ = false;
   co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),
                                     wire::last_commit(record), metadata_.snapshot());
 }
@@ -88,6 +89,11 @@ Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {
   metadata_.set_ledger(std::move(copy));
   co_await store_->replace_snapshot(metadata_.snapshot());
   is_ledger_copy_durable_ = true;
+}
+
+Task<> DurableState::give_back_inherited_space() {
+  if (has_inherited_space_) co_await store_->give_back_space();
+  has_inherited_space_ = false;
 }
 
 Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,

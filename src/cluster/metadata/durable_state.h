@@ -27,6 +27,9 @@ class DurableState {
   /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
   /// After a reopening, this is what moves the disk to the new incarnation.
   Task<> copy_ledger(const wire::LedgerRecord& record);
+  /// For a disk at the last commit: frees what an earlier process left unused. That is the space of
+  /// its last epoch, and holes that would otherwise be filled without a look at the free space.
+  Task<> give_back_inherited_space();
 
   Task<> prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                  std::vector<ExtentId> dropped);
@@ -52,6 +55,7 @@ class DurableState {
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
   bool is_confirmed_ = false;
+  bool has_inherited_space_ = true;
   bool is_ledger_copy_durable_ = true;
 };
 

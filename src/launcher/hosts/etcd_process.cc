@@ -9,6 +9,7 @@
 #include <csignal>
 #include <set>
 
+#include "base/free_space.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/job_options.h"
 #include "monitoring/display/console.h"
@@ -24,6 +25,9 @@ using namespace std::chrono_literals;
 constexpr const char* kClientSocket = "client:0";
 constexpr const char* kPeerSocket = "peer:0";
 constexpr const char* kProgressFile = "progress";
+/// etcd sets aside 64 MB for its next log, in 0.tmp and 1.tmp by turns, and always starts with
+/// 0.tmp. On a full disk it needs the space of the other one for that.
+constexpr const char* kSpareLogFile = "member/wal/1.tmp";
 
 constexpr Duration kRestartDelay = 1s;
 /// The rollback mark is advanced this often, so a rollback by less than this goes unnoticed.
@@ -172,6 +176,7 @@ Task<> EtcdProcess::run_once() {
   write_file(folder_ / "cert.pem", credentials_.certificate, Durability::cached);
   write_file(folder_ / "key.pem", credentials_.key, Durability::cached);
   remove_sockets(folder_);
+  fs::remove(folder_ / kSpareLogFile);
   std::string fatal_line;
   const Process::OnLine keep_fatal_line = [&](std::string_view line) {
     if (is_fatal_line(line)) fatal_line = fmt::format(": {}", line);
@@ -194,8 +199,8 @@ Task<> EtcdProcess::run_once() {
                          "this host's member of the ledger " + exit.describe() + fatal_line);
   if (exit.signal != SIGKILL) is_failing_ = true;
   // etcd reports a damaged database by exiting with an error. If it were restarted, it would index
-  // what is left of the database, and answer from that.
-  has_crashed_ = healthy_process_runs_ && exit.code != 0;
+  // what is left of the database, and answer from that. A full disk damages nothing.
+  has_crashed_ = healthy_process_runs_ && exit.code != 0 && !tells_of_full_disk(fatal_line);
 }
 
 /// Keeps the mark fresh. If the folder is lost, it kills the member, which would otherwise go on

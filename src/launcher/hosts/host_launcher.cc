@@ -31,6 +31,8 @@ constexpr std::ptrdiff_t kLingerBatch = 128;
 constexpr Duration kLingerPoll = 100ms;
 /// How long a launcher lingers beyond the time after which other launchers stop their stragglers.
 constexpr Duration kLingerMargin = 5s;
+constexpr const char* kFullDiskAdvice =
+    "This host is out of disk: free some megabytes on the file system of --dir, and try again";
 
 /// The size and the beginning of the file that `word` names, if there is one.
 std::string sample_of_file(const std::string& word) {
@@ -122,7 +124,7 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .start_timeout = options.worker.start_timeout,
       .unavailable_timeout = options.worker.unavailable_timeout,
       .new_advice = new_store_advice(options),
-      .rebuild_advice = rebuild_advice(options),
+      .rebuild_advice = folder.is_disk_full() ? kFullDiskAdvice : rebuild_advice(options),
       .move_aside_command = move_aside_command(folder.path()),
       .open_ports_command = fmt::format(
           "firewall-cmd --add-port={0}-{1}/tcp && firewall-cmd --permanent --add-port={0}-{1}/tcp",

@@ -137,6 +137,7 @@ bool is_a_hosts_part(const fs::path& folder) {
 StoreFolder::StoreFolder(const fs::path& path)
     : temporary_(path.empty()), path_(temporary_ ? make_temporary_folder() : prepare_folder(path)) {
   lock(std::chrono::seconds(5));
+  reserve_.emplace(path_);
 }
 
 void StoreFolder::lock(std::chrono::seconds timeout) const {
@@ -164,6 +165,7 @@ void StoreFolder::restore_own_files() const {
   try {
     make_private_folder(path_);
     lock(std::chrono::seconds(0));
+    reserve_->adjust();
     if (read_file(path_ / kShapeFile).value_or("").empty() && !shape_text_.empty()) {
       replace_file(path_ / kShapeFile, shape_text_, Durability::synced);
     }
@@ -235,7 +237,7 @@ bool has_had_a_launcher(const fs::path& folder) {
 }
 
 bool is_a_stores_name(const std::string& name) {
-  const std::array beginnings{kShapeFile, kLockFile, monitoring::kStatusFile, "ledger", "etcd",
+  const std::array beginnings{kShapeFile, "launcher.", monitoring::kStatusFile, "ledger", "etcd",
                               "machine-", "worker-"};
   return std::ranges::any_of(beginnings, [&](const char* each) { return name.starts_with(each); });
 }

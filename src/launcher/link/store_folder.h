@@ -2,6 +2,7 @@
 //
 //     shape.json             which pretend machine each worker is on
 //     status.json            what the latest job is doing, or how it ended
+//     launcher.reserve       space for the ledger, should other programs fill the disk
 //     ledger/                outside every machine, so that losing one never loses it
 //     machine-2/worker-5/    one worker's data
 #pragma once
@@ -12,6 +13,7 @@
 
 #include "base/files.h"
 #include "launcher/link/job_options.h"
+#include "launcher/link/reserve.h"
 
 namespace epocharray {
 
@@ -37,9 +39,11 @@ class StoreFolder {
   /// fewer workers or machines than the store has, since some data would be missing.
   std::vector<int> choose_shape(const JobOptions& options) const;
 
-  /// Makes the folder, its lock and its shape again if someone has removed them. Throws UsageError
-  /// if another job has taken the folder meanwhile.
+  /// Makes the folder, its lock and its shape again if someone has removed them, and adjusts the
+  /// reserve. Throws UsageError if another job has taken the folder meanwhile.
   void restore_own_files() const;
+  /// Whether the ledger is short of room, even after a draw on the reserve.
+  bool is_disk_full() const { return reserve_->is_disk_full(); }
 
  private:
   void lock(std::chrono::seconds timeout) const;
@@ -51,6 +55,7 @@ class StoreFolder {
   mutable Descriptor folder_lock_;
   mutable Descriptor lock_;
   mutable std::string shape_text_;
+  mutable std::optional<Reserve> reserve_;  ///< Once the folder is locked.
 };
 
 /// Detects that the ledger of a store on one host has been removed or replaced while a job runs.

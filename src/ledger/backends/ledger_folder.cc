@@ -24,8 +24,6 @@ constexpr std::string_view kRecord = "record";
 constexpr std::string_view kFormat = "epocharray ledger 1";
 /// A listing can miss a head that is being renamed, but not this often in a row.
 constexpr int kMaxTries = 1000;
-/// A page for the registration of each of a hundred workers, and a few records.
-constexpr size_t kReserveBytes = 512 << 10;
 
 std::string header_for(std::string_view bytes) {
   return fmt::format("{} {:08x}\n", kFormat, checksum(std::as_bytes(std::span(bytes))));
@@ -118,12 +116,9 @@ class EmbeddedLedger final : public Ledger {
   }
 
   template <class Result, class Work>
-  Result catching(Work& work) const {
+  static Result catching(Work& work) {
     try {
       return work();
-    } catch (const std::system_error& error) {
-      if (error.code() == std::errc::no_space_on_device) folder_.release_reserve();
-      return {.error = error.what()};
     } catch (const std::exception& error) {
       return {.error = error.what()};
     }
@@ -132,7 +127,6 @@ class EmbeddedLedger final : public Ledger {
   void tidy() {
     try {
       folder_.tidy();
-      folder_.keep_reserve();
     } catch (const std::system_error&) {
       // These files are removed after the next swap.
     }
@@ -149,9 +143,7 @@ class EmbeddedLedger final : public Ledger {
 }  // namespace
 
 LedgerFolder::LedgerFolder(const fs::path& folder)
-    : records_(folder / "record"),
-      registrations_(folder / "notices"),
-      reserve_(folder / "reserve") {}
+    : records_(folder / "record"), registrations_(folder / "notices") {}
 
 Ledger::Reading LedgerFolder::read(Ledger::Version known) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
@@ -197,17 +189,9 @@ void LedgerFolder::tidy() {
 }
 
 void LedgerFolder::erase() const {
-  release_reserve();
   erase_folder(registrations_);
   erase_folder(records_);
 }
-
-void LedgerFolder::keep_reserve() const {
-  if (fs::exists(reserve_) || fs::space(records_).available < 4 * kReserveBytes) return;
-  replace_file(reserve_, std::string(kReserveBytes, '\0'), Durability::cached);
-}
-
-void LedgerFolder::release_reserve() const noexcept { unlink(reserve_.c_str()); }
 
 void LedgerFolder::post(std::string_view name, std::string_view value) {
   make_private_folder(registrations_);

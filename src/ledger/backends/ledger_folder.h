@@ -3,7 +3,6 @@
 //     record/head-7-93f0     empty; its name says which record is in force
 //     record/record-7-93f0   version 7, with a checksum; the suffix is its writer's random number
 //     notices/NAME           one registration, with a checksum
-//     reserve                space to give up when the file system is full
 //
 // A swap makes its record durable, and then renames the head that it read. If several swaps race,
 // only one finds that head still there. No head's name ever recurs, so a writer can't win after a
@@ -33,12 +32,6 @@ class LedgerFolder {
   /// Removes the ledger's own files, and no others. Nobody may be using it.
   void erase() const;
 
-  /// On a full file system the ledger must still record that an array is dropped. So it keeps some
-  /// space in reserve while there is plenty, and releases it after a call has failed for lack of
-  /// space.
-  void keep_reserve() const;
-  void release_reserve() const noexcept;
-
   void post(std::string_view name, std::string_view value);
   std::vector<std::string> registrations() const;
 
@@ -59,7 +52,6 @@ class LedgerFolder {
 
   const std::filesystem::path records_;
   const std::filesystem::path registrations_;
-  const std::filesystem::path reserve_;
   mutable std::mutex mutex_;
   std::optional<Name> last_head_;
 };

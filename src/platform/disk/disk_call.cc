@@ -6,6 +6,8 @@
 
 #include <cstring>
 
+#include "base/free_space.h"
+
 namespace epocharray {
 namespace {
 
@@ -55,6 +57,13 @@ int leave_page_cache(const DiskCall& call) {
   return 0;
 }
 
+bool has_room_for(const DiskCall& call) {
+  const std::optional<FreeSpace> space = free_space_at(call.descriptor);
+  if (!space) return true;
+  return call.is_for_blocks ? space->has_room_for_blocks(call.bytes)
+                            : space->has_room_for_metadata(call.bytes);
+}
+
 int allocate(int descriptor, off_t offset, off_t bytes) {
   if (fallocate(descriptor, 0, offset, bytes) == 0) return 0;
   if (errno != EOPNOTSUPP) return -1;
@@ -75,7 +84,9 @@ int system_call(const DiskCall& call) {
     case Kind::sync:
       return fdatasync(call.descriptor);
     case Kind::allocate:
-      return allocate(call.descriptor, offset, bytes);
+      if (has_room_for(call)) return allocate(call.descriptor, offset, bytes);
+      errno = ENOSPC;
+      return -1;
     case Kind::release:
       return fallocate(call.descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
     case Kind::truncate:

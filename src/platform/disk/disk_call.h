@@ -23,6 +23,7 @@ struct DiskCall {
   DiskRequest::Kind kind{};
   int descriptor = -1;
   bool is_direct = true;  ///< If not, its pages are dropped from the page cache afterwards.
+  bool is_for_blocks = false;
   uint64_t offset = 0;
   uint64_t bytes = 0;
   std::vector<iovec> pieces;  ///< Of a read or write.

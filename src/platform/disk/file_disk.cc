@@ -187,6 +187,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     MergedCall& call = add_call(request.kind);
     call.descriptor = file_of(request).descriptor.get();
     call.is_direct = file_of(request).is_direct;
+    call.is_for_blocks = request.is_for_blocks;
     call.offset = request.offset;
     call.bytes = request.bytes;
     return call;

@@ -25,7 +25,10 @@ struct Quota {
     return OutOfDisk(fmt::format(
         "worker {} is out of disk: it needs at least {} bytes, but {} {} bytes (--disk)",
         worker_name, need_bytes,
-        is_quota ? "its quota is" : "its file system is full, short of its quota of", limit_bytes));
+        is_quota
+            ? "its quota is"
+            : "its file system is full (apart from room for the ledger), short of its quota of",
+        limit_bytes));
   }
 };
 

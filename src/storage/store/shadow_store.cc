@@ -318,6 +318,13 @@ void ShadowStore::rollback() {
   if (was_prepared) recorder_.record_outcome_soon();
 }
 
+Task<> ShadowStore::give_back_space() {
+  if (!damage_.empty() || is_suspect()) co_return;
+  co_await record_commit();  // That frees the retired slots.
+  co_await slots_.quiet();
+  co_await slots_.release_unused(quota_.slot_bytes);
+}
+
 void ShadowStore::forget_attempt() {
   for_each_slot(restored_, [this](Slot slot) { slots_.free(slot); });
   restored_.clear();

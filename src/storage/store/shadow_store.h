@@ -53,6 +53,7 @@ class ShadowStore final : public Store {
   void commit() override;
   Task<> record_commit() override { return recorder_.record_outcome_and_wait(); }
   void rollback() override;
+  Task<> give_back_space() override;
   Task<ManifestCheck> check_manifest_record() override { return recorder_.check_next_record(); }
   bool wants_checkpoint() const override;
   void checkpoint(std::string snapshot) override;

@@ -26,7 +26,9 @@ constexpr auto kLargeReleaseDelay = std::chrono::seconds(5);
 constexpr uint64_t kManifestBytesPerBlock = 64;
 
 DiskRequest request_for(DiskRequest::Kind kind, PageRun run) {
-  return {kind, kBlocksFile, run.first * kPageBytes, run.pages * kPageBytes};
+  DiskRequest request{kind, kBlocksFile, run.first * kPageBytes, run.pages * kPageBytes};
+  request.is_for_blocks = true;
+  return request;
 }
 
 }  // namespace

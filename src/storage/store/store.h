@@ -166,6 +166,9 @@ class Store {
   virtual Task<> record_commit() = 0;
   /// Forgets what is staged or prepared. Call `quiesce` first.
   virtual void rollback() = 0;
+  /// Returns all unused space to the file system. A damaged or suspect store keeps it, because it
+  /// may hold the last copy of some data.
+  virtual Task<> give_back_space() = 0;
 
   struct ManifestCheck {
     uint64_t bytes_read = 0;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+
+namespace epocharray {
+
+/// A file that holds some disk space for the ledger. Workers leave the ledger room, but other
+/// programs may not. Nothing here throws: without a reserve, a job fails only if the disk is full.
+///
+/// A launcher gives up half of the file, and only once. Whoever has filled the disk may still be
+/// writing and take that too, and the next command must find something left.
+class Reserve {
+ public:
+  /// Makes no file yet, but draws on one if the disk is full.
+  explicit Reserve(const std::filesystem::path& folder);
+
+  /// Call it often. Draws on the file if the disk is full, and fills it up if there is room.
+  void adjust();
+  bool is_disk_full() const;
+
+ private:
+  void draw_if_full();
+
+  std::filesystem::path file_;
+  bool has_drawn_ = false;
+};
+
+}  // namespace epocharray

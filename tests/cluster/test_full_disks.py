@@ -1,0 +1,147 @@
+"""Jobs that fill ext4 and XFS. On tmpfs an overwrite needs no room, which hides most of this."""
+import contextlib
+import os
+import subprocess
+
+import numpy as np
+import pytest
+
+from harness import EPOCHARRAY, allocated_bytes, wait_until
+
+MIB = 1 << 20
+FILE_SYSTEMS = ["ext4", "xfs"]
+FORMAT = {"ext4": ["mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=16"], "xfs": ["mkfs.xfs", "-q"]}
+OPTIONS = ["--cache", "32MiB", "--unavailable-timeout", 30]
+FEW_POINTS, TOO_MANY_POINTS = 200_000, 20_000_000
+
+
+@pytest.fixture
+def mount(folder):
+    """Name it before the fixtures that start processes, so that those end first."""
+    mounted = []
+
+    def mount_new(file_system, path):
+        image = folder / f"image-{len(mounted)}"
+        path.mkdir()
+        for command in (["truncate", "-s", "320M", image], [*FORMAT[file_system], image],
+                        ["mount", "-o", "loop", image, path]):
+            try:
+                subprocess.run(command, check=True, capture_output=True)
+            except (OSError, subprocess.CalledProcessError):
+                pytest.skip(f"{file_system} on a loop device needs root, its tools and the kernel")
+        mounted.append(path)
+        return path
+
+    yield mount_new
+    for path in mounted:
+        wait_until(lambda: subprocess.run(["umount", path]).returncode == 0, f"{path} to be free")
+
+
+def free_bytes(disk):
+    status = os.statvfs(disk)
+    return status.f_bavail * status.f_frsize
+
+
+def fill(disk, name="filler", leaving=0):
+    """As another program would. With nothing to leave, it also takes the last crumbs."""
+    with (disk / name).open("ab", buffering=0) as filler, contextlib.suppress(OSError):
+        os.posix_fallocate(filler.fileno(), 0, max(1, free_bytes(disk) - max(leaving, MIB)))
+        while not leaving:
+            filler.write(bytes(4096))
+    os.sync()
+
+
+def generate(name, points):
+    return "generate", "uniform", "-n", points, "--array", name
+
+
+def blocks_bytes(disk):
+    return allocated_bytes(disk.rglob("blocks"))
+
+
+class OneHost:
+    def __init__(self, start, disk):
+        self._start, self.disks, self._store = start, [disk], disk / "store"
+
+    def run(self, *command, options=()):
+        job = self._start("run", "--dir", self._store, "--workers", 4, "--machines", 2, *OPTIONS,
+                          *options, "--", EPOCHARRAY, *command)
+        job.wait()
+        return [job]
+
+
+class SeveralHosts:
+    def __init__(self, hosts, disks):
+        self._hosts, self.disks = hosts, disks
+
+    def run(self, *command, options=()):
+        jobs = [self._hosts.launch(host, *OPTIONS, *options, "--", EPOCHARRAY, *command)
+                for host in range(len(self.disks))]
+        for job in jobs:
+            job.wait()
+        return jobs
+
+
+@pytest.fixture(params=[(kind, hosts) for kind in FILE_SYSTEMS for hosts in (1, 3)],
+                ids=lambda param: "{}-{}".format(*param))
+def cluster(request, mount, start, folder):
+    """A store with the arrays 'kept' and 'scratch'."""
+    file_system, count = request.param
+    if count == 1:
+        made = OneHost(start, mount(file_system, folder / "disk"))
+    else:
+        hosts = request.getfixturevalue("make_hosts")(count)
+        made = SeveralHosts(hosts, [mount(file_system, hosts.folder(host)) for host in range(count)])
+    for name in "kept", "scratch":
+        succeeds(made.run(*generate(name, FEW_POINTS)))
+    return made
+
+
+def succeeds(jobs):
+    return "".join(job.succeeds().stdout for job in jobs)
+
+
+def check_out_of_disk(jobs):
+    for job in jobs:
+        assert job.wait() != 0 and "out of disk" in job.cause
+        assert "--rebuild-ledger" not in job.stderr
+
+
+def check_store_can_be_managed(cluster, folder):
+    assert "scratch" in succeeds(cluster.run("ls"))
+    succeeds(cluster.run("export", "kept", folder / "kept.npy"))
+    assert (np.load(folder / "kept.npy")["id"] == np.arange(FEW_POINTS)).all()
+    succeeds(cluster.run("drop", "scratch"))
+    assert "intact on two machines" in succeeds(cluster.run("verify"))
+
+
+def test_a_job_that_fills_the_disks_leaves_room_for_the_ledger(cluster, folder):
+    before = sum(map(blocks_bytes, cluster.disks))
+    for disk in cluster.disks:
+        fill(disk, leaving=40 * MIB)
+    # The second job finds holes in its files, and must not fill those to the last block either.
+    for options in [], ["--resume"]:
+        check_out_of_disk(cluster.run(*generate("big", TOO_MANY_POINTS), options=options))
+    check_store_can_be_managed(cluster, folder)
+    assert sum(map(blocks_bytes, cluster.disks)) < before
+
+
+def test_a_store_can_be_managed_after_others_have_filled_the_disks(cluster, folder):
+    for disk in cluster.disks:
+        fill(disk)
+    check_out_of_disk(cluster.run(*generate("more", FEW_POINTS)))
+    for disk in cluster.disks:
+        fill(disk, "second filler")
+    check_store_can_be_managed(cluster, folder)
+    for disk in cluster.disks:
+        (disk / "filler").unlink()
+    succeeds(cluster.run(*generate("more", FEW_POINTS)))
+
+
+def test_a_ledger_without_any_room_is_not_taken_for_lost(mount, start, folder):
+    cluster = OneHost(start, mount("ext4", folder / "disk"))
+    succeeds(cluster.run(*generate("kept", 1000)))
+    for reserve in cluster.disks[0].rglob("*reserve"):
+        reserve.unlink()
+    fill(cluster.disks[0])
+    check_out_of_disk([start("drop", "kept", "--dir", folder / "disk/store", "--unavailable-timeout", 1)])

@@ -22,6 +22,8 @@ struct ArrayInfo {
   /// The record's type as NumPy spells it: "<f8", "(3,)<f4", "[('id', '<u8'), ...]". An empty type
   /// means opaque bytes, and matches every type of the same size.
   std::string type;
+
+  bool operator==(const ArrayInfo&) const = default;
 };
 
 /// What a prefetch prepares for.

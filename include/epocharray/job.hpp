@@ -183,14 +183,19 @@ class Job : public Accumulating {
   ~Job();
   /// Collective. Goes on serving the other workers' requests until all have called it. Writes since
   /// the last sync are dropped.
-  void leave();
+  ///
+  /// A program that has done nothing but change the catalogue, with no sync or phase, saves those
+  /// changes here. A caller that can't tell whether the program has succeeded passes false: they
+  /// are then saved only if they drop and resize nothing.
+  void leave(bool saves_drops = true);
   /// Ends the job as failed: the other workers get JobFailed, and the launcher names `cause`.
   void fail(const std::string& cause);
 
   /// For an interactive prompt or a notebook. Call it straight after `join`. It lifts the rules
   /// that exist for replays: arrays may then be used between phases, and phases may be mixed with
-  /// `sync`. A write between phases is committed by the next phase or sync. Throws UsageError if
-  /// the job has a launcher, because such a job may have to replay.
+  /// `sync`. A write, an attribute or a change of the catalogue between phases is committed by the
+  /// next sync, or before the next phase begins, and so outlasts a phase that fails. Throws
+  /// UsageError if the job has a launcher, because such a job may have to replay.
   void make_interactive();
 
   // ---- The catalogue: the store's arrays and attributes
@@ -198,9 +203,15 @@ class Job : public Accumulating {
   /// Collective. Opens the array, or creates it full of zeros. An existing array must have the same
   /// size, record size and type.
   ///
-  /// Inside a phase, or once the program has called `sync` or `recover`, a change of the catalogue
-  /// (create, resize, drop) commits and rolls back with the epoch. Anywhere else the change is a
-  /// small phase of its own, and so costs a sync.
+  /// A change of the catalogue (create, resize, drop) commits and rolls back with the epoch. Only
+  /// outside the phases of a program that uses phases is it a small phase of its own, and so costs
+  /// a sync.
+  ///
+  /// The changes before a program's first write, contribution, phase, `sync` or `recover` are its
+  /// *setup*. They are saved when the first phase begins, or with the first sync. Until then they
+  /// are kept through the loss of a machine, and afterwards a replay passes over them. So a program
+  /// that calls `sync` itself, and whose steps begin with a change, must call `recover` before the
+  /// first step.
   RawArray array(const ArrayInfo& info);
   template <class T>
   Array<T> array(std::string name, std::uint64_t size) {

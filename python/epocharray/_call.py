@@ -12,7 +12,7 @@ import numpy as np
 from . import _command, _tables
 from .array import Array
 from .errors import UsageError
-from .job import Job, join
+from .job import Job, _is_at_prompt, join
 from .phase import Phase
 
 # The options that may be astropy Quantities: lengths, and others with their powers of length,
@@ -72,8 +72,11 @@ class Call(contextlib.ExitStack):
             with _ending_at_ctrl_c(self.job):
                 from . import _science  # Only now, since it loads HDF5 and CFITSIO.
                 run: Callable[..., dict[str, Any]] = getattr(_science, self.command)
-                return run(self.job._job, {**self.options, **callbacks, "explain": self._say,
-                                           "is_array": not _is_file(self.output)})
+                figures = run(self.job._job, {**self.options, **callbacks, "explain": self._say,
+                                              "is_array": not _is_file(self.output)})
+                if _is_at_prompt():  # Or the call's last drops would wait for the user's next sync.
+                    self.job.sync()
+                return figures
 
     def result(self, part: str = "") -> Any:
         """None if the output went to a file of the caller's."""

@@ -1,6 +1,6 @@
 """Small named values that are saved with the store."""
 import json
-from typing import Any, Callable, Iterator, MutableMapping
+from typing import Any, Iterator, MutableMapping
 
 from . import _native
 
@@ -11,8 +11,8 @@ class Attributes(MutableMapping[str, Any]):
     Workers that set the same attribute in one epoch must agree.
     """
 
-    def __init__(self, native: _native.Job, on_change: Callable[[], None]) -> None:
-        self._native, self._on_change = native, on_change
+    def __init__(self, native: _native.Job) -> None:
+        self._native = native
 
     def __getitem__(self, name: str) -> Any:
         text = self._native.attribute(name)
@@ -41,7 +41,6 @@ class Attributes(MutableMapping[str, Any]):
 
     def _set(self, name: str, text: str) -> None:
         self._native.set_attribute(name, text)
-        self._on_change()
 
 
 def _from_numpy(value: Any) -> Any:

@@ -96,9 +96,15 @@ class Job(Reductions):
         return Array(native, row)
 
     def __getitem__(self, name: str) -> Array:
-        if name not in self:
-            raise KeyError(name)
-        return self.open(name)
+        try:
+            return self.open(name)
+        except (UsageError, TypeError):
+            if name in self:
+                raise
+        raise KeyError(name)
+
+    def __contains__(self, name: object) -> bool:
+        return isinstance(name, str) and self._job.exists(name)
 
     def __iter__(self) -> Iterator[str]:
         """The names of the store's arrays."""
@@ -114,12 +120,9 @@ class Job(Reductions):
             body(Phase(self._job, native))
             _views.release_for_sync()
 
-        if self._has_contributed and not _is_at_prompt():
-            raise UsageError("a reduction or attribute was given outside a phase")
-        try:
-            return Results(self._job.phase(name, attempt))
-        finally:
-            self._has_contributed = False
+        if _is_at_prompt():  # A sync may come before the phase.
+            _views.release_for_sync()
+        return Results(self._job.phase(name, attempt))
 
     def loop(self, name: str, state: State, goes_on: Callable[[State], object],
              step: Callable[[State], State]) -> State:
@@ -138,8 +141,6 @@ class Job(Reductions):
             state = step(state)
             _views.release_for_sync()
 
-        if self._has_contributed:
-            raise UsageError("a reduction or attribute was given outside a phase")
         _views.release_for_sync()
         self._job.loop(name, lambda: pickle.dumps(state), restore, lambda: bool(goes_on(state)),
                        advance)

@@ -51,8 +51,7 @@ class Reductions:
 
     def __init__(self, native: _native.Job) -> None:
         self._job = native
-        self._has_contributed = False
-        self.attrs = Attributes(native, self._note_contribution)
+        self.attrs = Attributes(native)
 
     def sum(self, name: str, value: ArrayLike) -> None:
         self._reduce(name, _native.Reduce.sum, value)
@@ -66,7 +65,6 @@ class Reductions:
     def gather(self, name: str, key: int, value: object) -> None:
         """Collects whatever can be pickled, in the order of the keys."""
         self._job.gather(name, key, pickle.dumps(value))
-        self._note_contribution()
 
     def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
         """Collective, and a barrier. Until the sync, every worker may add to any row of the array,
@@ -78,7 +76,6 @@ class Reductions:
             raise ValueError(f"the operator must be 'sum', 'min' or 'max', not {operator!r}")
         native = self._job.accumulate(array._native, getattr(_native.Reduce, operator),
                                       array.dtype.str)
-        self._note_contribution()
         return Accumulator(native, array)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
@@ -92,10 +89,6 @@ class Reductions:
             self._job.reduce_integers(name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
-        self._note_contribution()
-
-    def _note_contribution(self) -> None:
-        self._has_contributed = True
 
 
 class Phase(Reductions):

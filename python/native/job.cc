@@ -143,6 +143,8 @@ void bind_catalogue(py::class_<Session, SessionPtr>& job) {
            [](const SessionPtr& self, const std::string& name) {
              return ArrayHandle{self, self->job()->open(name)};
            })
+      .def("exists",
+           [](const Session& self, const std::string& name) { return self.job()->exists(name); })
       .def("array_names",
            [](const Session& self) {
              std::vector<std::string> names;

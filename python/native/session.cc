@@ -36,9 +36,11 @@ std::shared_ptr<Job> Session::job() const {
   return job_;
 }
 
+/// Python does not tell `atexit` its exit code, so the program may be leaving because it has
+/// failed.
 void Session::leave() {
   if (!is_open()) return;
-  call([](Job& job) { job.leave(); });
+  call([](Job& job) { job.leave(/*saves_drops=*/false); });
   job_.reset();
 }
 

@@ -96,7 +96,7 @@ void detail::Accumulators::clear() {
 RawAccumulator Accumulating::accumulate(const RawArray& array, Reduce how,
                                         std::string_view element_type) const {
   detail::check_not_in_loop("accumulate");
-  return client_->accumulators().begin(detail::for_access(array.state_), how, element_type);
+  return client_->accumulators().begin(detail::for_writing(array.state_), how, element_type);
 }
 
 void RawAccumulator::add(std::span<const uint64_t> indices,

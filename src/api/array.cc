@@ -5,6 +5,17 @@ namespace epocharray {
 
 using detail::ArrayState;
 
+namespace {
+
+wire::Edit edit_of(const ArrayState& array, wire::Edit::Kind kind) {
+  wire::Edit edit;
+  edit.set_kind(kind);
+  *edit.mutable_array() = encode(array.info, array.id);
+  return edit;
+}
+
+}  // namespace
+
 const ArrayInfo& RawArray::info() const { return state_ ? state_->info : existing(state_).info; }
 uint64_t RawArray::records_per_block() const { return existing(state_).records_per_block; }
 uint64_t RawArray::records_per_extent() const { return records_per_block() * kExtentBlocks; }
@@ -46,19 +57,15 @@ Chunks RawArray::chunks(uint64_t records) const {
 void RawArray::resize(uint64_t records) const {
   const ArrayState& array = existing(state_);
   if (records == array.info.size) return;
-  wire::Edit edit;
-  edit.set_kind(records > array.info.size ? wire::Edit::GROW : wire::Edit::SHRINK);
-  *edit.mutable_array() = *array.client->catalogue().find(array.id);
+  wire::Edit edit =
+      edit_of(array, records > array.info.size ? wire::Edit::GROW : wire::Edit::SHRINK);
   edit.mutable_array()->set_size(records);
   array.client->edit(edit);
 }
 
 void RawArray::drop() const {
   const ArrayState& array = existing(state_);
-  wire::Edit edit;
-  edit.set_kind(wire::Edit::DROP);
-  *edit.mutable_array() = *array.client->catalogue().find(array.id);
-  array.client->edit(edit);
+  array.client->edit(edit_of(array, wire::Edit::DROP));
 }
 
 }  // namespace epocharray

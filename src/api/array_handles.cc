@@ -6,6 +6,16 @@ ArrayInfo info_of(const wire::Array& array) {
   return {array.name(), array.size(), array.record_bytes(), array.type()};
 }
 
+wire::Array encode(const ArrayInfo& info, ArrayId id) {
+  wire::Array array;
+  array.set_id(raw(id));
+  array.set_name(info.name);
+  array.set_size(info.size);
+  array.set_record_bytes(info.record_bytes);
+  array.set_type(info.type);
+  return array;
+}
+
 RawArray ArrayHandles::handle(const wire::Array& array) {
   for (const auto& handle : handles_) {
     auto state = handle.lock();

@@ -8,7 +8,7 @@
 namespace epocharray {
 
 /// Tracks the array handles that the program holds. It keeps their sizes up to date, and marks them
-/// when their array is gone. Only collective calls change it.
+/// when their array is gone. Use it on the loop.
 class ArrayHandles {
  public:
   ArrayHandles(detail::Client* client, uint32_t block_bytes)
@@ -29,5 +29,6 @@ class ArrayHandles {
 };
 
 ArrayInfo info_of(const wire::Array& array);
+wire::Array encode(const ArrayInfo& info, ArrayId id);
 
 }  // namespace epocharray

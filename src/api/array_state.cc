@@ -33,8 +33,13 @@ const ArrayState& existing(const std::shared_ptr<ArrayState>& state) {
 }
 
 const ArrayState& for_access(const std::shared_ptr<ArrayState>& state) {
-  const ArrayState& array = existing(state);
-  array.client->rules().begin_access();
+  existing(state).client->begin_access();
+  return existing(state);  // The program may have caught up with a commit that lacks the array.
+}
+
+const ArrayState& for_writing(const std::shared_ptr<ArrayState>& state) {
+  const ArrayState& array = for_access(state);
+  array.client->begin_change();
   return array;
 }
 

@@ -166,11 +166,11 @@ Checkout<const std::byte> RawArray::read(Range range) const {
 }
 
 Checkout<std::byte> RawArray::write(Range range) const {
-  return open_write(for_access(state_), range, Intent::write);
+  return open_write(for_writing(state_), range, Intent::write);
 }
 
 Checkout<std::byte> RawArray::overwrite(Range range) const {
-  Checkout<std::byte> checkout = open_write(for_access(state_), range, Intent::overwrite);
+  Checkout<std::byte> checkout = open_write(for_writing(state_), range, Intent::overwrite);
   fill_with_zeros(checkout);
   return checkout;
 }
@@ -180,11 +180,11 @@ std::vector<Checkout<const std::byte>> RawArray::read_batch(std::span<const Rang
 }
 
 std::vector<Checkout<std::byte>> RawArray::write_batch(std::span<const Range> ranges) const {
-  return open_writes(for_access(state_), ranges, Intent::write);
+  return open_writes(for_writing(state_), ranges, Intent::write);
 }
 
 std::vector<Checkout<std::byte>> RawArray::overwrite_batch(std::span<const Range> ranges) const {
-  auto checkouts = open_writes(for_access(state_), ranges, Intent::overwrite);
+  auto checkouts = open_writes(for_writing(state_), ranges, Intent::overwrite);
   std::ranges::for_each(checkouts, fill_with_zeros);
   return checkouts;
 }
@@ -203,11 +203,11 @@ void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
 }
 
 void RawArray::place(std::span<const Home> homes) const {
-  place_copy(for_access(state_), Copy::owner, homes);
+  place_copy(for_writing(state_), Copy::owner, homes);
 }
 
 void RawArray::place_backups(std::span<const Home> homes) const {
-  place_copy(for_access(state_), Copy::backup, homes);
+  place_copy(for_writing(state_), Copy::backup, homes);
 }
 
 bool RawArray::cached(uint64_t record) const {
@@ -226,7 +226,7 @@ bool RawArray::cached(uint64_t record) const {
 }
 
 void RawArray::discard(Range range) const {
-  const ArrayState& array = for_access(state_);
+  const ArrayState& array = for_writing(state_);
   array.client->runtime().in_attempt<void>(
       Use::writes, [&](Attempt& attempt) { return attempt.access().discard(array.id, range); });
 }

@@ -52,8 +52,10 @@ Client::Client(Settings settings, std::function<bool()> interrupted)
       replay_(runtime_.enter([this](Worker& worker) {
         return Replay(rank_info_.run, worker.metadata(),
                       [this](const Catalogue& catalogue) { handles_.update(catalogue); });
+      })),
+      setup_(runtime_.enter([this](Worker& worker) {
+        return Setup(replay_, worker.metadata(), rank_info_.run, epoch());
       })) {
-  catch_up_if_replayed();
   note_attempt(kNoPhase);
 }
 
@@ -61,8 +63,14 @@ void Client::note_attempt(std::string_view phase) {
   runtime_.record([&](Recorder& recorder) { recorder.begin(phase); });
 }
 
-void Client::choose(Style style, std::string_view call) {
-  if (rules_.choose(style, call)) catch_up_if_replayed();
+Epoch Client::epoch() const {
+  const std::lock_guard lock(rank_info_mutex_);
+  return rank_info_.stamp.epoch;
+}
+
+void Client::set_rank_info(Worker::RankInfo rank_info) {
+  const std::lock_guard lock(rank_info_mutex_);
+  rank_info_ = std::move(rank_info);
 }
 
 const Worker::RankInfo& Client::rank_info() {
@@ -71,18 +79,14 @@ const Worker::RankInfo& Client::rank_info() {
 }
 
 int Client::tell_rank() {
-  const int rank = rank_info().rank;
+  const int rank = ask(&Worker::RankInfo::rank);
   if (!rules_.is_in_phase()) told_rank_ = rank;
   return rank;
 }
 
-const Catalogue& Client::catalogue() {
-  runtime_.save_gate().before_looking_at_job();
-  return replay_.catalogue();
-}
-
 Contribution& Client::contribution() {
   rules_.check_contribution();
+  begin_change();
   runtime_.save_gate().before_contribution();
   return t_held_contribution != nullptr ? *t_held_contribution : contribution_;
 }
@@ -91,16 +95,39 @@ void Client::hold_contributions_in(Contribution* held) { t_held_contribution = h
 
 // ---- Phases
 
+void Client::begin_phases(std::string_view call) {
+  if (!rules_.choose(Style::phases, call)) return;
+  const auto setup = runtime_.enter([&](Worker& worker) {
+    if (setup_.is_behind()) setup_.catch_up(worker.metadata(), epoch());
+    replay_.freeze();
+    return replay_.take_deferred();
+  });
+  const Finally thaw([this] { runtime_.enter([this](Worker&) { replay_.thaw(); }); });
+  for (const wire::Edit& edit : setup) edit_in_small_phase(edit);
+}
+
+/// What an interactive program has done between phases must not share the fate of the next phase.
+/// Only its reductions wait for that phase, which has Results to put them in.
+void Client::save_interactive_epoch() {
+  if (!rules_.is_interactive() || !(rules_.has_changes() || has_unsaved_edits_)) return;
+  wire::Outcome attributes = contribution_.outcome(), reductions;
+  reductions.mutable_reductions()->Swap(attributes.mutable_reductions());
+  commit(std::move(attributes));
+  contribution_.clear();
+  contribution_.add(std::move(reductions));
+}
+
 Results Client::phase(std::string_view name, const std::function<void(Phase&)>& body) {
-  choose(Style::phases, "phase");
+  begin_phases("phase");
+  save_interactive_epoch();
   const Finally exit_phase([this] {
     rules_.exit_phase();
-    if (rules_.is_interactive()) contribution_.clear();
+    contribution_.clear();
   });
-  // In an interactive job, contributions made before the phase go into the first attempt's sync.
-  bool keeps_contribution = rules_.is_interactive();
+  const wire::Outcome given_before = contribution_.outcome();  // Only in an interactive job.
   return results_of(run_phase(name, [&] {
-    if (!std::exchange(keeps_contribution, false)) contribution_.clear();
+    contribution_.clear();
+    contribution_.add(given_before);
     rules_.enter_phase();
     Phase phase(this);
     body(phase);
@@ -120,7 +147,7 @@ Results Client::save_phase(std::string_view name, Reads reads) {
 /// on this worker may have been committed all the same.
 wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
   for (;;) {
-    replay_.count_failure_of([&] { rank_info_ = recover_or_retire(runtime_); });
+    replay_.count_failure_of([&] { set_rank_info(recover_or_retire(runtime_)); });
     failure_.reset();
     // An exception from `skip_if_saved` is not counted as a failed phase. If it were, it could be
     // mistaken for a failure that the saved run had at this place.
@@ -142,8 +169,8 @@ std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body
     for (const wire::Edit& edit : replay_.deferred()) edit_now(edit);
     return commit_phase(name, body());
   } catch (...) {
-    replay_.roll_back();
-    accumulators_.clear();
+    runtime_.enter([&](Worker&) { replay_.roll_back(); });
+    forget_epoch();
     if (!abort_for_current_exception(name)) throw;
   }
   return std::nullopt;
@@ -161,6 +188,8 @@ bool Client::abort_for_current_exception(std::string_view phase) {
   const Cause abort_cause = runtime_.wait([&](Worker& worker) { return worker.abort(cause); });
   if (abort_cause.worth_retrying()) return true;
   failure_ = abort_cause;
+  // An interactive program may use its arrays next, and the error is not about that use.
+  if (rules_.is_interactive()) roll_back(wait_until_running);
   if (was_interruption) throw_error(abort_cause.kind, abort_cause.message);
   return false;
 }
@@ -181,18 +210,28 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
     accumulators_.reopen();
     throw;
   }
-  accumulators_.clear();
+  forget_epoch();
   has_prefetched_parts_ = false;
-  replay_.committed(outcome);
-  rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
-  runtime_.record([&](Recorder& recorder) { recorder.committed(rank_info_.stamp.epoch); });
+  runtime_.record([&](Recorder& recorder) {
+    replay_.committed(outcome);
+    const std::lock_guard lock(rank_info_mutex_);
+    rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
+    recorder.committed(rank_info_.stamp.epoch);
+  });
   return outcome;
+}
+
+void Client::forget_epoch() {
+  accumulators_.clear();
+  rules_.forget_changes();
+  has_unsaved_edits_ = false;
+  unsaved_drop_.clear();
 }
 
 // ---- Loops of phases
 
 void Client::loop(std::string_view name, const PhaseLoop& loop) {
-  choose(Style::phases, "loop");
+  begin_phases("loop");
   const Replay::Loop open = replay_.enter_loop(name);
   const Finally close([this] { replay_.exit_loop(); });
   // The state is also saved on entry, so that nested loops never begin at the same ordinal.
@@ -204,6 +243,8 @@ void Client::loop(std::string_view name, const PhaseLoop& loop) {
 /// that of a later step if the other workers are ahead.
 std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, bool is_entry) try {
   if (!is_entry) loop.step();
+  save_interactive_epoch();
+  if (!contribution_.outcome().reductions().empty()) throw UsageError(kContributedOutsidePhase);
   const Finally exit_phase([this] { rules_.exit_phase(); });
   const wire::Outcome outcome = run_phase(open.phase_name, [&] {
     contribution_.clear();
@@ -219,53 +260,16 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
   });
   return results_of(outcome).gathered_bytes(kLoopState);
 } catch (...) {
-  const std::optional<wire::Outcome> saved = replay_.skip_to_saved_state(open);
+  const std::optional<wire::Outcome> saved = runtime_.enter([&](Worker& worker) {
+    std::optional<wire::Outcome> state = replay_.skip_to_saved_state(open);
+    if (state) replay_.heed_changes_between_phases(worker.metadata());
+    return state;
+  });
   if (!saved) throw;
   return results_of(*saved).gathered_bytes(kLoopState);
 }
 
 // ---- Outside phases
-
-/// A program that calls `sync` itself replays only the small phases that edit the catalogue at its
-/// start. After those it sees the store's present catalogue.
-void Client::catch_up_if_replayed() {
-  if (rules_.style() == Style::phases) return;
-  runtime_.enter([&](Worker& worker) {
-    if (rules_.style() == Style::own_loop || replay_.is_past_saved_phases(worker.metadata())) {
-      replay_.jump_to(worker.metadata().catalogue());
-    }
-  });
-}
-
-void Client::edit_now(const wire::Edit& edit) {
-  runtime_.in_attempt<void>(monitoring::Use::others,
-                            [&](Attempt& attempt) -> Task<> { co_return attempt.edit(edit); });
-  replay_.edit(edit);
-}
-
-void Client::edit(const wire::Edit& edit) {
-  const std::string name = name_of(edit);
-  if (rules_.has_left()) throw UsageError(fmt::format("'{}' came after leave", name));
-  if (rules_.is_in_phase() || rules_.style() == Style::own_loop) return edit_now(edit);
-  const Body body = [&] {
-    edit_now(edit);
-    return wire::Outcome();
-  };
-  if (!rules_.has_accessed_early()) {
-    check_same_edit(edit, run_phase(name, body).step());
-  } else if (const std::optional<wire::Outcome> saved = skip_if_saved(name)) {
-    check_same_edit(edit, saved->step());
-  } else {
-    // The epoch may hold writes that only the program can redo, so an abort is passed on to it.
-    commit_phase(name, body());
-  }
-  catch_up_if_replayed();
-}
-
-void Client::defer(const wire::Edit& creation) {
-  if (!rules_.is_between_phases() || rules_.has_left()) return edit(creation);
-  replay_.defer(creation);
-}
 
 void Client::retry_between_phases(const std::function<void()>& action) {
   for (;;) {
@@ -275,43 +279,70 @@ void Client::retry_between_phases(const std::function<void()>& action) {
       if (rules_.has_left() || !rules_.has_nothing_to_lose()) throw;
       if (!Cause{error.kind()}.worth_retrying()) throw;
     }
-    rank_info_ = recover_or_retire(runtime_);
-    catch_up_if_replayed();
+    set_rank_info(recover_or_retire(runtime_));
   }
 }
 
 // ---- Programs that call sync and recover themselves
 
 Results Client::sync() {
-  choose(Style::own_loop, "sync");
-  wire::Outcome outcome = commit(contribution_.outcome());
+  Results results = commit_own_epoch();
   told_rank_ = 0;  // What the program did with it is committed.
+  return results;
+}
+
+Results Client::commit_own_epoch() {
+  if (rules_.is_in_setup()) begin_change();
+  rules_.choose(Style::own_loop, "sync");
+  make_setup();
+  wire::Outcome mine = contribution_.outcome();
+  mine.set_setup_edits(replay_.deferred().size());
+  wire::Outcome outcome = commit(std::move(mine));
   contribution_.clear();
   return results_of(std::move(outcome));
 }
 
 void Client::recover() {
-  choose(Style::own_loop, "recover");
+  const bool ends_setup = rules_.is_in_setup();
+  rules_.choose(Style::own_loop, "recover");
+  if (ends_setup) {
+    runtime_.enter([&](Worker& worker) {
+      if (!rules_.has_accessed_early()) setup_.end_at_recover();
+      setup_.catch_up(worker.metadata(), epoch());
+    });
+  }
+  roll_back(wait_until_running);
+}
+
+/// Waits until the job runs. If there was an abort, this takes the program back to the last commit.
+void Client::roll_back(Worker::RankInfo (*wait)(Runtime&)) {
   const Generation before = rank_info_.stamp.generation;
-  rank_info_ = wait_until_running(runtime_);
+  const bool has_failed = runtime_.enter([](Worker& worker) { return worker.has_failure(); });
+  set_rank_info(wait(runtime_));
   note_attempt(kNoPhase);
   if (rank_info_.stamp.generation == before) return;
   contribution_.clear();
-  accumulators_.clear();
-  catch_up_if_replayed();
+  forget_epoch();
+  runtime_.enter([&](Worker& worker) {
+    setup_.roll_back(worker.metadata(), epoch(), /*will_be_retried=*/!has_failed);
+    is_setup_made_ = replay_.deferred().empty();
+  });
 }
+
+void Client::roll_back_or_retire() { roll_back(recover_or_retire); }
 
 // ---- The end
 
 void Client::leave() {
   if (rules_.is_in_phase()) throw UsageError("leave was called inside a phase");
   if (rules_.has_left()) return;
+  save_edits_at_end();
   rules_.note_leaving();
   std::fflush(stdout);  // Once the barrier is passed, nobody prints it again.
   report_leaving();
   for (;;) {
     try {
-      rank_info_ = wait_until_running(runtime_);
+      set_rank_info(wait_until_running(runtime_));
     } catch (const Fenced&) {
       if (job_succeeded(runtime_)) break;
       throw;

@@ -7,7 +7,7 @@
 #include "api/rules.h"
 #include "api/runtime.h"
 #include "epocharray/job.hpp"
-#include "worker/replay.h"
+#include "worker/setup.h"
 
 namespace epocharray::detail {
 
@@ -20,16 +20,24 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Rules& rules() { return rules_; }
-  /// The catalogue at the program's present position. During a replay it is older than the store's.
-  const Catalogue& catalogue();
-  ArrayHandles& handles() { return handles_; }
+  /// For collective calls. Other threads use `ask`.
   const Worker::RankInfo& rank_info();
   /// As Job::rank.
   int tell_rank();
+  auto ask(const auto& question) {
+    runtime_.save_gate().before_looking_at_job();
+    const std::lock_guard lock(rank_info_mutex_);
+    return std::invoke(question, rank_info_);
+  }
   uint32_t block_bytes() const { return block_bytes_; }
   Cache& cache() { return cache_; }
   uint64_t pinnable_bytes() const { return cache_.frames() * block_bytes_; }
   Accumulators& accumulators() { return accumulators_; }
+  /// Call it before any use of an array's contents, except a cache hit. Throws UsageError if the
+  /// program may not do that now.
+  void begin_access();
+  /// Call it before a write too.
+  void begin_change();
   /// Throws UsageError between phases.
   Contribution& contribution();
   /// Sends the calling thread's contributions to `held` instead, until this is called with null.
@@ -59,10 +67,26 @@ class Client {
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
-  /// Makes the edit in the running epoch, or as a small phase of its own.
+  /// Returns `question(catalogue)`, asked on the loop, for the catalogue at the program's present
+  /// position. During a replay that is older than the store's.
+  template <class Question>
+  auto look(const Question& question);
+  /// The same for a question of the program's own, whose answer must not be out of date for a
+  /// program that calls `sync` itself (see Setup).
+  enum class Topic { arrays, attributes };
+  template <class Question>
+  auto look_up(Topic topic, const Question& question);
+  /// Use it within `look`.
+  ArrayHandles& handles() { return handles_; }
+  /// The array may have been resized or dropped since.
+  RawArray handle(const wire::Array& array);
+  RawArray open_or_create(const ArrayInfo& info);
+  /// Makes the edit in the running epoch, in the setup, or as a small phase of its own.
   void edit(const wire::Edit& edit);
   /// Like `edit`, but between phases it leaves the creation to the next phase.
   void defer(const wire::Edit& creation);
+  /// See Job::leave.
+  void require_sync_for_drops() { needs_sync_for_drops_ = true; }
   /// Runs `action`. After an abort it recovers and runs `action` again, provided that the rollback
   /// has taken nothing from the program (Rules::has_nothing_to_lose).
   void retry_between_phases(const std::function<void()>& action);
@@ -72,7 +96,10 @@ class Client {
   /// Does a phase's work once, and returns what it contributes to the sync.
   using Body = std::function<wire::Outcome()>;
 
-  void choose(Style style, std::string_view call);
+  Epoch epoch() const;
+  void set_rank_info(Worker::RankInfo rank_info);
+  void begin_phases(std::string_view call);
+  void save_interactive_epoch();
   void note_attempt(std::string_view phase);
   wire::Outcome run_phase(std::string_view name, const Body& body);
   std::optional<wire::Outcome> skip_if_saved(std::string_view name);
@@ -82,21 +109,38 @@ class Client {
   wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution,
                              Reads reads = Reads::stop);
   wire::Outcome commit(wire::Outcome contribution, Reads reads = Reads::stop);
-  void catch_up_if_replayed();
+  Results commit_own_epoch();
+  void forget_epoch();
+  void roll_back(Worker::RankInfo (*wait)(Runtime&));
+  void roll_back_or_retire();
+
   void edit_now(const wire::Edit& edit);
+  void edit_in_small_phase(const wire::Edit& edit);
+  bool add_to_setup(const wire::Edit& edit);
+  void make_setup();
+  void save_edits_at_end();
 
   Runtime runtime_;
+  mutable std::mutex rank_info_mutex_;  // For changing `rank_info_`, and for other threads.
   Worker::RankInfo rank_info_;
   const uint32_t block_bytes_;
   Cache& cache_;
+  // Any thread may look at the catalogue, so these three are changed only on the loop.
   ArrayHandles handles_;
   Replay replay_;
+  Setup setup_;
   Contribution contribution_;
   Accumulators accumulators_;
   Rules rules_;
   std::atomic<bool> has_prefetched_parts_ = false;
   /// The last rank that the program was told outside a phase, and so may have acted on for good.
   std::atomic<int> told_rank_ = 0;
+  std::atomic<bool> has_caught_up_ = false;  // For the program's first access.
+  std::atomic<bool> is_setup_made_ = true;   // In the running attempt.
+  // Outside phases: whether the epoch holds edits, and the name of one that is no creation.
+  bool has_unsaved_edits_ = false;
+  std::string unsaved_drop_;
+  bool needs_sync_for_drops_ = false;
   std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };
 

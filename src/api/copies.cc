@@ -162,7 +162,7 @@ void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte>
 
 void RawArray::scatter(std::span<const uint64_t> indices,
                        std::span<const std::byte> records) const {
-  const ArrayState& array = for_access(state_);
+  const ArrayState& array = for_writing(state_);
   detail::check_indices(array.info, indices, records.size());
   if (indices.empty()) return;
   if (are_consecutive(indices)) return put(indices.front(), records);
@@ -176,7 +176,7 @@ void RawArray::scatter(std::span<const uint64_t> indices,
 }
 
 void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
-  const ArrayState& array = for_access(state_);
+  const ArrayState& array = for_writing(state_);
   const Range range = records_of(array, first, from.size());
   if (range.empty()) return;
   if (const auto part = as_block_part(array, range)) return put_in_block(array, first, *part, from);

@@ -90,7 +90,7 @@ std::optional<uint64_t> Share::next() const { return detail::take_item(*client_,
 
 Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
-  client_->rules().begin_access();
+  client_->begin_access();
   const Worker::RankInfo& rank_info = client_->rank_info();
   Assignment assignment = assignment_for(items, rank_info.rank, rank_info.machine_starts);
   return {client_, detail::open_loop(*client_, std::move(assignment)), items.ahead};

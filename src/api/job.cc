@@ -1,4 +1,4 @@
-// Job: joining, leaving and the catalogue. Phases and syncs are implemented by Client.
+// Job: joining, leaving and ranks. Phases and syncs are implemented by Client.
 #include <fmt/format.h>
 
 #include "api/client.h"
@@ -7,46 +7,8 @@
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray {
-namespace {
 
-constexpr size_t kMaxNameBytes = 1024;
-
-void check_type(const wire::Array& array, std::string_view type) {
-  if (!type.empty() && !array.type().empty() && array.type() != type) {
-    throw UsageError(
-        fmt::format("array '{}' has records of type {}, not {}", array.name(), array.type(), type));
-  }
-}
-
-void check_matches(const wire::Array& array, const ArrayInfo& wanted) {
-  if (array.record_bytes() != wanted.record_bytes || array.size() != wanted.size) {
-    throw UsageError(fmt::format("array '{}' has {} records of {} bytes, not {} of {}",
-                                 array.name(), array.size(), array.record_bytes(), wanted.size,
-                                 wanted.record_bytes));
-  }
-  check_type(array, wanted.type);
-}
-
-wire::Edit creation_of(const ArrayInfo& info, ArrayId id, uint32_t block_bytes) {
-  if (info.name.empty() || info.name.size() > kMaxNameBytes) {
-    throw UsageError(fmt::format("an array's name must have 1 to {} bytes", kMaxNameBytes));
-  }
-  if (info.record_bytes == 0 || info.record_bytes > block_bytes) {
-    throw UsageError(fmt::format("array '{}': a record must have 1 to {} bytes (a block), not {}",
-                                 info.name, block_bytes, info.record_bytes));
-  }
-  wire::Edit edit;
-  edit.set_kind(wire::Edit::CREATE);
-  wire::Array& array = *edit.mutable_array();
-  array.set_id(raw(id));
-  array.set_name(info.name);
-  array.set_size(info.size);
-  array.set_record_bytes(info.record_bytes);
-  array.set_type(info.type);
-  return edit;
-}
-
-}  // namespace
+using RankInfo = Worker::RankInfo;
 
 Job Job::join(std::function<bool()> interrupted) {
   if (detail::has_client()) throw UsageError("this process has joined a job already");
@@ -88,7 +50,10 @@ Job::~Job() {
   detail::set_client(nullptr);
 }
 
-void Job::leave() { client_->leave(); }
+void Job::leave(bool saves_drops) {
+  if (!saves_drops) client_->require_sync_for_drops();
+  client_->leave();
+}
 
 void Job::fail(const std::string& cause) {
   report_failure(cause);
@@ -98,49 +63,6 @@ void Job::fail(const std::string& cause) {
 void Job::make_interactive() {
   if (settings_from_launcher()) throw UsageError("a job that has a launcher can't be interactive");
   client_->rules().make_interactive();
-}
-
-RawArray Job::array(const ArrayInfo& info) {
-  const Catalogue& catalogue = client_->catalogue();
-  if (catalogue.find(info.name) == nullptr) {
-    client_->edit(creation_of(info, catalogue.unused_id(), client_->block_bytes()));
-  } else {
-    check_matches(*catalogue.find(info.name), info);
-  }
-  return open(info.name);
-}
-
-RawArray Job::create_with_next_phase(const ArrayInfo& info) {
-  if (exists(info.name)) throw UsageError(fmt::format("array '{}' exists already", info.name));
-  client_->defer(creation_of(info, client_->catalogue().unused_id(), client_->block_bytes()));
-  return open(info.name);
-}
-
-RawArray Job::open(std::string_view name, std::string_view type) {
-  const wire::Array* array = client_->catalogue().find(name);
-  if (array == nullptr) throw UsageError(fmt::format("the store has no array '{}'", name));
-  check_type(*array, type);
-  return client_->handles().handle(*array);
-}
-
-bool Job::exists(std::string_view name) const { return client_->catalogue().find(name) != nullptr; }
-
-std::vector<ArrayInfo> Job::arrays() const {
-  std::vector<ArrayInfo> infos;
-  for (const auto& [id, array] : client_->catalogue().arrays()) {
-    infos.push_back(info_of(array));
-  }
-  return infos;
-}
-
-std::optional<std::string> Job::attribute(std::string_view name) const {
-  return client_->catalogue().attribute(name);
-}
-
-std::vector<std::string> Job::attribute_names() const {
-  std::vector<std::string> names;
-  for (const auto& [name, value] : client_->catalogue().attributes()) names.push_back(name);
-  return names;
 }
 
 Results Job::phase(std::string_view name, const std::function<void(Phase&)>& body) {
@@ -157,28 +79,34 @@ Results Job::sync() { return client_->sync(); }
 void Job::recover() { client_->recover(); }
 
 int Job::rank() const { return client_->tell_rank(); }
-int Job::size() const { return client_->rank_info().size; }
-int Job::machine() const { return client_->rank_info().machine; }
-int Job::machines() const { return client_->rank_info().machines; }
+int Job::size() const { return client_->ask(&RankInfo::size); }
+int Job::machine() const { return client_->ask(&RankInfo::machine); }
+int Job::machines() const { return client_->ask(&RankInfo::machines); }
 
 int Job::machine_of(int rank) const {
-  if (rank < 0 || rank >= size()) {
-    throw UsageError(fmt::format("a job of {} workers has no rank {}", size(), rank));
-  }
-  const std::vector<int>& starts = client_->rank_info().machine_starts;
-  return static_cast<int>(std::ranges::upper_bound(starts, rank) - starts.begin()) - 1;
+  return client_->ask([&](const RankInfo& job) {
+    if (rank < 0 || rank >= job.size) {
+      throw UsageError(fmt::format("a job of {} workers has no rank {}", job.size, rank));
+    }
+    const std::vector<int>& starts = job.machine_starts;
+    return static_cast<int>(std::ranges::upper_bound(starts, rank) - starts.begin()) - 1;
+  });
 }
 
 Range Job::ranks_on(int machine) const {
-  if (machine < 0 || machine >= machines()) {
-    throw UsageError(fmt::format("a job on {} machines has no machine {}", machines(), machine));
-  }
-  const std::vector<int>& starts = client_->rank_info().machine_starts;
-  return {static_cast<uint64_t>(starts[machine]), static_cast<uint64_t>(starts[machine + 1])};
+  return client_->ask([&](const RankInfo& job) {
+    if (machine < 0 || machine >= job.machines) {
+      throw UsageError(
+          fmt::format("a job on {} machines has no machine {}", job.machines, machine));
+    }
+    const std::vector<int>& starts = job.machine_starts;
+    return Range{static_cast<uint64_t>(starts[machine]),
+                 static_cast<uint64_t>(starts[machine + 1])};
+  });
 }
 
-uint64_t Job::epoch() const { return raw(client_->rank_info().stamp.epoch); }
-uint64_t Job::generation() const { return raw(client_->rank_info().stamp.generation); }
+uint64_t Job::epoch() const { return raw(client_->ask(&RankInfo::stamp).epoch); }
+uint64_t Job::generation() const { return raw(client_->ask(&RankInfo::stamp).generation); }
 
 int Job::threads() const { return client_->runtime().settings().threads; }
 uint64_t Job::block_bytes() const { return client_->block_bytes(); }

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <utility>
-
 #include "epocharray/errors.hpp"
 
 namespace epocharray::detail {
@@ -19,7 +17,10 @@ bool Rules::choose(Style style, std::string_view call) {
     throw UsageError(
         "a program that uses phases must not use an array's contents before the first");
   }
-  return std::exchange(style_, style) != style;
+  if (style == Style::phases && style_ == Style::undecided && has_changes_) {
+    throw UsageError(kContributedOutsidePhase);
+  }
+  return style_.exchange(style) != style;
 }
 
 void Rules::enter_phase() {
@@ -50,11 +51,11 @@ void Rules::begin_access() {
 }
 
 void Rules::check_contribution() const {
-  if (is_between_phases_) throw UsageError("a reduction or attribute was given outside a phase");
+  if (is_between_phases_) throw UsageError(kContributedOutsidePhase);
 }
 
 bool Rules::has_nothing_to_lose() const {
-  return is_between_phases_ || (style_ == Style::undecided && !has_accessed_early_);
+  return is_between_phases_ || (is_in_setup() && !has_accessed_early_);
 }
 
 }  // namespace epocharray::detail

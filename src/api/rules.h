@@ -6,12 +6,15 @@
 
 namespace epocharray::detail {
 
+inline constexpr char kContributedOutsidePhase[] =
+    "a reduction or attribute was given outside a phase";
+
 /// A replacement worker runs the program from its first line, and skips the saved phases. That
 /// gives the same result only if the program keeps to some rules, which this class enforces: each
 /// `check` and `begin` throws UsageError for a breach.
 ///
-/// Any thread may call `is_between_phases`, `begin_access` and `check_contribution`. The rest are
-/// for collective calls.
+/// Any thread may call the const methods, `begin_access`, `check_contribution` and `note_change`.
+/// The rest are for collective calls.
 class Rules {
  public:
   /// How a program deals with failures. Its first call of `phase`, `sync` or `recover` decides
@@ -34,12 +37,20 @@ class Rules {
   /// Call it before any use of an array's contents, except a cache hit.
   void begin_access();
   void check_contribution() const;
+  /// The running epoch holds a write or a contribution, until `forget_changes`.
+  void note_change() { has_changes_ = true; }
+  void forget_changes() { has_changes_ = false; }
+  bool has_changes() const { return has_changes_; }
 
   Style style() const { return style_; }
   bool is_interactive() const { return is_interactive_; }
   bool is_in_phase() const { return is_in_phase_; }
   /// After the first phase, and not inside one.
   bool is_between_phases() const { return is_between_phases_; }
+  /// Whether an edit of the catalogue is now part of the program's Setup.
+  bool is_in_setup() const {
+    return style_ == Style::undecided && !is_interactive_ && !has_changes_;
+  }
   /// Whether the program used an array's contents before it had chosen a style.
   bool has_accessed_early() const { return has_accessed_early_; }
   /// Whether a rollback now would undo nothing that the program has done. The program then does not
@@ -48,10 +59,11 @@ class Rules {
   bool has_left() const { return has_left_; }
 
  private:
-  Style style_ = Style::undecided;
+  std::atomic<Style> style_ = Style::undecided;
   bool is_interactive_ = false;
-  bool is_in_phase_ = false;
-  bool has_left_ = false;
+  std::atomic<bool> is_in_phase_ = false;
+  std::atomic<bool> has_left_ = false;
+  std::atomic<bool> has_changes_ = false;
   std::atomic<bool> is_between_phases_ = false;
   std::atomic<bool> has_accessed_early_ = false;
   std::atomic<bool> has_skipped_items_ = false;

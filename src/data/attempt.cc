@@ -133,9 +133,7 @@ void Attempt::edit(const wire::Edit& edit) {
     throw UsageError("array '" + edit.array().name() +
                      "' accumulates in this epoch, and can't be resized or dropped until the next");
   }
-  if (Geometry(edit.array(), block_bytes_).blocks > kMaxArrayBlocks) {
-    throw UsageError("array '" + edit.array().name() + "' would have more than 2^32 blocks");
-  }
+  check_array_size(edit.array(), block_bytes_);
   for (const wire::Edit& earlier : edits_) {
     // The replicas zero the cut-off records only when they prepare the commit, so growing now would
     // bring those records back.

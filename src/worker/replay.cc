@@ -43,7 +43,15 @@ std::optional<wire::Outcome> Replay::skip_if_saved(std::string_view name,
   throw_if_overtaken(saved);
   check_is_next(name, saved.step());
   committed(saved);
+  heed_changes_between_phases(metadata);
   return saved;
+}
+
+void Replay::heed_changes_between_phases(const Metadata& metadata) {
+  const Catalogue* changed = is_past_saved_phases(metadata)
+                                 ? &metadata.catalogue()
+                                 : metadata.catalogue_changed_before(ordinal_);
+  if (changed != nullptr) jump_to(*changed);
 }
 
 void Replay::check_is_next(std::string_view name, const wire::Step& saved) const {
@@ -65,6 +73,7 @@ wire::Step Replay::step(std::string_view name) const {
 }
 
 void Replay::committed(const wire::Outcome& outcome) {
+  deferred_.clear();
   if (outcome.step().kind() == wire::Step::PHASE) pass_phases_through(ordinal_);
   if (outcome.step().edits().empty() && outcome.attributes().empty()) return;
   at_last_sync_.apply(outcome);
@@ -85,18 +94,31 @@ void Replay::count_failure_of(const std::function<void()>& action) try { action(
 // ---- The catalogue
 
 void Replay::edit(const wire::Edit& edit) {
+  if (is_frozen_) return;
   catalogue_.apply(edit);
   on_change_(catalogue_);
 }
 
-void Replay::defer(const wire::Edit& creation) {
-  deferred_.push_back(creation);
-  edit(creation);
+void Replay::defer(const wire::Edit& change) {
+  deferred_.push_back(change);
+  edit(change);
+}
+
+std::vector<wire::Edit> Replay::take_deferred() {
+  std::vector<wire::Edit> taken = std::exchange(deferred_, {});
+  roll_back();
+  return taken;
+}
+
+void Replay::thaw() {
+  is_frozen_ = false;
+  roll_back();
 }
 
 void Replay::roll_back() {
+  if (is_frozen_) return;
   catalogue_ = at_last_sync_;
-  for (const wire::Edit& creation : deferred_) catalogue_.apply(creation);
+  for (const wire::Edit& change : deferred_) catalogue_.apply(change);
   on_change_(catalogue_);
 }
 

@@ -27,7 +27,7 @@ namespace epocharray {
 ///     catch (abort) { roll_back(); }
 ///   }
 ///
-/// Only a program's collective calls change it, and those come from one thread.
+/// Not thread-safe.
 class Replay {
  public:
   using OnChange = std::function<void(const Catalogue&)>;
@@ -43,6 +43,9 @@ class Replay {
   /// then unwind to that loop.
   std::optional<wire::Outcome> skip_if_saved(std::string_view name, const Metadata& metadata);
   bool is_past_saved_phases(const Metadata& metadata) const;
+  /// Shows what has changed in the catalogue between the skipped phases and the next one. All
+  /// workers so see such a change at the same point of the program. `skip_if_saved` calls it.
+  void heed_changes_between_phases(const Metadata& metadata);
   /// Describes the program's next phase, in the form that a sync compares among the workers and
   /// saves.
   wire::Step step(std::string_view name) const;
@@ -56,10 +59,15 @@ class Replay {
   const Catalogue& catalogue() const { return catalogue_; }
   /// An edit of the running epoch.
   void edit(const wire::Edit& edit);
-  /// The program sees the new array at once, and each attempt at the next phase begins by creating
-  /// it.
-  void defer(const wire::Edit& creation);
+  /// The program sees the change at once, and each attempt begins by making it, until one commits.
+  void defer(const wire::Edit& change);
   const std::vector<wire::Edit>& deferred() const { return deferred_; }
+  /// Takes the deferred edits out of the catalogue again.
+  std::vector<wire::Edit> take_deferred();
+  /// While the catalogue is frozen, it shows no change. Other threads then need not see the edits
+  /// that were deferred vanish, and come back one by one.
+  void freeze() { is_frozen_ = true; }
+  void thaw();
   /// Forgets the edits of an aborted attempt.
   void roll_back();
   /// Replaces the catalogue by that of some commit.
@@ -97,6 +105,7 @@ class Replay {
   uint32_t failures_ = 0;  // Since the last saved phase.
   Catalogue at_last_sync_;
   Catalogue catalogue_;
+  bool is_frozen_ = false;
   std::vector<wire::Edit> deferred_;
   std::vector<Loop> open_loops_;
   // The saved state of an open loop, from when `skip_if_saved` finds it until that loop takes it.

@@ -53,6 +53,7 @@ struct Operation {
 class AbortState {
  public:
   bool has_abort_cause() const { return abort_cause_.has_value(); }
+  bool has_failure() const { return abort_cause_ && !abort_cause_->worth_retrying(); }
   bool is_stopped() const { return stopped_by_ != nullptr; }
   std::string why_stopped() const { return cause_of(stopped_by_).message; }
 
@@ -78,9 +79,7 @@ class AbortState {
   void recovered() { abort_cause_.reset(); }
 
  private:
-  bool has_unseen_failure() const {
-    return abort_cause_ && !was_thrown_ && !abort_cause_->worth_retrying();
-  }
+  bool has_unseen_failure() const { return has_failure() && !was_thrown_; }
 
   std::optional<Cause> abort_cause_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
   bool was_thrown_ = true;
@@ -167,6 +166,8 @@ class Worker {
   /// Like `fail_job`, and then stops this worker. Every call throws `cause`, including those that
   /// are waiting.
   Task<> give_up(Cause cause);
+  /// Whether the program has yet to recover from an abort that is not worth a retry.
+  bool has_failure() const { return abort_state_.has_failure(); }
   /// Whether the job has passed its last barrier, with or without this worker.
   bool job_succeeded() const { return job_succeeded_; }
 

@@ -85,6 +85,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   wire::Outcome& outcome = *into.mutable_outcome();
   combine_by_name(*outcome.mutable_reductions(), *other.mutable_outcome()->mutable_reductions());
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
+  outcome.set_setup_edits(std::min(outcome.setup_edits(), other.outcome().setup_edits()));
   check_size(outcome);
   into.set_writer(std::max(into.writer(), other.writer()));
   if (other.has_poll()) combine(*into.mutable_poll(), other.poll());

@@ -6,6 +6,7 @@
 
 #include "base/malformed.h"
 #include "base/run_list.h"
+#include "epocharray/errors.hpp"
 
 namespace epocharray {
 
@@ -85,6 +86,12 @@ void Catalogue::apply(const wire::Outcome& outcome) {
     } else {
       attributes_[attribute.name()] = attribute.value();
     }
+  }
+}
+
+void check_array_size(const wire::Array& array, uint32_t block_bytes) {
+  if (Geometry(array, block_bytes).blocks > kMaxArrayBlocks) {
+    throw UsageError("array '" + array.name() + "' would have more than 2^32 blocks");
   }
 }
 

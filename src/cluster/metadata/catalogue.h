@@ -62,4 +62,7 @@ std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, Bl
 std::string describe_extents(const Catalogue& catalogue, uint32_t block_bytes,
                              std::string_view extents);
 
+/// Throws UsageError if the array has more blocks than can be numbered.
+void check_array_size(const wire::Array& array, uint32_t block_bytes);
+
 }  // namespace epocharray

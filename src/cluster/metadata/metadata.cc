@@ -43,6 +43,10 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   run_ = parsed.run();
   catalogue_at_run_start_ = Catalogue(parsed.catalogue_at_run_start());
   phases_ = SavedPhases(std::move(*parsed.mutable_saved_phases()));
+  setup_.assign(parsed.saved_setup().begin(), parsed.saved_setup().end());
+  for (const wire::CatalogueBetweenPhases& each : parsed.catalogues_between_phases()) {
+    between_phases_[each.ordinal()] = Catalogue(each.catalogue());
+  }
   ledger_ = std::move(*parsed.mutable_ledger());
 }
 
@@ -52,6 +56,12 @@ std::string Metadata::snapshot() const {
   *snapshot.mutable_catalogue() = catalogue_.encode();
   snapshot.set_run(run_);
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
+  snapshot.mutable_saved_setup()->Assign(setup_.begin(), setup_.end());
+  for (const auto& [ordinal, catalogue] : between_phases_) {
+    wire::CatalogueBetweenPhases& each = *snapshot.add_catalogues_between_phases();
+    each.set_ordinal(ordinal);
+    *each.mutable_catalogue() = catalogue.encode();
+  }
   *snapshot.mutable_ledger() = ledger_;
   std::string bytes = snapshot.SerializeAsString();
   // The saved phases can be far larger than all the rest, so they are not first copied into the
@@ -103,10 +113,34 @@ void Metadata::apply(const wire::Delta& delta) {
     run_ = delta.run();
     catalogue_at_run_start_ = catalogue_;
     phases_ = {};
+    setup_.clear();
+    between_phases_.clear();
+  }
+  const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
+  if (is_phase && !setup_.empty()) {  // Another program has taken up the run.
+    catalogue_at_run_start_ = catalogue_;
+    setup_.clear();
   }
   for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
   catalogue_.apply(delta.outcome());
-  if (delta.outcome().step().kind() == wire::Step::PHASE) save_phase(delta.outcome());
+  is_phase ? save_phase(delta.outcome()) : save_sync(delta.outcome());
+}
+
+void Metadata::save_sync(const wire::Outcome& outcome) {
+  const auto& edits = outcome.step().edits();
+  if (edits.empty() && outcome.attributes().empty()) return;
+  if (phases_.count() > 0) {
+    between_phases_[phases_.count()] = catalogue_;
+  } else if (setup_.empty()) {
+    const int64_t count = std::min<int64_t>(outcome.setup_edits(), edits.size());
+    setup_.assign(edits.begin(), edits.begin() + count);
+    if (setup_.empty()) catalogue_at_run_start_ = catalogue_;
+  }
+}
+
+const Catalogue* Metadata::catalogue_changed_before(uint64_t ordinal) const {
+  const auto found = between_phases_.find(ordinal);
+  return found == between_phases_.end() ? nullptr : &found->second;
 }
 
 /// A loop's earlier phases are forgotten, so a replay can't work out the catalogue from them. The

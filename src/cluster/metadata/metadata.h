@@ -23,13 +23,21 @@ class Metadata {
   const wire::LedgerCopy& ledger() const { return ledger_; }
   void set_ledger(wire::LedgerCopy copy) { ledger_ = std::move(copy); }
 
-  /// The catalogue that a replay of `run` starts from, and the phases that it skips.
+  /// The catalogue that a replay of `run` starts from, and the phases that it skips. A run that has
+  /// saved neither a phase nor a setup starts from the present catalogue.
   const Catalogue& catalogue_at_start_of(uint64_t run) const {
     return run == run_ ? catalogue_at_run_start_ : catalogue_;
   }
   uint64_t phases_saved_by(uint64_t run) const { return run == run_ ? phases_.count() : 0; }
   size_t bytes_saved_by(uint64_t run) const { return run == run_ ? phases_.encoded().size() : 0; }
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
+  /// The edits with which a program that calls `sync` itself began the run.
+  std::vector<wire::Edit> setup_saved_by(uint64_t run) const {
+    return run == run_ ? setup_ : std::vector<wire::Edit>();
+  }
+  /// The catalogue that the phase of this ordinal began with, if that is not what the phase before
+  /// it left: `epocharray drop` changes a store between two phases of a run.
+  const Catalogue* catalogue_changed_before(uint64_t ordinal) const;
 
   /// Visits the changes that `delta` would make to the map. Those are its moves, except any beyond
   /// the end of an array, and the release of all extents that it removes by shrinking or dropping
@@ -43,6 +51,7 @@ class Metadata {
   using Ends = std::map<ArrayId, ExtentId>;
   void for_each_placement(std::string_view list, const Ends& new_ends, const Visit& visit) const;
   void save_phase(wire::Outcome outcome);
+  void save_sync(const wire::Outcome& outcome);
 
   uint32_t block_bytes_;
   OwnershipMap map_;
@@ -50,6 +59,8 @@ class Metadata {
   uint64_t run_ = 0;
   Catalogue catalogue_at_run_start_;
   SavedPhases phases_;
+  std::vector<wire::Edit> setup_;
+  std::map<uint64_t, Catalogue> between_phases_;  // By the ordinal of the next phase.
   wire::LedgerCopy ledger_;
 };
 

@@ -151,6 +151,15 @@ TEST(Phases, WhatAReplayCouldNotRepeatIsRefused) {
   EXPECT_THAT([&] { job.sync(); }, throws<UsageError>("not both"));
 }
 
+TEST(Phases, AContributionBeforeTheFirstIsRefusedAndNotDropped) {
+  Job job = Job::join();
+  job.array<double>("x", 10);
+  job.set_attribute("x:units", "Mpc");
+  EXPECT_THAT([&] { job.phase("first", [](Phase&) {}); }, throws<UsageError>("outside a phase"));
+  job.sync();
+  EXPECT_EQ(job.attribute("x:units"), "Mpc");
+}
+
 TEST(Phases, OneThatSwallowsAnExceptionAndSoSkipsItemsDoesNotCommit) {
   Job job = Job::join();
   const Words array = array_of_extents(job, "a", 16 * job.size());

@@ -1,0 +1,260 @@
+// Job and Client: looking at the catalogue, and editing it.
+#include <fmt/format.h>
+
+#include "api/client.h"
+#include "base/log.h"
+
+namespace epocharray {
+namespace {
+
+using detail::Client;
+
+constexpr size_t kMaxNameBytes = 1024;
+
+void check_type(const wire::Array& array, std::string_view type) {
+  if (!type.empty() && !array.type().empty() && array.type() != type) {
+    throw UsageError(
+        fmt::format("array '{}' has records of type {}, not {}", array.name(), array.type(), type));
+  }
+}
+
+void check_matches(const wire::Array& array, const ArrayInfo& wanted) {
+  if (array.record_bytes() != wanted.record_bytes || array.size() != wanted.size) {
+    throw UsageError(fmt::format("array '{}' has {} records of {} bytes, not {} of {}",
+                                 array.name(), array.size(), array.record_bytes(), wanted.size,
+                                 wanted.record_bytes));
+  }
+  check_type(array, wanted.type);
+}
+
+wire::Edit creation_of(const ArrayInfo& info, const Catalogue& catalogue, uint32_t block_bytes) {
+  if (info.name.empty() || info.name.size() > kMaxNameBytes) {
+    throw UsageError(fmt::format("an array's name must have 1 to {} bytes", kMaxNameBytes));
+  }
+  if (info.record_bytes == 0 || info.record_bytes > block_bytes) {
+    throw UsageError(fmt::format("array '{}': a record must have 1 to {} bytes (a block), not {}",
+                                 info.name, block_bytes, info.record_bytes));
+  }
+  wire::Edit edit;
+  edit.set_kind(wire::Edit::CREATE);
+  *edit.mutable_array() = encode(info, catalogue.unused_id());
+  return edit;
+}
+
+}  // namespace
+
+// ---- Looking
+
+template <class Question>
+auto detail::Client::look(const Question& question) {
+  runtime_.save_gate().before_looking_at_job();
+  return runtime_.enter([&](Worker&) { return question(replay_.catalogue()); });
+}
+
+template <class Question>
+auto detail::Client::look_up(Topic topic, const Question& question) {
+  runtime_.save_gate().before_looking_at_job();
+  return runtime_.enter([&](Worker& worker) {
+    if (rules_.is_in_setup() && setup_.is_saved()) {
+      // Only the program's steps set attributes, so only their changes make an answer out of date.
+      const Catalogue& shown = topic == Topic::arrays ? replay_.catalogue() : setup_.outcome();
+      if (question(shown) != question(worker.metadata().catalogue())) {
+        setup_.catch_up(worker.metadata(), epoch());
+        if (topic == Topic::attributes) setup_.note_progress_seen();
+      }
+    }
+    return question(replay_.catalogue());
+  });
+}
+
+bool Job::exists(std::string_view name) const {
+  return client_->look_up(Client::Topic::arrays, [&](const Catalogue& catalogue) {
+    return catalogue.find(name) != nullptr;
+  });
+}
+
+std::vector<ArrayInfo> Job::arrays() const {
+  return client_->look_up(Client::Topic::arrays, [](const Catalogue& catalogue) {
+    std::vector<ArrayInfo> infos;
+    for (const auto& [id, array] : catalogue.arrays()) infos.push_back(info_of(array));
+    return infos;
+  });
+}
+
+std::optional<std::string> Job::attribute(std::string_view name) const {
+  return client_->look_up(Client::Topic::attributes,
+                          [&](const Catalogue& catalogue) { return catalogue.attribute(name); });
+}
+
+std::vector<std::string> Job::attribute_names() const {
+  return client_->look_up(Client::Topic::attributes, [](const Catalogue& catalogue) {
+    std::vector<std::string> names;
+    for (const auto& [name, value] : catalogue.attributes()) names.push_back(name);
+    return names;
+  });
+}
+
+RawArray Job::open(std::string_view name, std::string_view type) {
+  const auto open_if_there = [&](const Catalogue& catalogue) -> std::optional<RawArray> {
+    const wire::Array* array = catalogue.find(name);
+    if (array == nullptr) return std::nullopt;
+    check_type(*array, type);
+    return client_->handles().handle(*array);
+  };
+  std::optional<RawArray> array = client_->look(open_if_there);
+  if (!array && exists(name)) array = client_->look(open_if_there);  // `exists` may catch up.
+  if (!array) throw UsageError(fmt::format("the store has no array '{}'", name));
+  return *array;
+}
+
+// ---- Editing
+
+RawArray Job::array(const ArrayInfo& info) { return client_->open_or_create(info); }
+
+RawArray Job::create_with_next_phase(const ArrayInfo& info) {
+  const wire::Edit creation = client_->look([&](const Catalogue& catalogue) {
+    if (catalogue.find(info.name) != nullptr) {
+      throw UsageError(fmt::format("array '{}' exists already", info.name));
+    }
+    return creation_of(info, catalogue, client_->block_bytes());
+  });
+  client_->defer(creation);
+  return client_->handle(creation.array());
+}
+
+RawArray detail::Client::open_or_create(const ArrayInfo& info) {
+  std::optional<wire::Edit> creation;
+  const wire::Array array = look([&](const Catalogue& catalogue) {
+    const std::optional<wire::Array> saved =
+        rules_.is_in_setup() ? setup_.pass_over_creation(encode(info, {})) : std::nullopt;
+    const wire::Array* found = catalogue.find(info.name);
+    if (saved && (found == nullptr || found->id() == saved->id())) return *saved;
+    if (found == nullptr)
+      return creation.emplace(creation_of(info, catalogue, block_bytes_)).array();
+    check_matches(*found, info);
+    return *found;
+  });
+  if (creation) edit(*creation);
+  return handle(array);
+}
+
+RawArray detail::Client::handle(const wire::Array& array) {
+  return look([&](const Catalogue& catalogue) {
+    const wire::Array* now = catalogue.find(ArrayId{array.id()});
+    RawArray handle = handles_.handle(now != nullptr ? *now : array);
+    if (now == nullptr) handles_.update(catalogue);
+    return handle;
+  });
+}
+
+void detail::Client::edit(const wire::Edit& edit) {
+  if (rules_.has_left()) throw UsageError(fmt::format("'{}' came after leave", name_of(edit)));
+  if (rules_.is_in_phase()) return edit_now(edit);
+  if (rules_.style() == Style::phases) return edit_in_small_phase(edit);
+  if (!rules_.is_in_setup()) {
+    runtime_.enter([&](Worker&) { setup_.check_is_not_repeated(edit); });
+    make_setup();
+    edit_now(edit);
+  } else if (!add_to_setup(edit)) {
+    return;
+  }
+  has_unsaved_edits_ = true;
+  if (edit.kind() != wire::Edit::CREATE) unsaved_drop_ = name_of(edit);
+}
+
+void detail::Client::defer(const wire::Edit& creation) {
+  if (!rules_.is_between_phases() || rules_.has_left()) return edit(creation);
+  runtime_.enter([&](Worker&) { replay_.defer(creation); });
+}
+
+void detail::Client::edit_now(const wire::Edit& edit) {
+  runtime_.in_attempt<void>(monitoring::Use::others, [&](Attempt& attempt) -> Task<> {
+    attempt.edit(edit);
+    co_return replay_.edit(edit);
+  });
+}
+
+void detail::Client::edit_in_small_phase(const wire::Edit& edit) {
+  const Body body = [&] {
+    edit_now(edit);
+    return wire::Outcome();
+  };
+  check_same_edit(edit, run_phase(name_of(edit), body).step());
+}
+
+// ---- The setup
+
+/// Returns false if the run has saved the edit already.
+bool detail::Client::add_to_setup(const wire::Edit& edit) {
+  check_array_size(edit.array(), block_bytes_);
+  return runtime_.enter([&](Worker& worker) {
+    const Metadata& metadata = worker.metadata();
+    if (setup_.pass_over(edit, metadata, epoch())) return false;
+    if (replay_.deferred().empty() && !rules_.has_accessed_early()) {
+      if (const auto saved = replay_.skip_if_saved(name_of(edit), metadata)) {
+        check_same_edit(edit, saved->step());
+        return false;
+      }
+    }
+    replay_.defer(edit);
+    is_setup_made_ = false;
+    return true;
+  });
+}
+
+/// Makes those edits of the setup that the running attempt lacks. They are always its first.
+void detail::Client::make_setup() {
+  if (is_setup_made_ || rules_.style() == Style::phases || rules_.is_interactive()) return;
+  runtime_.in_attempt<void>(monitoring::Use::others, [&](Attempt& attempt) -> Task<> {
+    const std::vector<wire::Edit>& setup = replay_.deferred();
+    while (attempt.edits().size() < setup.size()) attempt.edit(setup[attempt.edits().size()]);
+    is_setup_made_ = true;
+    co_return;
+  });
+}
+
+void detail::Client::begin_access() {
+  rules_.begin_access();
+  if (!has_caught_up_ && rules_.is_in_setup()) {
+    runtime_.enter([&](Worker& worker) {
+      setup_.catch_up(worker.metadata(), epoch());
+      setup_.note_progress_seen();
+    });
+    has_caught_up_ = true;
+  }
+  make_setup();
+}
+
+void detail::Client::begin_change() {
+  if (rules_.has_changes()) return;
+  if (rules_.is_in_setup()) {
+    runtime_.enter([&](Worker& worker) { setup_.end(worker.metadata(), epoch()); });
+  }
+  rules_.note_change();
+}
+
+/// A program that only edits the catalogue has no sync or phase to commit that, so its end does.
+/// But a commit holds all of an epoch or none, and writes since the last sync are dropped.
+void detail::Client::save_edits_at_end() {
+  if (rules_.style() != Style::undecided || !has_unsaved_edits_) return;
+  if (needs_sync_for_drops_ && !unsaved_drop_.empty()) {
+    return write_log_line(LogLevel::warning,
+                          fmt::format("'{}' was not saved: no sync followed it", unsaved_drop_));
+  }
+  wire::Changes mine;
+  mine.mutable_outcome()->mutable_step()->set_name("the end of the program");
+  mine.mutable_poll()->set_has_work(rules_.has_changes());
+  for (const Epoch first = epoch(); epoch() == first;) {
+    try {
+      const wire::Changes all = runtime_.in_attempt<wire::Changes>(
+          monitoring::Use::sync, [&](Attempt& attempt) { return attempt.barrier(mine); });
+      if (all.poll().has_work()) return;
+      commit_own_epoch();
+    } catch (const Error& error) {
+      if (!Cause{error.kind()}.worth_retrying()) throw;
+      roll_back_or_retire();
+    }
+  }
+}
+
+}  // namespace epocharray

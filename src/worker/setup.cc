@@ -1,0 +1,111 @@
+#include "worker/setup.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+bool is_resize(const wire::Edit& edit) {
+  return edit.kind() == wire::Edit::GROW || edit.kind() == wire::Edit::SHRINK;
+}
+
+[[noreturn]] void throw_unclear(const wire::Edit& edit) {
+  throw UsageError(fmt::format(
+      "the run has done '{}' already, and can't tell whether the program means to do it once, or "
+      "in each step. Call recover() after setting up the arrays, and before the first step",
+      name_of(edit)));
+}
+
+}  // namespace
+
+Setup::Setup(Replay& replay, const Metadata& metadata, uint64_t run, Epoch epoch)
+    : replay_(replay), joined_in_(epoch), outcome_(replay.catalogue()) {
+  for (const wire::Edit& edit : metadata.setup_saved_by(run)) {
+    saved_.push_back(edit);
+    outcome_.apply(edit);
+  }
+}
+
+void Setup::catch_up(const Metadata& metadata, Epoch epoch) {
+  if (!has_caught_up_) show_last_commit(metadata, epoch);
+}
+
+void Setup::show_last_commit(const Metadata& metadata, Epoch epoch) {
+  has_caught_up_ = true;
+  // Any commit since this worker joined has included the setup, if only that of the others.
+  if (epoch != joined_in_) replay_.take_deferred();
+  replay_.jump_to(metadata.catalogue());
+}
+
+bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch epoch) {
+  if (is_behind()) {
+    wire::Outcome outcome;
+    *outcome.mutable_step()->add_edits() = saved_.front();
+    check_same_edit(edit, outcome.step());
+    replay_.committed(outcome);
+    saved_.pop_front();
+    const wire::Array* now = metadata.catalogue().find(ArrayId{edit.array().id()});
+    if (is_resize(edit)) {
+      const bool has_moved_on = now != nullptr && now->size() != edit.array().size();
+      in_doubt_ = has_moved_on ? std::optional(edit) : std::nullopt;
+    }
+    if (saved_.empty()) catch_up(metadata, epoch);
+    return true;
+  }
+  // Having caught up, the program may take another path. It may now find, and so drop, an array
+  // that its setup goes on to create.
+  const auto saved = std::ranges::find_if(saved_, [&](const wire::Edit& each) {
+    return each.array().name() == edit.array().name() && is_resize(each) == is_resize(edit);
+  });
+  if (saved == saved_.end() || edit.kind() == wire::Edit::CREATE) return false;
+  if (is_resize(edit) && saved->array().size() != edit.array().size()) throw_unclear(edit);
+  if (knows_progress_) in_doubt_ = edit;
+  if (saved->kind() != wire::Edit::CREATE) saved_.erase(saved);
+  return true;
+}
+
+std::optional<wire::Array> Setup::pass_over_creation(const wire::Array& wanted) {
+  const auto saved = std::ranges::find_if(saved_, [&](const wire::Edit& each) {
+    const wire::Array& array = each.array();
+    return each.kind() == wire::Edit::CREATE && array.name() == wanted.name() &&
+           array.size() == wanted.size() && array.record_bytes() == wanted.record_bytes() &&
+           array.type() == wanted.type();
+  });
+  if (is_behind() || saved == saved_.end()) return std::nullopt;
+  const wire::Array array = saved->array();
+  saved_.erase(saved_.begin(), std::next(saved));
+  return array;
+}
+
+void Setup::end(const Metadata& metadata, Epoch epoch) {
+  if (in_doubt_) throw_unclear(*in_doubt_);
+  catch_up(metadata, epoch);
+}
+
+void Setup::roll_back(const Metadata& metadata, Epoch epoch, bool will_be_retried) {
+  was_retried_ = true;
+  if (!will_be_retried) {
+    // The program may go on to something else, so nothing that was saved may be at stake.
+    for (const wire::Edit& edit : replay_.take_deferred()) {
+      if (edit.kind() != wire::Edit::CREATE) break;
+      replay_.defer(edit);
+    }
+  }
+  show_last_commit(metadata, epoch);
+}
+
+void Setup::check_is_not_repeated(const wire::Edit& edit) const {
+  const auto resizes_it = [&](const wire::Edit& kept) {
+    return is_resize(kept) && kept.array().id() == edit.array().id();
+  };
+  if (was_retried_ && !is_delimited_ && is_resize(edit) &&
+      std::ranges::any_of(replay_.deferred(), resizes_it)) {
+    throw_unclear(edit);
+  }
+}
+
+}  // namespace epocharray

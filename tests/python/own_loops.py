@@ -1,0 +1,97 @@
+"""Programs that call sync themselves, for test_setup.py: own_loops.py NAME FAULT STEP.
+
+In step STEP, the first time only, the last worker is killed or raises.
+"""
+import os
+import pathlib
+import signal
+import sys
+
+import epocharray as ea
+
+job = ea.join()
+
+
+def strike(step):
+    if step == int(sys.argv[3]) and job.rank == job.size - 1 and not os.path.exists("struck"):
+        pathlib.Path("struck").touch()
+        if sys.argv[2] == "kill":
+            os.kill(os.getpid(), signal.SIGKILL)
+        raise RuntimeError("out of coffee")
+
+
+def take_steps(x, step, before=lambda _: None, after=lambda _: None, recovers_first=False):
+    """Each step adds 1 to x[0]. The steps go on until a killed worker has been replaced."""
+    while True:
+        try:
+            if recovers_first:
+                job.recover()
+                step = job.attrs.get("step", 0)
+            if step >= 5 and job.size == 3:
+                break
+            before(step)
+            if job.rank == 0:
+                x[0] += 1
+            job.attrs["step"] = step + 1
+            after(step)
+            strike(step)
+            job.sync()
+        except (ea.EpochAborted, ea.Fenced):
+            job.recover()
+        step = job.attrs.get("step", 0)
+    assert x[0] == step
+    return step
+
+
+def edits_after_writing():
+    x, log = job.array("x", 4), job.array("log", 0)
+
+    def after(step):
+        job.array(f"snapshot {step}", 4)
+        log.resize(len(log) + 1)
+    assert take_steps(x, job.attrs.get("step", 0), after=after) == len(log)
+
+
+def reads_its_step_first():
+    step = job.attrs.get("step", 0)
+    x, log = job.array("x", 4), job.array("log", 0)
+    take_steps(x, step, after=lambda _: log.resize(len(log) + 1))
+
+
+def starts_afresh_if_its_array_is_new():
+    is_new = "x" not in job
+    x = job.array("x", 4)
+    take_steps(x, 0 if is_new else job.attrs.get("step", 0))
+
+
+def drops_its_last_array():
+    x, work = job.array("x", 4), job.array("work", 4)
+    take_steps(x, 0, after=lambda step: step == 1 and work.drop(), recovers_first=True)
+
+
+def replaces_its_array():
+    if "x" in job:
+        job["x"].drop()
+    x = job.array("x", 0)
+    x.resize(4)
+    take_steps(x, job.attrs.get("step", 0))
+
+
+def drops_an_array_by_name():
+    job.array("work", 1)
+    job["work"].drop()
+    take_steps(job.array("x", 4), job.attrs.get("step", 0))
+
+
+def extends_an_array_once():
+    x = job.array("x", 4)
+    x.resize(len(x) + 3)
+    take_steps(x, 0, before=lambda step: x.resize(8 + step), recovers_first=True)
+
+
+def begins_each_step_with_an_edit():
+    x, log = job.array("x", 4), job.array("log", 0)
+    take_steps(x, job.attrs.get("step", 0), before=lambda _: log.resize(len(log) + 1))
+
+
+globals()[sys.argv[1]]()

@@ -1,0 +1,125 @@
+"""The time before a program has chosen between phases and sync, and a prompt, which never does."""
+import os
+import pathlib
+import subprocess
+import sys
+import textwrap
+
+import numpy as np
+import pytest
+
+from test_python import ENVIRONMENT
+
+OWN_LOOPS = pathlib.Path(__file__).with_name("own_loops.py")
+PROGRAMS = ["edits_after_writing", "reads_its_step_first", "starts_afresh_if_its_array_is_new",
+            "drops_its_last_array", "replaces_its_array", "drops_an_array_by_name",
+            "extends_an_array_once"]
+
+
+@pytest.fixture
+def run(start):
+    def run_python(*arguments, options=()):
+        return start("run", "--workers", 3, "--machines", 3, "--cache", "16MiB", "--dir", "store",
+                     *options, "--", sys.executable, *arguments, env=ENVIRONMENT)
+    return run_python
+
+
+@pytest.fixture
+def alone(folder):
+    def run_lines(lines, *options):
+        text = "import epocharray as ea, sys\njob = ea.join()\n" + textwrap.dedent(lines) + "\n"
+        return subprocess.run([sys.executable, *options], input=text, text=True, cwd=folder,
+                              capture_output=True, env=os.environ | ENVIRONMENT, timeout=120)
+    return run_lines
+
+
+@pytest.mark.parametrize("step", [0, 3])
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_each_step_counts_once_after_a_kill(run, program, step):
+    assert "restarting it" in run(OWN_LOOPS, program, "kill", step).succeeds().stderr
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_each_step_counts_once_after_a_resume(run, program):
+    failed = run(OWN_LOOPS, program, "raise", 3)
+    assert failed.wait() == 1 and "out of coffee" in failed.cause
+    run(OWN_LOOPS, program, "raise", 3, options=["--resume"]).succeeds()
+
+
+def test_an_edit_that_may_be_meant_once_or_for_each_step_is_refused(run):
+    program = OWN_LOOPS, "begins_each_step_with_an_edit", "raise", 3
+    assert run(*program).wait() == 1
+    resumed = run(*program, options=["--resume"])
+    assert resumed.wait() == 1 and "Call recover()" in resumed.cause
+
+
+@pytest.mark.parametrize("lines", [
+    "job['x'].drop(); job.array('x', 4)[:] = 1 / 0",
+    "job['x'].drop(); job.array('x', 4); sys.exit('no input')",
+    "job['x'].resize(1); 1 / 0",
+    """
+    job['x'].drop(); job.array('x', 4); job.gather('large', 0, bytes(5 << 20))
+    try: job.sync()
+    except ea.UsageError: job.recover(); job.sync()
+    """])
+@pytest.mark.parametrize("options", [[], ["-i"]])
+def test_a_drop_or_resize_that_no_sync_commits_loses_nothing(alone, lines, options):
+    alone("job.array('x', 4)[:] = 7; job.sync()")
+    alone(lines, *options)
+    assert alone("print(job['x'][:])").stdout == "[7. 7. 7. 7.]\n"
+
+
+def test_a_program_that_only_creates_an_array_saves_it(run):
+    join = "import epocharray as ea; job = ea.join()\n"
+    run("-c", join + "x = job.array('x', 4)\nif job.rank == 1: x[0]").succeeds()
+    run("-c", join + "y = job.array('y', 4)\nif job.rank == 1: y[0] = 1").succeeds()
+    run("-c", join + "assert list(job) == ['x']").succeeds()
+
+
+def test_at_a_prompt_a_phase_that_fails_undoes_no_assignment(alone, folder):
+    done = alone("""
+        x = job.array("x", 1000); x[:] = 7; job.attrs["unit"] = "pc"
+        ea.export(x, "no-such-folder/x.npy")
+        x[0] = 8
+        job.phase("mistyped", lambda phase: [x.__setitem__(1, 9), phase.summ])
+        ea.export(x, "x.npy")
+        print(job.attrs["unit"])
+        """, "-i")
+    assert done.stdout == "pc\n", done.stderr
+    assert np.load(folder / "x.npy").tolist() == [8] + [7] * 999
+
+
+def test_a_replay_sees_an_operators_drop_where_the_resumed_run_did(run, start, folder):
+    run("-c", "import epocharray as ea; job = ea.join(); job.array('result', 9); job.sync()").succeeds()
+    (folder / "program.py").write_text(textwrap.dedent("""
+        import os, epocharray as ea
+        job = ea.join()
+        job.phase("first", lambda _: None)
+        assert os.path.exists("dropped")
+        job.array("result", 5)
+        job.phase("second", lambda _: None)
+        """))
+    assert run("program.py").wait() == 1
+    start("drop", "result", "--dir", "store").succeeds()
+    (folder / "dropped").touch()
+    for _ in range(2):
+        run("program.py", options=["--resume"]).succeeds()
+
+
+def test_another_thread_may_look_at_the_catalogue_during_syncs(run):
+    run("-c", textwrap.dedent("""
+        import threading, epocharray as ea
+        job, is_over = ea.join(), threading.Event()
+        job.array("x", 1)
+
+        def look():
+            while not is_over.is_set():
+                assert "x" in job and len(job["x"]) == 1 and job.rank < job.size
+                assert len(job.attrs) in (0, 500)
+        looking = threading.Thread(target=look)
+        looking.start()
+        for step in range(40):
+            job.phase("set", lambda phase: phase.attrs.update({str(n): step for n in range(500)}))
+        assert looking.is_alive()
+        is_over.set()
+        """), options=["--max-restarts", 0]).succeeds()

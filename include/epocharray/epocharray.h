@@ -53,7 +53,8 @@ uint64_t ea_generation(const ea_job* job);
 
 /* ---- Phases, or explicit syncs */
 
-/* As soon as a call inside a body fails, the body must return that call's status. */
+/* As soon as a call inside a body fails, the body must return that call's status. The checkouts
+ * that it still holds are then cancelled. */
 typedef ea_status (*ea_phase_body)(ea_phase* phase, void* context);
 ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* context);
 

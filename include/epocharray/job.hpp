@@ -35,7 +35,8 @@ struct Items {
   std::function<int(std::uint64_t item)> home = nullptr;
   /// A hook for prefetching. Just before a thread runs an item, this is called with the item that
   /// the worker expects to start when that one has ended. With n threads, that is n items further
-  /// on in the worker's queue. Another worker may still steal the announced item.
+  /// on in the worker's queue. Another worker may still steal the announced item. If this hook or
+  /// `home` throws, items are left unrun, and the phase fails even if it catches the exception.
   std::function<void(std::uint64_t item)> ahead = nullptr;
   /// Set it if neighbouring items read the same blocks. Each machine then gets a consecutive run of
   /// the items that have no home, and assigns them to its workers round-robin. So the workers of a
@@ -153,7 +154,7 @@ struct PhaseLoop {
   std::function<void()> step;
 };
 
-/// One worker's membership of a job. A process has one.
+/// One worker's membership of a job. A process has one, which a child that it forks can't use.
 ///
 /// A program deals with failures in one of two ways, and can't mix them. Either it uses `phase`,
 /// which retries by itself, or it calls `sync`, catches aborts and calls `recover`.
@@ -172,7 +173,7 @@ class Job : public Accumulating {
   ///
   /// `interrupted` is for a language that handles signals itself, such as Python. Each thread that
   /// uses the library calls it about ten times a second, also while the thread waits. Once it
-  /// returns true the job has failed, and every call throws JobFailed.
+  /// returns true or throws, the job has failed, and every call throws JobFailed.
   static Job join(std::function<bool()> interrupted = nullptr);
 
   Job(Job&&) noexcept;
@@ -286,7 +287,8 @@ class Job : public Accumulating {
   ///
   /// `describe` is called inside a phase, and again after an abort. So it may use `size()`, but the
   /// number of items must not depend on that. `before_sync` is called on every worker at the end of
-  /// each phase. Both are called on a thread that the library starts.
+  /// each phase. Both are called on a thread that the library starts. A loop that goes on from a
+  /// save throws UsageError if it now has another number of items.
   ///
   /// By default, saves come as often as they can while costing 2% of the time. Items that call
   /// Phase::safepoint, and above all Phase::overlap_saves, make saves cheaper and so more frequent.

@@ -6,6 +6,7 @@ import operator
 import os
 import pickle
 import sys
+import time
 from typing import Callable, Iterator, Optional, Sequence, TypeVar, Union
 
 import numpy as np
@@ -36,6 +37,7 @@ def join() -> "Job":
         _joined = Job(_native.Job.join())
         if _is_at_prompt():
             _joined._job.make_interactive()
+        atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
         atexit.register(_end_at_exit, _joined, getattr(sys, "last_value", None))
     return _joined
 
@@ -60,6 +62,14 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
         with contextlib.suppress(Exception):
             sys.stdout.flush()
         os._exit(1)
+
+
+def _wait_for_calls(job: "Job") -> None:
+    """A daemon thread that returned from the library to an interpreter that has ended would abort
+    the process. The job is over, so its calls end soon, unless they have called back into Python."""
+    deadline = time.monotonic() + 10
+    while job._job.calls() > 0 and time.monotonic() < deadline:
+        time.sleep(0.001)
 
 
 class Job(Reductions):

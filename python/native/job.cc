@@ -173,6 +173,7 @@ void bind_job(py::module_& module) {
   bind_accumulators(module, job);
   job.def_static("join", Session::join)
       .def("is_open", &Session::is_open)
+      .def("calls", [](const Session& self) { return is_forked() ? 0 : self.calls(); })
       .def("make_interactive", ask(&Job::make_interactive))
       .def("leave", &Session::leave)
       .def("fail", &Session::fail)

@@ -1,6 +1,7 @@
 // The life of a Job inside an interpreter, where a Python handle may outlive the job.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <pybind11/numpy.h>
 #include <pybind11/stl.h>
 
@@ -27,6 +28,8 @@ class Session {
   /// that exception comes out.
   auto call(auto action) {
     const std::shared_ptr<Job> held = job();
+    ++calls_;
+    const absl::Cleanup count = [this] { --calls_; };
     const auto without_gil = [&] {
       const py::gil_scoped_release released;
       return action(*held);
@@ -46,6 +49,9 @@ class Session {
     }
   }
 
+  /// How many threads are in `call`. None may be when the interpreter is taken down.
+  int calls() const { return calls_; }
+
   void leave();
   void fail(const std::string& cause);
 
@@ -54,6 +60,7 @@ class Session {
   EA_EXPORTED void raise_interruption();
 
   std::shared_ptr<Job> job_;
+  int calls_ = 0;
   unsigned long main_thread_ = 0;  // Only there does Python run signal handlers.
   std::optional<py::error_already_set> interruption_;
 };

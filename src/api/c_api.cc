@@ -1,5 +1,8 @@
 #include "epocharray/epocharray.h"
 
+#include <list>
+#include <mutex>
+
 #include "epocharray/epocharray.hpp"
 
 using namespace epocharray;
@@ -21,6 +24,7 @@ struct ea_phase {
 
 struct ea_checkout {
   Checkout<const std::byte> bytes;
+  std::list<ea_checkout>::iterator place;  // In OpenCheckouts.
 };
 
 struct ea_accumulator {
@@ -35,6 +39,38 @@ static_assert(EA_WRITE == int(Intent::write) && EA_OVERWRITE == int(Intent::over
 static_assert(EA_MIN == int(Reduce::min) && EA_MAX == int(Reduce::max));
 
 thread_local std::string t_last_error;
+
+/// C has no unwinding that would end the checkouts of a body that fails. Thread-safe.
+class OpenCheckouts {
+ public:
+  ea_checkout* add(Checkout<const std::byte> bytes) {
+    const std::lock_guard lock(mutex_);
+    open_.push_front({std::move(bytes)});
+    open_.front().place = open_.begin();
+    return &open_.front();
+  }
+
+  /// Frees a checkout that has ended.
+  void remove(ea_checkout* checkout) {
+    const std::lock_guard lock(mutex_);
+    open_.erase(checkout->place);
+  }
+
+  /// They are not freed, since the program may still end them itself.
+  void cancel_all() {
+    const std::lock_guard lock(mutex_);
+    for (ea_checkout& checkout : open_) checkout.bytes.cancel();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::list<ea_checkout> open_;
+};
+
+OpenCheckouts& open_checkouts() {
+  static auto* const checkouts = new OpenCheckouts;  // Never destroyed: they may outlive the job.
+  return *checkouts;
+}
 
 ea_status guarded(auto action) noexcept {
   try {
@@ -67,6 +103,13 @@ void check_intent(int intent) {
   if (intent < EA_READ || intent > EA_OVERWRITE) {
     throw UsageError(std::to_string(intent) + " is not EA_READ, EA_WRITE or EA_OVERWRITE");
   }
+}
+
+Reduce operator_of(int how) {
+  if (how < EA_SUM || how > EA_MAX) {
+    throw UsageError(std::to_string(how) + " is not EA_SUM, EA_MIN or EA_MAX");
+  }
+  return static_cast<Reduce>(how);
 }
 
 template <class T>
@@ -108,7 +151,10 @@ ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* 
     job->results = job->job.phase(name, [&](Phase& phase) {
       ea_phase attempt{phase};
       t_last_error.clear();
-      if (const ea_status status = body(&attempt, context); status != EA_OK) throw_status(status);
+      const ea_status status = body(&attempt, context);
+      if (status == EA_OK) return;
+      open_checkouts().cancel_all();
+      throw_status(status);
     });
   });
 }
@@ -199,22 +245,24 @@ ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_i
   return guarded([&] {
     const RawArray& raw = array->raw;
     check_intent(intent);
-    *checkout =
-        new ea_checkout{intent == EA_READ    ? raw.read({begin, end})
-                        : intent == EA_WRITE ? raw.write({begin, end}).as<const std::byte>()
-                                             : raw.overwrite({begin, end}).as<const std::byte>()};
+    *checkout = open_checkouts().add(intent == EA_READ ? raw.read({begin, end})
+                                     : intent == EA_WRITE
+                                         ? raw.write({begin, end}).as<const std::byte>()
+                                         : raw.overwrite({begin, end}).as<const std::byte>());
     *data = const_cast<std::byte*>((*checkout)->bytes.data());
   });
 }
 
 void ea_release(ea_checkout* checkout) {
-  if (checkout != nullptr) checkout->bytes.release();
-  delete checkout;
+  if (checkout == nullptr) return;
+  checkout->bytes.release();
+  open_checkouts().remove(checkout);
 }
 
 void ea_cancel(ea_checkout* checkout) {
-  if (checkout != nullptr) checkout->bytes.cancel();
-  delete checkout;
+  if (checkout == nullptr) return;
+  checkout->bytes.cancel();
+  open_checkouts().remove(checkout);
 }
 
 ea_status ea_prefetch(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent) {
@@ -238,12 +286,12 @@ ea_status ea_drop(const ea_array* array) {
 
 ea_status ea_reduce_integers(ea_job* job, const char* name, ea_reduce how, const int64_t* values,
                              size_t count) {
-  return guarded([&] { job->job.reduce(name, Reduce(how), std::span(values, count)); });
+  return guarded([&] { job->job.reduce(name, operator_of(how), std::span(values, count)); });
 }
 
 ea_status ea_reduce_reals(ea_job* job, const char* name, ea_reduce how, const double* values,
                           size_t count) {
-  return guarded([&] { job->job.reduce(name, Reduce(how), std::span(values, count)); });
+  return guarded([&] { job->job.reduce(name, operator_of(how), std::span(values, count)); });
 }
 
 ea_status ea_gather(ea_job* job, const char* name, uint64_t key, const void* bytes, size_t count) {
@@ -282,7 +330,7 @@ ea_status ea_accumulate(ea_job* job, const ea_array* array, ea_reduce how,
   return guarded([&] {
     const RawArray& raw = array->raw;
     *accumulator =
-        new ea_accumulator{job->job.accumulate(raw, Reduce(how)), raw.info().record_bytes};
+        new ea_accumulator{job->job.accumulate(raw, operator_of(how)), raw.info().record_bytes};
   });
 }
 

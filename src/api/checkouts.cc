@@ -139,6 +139,7 @@ std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
 }
 
 void detail::end_write(HeldWrite* write, WriteEnd end) noexcept {
+  if (is_forked()) return;
   const std::unique_ptr<HeldWrite> held(write);
   if (end == WriteEnd::release_unless_unwinding) {
     const bool is_unwinding = std::uncaught_exceptions() > held->uncaught_exceptions;

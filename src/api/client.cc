@@ -117,7 +117,7 @@ void Client::save_interactive_epoch() {
   contribution_.add(std::move(reductions));
 }
 
-Results Client::phase(std::string_view name, const std::function<void(Phase&)>& body) {
+wire::Outcome Client::phase(std::string_view name, const std::function<void(Phase&)>& body) {
   begin_phases("phase");
   save_interactive_epoch();
   const Finally exit_phase([this] {
@@ -125,7 +125,7 @@ Results Client::phase(std::string_view name, const std::function<void(Phase&)>& 
     contribution_.clear();
   });
   const wire::Outcome given_before = contribution_.outcome();  // Only in an interactive job.
-  return results_of(run_phase(name, [&] {
+  return run_phase(name, [&] {
     contribution_.clear();
     contribution_.add(given_before);
     rules_.enter_phase();
@@ -133,14 +133,14 @@ Results Client::phase(std::string_view name, const std::function<void(Phase&)>& 
     body(phase);
     rules_.check_no_items_skipped();
     return contribution_.outcome();
-  }));
+  });
 }
 
-Results Client::save_phase(std::string_view name, Reads reads) {
+wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
   runtime_.record([](Recorder& recorder) { recorder.works_through_sync(); });
   wire::Outcome outcome = commit_phase(name, contribution_.outcome(), reads);
   contribution_.clear();
-  return results_of(std::move(outcome));
+  return outcome;
 }
 
 /// Before each attempt this checks whether the phase is saved already. An attempt that was aborted
@@ -334,6 +334,7 @@ void Client::roll_back_or_retire() { roll_back(recover_or_retire); }
 // ---- The end
 
 void Client::leave() {
+  check_not_forked();
   if (rules_.is_in_phase()) throw UsageError("leave was called inside a phase");
   if (rules_.has_left()) return;
   save_edits_at_end();

@@ -55,7 +55,7 @@ class Client {
   bool allows_hits() const { return !rules_.is_between_phases() && runtime_.gate().is_open(); }
 
   /// These five are as in Job.
-  Results phase(std::string_view name, const std::function<void(Phase&)>& body);
+  wire::Outcome phase(std::string_view name, const std::function<void(Phase&)>& body);
   void loop(std::string_view name, const PhaseLoop& loop);
   Results sync();
   void recover();
@@ -63,7 +63,7 @@ class Client {
   /// For use inside a phase's body. Commits the phase, so that the rest of the body is the next
   /// phase, which has the same name. An abort after this runs the whole body again, as that next
   /// phase.
-  Results save_phase(std::string_view name, Reads reads);
+  wire::Outcome save_phase(std::string_view name, Reads reads);
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 

@@ -2,6 +2,7 @@
 #include "api/for_each.h"
 
 #include <bit>
+#include <latch>
 #include <thread>
 
 namespace epocharray {
@@ -21,12 +22,22 @@ uint64_t chunks_per_task(const Chunks& chunks, int workers) {
                                      chunks.count() / (workers * kTasksPerWorker))));
 }
 
+/// The phase must then not commit, even if the program catches the exception.
+auto losing_items_if_it_throws(detail::Client& client, const auto& action) {
+  try {
+    return action();
+  } catch (...) {
+    client.rules().note_skipped_items();
+    throw;
+  }
+}
+
 /// Returns the first exception that an item throws. After that, no thread takes another item.
 std::exception_ptr run_items(detail::Client& client, const Share& share,
                              const std::function<void(uint64_t)>& body) {
   std::atomic<bool> has_failed = false;
   std::exception_ptr error;
-  detail::run_on_threads(client, [&] {
+  const auto work = [&] {
     try {
       while (!has_failed) {
         const std::optional<uint64_t> item = share.next();
@@ -36,7 +47,8 @@ std::exception_ptr run_items(detail::Client& client, const Share& share,
     } catch (...) {
       if (!has_failed.exchange(true)) error = std::current_exception();
     }
-  });
+  };
+  losing_items_if_it_throws(client, [&] { detail::run_on_threads(client, work); });
   return error;
 }
 
@@ -48,16 +60,27 @@ void detail::check_not_in_loop(std::string_view call) {
 
 int Phase::thread_index() { return t_thread_index; }
 
-void detail::run_on_threads(Client& client, const std::function<void()>& work) {
+void detail::run_on_threads(Client& client, const std::function<void()>& work,
+                            const std::function<void()>& on_start) {
   const auto run = [&](int index) {
     t_thread_index = index;
     t_in_loop = true;
     work();
     t_in_loop = false;
   };
+  std::latch decided(1);
+  bool have_all_started = false;
   std::vector<std::jthread> threads;
-  for (int index = 1; index < client.runtime().settings().threads; ++index) {
-    threads.emplace_back(run, index);
+  {
+    const Finally decide([&] { decided.count_down(); });
+    for (int index = 1; index < client.runtime().settings().threads; ++index) {
+      threads.emplace_back([&, index] {
+        decided.wait();
+        if (have_all_started) run(index);
+      });
+    }
+    if (on_start) on_start();
+    have_all_started = true;
   }
   run(0);
 }
@@ -82,7 +105,8 @@ std::optional<uint64_t> detail::take_item(Client& client, uint64_t loop,
         return attempt.work().take();
       });
   if (!taken) return std::nullopt;
-  if (ahead && taken->following) ahead(*taken->following);
+  if (ahead && taken->following)
+    losing_items_if_it_throws(client, [&] { ahead(*taken->following); });
   return taken->item;
 }
 
@@ -92,7 +116,8 @@ Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->begin_access();
   const Worker::RankInfo& rank_info = client_->rank_info();
-  Assignment assignment = assignment_for(items, rank_info.rank, rank_info.machine_starts);
+  Assignment assignment = losing_items_if_it_throws(
+      *client_, [&] { return assignment_for(items, rank_info.rank, rank_info.machine_starts); });
   return {client_, detail::open_loop(*client_, std::move(assignment)), items.ahead};
 }
 

@@ -13,7 +13,9 @@ std::optional<uint64_t> take_item(Client& client, uint64_t loop,
                                   const std::function<void(uint64_t)>& ahead);
 
 /// Runs `work` on each of the worker's threads, and waits for all. The calling thread is the first
-/// of them. `work` must not throw.
-void run_on_threads(Client& client, const std::function<void()>& work);
+/// of them. `work` must not throw. `on_start` is called once all threads have started. If one can't
+/// start, or `on_start` throws, none runs `work`.
+void run_on_threads(Client& client, const std::function<void()>& work,
+                    const std::function<void()>& on_start = nullptr);
 
 }  // namespace epocharray::detail

@@ -36,6 +36,7 @@ Job::Job(std::unique_ptr<detail::Client> client)
 Job::Job(Job&&) noexcept = default;
 
 Job::~Job() {
+  if (detail::is_forked()) std::ignore = owned_.release();  // The job is the parent's.
   if (!owned_) return;
   try {
     if (std::uncaught_exceptions() == exceptions_at_join_) {
@@ -56,6 +57,7 @@ void Job::leave(bool saves_drops) {
 }
 
 void Job::fail(const std::string& cause) {
+  detail::check_not_forked();
   report_failure(cause);
   client_->fail_job(cause);
 }
@@ -66,7 +68,7 @@ void Job::make_interactive() {
 }
 
 Results Job::phase(std::string_view name, const std::function<void(Phase&)>& body) {
-  return client_->phase(name, body);
+  return results_of(client_->phase(name, body));
 }
 
 void Job::loop(std::string_view name, const PhaseLoop& loop) { client_->loop(name, loop); }

@@ -1,5 +1,7 @@
 #include "api/long_loop.h"
 
+#include <fmt/format.h>
+
 #include <future>
 
 #include "cluster/collectives/save_poll.h"
@@ -7,7 +9,7 @@
 namespace epocharray::detail {
 namespace {
 
-constexpr char kUnfinished[] = "for_each.unfinished";
+constexpr char kCount[] = "for_each.count";
 
 /// A list of more items might not fit in a sync's results.
 constexpr uint64_t kMostItemsToList = 1 << 20;
@@ -33,8 +35,12 @@ std::vector<Results> LongLoop::run() {
   if (client_.rules().is_in_phase()) throw UsageError("Job::for_each was called inside a phase");
   gate_.begin_loop(settings_.threads);
   const Finally end_loop([this] { gate_.end_loop(); });
-  std::future<void> saver = std::async(std::launch::async, [this] { run_phases(); });
-  run_on_threads(client_, [this] { work(); });
+  std::future<void> saver;
+  const auto start_saver = [&] {
+    saver = std::async(std::launch::async, [this] { run_phases(); });
+  };
+  run_on_threads(
+      client_, [this] { work(); }, start_saver);
   saver.get();
   return std::move(results_);
 }
@@ -47,15 +53,25 @@ void LongLoop::run_phases() {
   SaveGate::enter_as_saver();
   const Finally end_loop([this] { gate_.end_loop(); });
   for (;;) {
-    take_in(client_.phase(name_, [this](Phase& phase) { run_attempt(phase); }));
-    if (unfinished_.count() == 0) return;
+    const auto body = [this](Phase& phase) { run_attempt(phase); };
+    if (!take_in(client_.phase(name_, body))) return;
     client_.runtime().record([](Recorder& recorder) { recorder.continue_phase(); });
   }
 }
 
-void LongLoop::take_in(Results results) {
-  unfinished_.note_saved(results.gathered_bytes(kUnfinished));
-  results_.push_back(std::move(results));
+/// Returns whether the loop goes on after this phase. The program gets the results without the
+/// loop's own.
+bool LongLoop::take_in(wire::Outcome outcome) {
+  const Results all = results_of(outcome);
+  unfinished_.note_saved(all.gathered_bytes(kUnfinishedItems));
+  saved_count_ = all.integer(kCount);
+  wire::Outcome own;
+  for (wire::Reduction& reduction : *outcome.mutable_reductions()) {
+    if (reduction.name() == kUnfinishedItems || reduction.name() == kCount) continue;
+    *own.add_reductions() = std::move(reduction);
+  }
+  results_.push_back(results_of(std::move(own)));
+  return std::ranges::count(all.names(), kUnfinishedItems) > 0;
 }
 
 /// After an abort, this stops all threads before the worker recovers. Otherwise a thread could read
@@ -64,6 +80,12 @@ void LongLoop::take_in(Results results) {
 void LongLoop::run_attempt(const Phase& phase) try {
   if (!phase_) phase_.emplace(phase);
   items_ = describe_();
+  if (saved_count_ != 0 && items_.count != saved_count_) {
+    throw UsageError(fmt::format(
+        "the loop '{}' has {} items, but the run that it continues has done a part of {}. Give it "
+        "the same items, or start over without --resume",
+        name_, items_.count, saved_count_));
+  }
   begin_phase(assign_items());
   do {
     wait_until_save_is_due();
@@ -161,7 +183,8 @@ bool LongLoop::save() {
   std::vector<Range> unfinished(kept.items.begin(), kept.items.end());
   for (const uint64_t item : under_way) unfinished.push_back({item, item + 1});
   const std::string listing = UnfinishedItems::list(std::move(unfinished));
-  phase_->gather_bytes(kUnfinished, 0, std::as_bytes(std::span(listing)));
+  phase_->gather_bytes(kUnfinishedItems, 0, std::as_bytes(std::span(listing)));
+  phase_->max(kCount, items_.count);
   take_in(client_.save_phase(name_, under_way.empty() ? Reads::stop : Reads::go_on));
   epoch_ = client_.rank_info().stamp.epoch;
   begin_phase(std::move(kept));

@@ -36,7 +36,7 @@ class LongLoop {
   void wait_until_save_is_due();
   wire::SavePoll poll(bool has_work);
   bool save();
-  void take_in(Results results);
+  bool take_in(wire::Outcome outcome);
   double cores_per_thread() const;
 
   void work();
@@ -52,6 +52,7 @@ class LongLoop {
   const std::function<void(Phase&)>& before_sync_;
   std::vector<Results> results_;
   UnfinishedItems unfinished_;
+  uint64_t saved_count_ = 0;  // Of all items, at the last save. 0 before the first.
   Epoch epoch_{};  // The latest epoch in which the running items were assigned to this worker.
   // The saver changes these only while no thread holds the gate.
   Items items_;

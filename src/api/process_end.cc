@@ -1,6 +1,7 @@
 #include "api/process_end.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -15,8 +16,9 @@ namespace {
 // These are globals because the handlers have no other way to find them. None of them has a
 // destructor that exit() would run.
 std::atomic<Client*> g_client = nullptr;
+std::atomic<bool> g_has_joined = false;
 /// A forked child inherits the handlers, but not the job.
-std::atomic<pid_t> g_client_pid = 0;
+std::atomic<bool> g_is_forked = false;
 /// Held while exit() uses the Client, which another thread may be about to destroy.
 std::mutex g_exiting;
 /// The process's exit code after a failure. When exit() fails the job, other threads get exceptions
@@ -39,7 +41,7 @@ void fail_job(const std::string& message) {
 
 [[noreturn]] void on_terminate() {
   try {
-    if (std::current_exception()) throw;
+    if (std::current_exception() && !g_is_forked) throw;
   } catch (const std::exception& error) {
     exit_with_failure(error.what());
   } catch (...) {
@@ -51,7 +53,7 @@ void fail_job(const std::string& message) {
 
 /// Leaves the library's threads with nothing to do, since static objects are about to be destroyed.
 void end_job_at_exit(int code, void* /*unused*/) {
-  if (getpid() != g_client_pid) return;
+  if (g_is_forked) return;
   report_exit(code);
   const std::lock_guard lock(g_exiting);
   Client* const client = g_client;
@@ -80,7 +82,15 @@ void set_client(Client* client) {
   g_client = client;
   // The handler is registered this late so that it runs before the destructors of the statics that
   // joining has made. Unlike atexit, on_exit passes the exit code.
-  if (client != nullptr && g_client_pid.exchange(getpid()) == 0) on_exit(end_job_at_exit, nullptr);
+  if (client == nullptr || g_has_joined.exchange(true)) return;
+  on_exit(end_job_at_exit, nullptr);
+  pthread_atfork(nullptr, nullptr, [] { g_is_forked = true; });
+}
+
+bool is_forked() { return g_is_forked.load(std::memory_order_relaxed); }
+
+void check_not_forked() {
+  if (is_forked()) throw UsageError("a process that was forked from a worker can't use its job");
 }
 
 bool has_client() { return g_client != nullptr; }

@@ -16,6 +16,10 @@ void catch_terminate();
 /// before the Client is destroyed. Thread-safe.
 void set_client(Client* client);
 bool has_client();
+/// Whether this process is a child of the one that joined. It then lacks the library's threads, and
+/// would wait for them for ever.
+bool is_forked();
+void check_not_forked();
 
 /// Fails the job, if there is one, and ends the process without running destructors.
 [[noreturn]] void exit_with_failure(const std::string& message);

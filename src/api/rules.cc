@@ -33,7 +33,7 @@ void Rules::check_no_items_skipped() const {
   if (has_skipped_items_) {
     throw UsageError(
         "an exception ended a for_each before all of its items had run, and the phase went on. To "
-        "go on after an exception, catch it inside the loop's body");
+        "go on after an exception, catch it inside the loop's body, or inside the hook that threw");
   }
 }
 

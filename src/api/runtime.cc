@@ -191,7 +191,11 @@ void Runtime::heed_interruption() {
   const auto now = std::chrono::steady_clock::now();
   if (now - asked_at < kInterruptionPeriod) return;
   asked_at = now;
-  if (!interrupted_()) return;
+  try {
+    if (!interrupted_()) return;
+  } catch (...) {
+    // It counts as an interruption. The thread can't unwind while its task is still running.
+  }
   const Cause cause{ErrorKind::job_failed,
                     fmt::format("worker {} was interrupted", settings().name)};
   loop_.enter([&] { calls_.spawn(worker_->give_up(cause)); });

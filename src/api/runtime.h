@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "api/process_end.h"
 #include "api/save_gate.h"
 #include "io/loop.h"
 #include "monitoring/recorder/recorder.h"
@@ -76,6 +77,7 @@ class Runtime {
   /// Runs `action(worker)` on the loop.
   template <class Action>
   decltype(auto) enter(Action&& action) {
+    detail::check_not_forked();
     return loop_.enter([&]() -> decltype(auto) { return action(*worker_); });
   }
 
@@ -100,6 +102,7 @@ class Runtime {
   /// it succeeded. Returns false at once unless there is an attempt and a valid lease.
   template <class Action>
   bool try_in_attempt(Action&& action) {
+    detail::check_not_forked();
     if (interrupted_) heed_interruption();
     save_gate_.before_write();
     return loop_.enter([&] {
@@ -113,6 +116,7 @@ class Runtime {
   /// Runs `action(recorder)` on the loop.
   template <class Action>
   decltype(auto) record(Action&& action) {
+    detail::check_not_forked();
     return loop_.enter([&]() -> decltype(auto) { return action(*recorder_); });
   }
   void count(Counter counter, uint64_t amount) {
@@ -153,6 +157,7 @@ class Runtime {
 
   template <class T>
   T wait_for_task(Task<T> task, monitoring::Use use) {
+    detail::check_not_forked();
     Call call;
     task_detail::Result<T> result;
     run(complete(std::move(task), result, call), call, use);

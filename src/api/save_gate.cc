@@ -97,6 +97,9 @@ void SaveGate::before_looking_at_job() {
 
 /// Makes every running item hold the gate, since the helper may be working for any of them. An item
 /// that waits at a safepoint is left alone, because its helpers must be idle there.
+///
+/// An item that has outlasted an abort may have to end after the recovery. What its helper does
+/// then would count in the next attempt, so the helper gets the abort's exception.
 void SaveGate::note_helper() {
   if (!is_in_use() || t_is_saver || is_helped_) return;
   is_helper_exposed_ = true;
@@ -104,7 +107,10 @@ void SaveGate::note_helper() {
   const auto overlaps = [](const Thread& thread) { return thread.is_in_overlap.load(); };
   for_threads_.wait(
       lock, [&] { return state_ != State::closed || std::ranges::none_of(threads_, overlaps); });
-  if (state_ == State::stopped && std::ranges::any_of(threads_, overlaps)) throw_if_failed();
+  const auto is_in_doubt = [&](const Thread& thread) {
+    return overlaps(thread) || thread.must_end;
+  };
+  if (state_ == State::stopped && std::ranges::any_of(threads_, is_in_doubt)) throw_if_failed();
   is_helped_ = true;
   for (Thread& thread : threads_) {
     if (thread.item && (!thread.is_waiting || thread.is_in_overlap)) hold(thread);

@@ -15,6 +15,7 @@ class LentFrames {
   LentFrames(const LentFrames&) = delete;
   LentFrames& operator=(const LentFrames&) = delete;
   ~LentFrames() {
+    if (detail::is_forked()) return;
     runtime_.enter([this](Worker& worker) {
       worker.memory().scratch_frames -= frames_.size();
       frames_.clear();

@@ -36,6 +36,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
     contribution.mutable_step()->mutable_edits()->Assign(attempt.edits().begin(),
                                                          attempt.edits().end());
   }
+  check_size(contribution);  // It may be too large even to send.
   *mine.mutable_outcome() = std::move(contribution);
   mine.set_reporter(raw(peers_.self()));
   sync_observer_.drained();

@@ -125,6 +125,7 @@ Task<> Attempt::accumulate(ArrayId id, Combiner combiner) {
     throw UsageError("array '" + array->name() +
                      "' can't accumulate in this epoch, because it was resized; sync first");
   }
+  work_.note_accumulation();
   return accumulations_.begin(*array, std::move(combiner));
 }
 

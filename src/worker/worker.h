@@ -1,6 +1,7 @@
 // One worker, as coroutines on a loop: all of epocharray but the threads and the real I/O.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "cluster/membership/admission.h"
@@ -58,11 +59,13 @@ class AbortState {
   std::string why_stopped() const { return cause_of(stopped_by_).message; }
 
   /// Replaces the previous cause, unless that one must not be retried and the program has not seen
-  /// it yet.
+  /// it yet. The program must hear of every phase that has failed, or it would fall out of step. So
+  /// another worker's exception then waits for its turn.
   void pass(Cause abort_cause) {
-    if (has_unseen_failure()) return;
-    abort_cause_ = std::move(abort_cause);
-    was_thrown_ = false;
+    if (!has_unseen_failure() && later_failures_.empty()) return set(std::move(abort_cause));
+    if (abort_cause.kind == ErrorKind::job_failed && later_failures_.size() < kMaxLaterFailures) {
+      later_failures_.push_back(std::move(abort_cause));
+    }
   }
   void stop(std::exception_ptr error) { stopped_by_ = std::move(error); }
 
@@ -74,15 +77,26 @@ class AbortState {
   }
   /// Throws only what a recovery must not pass over.
   void throw_unless_recoverable() {
+    if (!has_unseen_failure() && !later_failures_.empty()) {
+      set(std::move(later_failures_.front()));
+      later_failures_.pop_front();
+    }
     if (stopped_by_ || has_unseen_failure()) throw_if_any();
   }
   void recovered() { abort_cause_.reset(); }
 
  private:
+  static constexpr size_t kMaxLaterFailures = 1024;
+
+  void set(Cause abort_cause) {
+    abort_cause_ = std::move(abort_cause);
+    was_thrown_ = false;
+  }
   bool has_unseen_failure() const { return has_failure() && !was_thrown_; }
 
   std::optional<Cause> abort_cause_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
   bool was_thrown_ = true;
+  std::deque<Cause> later_failures_;
   std::exception_ptr stopped_by_;
 };
 

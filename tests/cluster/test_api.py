@@ -197,6 +197,12 @@ def test_a_full_quota_loses_nothing_and_can_be_emptied(make_store, name):
         assert allocated_bytes(folder.iterdir()) <= 4 * MIB
 
 
+@pytest.mark.parametrize("name", ["AResultTooLargeToSendIsRefused",
+                                  "AForkedChildCannotUseTheJobButMayEnd"])
+def test_a_mistake_neither_crashes_nor_hangs_a_worker(make_store, name):
+    assert "signal" not in make_store().passes(f"Driven.{name}", "--max-restarts", 0).stderr
+
+
 def test_a_crash_aborts_the_epoch_and_names_the_worker(make_store, folder):
     (folder / "go on.flag").touch()
     job = make_store().passes("Driven.LostWorker", signal=int(signal.SIGKILL))

@@ -1,5 +1,6 @@
 """Loops that save their work as they go, and what is left of that work after a failure."""
 
+import json
 import os
 import re
 import signal
@@ -29,6 +30,34 @@ def test_a_resumed_run_does_only_the_unfinished_items(make_store):
 @pytest.mark.sanitize
 def test_what_helper_threads_do_ends_the_suspending(make_store):
     make_store().passes("Driven.AnItemIsNotSuspendedAfterItsHelperHadAnEffect", *OFTEN)
+
+
+@pytest.mark.sanitize
+def test_an_item_with_a_thread_of_its_own_counts_once(make_store):
+    make_store().passes("Driven.TheHelperOfAnItemThatMustEndCountsNothing", "--max-restarts", 0,
+                        "--threads", 1)
+
+
+def test_a_loop_is_not_resumed_with_another_number_of_items(make_store):
+    store, name = make_store(), "Driven.ALongLoopOfSoManyItems"
+    failed = store.run(name, *OFTEN, items=200, fail=1)
+    assert failed.wait() == 1 and "out of coffee" in failed.cause
+    for items in 100, 300:
+        refused = store.run(name, "--resume", items=items)
+        assert refused.wait() == 1 and re.search(f"has {items} items.* 200", refused.cause)
+    store.passes(name, "--resume", items=200)
+
+
+def test_what_a_loop_keeps_for_a_replay_does_not_grow_with_its_items(make_store):
+    store = make_store()
+    for options in (), ("--resume",):
+        store.passes("Driven.ALongLoopKeepsOnlyItsLatestListOfItems", *OFTEN, *options)
+    listing = json.loads(store.command("ls", "--json").succeeds().stdout)
+    assert listing["saved_phase_bytes"] < 100 * listing["epoch"]
+
+
+def test_a_thread_that_cannot_start_is_an_error(make_store):
+    make_store().passes("Driven.ALongLoopWhoseThreadsCannotAllStartThrows", "--threads", 2)
 
 
 def run_overlapping(make_store, *options):

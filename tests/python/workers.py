@@ -495,6 +495,15 @@ def long_loop(job):
     assert end["step"] > 10 and end["workers"] == 3
 
 
+def monitored(job):
+    def monitor():
+        while True:
+            job.counters()
+    for _ in range(4):
+        threading.Thread(target=monitor, daemon=True).start()
+    job.phase("only", lambda _: None)
+
+
 def waiting(job):
     def tick():
         for count in range(1, 1000):

@@ -54,14 +54,14 @@ void check_same_step(const wire::Changes& a, const wire::Changes& b, const Roste
   }
 }
 
+}  // namespace
+
 void check_size(const wire::Outcome& outcome) {
   if (outcome.ByteSizeLong() > kMaxOutcomeBytes) {
     throw UsageError(fmt::format("the reductions and attributes of {} take more than {} MiB",
                                  describe(outcome.step()), kMaxOutcomeBytes >> 20));
   }
 }
-
-}  // namespace
 
 void combine(wire::Reduction& into, const wire::Reduction& other) {
   if (into.kind() != other.kind() || into.integers_size() != other.integers_size() ||

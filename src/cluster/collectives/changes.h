@@ -16,6 +16,9 @@ void combine(wire::Reduction& into, const wire::Reduction& other);
 void combine(wire::Attribute& into, const wire::Attribute& other);
 void combine(wire::Changes& into, wire::Changes other, const Roster& roster);
 
+/// Throws UsageError if it is larger than kMaxOutcomeBytes.
+void check_size(const wire::Outcome& outcome);
+
 /// At the root: orders the gathered parts, and checks the size.
 void finish(wire::Outcome& outcome);
 /// If `outcome` is that of a phase, throws UsageError unless it fits under kMaxSavedBytes together

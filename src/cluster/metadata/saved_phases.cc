@@ -32,8 +32,21 @@ std::string_view SavedPhases::body_at(size_t offset) const {
 }
 
 void SavedPhases::append(wire::Outcome outcome) {
+  forget_unfinished_items();
   outcome.mutable_step()->clear_ordinal();
   append(outcome.SerializeAsString(), 1);
+}
+
+void SavedPhases::forget_unfinished_items() {
+  if (bytes_.empty() || body_at(last_offset_).find(kUnfinishedItems) == std::string::npos) return;
+  auto last = wire::parse<wire::Outcome>(body_at(last_offset_));
+  for (wire::Reduction& reduction : *last.mutable_reductions()) {
+    if (reduction.name() == kUnfinishedItems) reduction.clear_parts();
+  }
+  const std::string body = last.SerializeAsString();
+  const Header header{header_at(last_offset_).repeats, static_cast<uint32_t>(body.size())};
+  bytes_.resize(last_offset_);
+  bytes_.append(reinterpret_cast<const char*>(&header), sizeof header).append(body);
 }
 
 void SavedPhases::replace_loop(wire::Outcome outcome) {

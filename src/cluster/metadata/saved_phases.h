@@ -6,6 +6,10 @@
 
 namespace epocharray {
 
+/// The result in which a long loop lists its unfinished items. Only the latest list is needed, so
+/// it is emptied when the next phase is saved.
+inline constexpr char kUnfinishedItems[] = "for_each.unfinished";
+
 /// The outcomes of one run's committed phases, for replay. A run may have millions. So they are
 /// kept encoded, and a phase that equals the one before takes no more room.
 class SavedPhases {
@@ -34,6 +38,7 @@ class SavedPhases {
   };
 
   void append(const std::string& body, uint64_t repeats);
+  void forget_unfinished_items();
   void truncate(uint64_t count);
   Header header_at(size_t offset) const;
   std::string_view body_at(size_t offset) const;

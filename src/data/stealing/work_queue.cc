@@ -1,9 +1,12 @@
 #include "data/stealing/work_queue.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/hash.h"
 #include "base/run_list.h"
+#include "epocharray/errors.hpp"
 
 namespace epocharray {
 namespace {
@@ -70,6 +73,11 @@ void WorkQueue::open(Assignment assignment) {
   takes_ = taken_ = withdrawn_ = 0;
   finished_before_ = assignment.finished_before;
   ++loop_;
+  changed_.notify_all();
+}
+
+void WorkQueue::note_accumulation() {
+  ++accumulations_;
   changed_.notify_all();
 }
 
@@ -185,13 +193,22 @@ Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
   wire::Request request;
   request.mutable_steal()->set_loop(loop_);
   request.mutable_steal()->set_only_count(only_count);
+  request.mutable_steal()->set_accumulations(accumulations_);
   return peers_.call(victim, std::move(request));
 }
 
 Task<> WorkQueue::answer(Incoming call) {
   const wire::Steal& steal = call.request().steal();
   // A worker that has not reached the loop yet has all of its items left.
-  while (loop_ < steal.loop() && !closed_) co_await changed_.wait();
+  while (loop_ < steal.loop() && !closed_) {
+    if (accumulations_ > steal.accumulations()) {
+      throw UsageError(fmt::format(
+          "the workers are out of step: {} waits in `accumulate`, but another has gone on to a "
+          "loop. Every worker must call `accumulate`",
+          peers_.roster().describe(peers_.self())));
+    }
+    co_await changed_.wait();
+  }
   wire::Reply reply;
   // A worker whose queue was withdrawn for a save is not idle: its running items go on.
   const bool has_ended = (exhausted_ || closed_) && !is_withdrawn_;

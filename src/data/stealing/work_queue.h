@@ -16,6 +16,9 @@ class WorkQueue {
   void open(Assignment assignment);
   /// How many loops the epoch has begun.
   uint64_t loop() const { return loop_; }
+  /// The program has called `accumulate`, and will wait there for all workers. A thief that has not
+  /// called it must get an error, or the two would wait for each other.
+  void note_accumulation();
   /// There will be no more loops in this epoch.
   void close();
   /// Takes out the items that are waiting here, for a later epoch. No `take` may be under way.
@@ -74,6 +77,7 @@ class WorkQueue {
   Peers& peers_;
   std::deque<Range> items_;
   uint64_t loop_ = 0;
+  uint64_t accumulations_ = 0;
   uint64_t takes_ = 0;
   uint64_t taken_ = 0;
   uint64_t withdrawn_ = 0;

@@ -1,4 +1,7 @@
 // Each error says what went wrong, and loses nothing.
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <thread>
 #include <vector>
@@ -141,6 +144,28 @@ TEST(Errors, WorkersThatDisagreeAtASyncAllHearOfItAndCanGoOn) {
   expect_rollback("'n'", [&] { job.rank() == 1 ? job.max("n", 1) : job.sum("n", 1); });
   expect_rollback("'owner'", [&] { job.set_attribute("owner", std::to_string(job.rank())); });
   expect_rollback("4 MiB", [&] { job.gather_bytes("big", 0, std::vector<std::byte>(2 << 20)); });
+}
+
+TEST(Driven, AResultTooLargeToSendIsRefused) {
+  Job job = Job::join();
+  if (job.rank() == 1) job.gather_bytes("big", 0, std::vector<std::byte>(257 << 20));
+  EXPECT_THAT([&] { job.sync(); }, throws<UsageError>("4 MiB"));
+}
+
+TEST(Driven, AForkedChildCannotUseTheJobButMayEnd) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 100);
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(60);  // A child that hangs must not outlive the test.
+    const Job ends_in_the_child = std::move(job);
+    EXPECT_THAT([&] { array.get(0); }, throws<UsageError>("forked"));
+    return;
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  job.sync();
 }
 
 /// Writes on until some call throws: nothing says in which one a full disk is noticed.

@@ -1,8 +1,12 @@
 // Job::for_each, which saves its work as it goes.
 #include <fmt/format.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -220,6 +224,78 @@ TEST(Driven, AnItemIsNotSuspendedAfterItsHelperHadAnEffect) {
     const auto describe = [] { return Items{kItems / 4}; };
     EXPECT_GT(job.for_each("help", describe, body).size(), 1);
   }
+}
+
+/// The last worker dies while each of the others is in an overlap, and the recovery gives their
+/// items to other workers. The items count on threads of their own, as they end.
+TEST(Driven, TheHelperOfAnItemThatMustEndCountsNothing) {
+  Job job = Job::join();
+  const Words input = job.array<uint64_t>("input", 1);
+  const auto describe = [&] {
+    const int shift = job.size() == 4 ? 0 : 1;
+    return Items{4, [&job, shift](uint64_t item) { return int(item + shift) % job.size(); }};
+  };
+  const auto body = [&](Phase& phase, uint64_t item) {
+    const auto read_until_the_abort = [&] {
+      raise_flag(fmt::format("began {}", item));
+      for (int other = 0; other < 4 && item == 3; ++other) {
+        wait_for_flag(fmt::format("began {}", other));
+      }
+      if (item == 3) std::raise(SIGKILL);
+      for (;; std::this_thread::sleep_for(2ms)) input.get(0);
+    };
+    if (is_first_time(fmt::format("item {}", item))) {
+      EXPECT_THROW(Phase::overlap_saves(read_until_the_abort), EpochAborted);
+    }
+    std::async(std::launch::async, [&] { phase.sum("items", 1); }).get();
+  };
+  int64_t items = 0;
+  for (const Results& save : job.for_each("count", describe, body)) items += save.integer("items");
+  EXPECT_EQ(items, 4);
+}
+
+/// With FAIL, it fails after its first save.
+TEST(Driven, ALongLoopOfSoManyItems) {
+  Job job = Job::join();
+  const auto body = [&](Phase&, uint64_t) {
+    while (parameter("FAIL") != 0 && job.epoch() == 0) {
+      std::this_thread::sleep_for(2ms);
+      Phase::safepoint();
+    }
+    if (parameter("FAIL") != 0) throw std::runtime_error("out of coffee");
+  };
+  const auto describe = [] { return Items{parameter("ITEMS")}; };
+  job.for_each("count", describe, body);
+}
+
+/// The first items last for twenty saves, and each of those lists every other item by itself.
+TEST(Driven, ALongLoopKeepsOnlyItsLatestListOfItems) {
+  static constexpr uint64_t kCount = 10'000, kSaves = 20;
+  Job job = Job::join();
+  const auto describe = [] { return Items{.count = kCount, .by_machine = true}; };
+  const auto saves = job.for_each("wait", describe, [&](Phase&, uint64_t) {
+    while (job.epoch() < kSaves) {
+      std::this_thread::sleep_for(2ms);
+      Phase::safepoint();
+    }
+  });
+  for (const Results& save : saves) EXPECT_THAT(save.names(), testing::IsEmpty());
+}
+
+/// There is room for the stack of one more thread, but not for two.
+TEST(Driven, ALongLoopWhoseThreadsCannotAllStartThrows) {
+  constexpr uint64_t kStackBytes = 1 << 30;
+  Job job = Job::join();
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kStackBytes);
+  pthread_setattr_default_np(&attributes);
+  uint64_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  const rlimit limit{pages * getpagesize() + kStackBytes * 3 / 2, RLIM_INFINITY};
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+  const auto describe = [] { return Items{100}; };
+  EXPECT_THROW(job.for_each("work", describe, [](Phase&, uint64_t) {}), std::system_error);
 }
 
 TEST(LongLoops, AShortOrEmptyOneIsOnePhaseAndSafepointsDoNothingElsewhere) {

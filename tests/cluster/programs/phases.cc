@@ -183,6 +183,49 @@ TEST(Phases, OneThatSwallowsAnExceptionAndSoSkipsItemsDoesNotCommit) {
   EXPECT_THAT([&] { job.phase("chunks", over_chunks); }, throws<Error>("for_each"));
 }
 
+TEST(Phases, OneWhoseHookThrowsDoesNotCommitThoughItGoesOn) {
+  Job job = Job::join();
+  const auto fail = [](uint64_t) -> int { throw std::runtime_error("no such file"); };
+  const auto asking_on = [&](Phase& phase) {
+    const Share share = phase.share(Items{.count = 40, .ahead = fail});
+    for (bool has_more = true; has_more;) {
+      try {
+        has_more = share.next().has_value();
+      } catch (const std::runtime_error& error) {
+        if (dynamic_cast<const Error*>(&error) != nullptr) throw;
+      }
+    }
+  };
+  EXPECT_THAT([&] { job.phase("ahead", asking_on); }, throws<Error>("for_each"));
+  const auto without_homes = [&](Phase& phase) {
+    EXPECT_THROW(phase.for_each(Items{40, fail}, [](uint64_t) {}), std::runtime_error);
+  };
+  EXPECT_THAT([&] { job.phase("home", without_homes); }, throws<Error>("for_each"));
+}
+
+TEST(Phases, ABusyWorkerHearsOfEachThatFailed) {
+  Job job = Job::join();
+  const auto fail_on_rank_0 = [&](Phase&) {
+    if (job.rank() == 0) throw std::runtime_error("damaged");
+    while (job.counters().at("aborts") < 3)
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  };
+  for (int input = 0; input < 3; ++input) {
+    EXPECT_THAT([&] { job.phase("load", fail_on_rank_0); }, throws<std::exception>("damaged"));
+  }
+  EXPECT_EQ(job.phase("load", [](Phase& phase) { phase.sum("n", 1); }).integer("n"), job.size());
+}
+
+TEST(Phases, AccumulatingOnOneWorkerBeforeALoopIsRefused) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 10);
+  const auto body = [&](Phase& phase) {
+    if (job.rank() == 0) phase.accumulate(array, Reduce::sum);
+    phase.for_each(10, [](uint64_t) {});
+  };
+  EXPECT_THAT([&] { job.phase("add", body); }, throws<Error>("out of step", "accumulate"));
+}
+
 TEST(Phases, AHandleWhoseCreationWasRolledBackStaysDeadIfTheTypeChanges) {
   Job job = Job::join();
   Words words;

@@ -1,0 +1,14 @@
+# A daemon thread in the library aborted Python at its exit
+
+**How it showed.** A monitor thread called `job.counters()` in a loop. After the job had been left, workers died with SIGABRT, and
+the launcher exited with 134.
+
+**Cause.** The thread came back for the GIL while the interpreter was ending. Python then ends the thread, by an unwinding that
+met a `noexcept` destructor.
+
+**Fix.** At exit, once the job is over, the package waits until no thread is in a call. New calls raise without giving up the GIL.
+It does not wait in `leave` or `fail`, which a callback may call while another thread waits for that callback.
+
+**Test.** `test_a_daemon_thread_that_is_in_the_library_does_not_spoil_the_end` in tests/python/test_python.py.
+
+**Cost.** The exit waits up to ten seconds for a daemon thread that is inside a phase's body.

@@ -1,0 +1,13 @@
+# Reductions of more than 256 MiB crashed their worker
+
+**How it showed.** A worker that gathered that much died of a broken invariant, again and again, and nothing named the limit of 4
+MiB.
+
+**Cause.** The size was checked only where contributions are combined. A leaf of the sync tree sent its own unchecked.
+
+**Fix.** Each worker checks its own contribution before it sends it. The sync is refused on all workers, as for any other that is
+too large.
+
+**Test.** `test_a_mistake_neither_crashes_nor_hangs_a_worker` in tests/cluster/test_api.py.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A replay failed on an array that the program had dropped later
+
+**How it showed.** A program that calls `sync` itself created `work` last, and dropped it in its second step. A replacement
+worker, and every `--resume`, failed with "the store has no array 'work'".
+
+**Cause.** After passing the last saved creation the replay jumped to the present catalogue, and only then opened the array by
+name.
+
+**Fix.** The handle is made from the creation itself. If the array has been dropped since, the handle says so when it is used, as
+it does on the other workers.
+
+**Test.** `test_each_step_counts_once_after_a_kill` and `test_each_step_counts_once_after_a_resume` in tests/python/test_setup.py,
+with the program `drops_its_last_array`.
+
+**Cost.** None.

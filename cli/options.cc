@@ -80,4 +80,12 @@ void add_names_option(CLI::App& app, const std::string& name, std::vector<std::s
   app.add_option(name, names, help)->delimiter(',')->allow_extra_args(false)->type_name("A,B");
 }
 
+CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& epoch) {
+  return app
+      .add_option(
+          "--back-to-epoch", epoch,
+          "Without a ledger: accept this epoch, although a damaged disk tells of a later one")
+      ->check(not_negative());
+}
+
 }  // namespace epocharray::cli

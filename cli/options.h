@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,5 +36,8 @@ void add_positive_option(CLI::App& app, const std::string& name, Number& number,
                          const std::string& help) {
   app.add_option(name, number, help)->capture_default_str()->check(above_zero());
 }
+
+/// For the commands that read a store from its disks alone.
+CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& epoch);
 
 }  // namespace epocharray::cli

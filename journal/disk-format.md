@@ -12,7 +12,7 @@ can reach 10 MB, so no sync may rewrite it.
 
     blocks       two label pages (live-folders.md), then slots of whole pages, each with one block's image and no header; free pages may be holes
     manifest.0   head | checkpoint parts ... | log: prepare, seals, outcome, ...
-    manifest.1   the same; the file whose head has the higher sequence number is in use
+    manifest.1   the same; the file whose head has the later epoch, or else the higher sequence number, is in use
 
 Every record lies in a frame that starts on a 4 KiB page of its own (`src/storage/store/frame.cc`):
 

@@ -53,6 +53,6 @@ that the member is replaced as after any lost disk.
 ## What is left to the checksums
 
 A copy of the blocks file that is taken and written back in place within one epoch has the right label and no holes.
-It loses the blocks that were written in between. Like other bytes that are overwritten in place, those are found by a
-read or by the scrubber. So is a new hole that exactly makes up for a growth of the file system's own index of the file,
-or for filled holes that this index had hidden. So are holes on a file system that can't list them, if the file has its old length again.
+That was left to the checksums too, until [a later fix](bugs/blocks-file-copied-back-leaves-one-copy.md) took up inotify after all.
+A read or the scrubber still has to find a new hole that exactly makes up for a growth of the file system's own index of the file,
+or for filled holes that this index had hidden. The same goes for holes on a file system that can't list them, if the file has its old length again.

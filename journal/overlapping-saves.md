@@ -94,9 +94,9 @@ and noise: in the first run, 2.0 s of the extra time came before the loss.
 Half of the simulator's seeds read and hold checkouts during syncs, also of blocks that are changing, and each must show the epoch or its commit. The gate between
 threads is above the simulator. It has unit tests, and `tests/cluster/test_long_loops.py` kills and pauses machines under items that overlap. That fails if a kept item also stays in the queue.
 
-## Two seeds that still fail
+## Two seeds that failed
 
 Of seeds 1,000,001 to 1,100,000 at 46bd432f, two fail: 1029342 and 1098170. In both, the ledger is lost just after a commit that has not been confirmed, and the
 store is reopened without the root's machine, which undoes that commit. A worker of that machine is still reading during its sync, and sees bytes that the oracle does not expect.
 From the logs we take them to be the undone commit's: reads go on between applying a commit and confirming it. An item may not read what is changing, so no item that keeps that rule
-would notice. **It is not mended yet.** Holding reads back until the commit is confirmed should do it.
+would notice. Reads now [wait until the commit is confirmed](bugs/read-sees-an-unconfirmed-commit.md).

@@ -6,6 +6,7 @@
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/dtype.h"
 #include "inspection/offline_store.h"
+#include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/local_cluster.h"
@@ -30,6 +31,7 @@ struct Options {
   uint64_t count = 0;
   uint64_t seed = 1;
   bool unchecked = false;
+  std::optional<uint64_t> back_to_epoch;
 };
 
 /// Synthetic points, as if they were read from a file.
@@ -57,8 +59,9 @@ class GeneratedTable : public TableReader {
 /// An array of a store that has no ledger.
 class OfflineTable : public TableReader {
  public:
-  OfflineTable(const std::string& folder, const std::string& array)
-      : store_(folder), info_(store_.info(array)) {
+  OfflineTable(const std::string& folder, const Options& options)
+      : store_(folder, options.back_to_epoch), info_(store_.info(options.array)) {
+    const std::string& array = options.array;
     origin = fmt::format("array '{}'", array);
     columns = columns_of_record(info_.type, info_.record_bytes);
     rows = info_.size / records_per_row();
@@ -106,9 +109,9 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
 }
 
 int export_as_worker(const Options& options, const std::string& folder) {
-  Job job = Job::join();
+  Job job = join_as_visitor(*settings_from_launcher());
   const std::shared_ptr<const TableReader> table =
-      has_only_disks(folder) ? std::make_shared<OfflineTable>(folder, options.array)
+      has_only_disks(folder) ? std::make_shared<OfflineTable>(folder, options)
                              : table_of(job, job.open(options.array));
   return to_file(job, *select_columns(table, options.columns), options.path);
 }
@@ -120,7 +123,7 @@ int launch_export(const Options& options, JobOptions cluster) {
     require_store(cluster.folder);
     return run_locally(cluster);
   }
-  const OfflineStore store(std::exchange(cluster.folder, {}));
+  const OfflineStore store(std::exchange(cluster.folder, {}), options.back_to_epoch);
   store.info(options.array);  // To refuse a wrong name before any worker starts.
   fmt::print(stderr, "epocharray: {}\n", store.description());
   return run_locally(cluster);
@@ -178,6 +181,7 @@ Action define_export(CLI::App& app) {
   app.add_option("array", options->array, "The array's name")->required();
   app.add_option("file,-o,--output", options->path, kOutputHelp)->required();
   add_names_option(app, "--columns", options->columns, "Only these");
+  add_back_to_epoch_option(app, options->back_to_epoch);
   app.footer(
       "If only one host of a store on several is left, --dir may be that host's. Its disks are "
       "then\n"

@@ -23,6 +23,7 @@ Examples:
 struct Options {
   std::string folder;
   bool json = false;
+  std::optional<uint64_t> back_to_epoch;
 };
 
 void show(const LastCommit& commit, const Options& options) {
@@ -36,7 +37,7 @@ int list(const Options& options) {
       if (job.rank() == 0) show(last_commit_seen_by(*worker), options);
     });
   } else if (has_only_disks(options.folder)) {
-    const OfflineStore store(options.folder);
+    const OfflineStore store(options.folder, options.back_to_epoch);
     fmt::print(stderr, "epocharray: {}\n", store.description());
     show(store.commit(), options);
   } else {
@@ -53,6 +54,7 @@ Action define_ls(CLI::App& app) {
       ->check(not_empty())
       ->required(!settings_from_launcher());
   app.add_flag("--json", options->json, "Print one line of JSON");
+  add_back_to_epoch_option(app, options->back_to_epoch);
   app.footer(kExamples);
   return [options] { return list(*options); };
 }

@@ -5,6 +5,7 @@
 #include "launcher/hosts/host_launcher.h"
 #include "launcher/link/secret.h"
 #include "launcher/local_cluster.h"
+#include "options.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {
@@ -92,6 +93,9 @@ Action define_run(CLI::App& app) {
   app.add_flag("--rebuild-ledger", options->rebuild_ledger,
                "First make a new ledger from the workers' disks; you vouch that every host that "
                "is not in --hosts is gone for good")
+      ->group("Cluster");
+  add_back_to_epoch_option(app, options->worker.back_to_epoch)
+      ->needs("--rebuild-ledger")
       ->group("Cluster");
   auto hosts = std::make_shared<HostOptions>();
   add_host_options(app, *hosts, *options);

@@ -72,6 +72,8 @@ void replace_file(const fs::path& path, std::string_view bytes, Durability durab
   if (durability == Durability::synced) sync_folder(fs::absolute(path).parent_path());
 }
 
+void forget_cached_pages(int descriptor) { posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED); }
+
 void sync_folder(const fs::path& folder) {
   const Descriptor handle(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!handle || fsync(handle.get()) != 0) throw_errno("sync", folder);

@@ -49,6 +49,10 @@ void write_file(const std::filesystem::path& path, std::string_view bytes, Durab
 /// Readers see the old bytes or the new, never a mixture. With `synced` the name is durable too.
 void replace_file(const std::filesystem::path& path, std::string_view bytes, Durability durability);
 
+/// Has the kernel read the file from the medium again. Its cache may hold pages that have rotted
+/// there since, or that a failed sync never wrote, and some file systems use it despite O_DIRECT.
+void forget_cached_pages(int descriptor);
+
 void sync_folder(const std::filesystem::path& folder);
 
 /// Durably makes whatever is missing of the path, closed to other users.

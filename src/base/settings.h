@@ -31,6 +31,11 @@ struct Settings {
   uint64_t shared_memory = 0;
   /// Go on with the store's last run instead of starting a new one.
   bool resume = false;
+  /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.
+  bool leaves_two_copies = true;
+  /// For --rebuild-ledger: the epoch to go on from, although a damaged disk tells of a later one.
+  /// Only the launcher uses it.
+  std::optional<uint64_t> back_to_epoch;
 
   std::string data_folder;
   /// The operator has said that the hosts' data folders may all be on one disk or file server.

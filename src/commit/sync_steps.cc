@@ -16,6 +16,13 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       run_(ledger.record().run()),
       commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
 
+Task<> SyncSteps::finish_repairs(Repairs& repairs) {
+  if (repairs.repairer) {
+    co_await wait_if_curable(repairs.repairer->finish({}, Repairer::Staged::are_dropped));
+  }
+  co_await durable_state_.store().confirm_copies();
+}
+
 Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution, Reads reads) {
   attempt.work().close();
   if (contribution.step().kind() != wire::Step::LEAVE) {
@@ -68,11 +75,15 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   co_await wait_if_curable(finish_blocks(attempt.merger(), repairs, plan, layout, delta));
 
   const Store& store = durable_state_.store();
+  std::vector<ExtentId> completed;
+  if (repairs.repairer) completed = repairs.repairer->gained();
   // Every copy that the recovery gave this worker is rebuilt, or it would be committed as zeros.
   layout.amendments().scan([&](ExtentId extent, Placement placement) {
     EA_CHECK(!placement.includes(peers_.self()) || store.holds(extent) ||
-             std::ranges::binary_search(plan.leaving, extent));
+             std::ranges::binary_search(plan.leaving, extent) ||
+             std::ranges::binary_search(completed, extent));
   });
+  plan.arriving.insert(plan.arriving.end(), completed.begin(), completed.end());
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
   std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });
   const Stamp commit{peers_.stamp().generation, next(peers_.stamp().epoch)};
@@ -86,7 +97,8 @@ Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPl
   co_await merger.finish();
   co_await restore_damaged_blocks(merger, plan, layout, delta);
   for (const Cut cut : plan.cuts) co_await merger.truncate(cut.block, cut.offset);
-  if (repairs.repairer) co_await repairs.repairer->finish(plan.leaving);
+  if (!repairs.repairer) co_return;
+  co_await repairs.repairer->finish(plan.leaving, Repairer::Staged::are_committed);
 }
 
 /// Runs `step`. If it needs a block whose only sound copy is on an absent worker, this waits for

@@ -51,6 +51,9 @@ class SyncSteps {
   SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
             DurableState& durable_state, DownReplicas& down_replicas, SyncObserver& sync_observer);
 
+  /// Before the drain that ends the job: returns once the disk has all the copies that the layout
+  /// gives this worker. Their seals are durable, so the next job finds them without a commit.
+  Task<> finish_repairs(Repairs& repairs);
   /// Returns what all workers have changed, once all their writes have reached both replicas.
   /// If the step is LEAVE, the job has then ended, and nothing follows.
   Task<wire::Changes> drain(Attempt& attempt, wire::Outcome contribution, Reads reads);

@@ -184,6 +184,7 @@ std::string format_findings(const Findings& findings) {
 Findings audit_folder(const std::filesystem::path& store_folder) {
   const Descriptor lock = keep_jobs_out_of(store_folder);
   const LastCommit commit = last_commit_in(store_folder);
+  require_a_commit(commit.ledger.commit_epoch(), store_folder);
   const auto& identities = commit.ledger.identities();
   std::vector<DiskAudit> audits(identities.size());
   std::atomic<int> next_identity = 0;

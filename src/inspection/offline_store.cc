@@ -40,7 +40,8 @@ struct OfflineStore::Disk {
   std::mutex mutex;
 };
 
-OfflineStore::OfflineStore(const fs::path& store_folder) : folder_(store_folder) {
+OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t> back_to_epoch)
+    : folder_(store_folder) {
   const std::set<fs::path> folders = worker_folders_in(store_folder);
   std::set<fs::path> launcher_folders{store_folder};
   for (const fs::path& folder : folders) launcher_folders.insert(folder.parent_path());
@@ -49,7 +50,7 @@ OfflineStore::OfflineStore(const fs::path& store_folder) : folder_(store_folder)
   std::vector<DiskSummary> summaries;
   for (const fs::path& folder : folders) summaries.push_back(summarize_folder(folder, folder));
   // The record goes into no ledger, so it needs no new incarnation and no lease.
-  const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{});
+  const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{}, back_to_epoch);
   for (const fs::path& folder : folders) {
     if (std::ranges::count(plan.stale_disks, folder.string()) > 0) continue;
     std::unique_ptr<Disk> disk(new Disk{StoreInspector(folder, wire::last_commit(plan.record))});
@@ -60,10 +61,10 @@ OfflineStore::OfflineStore(const fs::path& store_folder) : folder_(store_folder)
   }
   if (!commit_) throw DataUnavailable(fmt::format("no manifest in {} can be read", folder_));
 
-  description_ = fmt::format("{} has no ledger, so its disks are read as they are, at epoch {}",
-                             folder_, plan.record.commit_epoch());
+  description_ = fmt::format("{} has no ledger, so its disks are read as they are, at epoch {}.{}",
+                             folder_, plan.record.commit_epoch(), plan.damage);
   if (plan.absent_machines.empty()) return;
-  description_ += fmt::format(". Any commit that {} made without them is not seen",
+  description_ += fmt::format(" Any commit that {} made without them is not seen.",
                               fmt::join(plan.absent_machines, ", "));
 }
 

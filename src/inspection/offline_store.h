@@ -20,8 +20,8 @@ bool has_only_disks(const std::filesystem::path& store_folder);
 class OfflineStore {
  public:
   /// Throws DataUnavailable unless every extent of that commit has a copy on these disks, and
-  /// UsageError if a job is running on them.
-  explicit OfflineStore(const std::filesystem::path& store_folder);
+  /// UsageError if a job is running on them. `back_to_epoch` is as for `plan_reopening`.
+  OfflineStore(const std::filesystem::path& store_folder, std::optional<uint64_t> back_to_epoch);
   ~OfflineStore();
 
   const LastCommit& commit() const { return *commit_; }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <system_error>
 #include <vector>
@@ -64,6 +65,9 @@ class Disk {
     /// If not empty, a name that no longer leads to the file that was opened under it.
     std::string lost_name;
     std::vector<FileState> files;
+    /// Grows whenever another program closes one of the files, having had it open for writing.
+    /// Empty if the disk can't tell.
+    std::optional<uint64_t> other_writers;
   };
   struct Hole {
     uint64_t begin = 0;

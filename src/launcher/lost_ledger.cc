@@ -138,7 +138,7 @@ std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers)
 
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings) {
   try {
-    return plan_reopening(disks, random_id(), settings.failure_timeout);
+    return plan_reopening(disks, random_id(), settings.failure_timeout, settings.back_to_epoch);
   } catch (const std::runtime_error& error) {
     throw UsageError(
         fmt::format("the ledger is not rebuilt, and nothing was changed: {}", error.what()));

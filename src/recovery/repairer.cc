@@ -50,17 +50,16 @@ Task<> Repairer::rebuild(ExtentId extent) {
   const Answer listing = co_await peers_.call(source, std::move(request));
   if (!listing.head.has_stored_blocks()) throw Malformed("block report: a source lacks its extent");
 
-  std::exception_ptr failure;
   TaskGroup copies(context_.loop);
   for (uint32_t position = 0; position < kExtentBlocks; ++position) {
     const BlockId block = block_at(extent, position);
     if ((listing.head.stored_blocks() & mask_of(block)) == 0) continue;
     Buffer buffer = co_await buffers_.acquire();
-    copies.spawn(copy_block(source, block, std::move(buffer), failure));
+    copies.spawn(copy_block(source, block, std::move(buffer)));
   }
   co_await copies.wait();
+  if (failures_.contains(extent) || losses_.contains(extent)) co_return;
   try {
-    if (failure) std::rethrow_exception(failure);
     co_await store_.seal(extent);
     context_.counters.add(Counter::extents_repaired);
   } catch (const Error&) {
@@ -69,8 +68,7 @@ Task<> Repairer::rebuild(ExtentId extent) {
   }
 }
 
-Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer,
-                            std::exception_ptr& failure) {
+Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer) {
   try {
     const Payload encoded = co_await fetch_copy(source, block, buffer);
     if (!encoded.bytes) {
@@ -78,8 +76,10 @@ Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer,
                                         describe_(block), peers_.roster().describe(source)));
     }
     co_await store_.restore(block, encoded.bytes, encoded.checksum);
+  } catch (const DataUnavailable&) {
+    note_loss(block);
   } catch (const Error&) {
-    failure = std::current_exception();
+    failures_[extent_of(block)] = std::current_exception();
   }
 }
 
@@ -129,10 +129,14 @@ Task<> Repairer::check_block(BlockId block, Buffer buffer) {
     }
     context_.counters.add(Counter::healed_blocks);
   } catch (const Error&) {
-    Loss& loss = losses_[extent_of(block)];
-    loss.blocks |= mask_of(block);
-    loss.error = std::current_exception();
+    note_loss(block);
   }
+}
+
+void Repairer::note_loss(BlockId block) {
+  Loss& loss = losses_[extent_of(block)];
+  loss.blocks |= mask_of(block);
+  loss.error = std::current_exception();
 }
 
 bool Repairer::are_rewritten(ExtentId extent, BlockMask blocks) const {
@@ -150,7 +154,7 @@ Task<> Repairer::wait() const {
   while (running_) co_await finished_.wait();
 }
 
-Task<> Repairer::finish(std::vector<ExtentId> unwanted) {
+Task<> Repairer::finish(std::vector<ExtentId> unwanted, Staged staged) {
   unwanted_ = std::move(unwanted);
   co_await wait();
   for (const auto& [extent, failure] : failures_) {
@@ -159,8 +163,14 @@ Task<> Repairer::finish(std::vector<ExtentId> unwanted) {
   // With one copy there is nothing to wait for, and a read of a lost block will report it.
   if (layout_.copies() == 1) co_return;
   for (const auto& [extent, loss] : losses_) {
-    if (is_wanted(extent) && !are_rewritten(extent, loss.blocks))
+    if (!is_wanted(extent)) continue;
+    if (staged == Staged::are_dropped || !are_rewritten(extent, loss.blocks)) {
       std::rethrow_exception(loss.error);
+    }
+    // No seal may name this extent: after a rollback it would pass for a copy, with zeros in it.
+    if (store_.holds(extent)) continue;
+    store_.stage_restored(extent);
+    gained_.push_back(extent);
   }
 }
 

@@ -9,7 +9,8 @@
 
 namespace epocharray {
 
-/// It works in the background of a generation's first epoch, and that epoch's prepare waits for it.
+/// It works in the background of a generation's first epoch. That epoch's prepare waits for it, or
+/// else the job's end.
 class Repairer {
  public:
   Repairer(Context& context, Peers& peers, const Layout& layout, Store& store, BufferPool& buffers,
@@ -21,16 +22,24 @@ class Repairer {
   /// Gives up the `unwanted` extents, which the coming commit takes from this worker anyway, and
   /// waits for the rest. Throws DataUnavailable or OutOfDisk if one of the rest could not be
   /// rebuilt. `unwanted` must ascend.
-  Task<> finish(std::vector<ExtentId> unwanted);
+  /// A block that has no sound copy is no error if it has been staged anew, and will be committed.
+  enum class Staged { are_committed, are_dropped };
+  Task<> finish(std::vector<ExtentId> unwanted, Staged staged);
+  /// After `finish`: the extents that only staged blocks complete, ascending. The prepare gains
+  /// them.
+  const std::vector<ExtentId>& gained() const { return gained_; }
   Task<> wait() const;
   bool is_running() const { return running_; }
+  /// Whether a copy is still missing, be it because the repair is under way or has failed.
+  bool lacks_copies() const { return running_ || !failures_.empty() || !losses_.empty(); }
 
  private:
   Task<> rebuild(ExtentId extent);
-  Task<> copy_block(WorkerId source, BlockId block, Buffer buffer, std::exception_ptr& failure);
+  Task<> copy_block(WorkerId source, BlockId block, Buffer buffer);
   Task<Payload> fetch_copy(WorkerId source, BlockId block, Buffer buffer);
   Task<> check_held_blocks();
   Task<> check_block(BlockId block, Buffer buffer);
+  void note_loss(BlockId block);
   bool are_rewritten(ExtentId extent, BlockMask blocks) const;
   bool is_wanted(ExtentId extent) const;
 
@@ -41,8 +50,9 @@ class Repairer {
   BufferPool& buffers_;
   Fetcher::Describe describe_;
   std::vector<ExtentId> unwanted_;
+  std::vector<ExtentId> gained_;
   std::map<ExtentId, std::exception_ptr> failures_;
-  /// The blocks of a suspect file that could not be mended, and the error of one of them.
+  /// The blocks that could not be mended or rebuilt, and the error of one of them.
   struct Loss {
     BlockMask blocks = 0;
     std::exception_ptr error;

@@ -194,7 +194,8 @@ void GenerationState::block(std::string obstacle, int fewest_copies) {
 std::optional<int> GenerationState::fewest_copies() const {
   if (!obstacle_.empty()) return copies_when_blocked_;
   if (!attempt_) return std::nullopt;
-  return is_repairing() ? 1 : static_cast<int>(layout_->copies());
+  const bool lacks_copies = repairs_.repairer && repairs_.repairer->lacks_copies();
+  return lacks_copies ? 1 : static_cast<int>(layout_->copies());
 }
 
 /// Joiners are normally admitted at a commit, but a blocked generation will never commit.
@@ -235,6 +236,10 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
     context_.counters.add(counter,
                           (now - std::exchange(began, now)) / std::chrono::microseconds(1));
   };
+  if (contribution.step().kind() == wire::Step::LEAVE && context_.settings.leaves_two_copies) {
+    if (is_repairing()) context_.log(LogLevel::info, "rebuilding lost copies before the job ends");
+    co_await steps_.finish_repairs(repairs_);
+  }
   drained_ = co_await steps_.drain(*attempt_, std::move(contribution), reads_in_sync_);
   end_step(Counter::sync_drain_us);
   const wire::Changes& changes = *drained_;

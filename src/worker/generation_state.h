@@ -43,6 +43,8 @@ class GenerationState {
   /// The fewest copies that any block has, as far as this worker knows. Nothing before the block
   /// report.
   std::optional<int> fewest_copies() const;
+  /// Whether some worker had copies to rebuild, and no commit has shown yet that it has finished.
+  bool awaits_repairs() const { return layout_ && layout_->needs_rebuilding(); }
 
   /// Await this before passing `error` on. If the error is a DataUnavailable that the return of an
   /// absent worker could cure, this waits for such a worker, and throws EpochAborted if one comes.

@@ -263,6 +263,9 @@ bool Worker::is_running() const {
          !generation_state_->job_ended();
 }
 
+/// A commit that is not confirmed may yet be undone by a reopening, so no read may see it.
+bool Worker::has_confirmed_epoch() const { return is_running() && durable_state_->is_confirmed(); }
+
 Attempt* Worker::attempt() {
   return is_running() && !abort_state_.has_abort_cause() && !generation_state_->is_syncing()
              ? generation_state_->attempt()
@@ -286,7 +289,8 @@ uint64_t Worker::owned_disk_bytes(ArrayId array) {
 }
 
 Attempt* Worker::attempt_for_reads() {
-  return is_running() && !abort_state_.has_abort_cause() && generation_state_->allows_reads()
+  return has_confirmed_epoch() && !abort_state_.has_abort_cause() &&
+                 generation_state_->allows_reads()
              ? generation_state_->attempt()
              : nullptr;
 }
@@ -304,8 +308,10 @@ Task<> Worker::wait_for_lease(bool only_to_read) {
         (only_to_read ? !generation_state_->allows_reads() : generation_state_->is_syncing())) {
       throw UsageError("one thread used an array while another was in a sync");
     }
-    if (is_running() && context_.loop.now() < generation_state_->lease_until()) co_return;
-    if (is_running()) context_.counters.add(Counter::lease_waits);
+    if (has_confirmed_epoch()) {
+      if (context_.loop.now() < generation_state_->lease_until()) co_return;
+      context_.counters.add(Counter::lease_waits);
+    }
     co_await changed_.wait();
   }
 }
@@ -335,7 +341,7 @@ Task<Worker::RankInfo> Worker::recover() {
   std::optional<Time> last_stuck;
   for (;;) {
     abort_state_.throw_unless_recoverable();
-    if (is_running() && operations_ == 0 && durable_state_->is_confirmed()) break;
+    if (has_confirmed_epoch() && operations_ == 0) break;
     if (const std::optional<Cause> cause = obstacle()) {
       const Time now = context_.loop.now();
       // A new list that is stuck like the last one does not restart the wait.

@@ -214,6 +214,7 @@ class Worker {
   void stop_for(const std::exception_ptr& error);
 
   bool is_running() const;
+  bool has_confirmed_epoch() const;
   void on_change();
   Task<> wait_for_lease(bool only_to_read = false);
   Task<> wait_for_abort_cause();

@@ -8,6 +8,7 @@ import pytest
 
 from harness import wait_until
 from programs import KIB
+from test_store_files import block_bytes
 
 WORDS = 640 * 4 * KIB // 8
 ACCIDENTS = {
@@ -51,6 +52,19 @@ def test_the_next_sync_after_an_accident_has_two_real_copies(make_store, folder,
     assert "the disk of worker machine-0/0 failed" in job.stderr
     job.kill()
     survives_a_second_loss(store, write or 2)
+
+
+def test_a_blocks_file_that_is_put_back_in_one_place_is_found_by_the_next_sync(make_store, folder):
+    """No label, length or hole tells of it, nor a sample of the new blocks."""
+    store = make_store(workers=2, machines=2)
+    job = wait_for_accident(store, folder, 0)
+    with (store.path / "machine-0/worker-0/blocks").open("r+b") as blocks:
+        blocks.seek(blocks.read().index(block_bytes(7, 2)))
+        blocks.write(block_bytes(7, 1))
+    shell(folder, "touch 'step 3.flag'")
+    job.wait_for_output("done", store.workers)
+    job.kill()
+    survives_a_second_loss(store, 2)
 
 
 def test_a_removed_folder_is_rebuilt_without_waiting_for_a_sync(make_store, folder):

@@ -85,3 +85,25 @@ def test_a_corrupt_block_comes_from_its_other_copy_or_is_refused(start, folder):
     refused = start("export", "x", "part.npy", "--dir", store)
     assert refused.wait() != 0 and "of array 'x' have no intact copy" in refused.cause
     assert not (folder / "part.npy").exists()
+
+
+def test_a_damaged_manifest_does_not_pass_for_an_older_commit(start, folder):
+    store = stopped_store_without_ledger(start, folder, machines=2)
+    shutil.rmtree(store / "machine-0")
+    for manifest in store.glob("machine-1/*/manifest.0"):
+        data = manifest.read_bytes()
+        frames = [at for at in range(0, len(data), 4096) if data.startswith(b"epcharr1", at)]
+        epochs = [int.from_bytes(data[at + 48:at + 56], "little") for at in frames]
+        rot(manifest, frames[epochs.index(2)] - 100)  # The headers of the first records of two epochs.
+        rot(manifest, frames[epochs.index(1)] - 100)
+    before = fingerprint(store / "machine-1")
+    rebuild = "run", "--rebuild-ledger", "--dir", store
+    for command in ("ls", "--dir", store), ("export", "x", "x.npy", "--dir", store), (*rebuild, "--", "true"):
+        refused = start(*command)
+        assert refused.wait() != 0 and "tells of epoch 3" in refused.cause and "--back-to-epoch 1" in refused.cause
+    assert fingerprint(store / "machine-1") == before
+
+    assert start("ls", "--back-to-epoch", 2, "--dir", store).wait() != 0
+    assert "is corrupt" in start("ls", "--back-to-epoch", 1, "--dir", store).succeeds().stderr
+    start("export", "x", "x.npy", "--back-to-epoch", 1, "--dir", store).succeeds()
+    assert "at epoch 1" in start(*rebuild, "--back-to-epoch", 1, "--", "true").succeeds().stderr

@@ -100,6 +100,35 @@ def test_a_folder_without_a_store_is_left_alone(start, folder, command):
     assert not (folder / "nothing").exists()
 
 
+def test_a_store_that_was_only_just_made_is_not_passed(start):
+    as_a_job = "run", "--workers", 2, "--dir", "store", "--", EPOCHARRAY
+    for command in (*as_a_job, "verify"), (*as_a_job, "ls"), ("verify", "--dir", "store"):
+        refused = start(*command)
+        assert refused.wait() != 0 and "nothing has ever been saved" in refused.cause
+
+
+def copies_in_status(store):
+    return store.command("status", "--json").succeeds().result()["copies"]
+
+
+def test_a_job_without_a_commit_rebuilds_lost_copies_before_it_ends(store):
+    shutil.rmtree(store.path / "machine-1")
+    store.passes(PROGRAM, "--resume", write=1, words=WORDS)
+    assert copies_in_status(store) == 2
+    assert verify(store, ok=True)["block_copies_read"] == 2 * BLOCKS
+
+
+def test_if_a_copy_cannot_be_rebuilt_only_a_visit_ends_well_and_status_says_so(store):
+    lost, left = copies_by_contents(store)[block_bytes(7, 1)]
+    rot(*left)
+    shutil.rmtree(lost[0].parents[1])
+    job = store.run(PROGRAM, "--resume", write=1, words=WORDS)
+    assert job.wait() == 1 and "can't be rebuilt" in job.cause
+    assert copies_in_status(store) == 1
+    store.command("run", "--", EPOCHARRAY, "ls").succeeds()
+    assert copies_in_status(store) == 1
+
+
 @pytest.mark.sanitize
 def test_corrupt_and_lost_copies_are_found_and_repaired(store):
     places = copies_by_contents(store)
@@ -193,6 +222,16 @@ def test_a_block_with_no_sound_copy_can_be_written_again(store):
     verify(store, ok=False)
     store.passes("Driven.WriteOneBlock", word=7 * BLOCK_BYTES // 8, write=1)
     verify(store, ok=True)
+    store.passes(PROGRAM, expect=1, words=WORDS)
+
+
+def test_so_can_one_that_has_lost_its_other_copy_with_a_machine(store):
+    lost, left = copies_by_contents(store)[block_bytes(7, 1)]
+    rot(*left)
+    shutil.rmtree(lost[0].parents[1])
+    store.passes("Driven.WriteOneBlock", word=7 * BLOCK_BYTES // 8, write=1)
+    assert verify(store, ok=True)["block_copies_read"] == 2 * BLOCKS
+    shutil.rmtree(left[0].parents[1])
     store.passes(PROGRAM, expect=1, words=WORDS)
 
 

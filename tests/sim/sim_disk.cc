@@ -76,6 +76,7 @@ class SimDisk::Attachment final : public Disk {
         found.files.push_back({image.size() * kPageBytes, (image.size() - holes) * kPageBytes});
         if (disk_.successors_.contains(names_[index])) found.lost_name = names_[index];
       }
+      if (disk_.faults.reports_other_writers) found.other_writers = disk_.overwrites_;
       done(std::move(found));
     });
   }
@@ -148,6 +149,7 @@ class SimDisk::Attachment final : public Disk {
 
 std::unique_ptr<Disk> SimDisk::attach(Loop& loop) {
   forget_unlinked_files();
+  overwrites_ = 0;
   return std::make_unique<Attachment>(*this, loop);
 }
 
@@ -173,6 +175,7 @@ void SimDisk::replace(const std::string& name, const SimDisk* source) {
 
 void SimDisk::overwrite(const std::string& name, const SimDisk& source) {
   const Image image = source.image_of(name);
+  ++overwrites_;
   resize(name, 0);
   change_durably(name, {Kind::write, 0, image.size(), image});
 }
@@ -256,7 +259,9 @@ std::error_code SimDisk::modify(File& file, Change change) {
 std::error_code SimDisk::sync(File& file, uint64_t changes_at_start) {
   ++counts.syncs;
   if (happens(faults.sync_error_chance)) {
+    const Image cached = file.visible;
     lose_unsynced(file);
+    if (faults.caches_lost_changes) file.visible = cached;
     return std::make_error_code(std::errc::io_error);
   }
   while (file.changes_ever - file.unsynced.size() < changes_at_start) {

@@ -29,10 +29,14 @@ class SimDisk {
     double read_error_chance = 0;
     double write_error_chance = 0;
     double sync_error_chance = 0;
+    /// Reads go on showing what a failed sync has lost, as they do through Linux's page cache.
+    bool caches_lost_changes = false;
     /// So many of the next reads of the blocks file fail. With kNever, it is all of them for good.
     uint64_t block_reads_to_fail = 0;
     /// Counts down as requests end. At 0 the disk hangs, until this is raised again.
     uint64_t requests_until_hang = kNever;
+    /// Whether `examine` can tell of `overwrite`.
+    bool reports_other_writers = true;
     /// Reads go on, and all other requests hang, as on a frozen file system.
     bool is_frozen = false;
   };
@@ -123,6 +127,7 @@ class SimDisk {
   uint64_t below(uint64_t bound) { return random_() % bound; }
 
   std::mt19937_64 random_;
+  uint64_t overwrites_ = 0;  ///< Since a process last attached.
   std::map<std::string, File> files_;
   /// What the names of replaced files lead to. They take their places once nothing is attached.
   std::map<std::string, Image> successors_;

@@ -94,6 +94,7 @@ void Layout::forget_amendments() {
   amendments_ = {};
   third_copies_ = {};
   replaced_ = {};
+  needs_rebuilding_ = false;
 }
 
 void Layout::set(ExtentId extent, Placement from, Placement to) {
@@ -125,7 +126,10 @@ void Layout::amend(const wire::BlockReport& block_report) {
     }
     // With one machine left the job waits, and never uses this layout.
     EA_CHECK(is_safe(amended) || roster_.machines() == 1);
-    EA_CHECK(std::ranges::any_of(sources, [&](WorkerId one) { return amended.includes(one); }));
+    const auto holders =
+        std::ranges::count_if(sources, [&](WorkerId one) { return amended.includes(one); });
+    EA_CHECK(holders > 0);
+    needs_rebuilding_ |= holders < copies_;
     set(extent, placement, amended);
     const auto third_copy = std::find_if(
         sources.begin(), sources.end(), [&](WorkerId source) { return !amended.includes(source); });

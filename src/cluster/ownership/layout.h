@@ -30,6 +30,8 @@ class Layout {
   /// last resort when the new replica has no copy yet, and the other replica's copy is corrupt.
   WorkerId third_copy(ExtentId extent) const { return third_copies_.at(extent).owner; }
   const OwnershipMap& amendments() const { return amendments_; }
+  /// Whether a replica lacked its extent in the block report, and there has been no commit since.
+  bool needs_rebuilding() const { return needs_rebuilding_; }
   /// A run list of the extents of which no member has a copy.
   const std::string& unavailable() const { return unavailable_; }
 
@@ -60,6 +62,7 @@ class Layout {
   OwnershipMap third_copies_;
   Tally replaced_;  // By how much the amendments change the map's tally.
   std::string unavailable_;
+  bool needs_rebuilding_ = false;
 };
 
 }  // namespace epocharray

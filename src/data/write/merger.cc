@@ -51,7 +51,7 @@ Task<> Merger::write(Incoming call) {
   if (!is_encoded_block(encoded.bytes.span(), block_bytes_)) throw Malformed("write");
   co_await lock_block(block);
   log_.forget(block);
-  damaged_.erase(block);
+  note_written_whole(block);
   context_.counters.add(Counter::disk_writes);
   co_await store_.stage(block, std::move(encoded.bytes), encoded.checksum);
   unlock_block(block);
@@ -139,7 +139,7 @@ Task<> Merger::merge(BlockId block) {
   if (!log_.contains(block)) co_return;
   const Buffer contents = co_await merging_.acquire();
   const IntervalSet gaps = co_await log_.replay(block, contents);
-  if (gaps.empty()) damaged_.erase(block);
+  if (gaps.empty()) note_written_whole(block);
   if (!gaps.empty()) co_await fill_gaps(block, gaps, contents);
   context_.counters.add(Counter::disk_writes);
   co_await compress_and_stage(block, contents);
@@ -152,8 +152,8 @@ Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
 
 /// If the present bytes can't be had, the epoch must not commit. But this is no place to wait for
 /// an unreachable copy, because a writer is waiting for the reply, and would suspect this worker of
-/// having failed. Only the prepare step can wait. So the gaps become zeros for now, and `finish`
-/// reports the error.
+/// having failed. Only the prepare step can wait. So the gaps become zeros for now, which no reader
+/// gets, and `finish` reports the error unless they have been written by then.
 Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
   context_.counters.add(Counter::merges_with_base);
   try {
@@ -161,12 +161,20 @@ Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
     copy(gaps, base, into);
   } catch (const DataUnavailable&) {
     for (const Interval gap : gaps) std::memset(into.data() + gap.begin, 0, gap.size());
-    // Beyond the array's end zeros are the right bytes, so there is no error. This lets a program
-    // rewrite a last block that has been lost.
-    if (gaps.begin()->begin < end_of_records(committed_, block_bytes_, block)) {
-      missing_base_ = std::current_exception();
-    }
+    // Beyond the array's end zeros are the right bytes. This lets a program rewrite a last block
+    // that has been lost.
+    known_bytes_[block] =
+        IntervalSet({end_of_records(committed_, block_bytes_, block), block_bytes_});
   }
+  if (const auto known = known_bytes_.find(block); known != known_bytes_.end()) {
+    known->second.add(gaps.gaps(block_bytes_));
+    if (known->second.bytes() == block_bytes_) known_bytes_.erase(known);
+  }
+}
+
+void Merger::note_written_whole(BlockId block) {
+  damaged_.erase(block);
+  known_bytes_.erase(block);
 }
 
 /// If this worker is still rebuilding the extent, the committed bytes come from the other replica.
@@ -195,7 +203,7 @@ Task<> Merger::restore(BlockId block, Peers& peers, WorkerId other_replica) {
   }
   if (fetched.status != wire::Fetched::DATA) throw StagedBlockLost(kNoSoundCopy);
   co_await store_.stage(block, fetched.encoded.bytes, fetched.encoded.checksum);
-  damaged_.erase(block);
+  note_written_whole(block);
   context_.counters.add(Counter::staged_blocks_restored);
 }
 
@@ -208,7 +216,7 @@ Task<> Merger::zero(Incoming call) {
     const BlockId block{reader.peek()->begin};
     co_await lock_block(block);
     log_.forget(block);
-    damaged_.erase(block);
+    note_written_whole(block);
     store_.stage_zeros(block);
     unlock_block(block);
   }
@@ -221,6 +229,10 @@ Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
   IntervalSet own = wire::decode(asked.written(), block_bytes_);
   co_await lock_block(block);
   co_await merge(block);
+  if (known_bytes_.contains(block)) {
+    unlock_block(block);
+    co_return reply_fetched(call, wire::Fetched::NOT_HERE);
+  }
   if (!store_.is_staged(block)) {
     own = {};
   } else if (!asked.has_written()) {
@@ -267,7 +279,7 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
   // merges may need one of these buffers for a reply from this worker.
   Buffer buffer = co_await buffers.acquire();
   Store::Read read{Store::Read::Status::corrupt};
-  if (store_.is_staged(block) && !damaged_.contains(block)) {
+  if (store_.is_staged(block) && !damaged_.contains(block) && !known_bytes_.contains(block)) {
     read = co_await store_.read_encoded(block, Store::Version::staged, buffer);
     if (read.status == Store::Read::Status::corrupt) note_damaged(block);
   }
@@ -284,7 +296,11 @@ Task<> Merger::finish() {
   // The other replica's `restore` may have begun a merge here.
   while (!busy_.empty()) co_await block_unlocked_.wait();
   co_await log_.close();
-  if (missing_base_) std::rethrow_exception(missing_base_);
+  if (known_bytes_.empty()) co_return;
+  // This throws the error that names the block, unless the block has come within reach since.
+  Buffer buffer = co_await bases_.acquire();
+  co_await fetcher_.committed(known_bytes_.begin()->first, std::move(buffer));
+  throw StagedBlockLost("it could not read back a block of which a part was written");
 }
 
 Task<> Merger::truncate(BlockId block, uint32_t offset) {

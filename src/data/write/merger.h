@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "cluster/metadata/catalogue.h"
@@ -30,8 +31,8 @@ class Merger {
   /// Answers the other replica's `restore`, in one of `buffers`.
   Task<> fetch_staged(Incoming call, BufferPool& buffers);
 
-  /// Stages all that is still in the log. Throws DataUnavailable if any merge of the epoch lacked
-  /// its block's present bytes.
+  /// Stages all that is still in the log. Throws DataUnavailable if a staged block still lacks
+  /// some of its committed bytes.
   Task<> finish();
   /// The staged blocks that this disk could not read back. They must be restored before a commit.
   const std::set<BlockId>& damaged() const { return damaged_; }
@@ -59,6 +60,7 @@ class Merger {
   Task<> fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into);
   Task<Buffer> present_bytes(BlockId block);
   void note_damaged(BlockId block);
+  void note_written_whole(BlockId block);
 
   Context& context_;
   Store& store_;
@@ -77,7 +79,9 @@ class Merger {
   std::deque<BlockId> backlog_;
   size_t backlog_mergers_ = 0;
   std::set<BlockId> damaged_;
-  std::exception_ptr missing_base_;
+  /// The staged blocks whose committed version was out of reach, and which of their bytes are
+  /// right.
+  std::map<BlockId, IntervalSet> known_bytes_;
 };
 
 }  // namespace epocharray

@@ -38,7 +38,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, exp
                                    launcher_url, etcd_ca_file, etcd_cert_file, etcd_key_file, host,
                                    port, tls, cache_bytes, disk_bytes, block_bytes, threads,
                                    hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
-                                   save_interval, start_timeout, unavailable_timeout)
+                                   save_interval, start_timeout, unavailable_timeout,
+                                   leaves_two_copies)
 
 namespace {
 

@@ -202,6 +202,7 @@ void Recorder::sync_called() {
 void Recorder::drained() {
   sync_.drained_at = context_.loop.now();
   sync_.stage = Stage::drained;
+  note_rank_info(*worker_->generation_state());  // After the last drain it may be gone.
 }
 
 wire::Account Recorder::own_account() {
@@ -315,11 +316,14 @@ void Recorder::note_rank_info(const GenerationState& generation_state) {
   state_.generation = raw(generation_state.stamp().generation);
   state_.epoch = raw(generation_state.stamp().epoch);
   state_.copies = generation_state.fewest_copies().value_or(state_.copies);
+  if (generation_state.fewest_copies()) state_.awaits_repairs = generation_state.awaits_repairs();
 }
 
 monitoring::Update Recorder::take_update() {
   const GenerationState* generation_state = worker_->generation_state();
   if (generation_state != nullptr) note_rank_info(*generation_state);
+  if (worker_->job_succeeded() && context_.settings.leaves_two_copies)
+    state_.awaits_repairs = false;
   sample_checkouts();
   monitoring::WorkerState state = state_;
   state.stage = stage();

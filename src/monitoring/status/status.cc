@@ -137,8 +137,13 @@ Summary::Summary(const Status& status) {
     disk_bytes += worker.disk_bytes();
     disk_quota_bytes += worker.disk_quota_bytes;
     if (worker.epoch != foremost.epoch) continue;
+    if (worker.copies == 1) foremost.copies = std::min(foremost.copies, 1);
     items_done += worker.items_done;
     items += worker.items;
+  }
+  // The repairs of workers that are not seen may be unfinished.
+  if (foremost.awaits_repairs && workers_seen < foremost.members) {
+    foremost.copies = std::min(foremost.copies, 1);
   }
   if (status.exit_code || foremost.stage < Stage::computing) return;
   waiting_for = laggards(status.workers, foremost);
@@ -217,7 +222,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, slow_m
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, words, fraction_done, seconds_left)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerState, name, stage, silent_s, rank, members, machines,
                                    copies, generation, epoch, phase, phase_s, trouble, repairing,
-                                   run, items_done, items, disk_quota_bytes, traffic, counters)
+                                   awaits_repairs, run, items_done, items, disk_quota_bytes,
+                                   traffic, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)

@@ -48,6 +48,7 @@ struct WorkerState {
   double phase_s = 0;   ///< Since its first part began, less what aborts have cost.
   std::string trouble;  ///< What it is recovering from, or what keeps the job from going on.
   bool repairing = false;
+  bool awaits_repairs = false;  ///< Of any worker, on whatever host.
   RunProgress run;
 
   /// For the present parallel loop: the items that this worker has finished, and its finished and

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <thread>
 
@@ -83,6 +85,7 @@ Descriptor DataFolder::lock_for_reading(const fs::path& path) {
 
 std::error_code DataFolder::open(const std::vector<std::string>& names, bool try_direct) {
   files_.clear();
+  inotify_ = Descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   for (const std::string& name : names) {
     if (const std::error_code error = open_file(name, try_direct)) return error;
   }
@@ -102,6 +105,10 @@ std::error_code DataFolder::open_file(const std::string& name, bool try_direct) 
   // Those writes keep their file open, and so keep the lock on the file. Waiting for that lock
   // ensures that they have ended before ours begin.
   lock(descriptor, LOCK_EX);
+  if (inotify_add_watch(inotify_.get(), (path_ / name).c_str(), IN_CLOSE_WRITE) < 0) {
+    inotify_ = Descriptor();
+  }
+  forget_cached_pages(descriptor);
   file.is_direct = try_direct && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
   if (!file.is_direct) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
   struct stat status {};
@@ -116,7 +123,17 @@ Disk::Examined DataFolder::examine() const {
   for (const File& file : files_) {
     found.files.push_back(examine_file(file.name, file.descriptor.get(), found));
   }
+  found.other_writers = count_other_writers();
   return found;
+}
+
+/// We never close our own descriptors meanwhile, so every event is another program's doing.
+std::optional<uint64_t> DataFolder::count_other_writers() const {
+  if (!inotify_) return std::nullopt;
+  const std::lock_guard lock(inotify_mutex_);
+  std::array<char, 1024> events{};
+  while (read(inotify_.get(), events.data(), sizeof events) > 0) ++other_writers_;
+  return other_writers_;
 }
 
 /// An inode's number is not given to another file while we hold the inode open.

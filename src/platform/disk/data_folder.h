@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <system_error>
 #include <vector>
@@ -40,12 +42,16 @@ class DataFolder {
  private:
   std::error_code open_file(const std::string& name, bool try_direct);
   std::error_code sync_names() const;
+  std::optional<uint64_t> count_other_writers() const;
   Disk::FileState examine_file(const std::string& name, int descriptor,
                                Disk::Examined& found) const;
 
   std::filesystem::path path_;
   Descriptor lock_;  ///< Declared before the files, so that it is released after they are closed.
   std::vector<File> files_;
+  Descriptor inotify_;  ///< Closed if the files can't be watched.
+  mutable std::mutex inotify_mutex_;
+  mutable uint64_t other_writers_ = 0;
 };
 
 struct ForeignFile : DataFolder::File {};

@@ -18,6 +18,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -53,6 +54,8 @@ struct ReopenPlan {
   std::vector<std::string> stale_disks;
   /// The machines that the store has known, and from which no disk with the chosen commit is here.
   std::vector<std::string> absent_machines;
+  /// A sentence about the damaged disks, which begins with a space. Empty if there are none.
+  std::string damage;
   /// A sentence or two for the operator: the epoch, and what was left out.
   std::string description;
 };
@@ -68,6 +71,10 @@ struct ReopenPlan {
 /// Throws DataUnavailable, naming the arrays' ranges and the absent machines, unless every extent
 /// of that commit has a copy on these disks. Throws UsageError if all disks are empty, if they are
 /// of different stores, or if they contradict each other. Throws Malformed for a garbled summary.
-ReopenPlan plan_reopening(std::span<const DiskSummary> disks, uint64_t random, Duration lease);
+///
+/// It also throws DataUnavailable if a damaged disk tells of a later commit than the chosen one,
+/// unless the operator has named the chosen one in `back_to_epoch`.
+ReopenPlan plan_reopening(std::span<const DiskSummary> disks, uint64_t random, Duration lease,
+                          std::optional<uint64_t> back_to_epoch = std::nullopt);
 
 }  // namespace epocharray

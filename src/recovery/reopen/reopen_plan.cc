@@ -209,7 +209,7 @@ std::string describe_missing(const DiskSummary& leader, std::string_view held) {
 }
 
 /// Sentences about what the reopening does without. Each begins with a space.
-std::string describe_left_out(const ReopenPlan& plan, std::span<const DiskSummary> summaries) {
+std::string describe_left_out(const ReopenPlan& plan) {
   std::string text;
   if (!plan.absent_machines.empty()) {
     text += fmt::format(" No disk with that epoch is here from machines {}.",
@@ -219,17 +219,39 @@ std::string describe_left_out(const ReopenPlan& plan, std::span<const DiskSummar
     text += fmt::format(" These folders lack it, and count as empty: {}.",
                         fmt::join(plan.stale_disks, ", "));
   }
+  return text + plan.damage;
+}
+
+std::string describe_damage(std::span<const DiskSummary> summaries) {
   std::set<std::string> damaged;
   for (const DiskSummary& disk : summaries) {
     if (!disk.damage().empty()) damaged.insert(fmt::format("{} ({})", disk.name(), disk.damage()));
   }
-  if (!damaged.empty()) text += fmt::format(" These are damaged: {}.", fmt::join(damaged, ", "));
-  return text;
+  return damaged.empty() ? "" : fmt::format(" These are damaged: {}.", fmt::join(damaged, ", "));
+}
+
+/// Commits are given up only if the operator has asked for just that.
+void check_loses_no_commit(const ReopenPlan& plan, std::span<const DiskSummary> summaries,
+                           std::optional<uint64_t> back_to_epoch) {
+  const uint64_t epoch = plan.record.commit_epoch();
+  if (back_to_epoch == epoch) return;
+  if (back_to_epoch) {
+    throw UsageError(fmt::format("--back-to-epoch is {}, but these disks are at epoch {}",
+                                 *back_to_epoch, epoch));
+  }
+  const DiskSummary& witness = *std::ranges::max_element(summaries, {}, &DiskSummary::lost_epoch);
+  if (witness.lost_epoch() <= epoch) return;
+  throw DataUnavailable(fmt::format(
+      "a record in {} tells of epoch {}, but these disks can be read only up to epoch {}.{} Bring "
+      "back a machine that has the later commit, or give up what was saved since with "
+      "--back-to-epoch {}",
+      witness.name(), witness.lost_epoch(), epoch, describe_left_out(plan), epoch));
 }
 
 }  // namespace
 
-ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t random, Duration lease) {
+ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t random, Duration lease,
+                          std::optional<uint64_t> back_to_epoch) {
   const Disks disks = disks_of_one_store(summaries);
   const Disks chosen = choose_incarnations(disks);
   const DiskSummary& leader = *chosen[0];
@@ -248,9 +270,11 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
     }
   }
   plan.absent_machines.assign(absent.begin(), absent.end());
+  plan.damage = describe_damage(summaries);
+  check_loses_no_commit(plan, summaries, back_to_epoch);
 
   const uint64_t epoch = plan.record.commit_epoch();
-  const std::string left_out = describe_left_out(plan, summaries);
+  const std::string left_out = describe_left_out(plan);
   if (const std::string missing = describe_missing(leader, held); !missing.empty()) {
     throw DataUnavailable(
         fmt::format("the store is at epoch {}, and these disks have no copy of {}.{}", epoch,

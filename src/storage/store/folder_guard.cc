@@ -11,6 +11,10 @@ namespace {
 
 using Kind = DiskRequest::Kind;
 
+constexpr size_t kSampledBlocks = 4;
+/// The memory for blocks that are being read back.
+constexpr size_t kReadingBytes = 512 << 10;
+
 using LabelPages = std::array<LabelPage, kLabelPages>;
 
 LabelPages label_pages_in(std::span<const std::byte> bytes) {
@@ -23,6 +27,12 @@ LabelPages label_pages_in(std::span<const std::byte> bytes) {
 
 DiskRequest read_of_labels() {
   return {Kind::read, kBlocksFile, 0, 0, page_buffer(kLabelSlot.bytes)};
+}
+
+size_t count_blocks(const BlockTable& table) {
+  size_t count = 0;
+  for (const auto& [extent, blocks] : table) count += blocks.locations().size();
+  return count;
 }
 
 /// `holes` ascend.
@@ -55,7 +65,8 @@ FolderGuard::FolderGuard(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& 
 Task<> FolderGuard::resume(uint64_t label) {
   label_ = label;
   if (contents_.id == StoreId::none) co_return;
-  const std::vector<Disk::FileState> files = co_await disk_.examine();
+  const Disk::Examined examined = co_await disk_.examine();
+  const std::vector<Disk::FileState>& files = examined.files;
   std::copy_n(files.begin(), kManifestFiles, manifest_states_.begin());
   unexplained_bytes_ = unexplained_bytes(files);
 
@@ -66,9 +77,13 @@ Task<> FolderGuard::resume(uint64_t label) {
   newest_page_ = label != 0 && pages[1].label == label ? 1 : 0;
   is_suspect_ = error || !has_label(request.buffer.span().first<kLabelSlot.bytes>(), label);
   if (!is_suspect_) is_suspect_ = co_await has_block_in_a_hole();
-  if (!is_suspect_) co_return;
-  // Erase the label, so that the file is still suspect after a restart. The holes might not show it
-  // then: mending fills them, and some file systems never report any.
+  if (is_suspect_) co_await make_suspect();
+}
+
+/// Erases the label, so that the file is still suspect after a restart. The holes might not show it
+/// then: mending fills them, and some file systems never report any.
+Task<> FolderGuard::make_suspect() {
+  is_suspect_ = true;
   co_await write_unrecorded_label();
   co_await disk_.sync(kBlocksFile);
 }
@@ -114,7 +129,44 @@ Task<> FolderGuard::check() {
   checks.spawn(check_files());
   checks.spawn(check_label());
   checks.spawn(check_manifest(false));
+  checks.spawn(check_spare_manifest());
   co_await checks.wait();
+}
+
+Task<> FolderGuard::check_blocks(const BlockTable& fresh, Record record) {
+  const Disk::Examined examined = co_await disk_.examine();
+  const bool is_undisturbed = examined.other_writers == other_writers_checked_;
+  // Even so a few are read, for a writer that still has the file open, or is on another host.
+  const size_t stride = is_undisturbed ? count_blocks(fresh) / kSampledBlocks + 1 : 1;
+  co_await require_intact(fresh, stride);
+  if (is_undisturbed || !examined.other_writers || record != Record::prepare) co_return;
+  // A suspect file counts as no copy before it has been mended, and this must come after that.
+  if (is_suspect_) co_return;
+  co_await require_intact(contents_.held, 1);
+  other_writers_checked_ = *examined.other_writers;
+}
+
+/// Reads every `stride`th block.
+Task<> FolderGuard::require_intact(const BlockTable& table, size_t stride) {
+  bool has_lost_block = false;
+  TaskGroup reads(loop_);
+  size_t index = 0;
+  for (const auto& [extent, blocks] : table) {
+    for (const Location location : blocks.locations()) {
+      if (index++ % stride != 0 || has_lost_block) continue;
+      reads.spawn(note_if_lost(location, has_lost_block));
+      co_await reads.wait(std::max<size_t>(kReadingBytes / contents_.block_bytes, 1) - 1);
+    }
+  }
+  co_await reads.wait();
+  if (!has_lost_block) co_return;
+  co_await make_suspect();
+  disk_.fail_for_damage(kBlocksFile, "has lost blocks that were written to it");
+}
+
+Task<> FolderGuard::note_if_lost(Location location, bool& has_lost_block) {
+  const bool is_sound = co_await is_intact(location);
+  has_lost_block = has_lost_block || !is_sound;
 }
 
 Task<> FolderGuard::check_label() {
@@ -133,9 +185,15 @@ Task<> FolderGuard::check_manifest(bool is_whole) {
   if (!is_intact) disk_.fail_for_damage(manifest_.file(), "was overwritten or truncated");
 }
 
+Task<> FolderGuard::check_spare_manifest() {
+  const bool is_intact = co_await manifest_.spare_reads_back();
+  if (!is_intact) disk_.fail_for_damage(other_manifest(manifest_.file()), "was overwritten");
+}
+
 Task<> FolderGuard::check_files() {
   const uint64_t changes_before = std::exchange(changes_seen_, disk_.changes_of_blocks_file());
-  const std::vector<Disk::FileState> files = co_await disk_.examine();
+  const Disk::Examined examined = co_await disk_.examine();
+  const std::vector<Disk::FileState>& files = examined.files;
   const size_t manifest = raw(manifest_.file());
   const bool manifest_has_changed_size = files[manifest] != manifest_states_[manifest];
   std::copy_n(files.begin(), kManifestFiles, manifest_states_.begin());
@@ -176,8 +234,7 @@ Task<bool> FolderGuard::is_intact(Location location) {
   const Slot slot = location.slot;
   const DiskRequest request{Kind::read, kBlocksFile, slot.offset(), 0,
                             page_buffer(round_up_to_page(slot.bytes))};
-  auto unpin = slots_.pin(slot);
-  const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
+  const std::error_code error = co_await slots_.read(slot, request);
   co_return !error && checksum(request.buffer.span().first(slot.bytes)) == location.checksum;
 }
 

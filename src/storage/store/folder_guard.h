@@ -29,7 +29,10 @@ bool has_label(std::span<const std::byte, kLabelSlot.bytes> start_of_file, uint6
 ///   its first two pages, because a crash can come between writing a label and its record. Each
 ///   label names the one before it, so writing the next label into the wrong file does not make
 ///   that file pass.
-/// - The manifest still holds the records that were written since the last check.
+/// - The manifest still holds the records that were written since the last check, and the spare
+///   manifest's head has not changed.
+/// - No other program has written to the files. A copy from the same epoch has the right label, so
+///   after such a writer every block is read. If the disk can't tell, every new block is.
 /// - No block lies in a hole. A file that was truncated and then extended again has holes, but
 ///   listing them is slow. That is done only if the file's allocated size is not what we expect,
 ///   or if our own writes may have filled holes that we did not know of.
@@ -60,6 +63,10 @@ class FolderGuard {
   /// Each of these fails the disk if it finds damage. The contents must not change during `check`.
   Task<> check();
   Task<> check_label();
+  /// Call it between the label and the record that names the `fresh` blocks. A copy that is put
+  /// back after that has the wrong label.
+  enum class Record { seals, prepare };
+  Task<> check_blocks(const BlockTable& fresh, Record record);
   /// Checks the files' names and lengths once per period, so that damage is found before a long
   /// epoch ends.
   void start_watching(Duration period);
@@ -68,6 +75,10 @@ class FolderGuard {
  private:
   Task<> check_files();
   Task<> check_manifest(bool is_whole);
+  Task<> check_spare_manifest();
+  Task<> require_intact(const BlockTable& table, size_t stride);
+  Task<> note_if_lost(Location location, bool& has_lost_block);
+  Task<> make_suspect();
   Task<> watch(Duration period);
   Task<bool> has_block_in_a_hole();
   Task<bool> is_intact(Location location);
@@ -95,6 +106,8 @@ class FolderGuard {
   int64_t unexplained_bytes_ = 0;
   // WatchedDisk::changes_of_blocks_file, at the start of the last check.
   uint64_t changes_seen_ = 0;
+  // Disk::Examined::other_writers, before all blocks were last found intact.
+  uint64_t other_writers_checked_ = 0;
   Scope watching_;
 };
 

@@ -1,5 +1,10 @@
 #include "storage/store/inspect.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstring>
+
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
 #include "storage/codec/encoded_block.h"
@@ -11,26 +16,49 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string read_file(const fs::path& path) {
+/// For reads that reach the medium, as a worker's do. It is closed if the file can't be opened.
+Descriptor open_uncached(const fs::path& path) {
+  Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return file;
+  forget_cached_pages(file.get());
+  fcntl(file.get(), F_SETFL, O_DIRECT);
+  return file;
+}
+
+/// Returns how many bytes the file has there, or nothing after an error.
+std::optional<size_t> read_pages(const Descriptor& file, uint64_t offset, const Buffer& pages) {
+  constexpr int kTries = 3;
+  size_t done = 0;
+  // Only the file's end can lie within a page.
+  for (int failures = 0; done < pages.size() && done % kPageBytes == 0;) {
+    const ssize_t bytes = pread(file.get(), pages.data() + done, pages.size() - done,
+                                static_cast<off_t>(offset + done));
+    if (bytes == 0) break;
+    if (bytes < 0 && ++failures == kTries) return std::nullopt;
+    done += std::max<ssize_t>(bytes, 0);
+  }
+  return done;
+}
+
+Buffer read_manifest(const fs::path& path) {
   std::error_code error;
   const uintmax_t size = fs::file_size(path, error);
-  if (error == std::errc::no_such_file_or_directory) return {};
-  std::ifstream file(path, std::ios::binary);
-  std::string bytes(error ? 0 : size, '\0');
+  if (error == std::errc::no_such_file_or_directory || size == 0) return {};
+  if (error) throw UsageError("can't read " + path.string() + ": " + error.message());
   // A running worker may have shortened the file meanwhile. The rest then reads as blank.
-  if (error || !file || file.read(bytes.data(), std::ssize(bytes)).bad()) {
-    throw UsageError("can't read " + path.string() + (error ? ": " + error.message() : ""));
-  }
-  return bytes;
+  Buffer pages = store::page_buffer(round_up_to_page(size));
+  if (!read_pages(open_uncached(path), 0, pages)) throw UsageError("can't read " + path.string());
+  return pages;
 }
 
 }  // namespace
 
 StoreInspector::StoreInspector(const fs::path& folder, std::optional<Stamp> ledger_commit)
-    : folder_(folder), blocks_(folder / store::name_of(store::kBlocksFile), std::ios::binary) {
-  const std::string first = read_file(folder / store::name_of(FileId{0}));
-  const std::string second = read_file(folder / store::name_of(FileId{1}));
-  found_ = std::make_unique<store::Replayed>(store::replay({first, second}, folder.string()));
+    : folder_(folder), blocks_(open_uncached(folder / store::name_of(store::kBlocksFile))) {
+  const Buffer first = read_manifest(folder / store::name_of(FileId{0}));
+  const Buffer second = read_manifest(folder / store::name_of(FileId{1}));
+  found_ = std::make_unique<store::Replayed>(
+      store::replay({first.view(), second.view()}, folder.string()));
   if (ledger_commit && found_->prepared == ledger_commit) store::resolve_prepared(*found_, true);
 }
 
@@ -52,9 +80,13 @@ std::optional<StoreInspector::FileRange> StoreInspector::place_of(BlockId block)
 }
 
 bool StoreInspector::read_bytes(uint64_t offset, std::span<std::byte> into) {
-  blocks_.clear();
-  blocks_.seekg(static_cast<std::streamoff>(offset));
-  return !blocks_.read(reinterpret_cast<char*>(into.data()), std::ssize(into)).fail();
+  const uint64_t skipped = offset % kPageBytes;
+  const uint64_t bytes = round_up_to_page(skipped + into.size());
+  if (pages_.size() < bytes) pages_ = store::page_buffer(bytes);
+  const auto found = read_pages(blocks_, offset - skipped, pages_.first(bytes));
+  if (found.value_or(0) < skipped + into.size()) return false;
+  std::memcpy(into.data(), pages_.data() + skipped, into.size());
+  return true;
 }
 
 bool StoreInspector::has_suspect_blocks_file() {

@@ -1,13 +1,13 @@
-// Looks into a worker's folder without a loop, a lock or any change to it.
+// Looks into a worker's folder without a loop, a lock or any change to it, and past the page cache.
 #pragma once
 
 #include <filesystem>
-#include <fstream>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 
+#include "base/files.h"
 #include "storage/store/store.h"
 
 namespace epocharray {
@@ -63,7 +63,8 @@ class StoreInspector {
 
   std::filesystem::path folder_;
   std::unique_ptr<store::Replayed> found_;
-  std::ifstream blocks_;
+  Descriptor blocks_;
+  Buffer pages_;  ///< Aligned for the disk.
 };
 
 }  // namespace epocharray

@@ -237,6 +237,7 @@ Task<> ManifestRecorder::record_seals(SealJob& job) {
       ManifestWriter::drop_reserve_bytes(contents_.held.size() + job.extents.size());
   co_await make_room(frame_bytes(record), reserve, false);
   co_await sync_blocks();
+  co_await guard_.check_blocks(job.extents, FolderGuard::Record::seals);
   co_await append(record);
   // Check now: two more labels would overwrite both pages, and hide a replaced file.
   co_await guard_.check_label();
@@ -254,6 +255,7 @@ Task<> ManifestRecorder::record_prepare(PrepareJob& job) {
   co_await make_room(frame_bytes(record) + kPageBytes, reserve,
                      !has_blocks && contents_.changes.gained.empty());
   if (has_blocks || has_mended_blocks_ || guard_.lacks_label()) co_await sync_blocks();
+  co_await guard_.check_blocks(contents_.changes.staged, FolderGuard::Record::prepare);
   co_await append(record);
   // This check comes last, so that it shows that the files were still in place after everything had
   // become durable.

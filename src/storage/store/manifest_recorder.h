@@ -17,10 +17,9 @@ class ManifestRecorder {
   ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots, Contents& contents,
                    uint64_t min_log_bytes);
   /// Continues from the state that `replay` found in the files.
-  void resume(const Replayed& found, std::span<const uint64_t> file_bytes,
-              const ManifestBytes& files) {
-    manifest_.resume(found, file_bytes);
-    manifest_.note_loaded(files[raw(found.position.file)]);
+  Task<> resume(const Replayed& found, std::span<const uint64_t> file_bytes,
+                const ManifestBytes& files) {
+    return manifest_.resume(found, file_bytes, files);
   }
   FolderGuard& guard() { return guard_; }
   const FolderGuard& guard() const { return guard_; }
@@ -29,6 +28,7 @@ class ManifestRecorder {
   void note_unsynced_blocks() { has_unsynced_blocks_ = true; }
   /// The blocks file must be synced before the next prepare, even if that names no block.
   void note_mended_block() { has_unsynced_blocks_ = has_mended_blocks_ = true; }
+  bool has_mended_blocks() const { return has_mended_blocks_; }
 
   /// Empties all files, and writes a first checkpoint.
   Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);

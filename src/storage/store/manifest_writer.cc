@@ -1,5 +1,7 @@
 #include "storage/store/manifest_writer.h"
 
+#include <cstring>
+
 #include "base/hash.h"
 
 namespace epocharray::store {
@@ -52,13 +54,33 @@ ManifestWriter::ManifestWriter(Loop& loop, WatchedDisk& disk, Quota& quota, uint
       quota_(quota),
       min_log_bytes_(std::min(min_log_bytes, quota.limit_bytes / 64)) {}
 
-void ManifestWriter::resume(const Replayed& found, std::span<const uint64_t> file_bytes) {
+Task<> ManifestWriter::resume(const Replayed& found, std::span<const uint64_t> file_bytes,
+                              const ManifestBytes& files) {
   store_ = found.id;
   position_ = found.position;
   is_damaged_ = !found.damage.empty();
   written_bytes_[raw(position_.file)] = position_.end_offset;
   capacity_bytes_ = std::min(file_bytes[0], file_bytes[1]) / kPageBytes * kPageBytes;
   quota_.manifest_bytes = file_bytes[0] + file_bytes[1];
+
+  for (const FileId file : {FileId{0}, FileId{1}}) note_head(file, files[raw(file)]);
+  const std::string_view in_use = files[raw(position_.file)].substr(0, position_.end_offset);
+  note_pages(position_.file, 0, in_use);
+  read_back_from_ = position_.end_offset - std::min(position_.end_offset, kPageBytes);
+  if (store_ != StoreId::none) co_await write_last_frame_again(in_use);
+}
+
+/// After a sync has failed, Linux may go on showing the frame that the disk never got, and no later
+/// sync writes it. The process that saw the failure wrote nothing more, so this can only be the
+/// last frame.
+Task<> ManifestWriter::write_last_frame_again(std::string_view file) {
+  const std::string_view rest = file.substr(position_.last_offset);
+  const std::string_view frame = rest.substr(0, stated_frame_bytes(rest));
+  const DiskRequest request{Kind::write, position_.file, position_.last_offset, 0,
+                            page_buffer(frame.size())};
+  std::memcpy(request.buffer.data(), frame.data(), frame.size());
+  co_await disk_.require(request);
+  co_await disk_.sync(position_.file);
 }
 
 uint64_t ManifestWriter::drop_reserve_bytes(size_t held_extents) {
@@ -179,6 +201,7 @@ Task<> ManifestWriter::cut(FileId file, uint64_t bytes) {
   co_await disk_.truncate(file, bytes);
   co_await disk_.sync(file);
   written_bytes_[raw(file)] = std::min(written_bytes_[raw(file)], bytes);
+  if (bytes == 0) note_head(file, {});
 }
 
 Task<> ManifestWriter::write_frame(ManifestPosition& position, StoreId store, Stamp stamp,
@@ -193,13 +216,15 @@ Task<> ManifestWriter::write_frame(ManifestPosition& position, StoreId store, St
                             encode_frame(label, record, zeros)};
   co_await disk_.require(request);
   written = std::max(written, end + zeros);
-  position.end_offset = end;
+  position.last_offset = std::exchange(position.end_offset, end);
   note_pages(position.file, offset, request.buffer.view().substr(0, end - offset));
 }
 
-void ManifestWriter::note_loaded(std::string_view bytes) {
-  note_pages(position_.file, 0, bytes.substr(0, position_.end_offset));
-  read_back_from_ = position_.end_offset - std::min(position_.end_offset, kPageBytes);
+/// `bytes` is the whole file. An empty one reads as zeros.
+void ManifestWriter::note_head(FileId file, std::string_view bytes) {
+  std::string head(bytes.substr(0, kPageBytes));
+  head.resize(kPageBytes);
+  note_pages(file, 0, head);
 }
 
 void ManifestWriter::note_pages(FileId file, uint64_t offset, std::string_view pages) {
@@ -214,12 +239,20 @@ void ManifestWriter::note_pages(FileId file, uint64_t offset, std::string_view p
 Task<bool> ManifestWriter::reads_back(bool is_whole) {
   const uint64_t end = position_.end_offset;
   const uint64_t begin = is_whole ? 0 : std::exchange(read_back_from_, end - kPageBytes);
+  return pages_read_back(position_.file, begin, end);
+}
+
+Task<bool> ManifestWriter::spare_reads_back() {
+  return pages_read_back(other_manifest(position_.file), 0, kPageBytes);
+}
+
+Task<bool> ManifestWriter::pages_read_back(FileId file, uint64_t begin, uint64_t end) {
   for (uint64_t offset = begin; offset < end; offset += kReadBackBytes) {
-    const DiskRequest request{Kind::read, position_.file, offset, 0,
+    const DiskRequest request{Kind::read, file, offset, 0,
                               page_buffer(std::min(kReadBackBytes, end - offset))};
     co_await disk_.read_or_fail(request);
     for (size_t at = 0; at < request.buffer.size(); at += kPageBytes) {
-      const uint32_t expected = page_checksums_[raw(position_.file)][(offset + at) / kPageBytes];
+      const uint32_t expected = page_checksums_[raw(file)][(offset + at) / kPageBytes];
       if (checksum(request.buffer.span().subspan(at, kPageBytes)) != expected) co_return false;
     }
   }

@@ -26,8 +26,10 @@ class ManifestWriter {
   };
 
   ManifestWriter(Loop& loop, WatchedDisk& disk, Quota& quota, uint64_t min_log_bytes);
-  /// Continues from the state that `replay` found in the files. Writes nothing yet.
-  void resume(const Replayed& found, std::span<const uint64_t> file_bytes);
+  /// Continues from the state that `replay` found in the files, and makes sure that it is durable.
+  /// No byte of them changes yet.
+  Task<> resume(const Replayed& found, std::span<const uint64_t> file_bytes,
+                const ManifestBytes& files);
 
   /// The room in the log that an epoch needs to drop `held_extents` extents, including its delta.
   /// It is kept in reserve, so that a full store can still drop arrays.
@@ -48,18 +50,21 @@ class ManifestWriter {
 
   /// The file in use.
   FileId file() const { return position_.file; }
-  /// Notes the checksums of what the file in use held when it was opened, for `reads_back`.
-  void note_loaded(std::string_view bytes);
   /// Whether the file still holds what was written to it. With `is_whole` it checks the whole file.
   /// Otherwise it checks from the last page that the previous such call saw. Two calls may run
   /// concurrently.
   Task<bool> reads_back(bool is_whole);
+  /// Whether the other file's head is as it was left. Another head might win at the next start.
+  Task<bool> spare_reads_back();
 
   /// Durably empties both files, after which the store counts as empty.
   Task<> erase();
 
  private:
   uint64_t log_allowance_bytes() const;
+  Task<> write_last_frame_again(std::string_view file);
+  Task<bool> pages_read_back(FileId file, uint64_t begin, uint64_t end);
+  void note_head(FileId file, std::string_view bytes);
   void note_pages(FileId file, uint64_t offset, std::string_view pages);
   void set_capacity(uint64_t bytes);
   Task<bool> grow_to(uint64_t bytes);

@@ -79,10 +79,14 @@ class FileReplay {
   bool read_log() {
     while (const auto frame = frame_at(offset_)) {
       if (!take(*frame)) return false;
-      offset_ = frame->end_offset;
+      store_.position.last_offset = std::exchange(offset_, frame->end_offset);
     }
     for (uint64_t later = offset_ + kPageBytes; later < file_.size(); later += kPageBytes) {
-      if (frame_at(later)) return false;
+      const auto frame = frame_at(later);
+      if (!frame) continue;
+      // It gives the outcome of the prepare. Recording one again would cut off the later frames.
+      move_to(frame->label.stamp);
+      return false;
     }
     return true;
   }
@@ -170,9 +174,11 @@ std::vector<Replayed> read_heads(const ManifestBytes& files, std::string_view wh
       damage.add(file, "its head is corrupt");
     }
   }
-  if (heads.size() == 2 && heads[0].position.sequence < heads[1].position.sequence) {
-    std::swap(heads[0], heads[1]);
-  }
+  // The epoch comes first, because the sequence begins again when a disk is refilled.
+  const auto age = [](const Replayed& head) {
+    return std::pair(head.committed.epoch, head.position.sequence);
+  };
+  if (heads.size() == 2 && age(heads[0]) < age(heads[1])) std::swap(heads[0], heads[1]);
   return heads;
 }
 
@@ -193,6 +199,29 @@ bool read_body(std::string_view bytes, Replayed& store, DamageReport& damage) {
   return true;
 }
 
+/// Looks at every page, so that it also finds the frames that damage has cut off from their head.
+Stamp latest_named_in(const ManifestBytes& files, StoreId store) {
+  Stamp latest;
+  for (const std::string_view file : files) {
+    for (uint64_t offset = 0; offset < file.size(); offset += kPageBytes) {
+      const auto frame = decode_frame(file, offset);
+      if (!frame || (store != StoreId::none && frame->label.store != store)) continue;
+      if (frame->label.stamp.epoch > latest.epoch) latest = frame->label.stamp;
+    }
+  }
+  return latest;
+}
+
+/// Takes account of the frames that the replay did not reach.
+void note_later_frames(Replayed& store, const ManifestBytes& files, DamageReport& damage) {
+  store.latest_named = latest_named_in(files, store.id);
+  const Epoch latest = store.latest_named.epoch;
+  if (store.id == StoreId::none || latest <= store.committed.epoch) return;
+  if (store.prepared && latest == store.prepared->epoch) return;
+  damage.add(store.position.file, fmt::format("it ends before epoch {}", raw(latest)));
+  resolve_prepared(store, false);
+}
+
 }  // namespace
 
 Replayed replay(const ManifestBytes& files, std::string_view whose) {
@@ -203,6 +232,7 @@ Replayed replay(const ManifestBytes& files, std::string_view whose) {
     result = std::move(store);
     break;
   }
+  note_later_frames(result, files, damage);
   result.damage = damage.text();
   return result;
 }

@@ -19,6 +19,8 @@ struct ManifestPosition {
   uint64_t salt = 0;
   uint64_t log_offset = 0;
   uint64_t end_offset = 0;
+  /// Where the frame begins that was written last. While the log is empty, that is the head.
+  uint64_t last_offset = 0;
 };
 
 /// A store as its manifest describes it. No two of its blocks share a page.
@@ -26,6 +28,9 @@ struct Replayed : Contents {
   Store::Metadata metadata;
   /// Describes any corruption found. Empty if a mere crash could have left the files like this.
   std::string damage;
+  /// The latest commit that any intact frame of either file names. It is later than `committed` if
+  /// records have been lost, or if a checkpoint was interrupted.
+  Stamp latest_named;
   ManifestPosition position;
   uint64_t blocks_label = 0;
 };

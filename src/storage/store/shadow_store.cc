@@ -73,7 +73,7 @@ Task<> ShadowStore::load() {
   const Buffer second = co_await read_durably(disk_, FileId{1}, file_bytes[1]);
   const ManifestBytes manifests{first.view(), second.view()};
   Replayed found = replay(manifests, "worker " + quota_.worker_name);
-  recorder_.resume(found, file_bytes, manifests);
+  co_await recorder_.resume(found, file_bytes, manifests);
   damage_ = std::move(found.damage);
   metadata_ = std::move(found.metadata);
   contents_ = std::move(static_cast<Contents&>(found));
@@ -162,8 +162,9 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
   const Slot slot = location->slot;
   const DiskRequest request = request_for(Kind::read, slot, into);
   if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, request.buffer.size());
-  auto unpin = slots_.pin(slot);
-  const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
+  // A staged block can be made again, but a committed one may have no other copy.
+  const int tries = is_committed ? SlotPool::kReadTries : 1;
+  const std::error_code error = co_await slots_.read(slot, request, tries);
   bool is_intact = false;
   OffLoop verifying(loop_, slot.bytes, [&] {
     is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum &&
@@ -268,6 +269,16 @@ Task<> ShadowStore::seal(ExtentId extent) {
   co_await recorder_.seal(extent, restored_);
 }
 
+void ShadowStore::stage_restored(ExtentId extent) {
+  EA_CHECK(!is_epoch_ending());
+  ExtentBlocks& restored = restored_[extent];
+  for_each_position(restored.stored(), [&](uint32_t position) {
+    if (is_staged(block_at(extent, position))) return;
+    contents_.changes.staged[extent].put(position, *restored.find(position));
+    restored.erase(position);
+  });
+}
+
 Task<> ShadowStore::prepare(Prepare prepare) {
   disk_.throw_if_failed();
   EA_CHECK(contents_.id != StoreId::none && !is_epoch_ending() && stages_under_way_ == 0);
@@ -285,6 +296,11 @@ Task<> ShadowStore::prepare(Prepare prepare) {
   contents_.changes.dropped = std::move(prepare.dropped);
   contents_.changes.gained = std::move(prepare.gained);
   co_await recorder_.prepare(prepare.commit, std::move(prepare.delta));
+}
+
+Task<> ShadowStore::confirm_copies() {
+  if (recorder_.has_mended_blocks()) co_await disk_.sync(kBlocksFile);
+  co_await disk_.examine();
 }
 
 Task<> ShadowStore::close() {

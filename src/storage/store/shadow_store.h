@@ -48,7 +48,9 @@ class ShadowStore final : public Store {
   Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
                           std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
+  void stage_restored(ExtentId extent) override;
   Task<> prepare(Prepare prepare) override;
+  Task<> confirm_copies() override;
   Task<> quiesce() override { return recorder_.quiesce(); }
   void commit() override;
   Task<> record_commit() override { return recorder_.record_outcome_and_wait(); }

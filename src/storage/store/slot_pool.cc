@@ -133,6 +133,16 @@ std::function<void()> SlotPool::pin(Slot slot) {
   return [this, slot] { unpin(slot); };
 }
 
+Task<std::error_code> SlotPool::read(Slot slot, DiskRequest request, int tries) {
+  // This pin spans the tries. Each has one of its own, which lasts even if this task is cancelled.
+  const Finally unpin_at_end(pin(slot));
+  for (;;) {
+    auto unpin_try = pin(slot);
+    const std::error_code error = co_await disk_.attempt(request, std::move(unpin_try));
+    if (!error || --tries == 0) co_return error;
+  }
+}
+
 void SlotPool::unpin(Slot slot) {
   const auto pin = pins_.find(slot.first_page);
   EA_CHECK(pin != pins_.end());

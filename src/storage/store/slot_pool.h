@@ -119,6 +119,10 @@ class SlotPool {
 
   /// Keeps the slot from being reused until the result has been called.
   [[nodiscard]] std::function<void()> pin(Slot slot);
+  /// Makes a read of the slot, which stays pinned meanwhile. An error may pass, so by default the
+  /// read is tried a few times.
+  static constexpr int kReadTries = 3;
+  Task<std::error_code> read(Slot slot, DiskRequest request, int tries = kReadTries);
 
   /// The pages that have space on the disk and are unused, retired, or freed but still pinned.
   uint64_t unused_pages() const {

@@ -133,6 +133,9 @@ class Store {
   /// From `prepare` to the epoch's end, `seal` does nothing.
   virtual Task<> restore(BlockId block, Buffer encoded, uint32_t checksum) = 0;
   virtual Task<> seal(ExtentId extent) = 0;
+  /// In place of a seal: stages the extent's restored blocks, except where a block is staged
+  /// already.
+  virtual void stage_restored(ExtentId extent) = 0;
   /// Replaces a corrupt committed block by a good copy, which is given uncompressed. Does nothing
   /// unless that copy is still the committed version. The disk is declared failed if it can't read
   /// the good copy back.
@@ -155,6 +158,9 @@ class Store {
   /// have returned. There is always room for an epoch that only drops things. An extent whose seal
   /// is still under way counts as not held.
   virtual Task<> prepare(Prepare prepare) = 0;
+  /// For a job's end, which has no `prepare`: makes mended blocks durable, and declares the disk
+  /// failed if one of its files was removed, replaced or truncated.
+  virtual Task<> confirm_copies() = 0;
   /// Waits for what cancelled tasks left under way, so that `prepared()` and `held()` are final.
   virtual Task<> quiesce() = 0;
   /// Commits the prepared epoch at once. The slots of the old versions are freed once the manifest

@@ -65,7 +65,7 @@ WatchedDisk::Callback WatchedDisk::track_length(const DiskRequest& request, Call
       };
 }
 
-Task<std::vector<Disk::FileState>> WatchedDisk::examine() {
+Task<Disk::Examined> WatchedDisk::examine() {
   throw_if_failed();
   const auto least_lengths = lengths_;
   const uint64_t truncations_before = truncations_;
@@ -84,7 +84,7 @@ Task<std::vector<Disk::FileState>> WatchedDisk::examine() {
       fail_for_damage(static_cast<FileId>(file), "was truncated");
     }
   }
-  co_return std::move(found->files);
+  co_return std::move(*found);
 }
 
 Task<std::vector<Disk::Hole>> WatchedDisk::find_holes(FileId file) {

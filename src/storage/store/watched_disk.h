@@ -36,7 +36,7 @@ class WatchedDisk {
 
   /// Fails the disk if a file was removed or replaced, or is shorter than our requests have made
   /// it.
-  Task<std::vector<Disk::FileState>> examine();
+  Task<Disk::Examined> examine();
   Task<std::vector<Disk::Hole>> find_holes(FileId file);
   /// How many requests that may change the blocks file's allocated size have ended.
   uint64_t changes_of_blocks_file() const { return changes_of_blocks_file_; }

@@ -126,6 +126,126 @@ TEST(Disks, AnOldBlocksFileIsNoCopy) {
   }
 }
 
+TEST(Disks, ABlocksFileThatIsPutBackWithinAnEpochIsNoCopy) {
+  with_many_seeds({1, 1}, [](const Scenario& scenario) {
+    const Body write_and_wait = [](Client& client) -> Task<> {
+      co_await sleep(client.loop(), 500ms);
+      co_await rewrite(client);
+      co_await sleep(client.loop(), 1s);
+    };
+    Script script(scenario, {create_and_fill, rewrite, rewrite, write_and_wait, read_all});
+    Node& node = *script.machine(0).nodes[0];
+    script.run_to_epoch(3);
+    script.cluster.world.run_for(400ms);
+    const SimDisk copy = node.disk;
+    script.cluster.world.run_for(600ms);
+    script.faults.overwrite_file(node, "blocks", copy);
+    return script.finish();
+  });
+}
+
+// As in seeds 2108489 and 2188165.
+TEST(Disks, ASpareManifestFromBeforeARefillIsNoticed) {
+  with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.manifest_log_bytes = 32 << 10;
+    std::vector<Body> bodies(14, computing_for(100ms));
+    bodies.front() = create_and_fill;
+    Script script(scenario, bodies);
+    Node& node = *script.machine(1).nodes[0];
+    script.run_until([&] { return node.disk.contents("manifest.1").starts_with("epch"); });
+    const SimDisk old = node.disk;
+    const uint64_t epoch = raw(script.cluster.oracle.last_commit().stamp.epoch);
+    script.faults.wipe(script.machine(1), 10ms);
+    script.run_to_epoch(epoch + 1);
+    script.faults.overwrite_file(node, "manifest.1", old);
+    return script.finish();
+  });
+}
+
+/// Flips a bit in every copy of the array's second block.
+void lose_second_block(Script& script) {
+  script.cluster.world.run_for(500ms);
+  for (Node& node : script.cluster.nodes) {
+    const Store& store = node.process->worker()->durable_state().store();
+    const BlockId block = block_at(kArray, 1);
+    if (!store.holds(extent_of(block))) continue;
+    node.machine.has_rot = true;
+    node.disk.flip_bit("blocks", store.place_of(block).offset, 0);
+  }
+}
+
+/// In the first extent, in so many places that the writer forgets which bytes it has written.
+Task<> scatter_widely(Client& client) {
+  co_await client.put(kArray, Range{0, 2});
+  std::vector<uint64_t> indices;
+  for (uint64_t index = 0; index < kExtentBytes; index += 2) indices.push_back(index);
+  co_await client.scatter(kArray, indices);
+  co_await sleep(client.loop(), 100ms);
+}
+
+/// Plays `body` on one worker, once the second block has no sound copy.
+std::vector<Error> errors_after_losing_a_block(Scenario scenario, const Body& body) {
+  scenario.cache_blocks = kMinCacheBlocks;
+  bool is_over = false;
+  const Body once_lost = [&](Client& client) -> Task<> {
+    co_await sleep(client.loop(), 1s);
+    if (client.rank_info().rank == 0 && !std::exchange(is_over, true)) co_await body(client);
+  };
+  Script script(scenario, {create_and_fill, do_nothing, once_lost, do_nothing});
+  script.run_to_epoch(2);
+  lose_second_block(script);
+  script.finish();
+  return script.errors;
+}
+
+// As in seed 2197641.
+TEST(Disks, ALostBlockDoesNotReadAsZerosAfterAScatter) {
+  const Body scatter_and_read = [](Client& client) -> Task<> {
+    co_await scatter_widely(client);
+    co_await client.read(kArray, Range{kBlockBytes, 2 * kBlockBytes});
+  };
+  for (const std::vector<int>& machines : {std::vector{1}, std::vector{1, 1, 1}}) {
+    const std::vector<Error> errors =
+        errors_after_losing_a_block({.seed = 1, .machines = machines}, scatter_and_read);
+    ASSERT_FALSE(errors.empty());
+    EXPECT_EQ(errors.front().kind(), ErrorKind::data_unavailable);
+  }
+}
+
+TEST(Disks, ALostBlockCanBeWrittenWholeAfterAPartOfItWasMerged) {
+  const Body write_twice = [](Client& client) -> Task<> {
+    co_await scatter_widely(client);
+    try {
+      co_await client.read(kArray, Range{kBlockBytes, kBlockBytes + 1});  // It forces the merge.
+    } catch (const DataUnavailable&) {
+      client.count("test.refused");
+    }
+    co_await client.put(kArray, Range{kBlockBytes, 2 * kBlockBytes});
+  };
+  EXPECT_THAT(errors_after_losing_a_block({.seed = 1, .machines = {1, 1, 1}}, write_twice),
+              IsEmpty());
+}
+
+// The extent moves to a machine that has no copy of it, and the first attempt is aborted late.
+TEST(Disks, ALostBlockCanBeWrittenAgainAfterTheLossOfAMachine) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    const Body mend = [](Client& client) -> Task<> {
+      co_await sleep(client.loop(), 1s);
+      if (client.rank_info().rank == 0)
+        co_await client.put(kArray, Range{kBlockBytes, 2 * kBlockBytes});
+    };
+    Script script(scenario, {create_and_fill, do_nothing, mend, read_all});
+    script.run_to_epoch(2);
+    lose_second_block(script);
+    script.faults.destroy(*std::ranges::find_if(script.cluster.machines, &Machine::has_rot));
+    script.moments.at(Moment::prepare, 0,
+                      [&](Machine& machine) { script.faults.cut_power(machine, 100ms); });
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return counts;
+  });
+}
+
 /// One machine's copies rot while the machine with the other copies of some of them is away.
 void rot_while_a_machine_is_away(Script& script, Duration away) {
   script.run_to_epoch(1);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/directed/script.h"
+#include "sim/job/audit.h"
 
 namespace epocharray::sim {
 namespace {
@@ -106,6 +107,29 @@ TEST(Repair, ASecondMachineIsLostAfterRepairButBeforeTheCommit) {
     return one;
   });
   EXPECT_GT(counts["seals_reused"], 0);
+}
+
+TEST(Repair, AJobDoesNotEndBeforeTheLostCopiesAreRebuilt) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    bool is_lost = false;
+    const Body wait_for_loss = [&](Client& client) -> Task<> {
+      while (!is_lost) co_await sleep(client.loop(), 10ms);
+    };
+    Script script(scenario, {create_and_fill, wait_for_loss});
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(1s);
+    is_lost = true;
+    for (Node& node : script.cluster.nodes) node.disk.faults.max_latency = 50ms;
+    script.faults.destroy(script.machine(2));
+    auto counts = script.finish();
+    Report report;
+    Audit audit(script.cluster.oracle.last_commit(), report);
+    for (const Machine* left : {&script.machine(0), &script.machine(1)}) {
+      audit.add(left->nodes[0]->disk, left->id, Audit::Corrupt::is_a_failure);
+    }
+    EXPECT_EQ(audit.short_of(2), std::nullopt);
+    return counts;
+  });
 }
 
 TEST(Repair, ANewMachineGetsItsShare) {

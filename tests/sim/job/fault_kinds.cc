@@ -164,18 +164,13 @@ void replace_live(const Blow& b) { b.faults.replace_files(b.node, some_files(b))
 void truncate_live(const Blow& b) { b.faults.truncate_file(b.node, any_file(b)); }
 void punch_live(const Blow& b) { b.faults.punch_hole(b.node, any_file(b)); }
 
-/// With an older copy, or with another worker's file. Only checksums can tell a copy of the blocks
-/// file that is younger than the last label, so that is not tried.
+/// With an older copy, or with another worker's file.
 void overwrite_live(const Blow& b) {
   const std::string name = any_file(b);
   const SimDisk* backup = b.faults.backup_of(b.node);
   const SimDisk source = backup != nullptr && b.random.percent(70) ? *backup
                          : name == "blocks" ? b.random.pick(b.other.nodes)->disk
                                             : SimDisk(0);
-  const auto labels_of = [](const SimDisk& disk) {
-    return disk.contents("blocks").substr(0, store::kLabelSlot.bytes);
-  };
-  if (name == "blocks" && labels_of(source) == labels_of(b.node.disk)) return truncate_live(b);
   b.faults.overwrite_file(b.node, name, source);
 }
 

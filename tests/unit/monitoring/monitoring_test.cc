@@ -154,6 +154,19 @@ TEST(Summary, ARecoveryCountsThoseWhoAreInIt) {
   EXPECT_EQ(summary.workers_seen, 3);
 }
 
+TEST(Summary, HasOneCopyUnlessAllRepairsAreKnownToBeOver) {
+  Status status = status_of({Stage::left, Stage::left});
+  for (WorkerState& worker : status.workers) {
+    worker.members = worker.copies = 2;
+    worker.awaits_repairs = true;
+  }
+  EXPECT_EQ(Summary(status).foremost.copies, 2);
+  status.workers[1].copies = 1;
+  EXPECT_EQ(Summary(status).foremost.copies, 1);
+  status.workers.pop_back();  // As if it were on another host.
+  EXPECT_EQ(Summary(status).foremost.copies, 1);
+}
+
 TEST(Summary, WorkersThatHaveLeftAreNotSyncing) {
   EXPECT_EQ(Summary(status_of({Stage::left, Stage::left})).state, "finishing");
 }

@@ -27,6 +27,13 @@ class StoreFaults : public SimulatedStore {
     world.run_for(1s);
   }
 
+  void lose_power_and_restart() {
+    store.reset();
+    access.reset();
+    disk.lose_power();
+    restart();
+  }
+
   ManifestPosition position() const {
     return replay({disk.contents("manifest.0"), disk.contents("manifest.1")}, "").position;
   }
@@ -41,10 +48,7 @@ TEST_F(StoreFaults, ARottenBlockIsFoundAndHealed) {
   wait(store->heal(BlockId{3}, block_of(8)));
   EXPECT_EQ(read(3), std::nullopt) << "those were another version's bytes";
   wait(store->heal(BlockId{3}, block_of(7)));
-  store.reset();
-  access.reset();
-  disk.lose_power();
-  restart();
+  lose_power_and_restart();
   if (store->prepared()) store->commit();
   EXPECT_EQ(read(3), 7);
 }
@@ -178,6 +182,23 @@ TEST_F(StoreFaults, AFailedSyncIsFinal) {
   EXPECT_EQ(read(0), 7);
 }
 
+// Each round gives the failed sync another chance to drop the record, to tear it or to keep it.
+TEST_F(StoreFaults, TheNextProcessDoesNotBuildOnARecordThatOnlyTheCacheHas) {
+  disk.faults.caches_lost_changes = true;
+  for (uint64_t round = 1; round <= 12; ++round) {
+    prepare();
+    store->commit();
+    disk.faults.sync_error_chance = 1;
+    EXPECT_THROW(wait(store->record_commit()), DiskFailure);
+    disk.faults.sync_error_chance = 0;
+    restart();
+    commit_numbered(1);
+    lose_power_and_restart();
+    ASSERT_EQ(store->damage(), "");
+    ASSERT_EQ(store->committed().epoch, Epoch{2 * round});
+  }
+}
+
 TEST_F(StoreFaults, AHangFailsEveryWaiter) {
   write_extents(0, 1, 7);
   disk.faults.requests_until_hang = 0;
@@ -242,6 +263,84 @@ TEST_F(StoreFaults, AnOldBlocksFileStaysSuspectAfterOurNextLabelWasWrittenToIt) 
   EXPECT_THROW(prepare(), DiskFailure);
   restart();
   EXPECT_TRUE(store->is_suspect());
+}
+
+// The copy has the right label, and lacks one of many new blocks.
+TEST_F(StoreFaults, ABlocksFileThatIsPutBackWithinAnEpochIsFound) {
+  for (const bool reports_writers : {true, false}) {
+    start_afresh();
+    disk.faults.reports_other_writers = reports_writers;
+    for (const Token token : {1, 2, 3}) write_extents(0, 2, token);
+    stage(0, 21, 4);
+    const sim::SimDisk copy = disk;
+    stage(21, 1, 4);
+    disk.overwrite("blocks", copy);
+    stage(22, 20, 4);
+    EXPECT_THAT([&] { prepare(); }, ThrowsMessage<DiskFailure>(HasSubstr("has lost blocks")));
+    restart();
+    EXPECT_TRUE(store->is_suspect());
+  }
+}
+
+TEST_F(StoreFaults, AnExtentIsNotSealedIfItsBlocksFileWasPutBack) {
+  for (const Token token : {1, 2, 3}) write_extents(0, 1, token);
+  wait(store->close());
+  const sim::SimDisk copy = disk;
+  const Buffer bytes = block_of(4);
+  wait(store->restore(BlockId{kExtentBlocks}, bytes, checksum(bytes.span())));
+  disk.overwrite("blocks", copy);
+  EXPECT_THROW(wait(store->seal(ExtentId{1})), DiskFailure);
+  restart();
+  EXPECT_FALSE(store->holds(ExtentId{1}));
+}
+
+TEST_F(StoreFaults, AnotherWriterThatChangesNothingDoesNoHarm) {
+  write_extents(0, 1, 7);
+  stage(0, 2, 8);
+  disk.overwrite("blocks", sim::SimDisk(disk));
+  commit();
+  EXPECT_EQ(read(0), 8);
+}
+
+// As in seeds 2108489 and 2188165. A refill begins the heads' sequence numbers again.
+TEST_F(StoreFaults, AnOldSpareManifestIsFoundAndDoesNotOutrankTheLiveOne) {
+  wait(store->replace_snapshot("in manifest.1"));
+  commit_numbered(2);
+  const sim::SimDisk old = disk;
+  wait(store->install_snapshot(kTestStore, kTestBlockBytes, store->committed(), "refilled"));
+  commit_numbered(1);
+  disk.overwrite("manifest.1", old);
+  EXPECT_THAT([&] { prepare(); },
+              ThrowsMessage<DiskFailure>(HasSubstr("'manifest.1' was overwritten")));
+  restart();
+  EXPECT_EQ(store->committed().epoch, Epoch{3});
+}
+
+TEST_F(StoreFaults, ABlankedHeadIsDamageIfItsFileTellsOfLaterCommits) {
+  commit_numbered(1);
+  wait(store->replace_snapshot("in manifest.1"));
+  commit_numbered(2);
+  disk.punch_hole("manifest.1", 0, kPageBytes);
+  restart();
+  EXPECT_THAT(store->damage(), HasSubstr("epoch 3"));
+}
+
+// They are the only proof that the disk is behind.
+TEST_F(StoreFaults, RecordsPastTheDamageOutliveARollback) {
+  commit_numbered(6);
+  const ManifestPosition start = position();
+  disk.flip_bit(name_of(start.file), start.log_offset + 2 * kPageBytes + 20, 0);
+  const std::string before = disk.contents(name_of(start.file));
+  restart();
+  store->rollback();
+  wait(store->close());
+  EXPECT_TRUE(disk.contents(name_of(start.file)) == before);
+}
+
+TEST_F(StoreFaults, AReadThatFailsOnceIsTriedAgain) {
+  write_extents(0, 1, 7);
+  disk.faults.block_reads_to_fail = 1;
+  EXPECT_EQ(read(0), 7);
 }
 
 TEST_F(StoreFaults, ReadErrorsDoNotHideAnOldBlocksFile) {

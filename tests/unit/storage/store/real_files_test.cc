@@ -1,8 +1,13 @@
 // The store on real files, and what StoreInspector makes of them.
 #include <gmock/gmock.h>
 
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <fstream>
 #include <thread>
 
+#include "base/files.h"
 #include "storage/store/inspect.h"
 #include "unit/platform/disk/disk_modes.h"
 #include "unit/storage/store/workload.h"
@@ -100,6 +105,29 @@ TEST_P(RealFiles, KeepTheLastCommitThroughCrashes) {
 TEST_P(RealFiles, InspectorFindsACorruptBlock) { expect_inspector_finds_corruption(false); }
 TEST_P(RealFiles, InspectorFindsACorruptCompressedBlock) {
   expect_inspector_finds_corruption(true);
+}
+
+uint64_t bytes_read_from_devices() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_inblock * uint64_t{512};
+}
+
+TEST_P(RealFiles, InspectorReadsTheMediumAndNotTheCache) {
+  for (uint64_t seed = 0; !any_stored_block(); ++seed) {
+    ASSERT_EQ(live({.seed = seed, .epochs = 3}), Status::finished);
+  }
+  const std::string path = folder.path() + "/blocks";
+  const Descriptor blocks(open(path.c_str(), O_RDONLY));
+  posix_fadvise(blocks.get(), 0, 0, POSIX_FADV_DONTNEED);
+  const uint64_t at_start = bytes_read_from_devices();
+  read_file(path);
+  if (bytes_read_from_devices() == at_start) GTEST_SKIP() << "no device is seen under the folder";
+
+  StoreInspector inspector(folder.path());
+  const uint64_t before = bytes_read_from_devices();
+  const Store::Read read = inspector.read(*any_stored_block(), block_of(0).span());
+  EXPECT_GE(bytes_read_from_devices() - before, read.encoded_bytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, RealFiles, all_disk_modes(), testing::PrintToStringParamName());

@@ -1,0 +1,17 @@
+# A lone disk with a damaged manifest passed for an older commit
+
+**How it showed.** With the ledger and one of two machines lost, and one bit flipped in the other's manifest, `export` wrote zeros for four
+of six parts and exited with 0. `--rebuild-ledger` went back likewise, and the later records were then cut off.
+
+**Cause.** The replay saw intact records behind the bad one, but kept only a text of that. The plan took the highest commit that could be
+replayed.
+
+**Fix.** The replay notes the latest commit that any intact frame of either file names, also under a head that is corrupt or blank. A plan
+that is older is refused, and names both epochs. `--back-to-epoch N` asks for just that loss. A worker that starts on such a disk no longer
+records an outcome, which had cut off those frames even in a job that could not run.
+
+**Test.** `a_damaged_manifest_does_not_pass_for_an_older_commit` in tests/cluster/test_lone_host.py;
+`ABlankedHeadIsDamageIfItsFileTellsOfLaterCommits` and `RecordsPastTheDamageOutliveARollback` in tests/unit/storage/store/faults_test.cc.
+
+**Cost.** A new option, and a new field in a disk's summary. Opening a manifest looks at all its pages. Rot in the very last frame still
+looks like a torn write.

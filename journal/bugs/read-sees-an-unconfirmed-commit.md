@@ -1,0 +1,13 @@
+# A read during a sync saw a commit that was then undone
+
+**How it showed.** About one seed in 50,000 failed, among them 1029342, 1098170 and 2090196. The ledger was lost between a commit and its
+confirmation, and the store was reopened one epoch back, without the root's machine. A worker of that machine had read the commit's bytes.
+
+**Cause.** A sync applies the commit and begins the next attempt before it confirms the commit. Reads that overlap a save were allowed all
+that time.
+
+**Fix.** Neither a hit nor a miss is answered until the worker's last commit is confirmed (`Worker::has_confirmed_epoch`).
+
+**Test.** `Reopening.AReadDuringASyncNeverShowsACommitThatIsThenUndone` in tests/sim/directed, which stands for those seeds.
+
+**Cost.** Items that overlap a save stand still during its last step, which takes one fsync or one round trip.

@@ -15,6 +15,7 @@
 #include "launcher/link/launcher_link.h"
 #include "ledger/backends/open_ledger.h"
 #include "monitoring/status/ticker.h"
+#include "platform/disk/data_folder.h"
 #include "platform/disk/file_disk.h"
 #include "platform/disk/process_memory.h"
 #include "platform/tcp_network.h"
@@ -109,6 +110,10 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     updater_ = monitoring::start_ticker(monitoring::update_period(given.expected_workers), [this] {
       if (launcher_has_caught_up()) send_update();
     });
+  } catch (const FailedFolder& failure) {
+    if (settings_from_launcher()) exit_for_broken_disk(failure.what());
+    tear_down();
+    throw;
   } catch (...) {
     tear_down();
     throw;

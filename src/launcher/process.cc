@@ -40,10 +40,12 @@ struct Pipe {
   Descriptor read, write;
 };
 
-std::vector<std::string> with_inherited(std::vector<std::string> variables) {
+std::vector<std::string> environment_for(const Process::Plan& plan) {
+  std::vector<std::string> variables = plan.environment;
   const size_t given = variables.size();
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view name(*entry, strcspn(*entry, "=") + 1);
+    if (!plan.withheld_prefix.empty() && name.starts_with(plan.withheld_prefix)) continue;
     const auto sets_it = [&](const std::string& variable) { return variable.starts_with(name); };
     if (std::none_of(variables.begin(), variables.begin() + std::ptrdiff_t(given), sets_it)) {
       variables.emplace_back(*entry);
@@ -85,7 +87,7 @@ pid_t spawn(Process::Plan& plan, const std::vector<Pipe>& outputs, const Pipe& l
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
-  std::vector<std::string> environment = with_inherited(plan.environment);
+  std::vector<std::string> environment = environment_for(plan);
   pid_t pid = 0;
   if (const int error =
           posix_spawnp(&pid, plan.command.front().c_str(), &actions, &attributes,
@@ -204,10 +206,9 @@ Exit Process::reap() {
           .cpu_seconds = seconds(usage.ru_utime) + seconds(usage.ru_stime)};
 }
 
-std::string output_of(const std::vector<std::string>& command) {
+std::string output_of(Process::Plan plan) {
   std::vector<Pipe> outputs(1);
   const Pipe lifeline;
-  Process::Plan plan{.command = command};
   const pid_t pid = spawn(plan, outputs, lifeline);
   outputs[0].write = Descriptor();
   std::string text;

@@ -38,6 +38,8 @@ class Process {
     std::vector<OnLine> outputs;
     /// Its working folder. If empty, the launcher's.
     std::string folder;
+    /// The launcher's variables whose names begin with this, if it is not empty, are not passed on.
+    std::string withheld_prefix;
   };
   /// How many of the launcher's file descriptors a worker takes.
   static constexpr int kDescriptorsEach = 5;
@@ -65,7 +67,7 @@ class Process {
 };
 
 /// Runs a short command to its end, and returns its standard output. It blocks.
-std::string output_of(const std::vector<std::string>& command);
+std::string output_of(Process::Plan plan);
 
 /// Lifts the limit on open files as far as it goes, for children too. Throws UsageError if that is
 /// still less than `needed`.

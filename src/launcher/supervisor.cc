@@ -130,7 +130,7 @@ Task<> Supervisor::keep_running(Worker& worker) {
     const bool again = handle_exit(worker, exit_of_program(worker.heard, exit));
     worker.pid = 0;
     if (!again) break;
-    const int doublings = std::clamp(worker.losses - 1, 0, kMaxRestartDoublings);
+    const int doublings = std::min(int(worker.exits.size()) - 1, kMaxRestartDoublings);
     co_await sleep(loop_, kRestartDelay * (1 << doublings));
     if (job_left_) break;
   }
@@ -262,11 +262,25 @@ bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
 
   if (!first_loss_) first_loss_ = failure;
   if (heard.left_as_rank_zero) rank_zero_loss_ = failure;
-  const bool again = !job_left_ && ++worker.losses <= options_.max_restarts;
+  const bool again = !job_left_ && may_restart(worker, exit);
   monitoring::announce(
       LogLevel::warning,
       fmt::format("{}; {}", failure.cause, again ? "restarting it" : "going on without it"));
   return again;
+}
+
+/// A disk may fail for only some seconds, in which a few restarts would be used up. So those count
+/// only once it has failed for --unavailable-timeout, in which the worker has seen no commit.
+bool Supervisor::may_restart(Worker& worker, const Exit& exit) {
+  if (exit.code == kExitRestartMe && !worker.heard.failure.empty() && options_.max_restarts > 0) {
+    const uint64_t epoch = monitor_.status().workers[worker.index].epoch;
+    if (!worker.disk_failing_since || epoch > worker.disk_failed_in_epoch) {
+      worker.disk_failing_since = loop_.now();
+      worker.disk_failed_in_epoch = epoch;
+    }
+    if (loop_.now() - *worker.disk_failing_since < options_.worker.unavailable_timeout) return true;
+  }
+  return ++worker.losses <= options_.max_restarts;
 }
 
 Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exit) const {

@@ -82,6 +82,9 @@ class Supervisor {
     std::unique_ptr<Process> process;
     Heard heard;
     int losses = 0;
+    /// Since when its disk has been failing, and the latest epoch that it had seen by then.
+    std::optional<Time> disk_failing_since;
+    uint64_t disk_failed_in_epoch = 0;
     /// The launcher has stopped this worker, so its exit says nothing about the job.
     bool dismissed = false;
   };
@@ -99,6 +102,7 @@ class Supervisor {
   void on_report(Worker& worker, std::string_view line);
   /// Decides what an exit means. True if the worker should be started again.
   bool handle_exit(Worker& worker, const Exit& exit);
+  bool may_restart(Worker& worker, const Exit& exit);
   void note_job_left();
   /// How the program ended, given how the worker's process did, which may be a script around it.
   static Exit exit_of_program(const Heard& heard, Exit exit);

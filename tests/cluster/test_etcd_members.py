@@ -440,6 +440,27 @@ def test_launchers_whose_workers_are_lost_stay_for_the_others(make_job):
     assert [launcher.wait(60) for launcher in bereft] == [128 + signal.SIGKILL] * 2
 
 
+def test_a_launcher_whose_workers_are_lost_stays_through_a_short_cut(make_job):
+    job = make_job(3)
+    job.launch(0, 1, 2, options=("--max-restarts", 0))
+    job.goes_on()
+    bereft = job.launchers.pop(0)
+    bereft.signal_machine(job.hosts.addresses[0], signal.SIGKILL)
+    bereft.wait_for_output("going on without it")
+    job.hosts.isolate(0)
+    with pytest.raises(subprocess.TimeoutExpired):
+        bereft.wait(5)
+    job.hosts.heal()
+    job.stop()
+    assert bereft.wait(60) == 128 + signal.SIGKILL
+
+
+def test_variables_that_are_meant_for_another_etcd_do_no_harm(make_hosts):
+    variables = {"ETCD_NAME": "other", "ETCD_DATA_DIR": "/absent"}
+    launchers = make_hosts(2).launch_all("--", "printenv", "ETCD_NAME", env=variables)
+    assert all("other" in launcher.succeeds(60).stdout for launcher in launchers.values())
+
+
 def roll_back_the_database(job, host, old_database):
     """As etcd finds a database that has lost its newest pages: the record is an old one, but the
     index of the last entry applied is not, so the log mends nothing."""

@@ -37,6 +37,20 @@ def wait_for_accident(store, folder, write):
     return job
 
 
+def test_a_worker_whose_disk_refuses_writes_for_a_while_comes_back(make_store):
+    store = make_store(workers=2, machines=2)
+    store.passes("Driven.CheckAndWrite", write=1, words=WORDS)
+    lock = store.worker_folders()[1] / "lock"
+    if subprocess.run(["chattr", "+i", lock]).returncode != 0:
+        pytest.skip("this user or file system can't make a file immutable")
+    try:
+        job = store.run("Driven.CheckAndWrite", "--max-restarts", 1, expect=1, write=2, words=WORDS)
+        job.wait_for_output("restarting it", times=3)
+    finally:
+        subprocess.run(["chattr", "-i", lock], check=True)
+    job.succeeds()
+
+
 def survives_a_second_loss(store, version):
     shutil.rmtree(store.path / "machine-1")
     store.passes("Driven.CheckAndWrite", "--unavailable-timeout", 2, expect=version, words=WORDS)

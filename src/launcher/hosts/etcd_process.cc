@@ -47,9 +47,24 @@ fs::path find_etcd() {
   throw UsageError("etcd was not found: install etcd-server, or name the site's with --etcd");
 }
 
+/// etcd takes options from variables too, which the user may have set for another etcd.
+Process::Plan plan_for(std::vector<std::string> command) {
+  // By default Go lets its heap grow to twice what is live, and keeps a cache for every core. It
+  // would also dial the other members through a web proxy that the user has set.
+  Process::Plan plan{
+      .command = std::move(command),
+      .environment = {"NO_PROXY=*", "GOGC=25",
+                      fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostCores))},
+      .withheld_prefix = "ETCD_"};
+  if (const char* processor = getenv("ETCD_UNSUPPORTED_ARCH")) {
+    plan.environment.push_back(fmt::format("ETCD_UNSUPPORTED_ARCH={}", processor));
+  }
+  return plan;
+}
+
 /// Later minor versions keep the API and the options that we use. 3.4 was the first with learners.
 void check_version(const fs::path& program) {
-  const std::string text = output_of({program, "--version"});
+  const std::string text = output_of(plan_for({program, "--version"}));
   int major = 0, minor = 0;
   sscanf(text.c_str(), "etcd Version: %d.%d", &major, &minor);
   if (major == 3 && minor >= 4 && minor <= 6) return;
@@ -63,13 +78,6 @@ void check_version(const fs::path& program) {
 void remove_sockets(const fs::path& folder) {
   std::error_code ignored;
   for (const char* socket : {kClientSocket, kPeerSocket}) fs::remove(folder / socket, ignored);
-}
-
-/// By default Go lets its heap grow to twice what is live, and keeps a cache for every core. It
-/// would also dial the other members through a web proxy that the user has set.
-std::vector<std::string> go_settings() {
-  return {"NO_PROXY=*", "GOGC=25",
-          fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostCores))};
 }
 
 /// The lines in which etcd says why it stops.
@@ -181,10 +189,9 @@ Task<> EtcdProcess::run_once() {
   const Process::OnLine keep_fatal_line = [&](std::string_view line) {
     if (is_fatal_line(line)) fatal_line = fmt::format(": {}", line);
   };
-  Process::Plan plan{.command = command(),
-                     .environment = go_settings(),
-                     .outputs = {keep_fatal_line, keep_fatal_line},
-                     .folder = folder_};
+  Process::Plan plan = plan_for(command());
+  plan.outputs = {keep_fatal_line, keep_fatal_line};
+  plan.folder = folder_;
   Process process(loop_, std::move(plan));
   has_process_ = true;
   const Finally on_exit([this] { has_process_ = healthy_process_runs_ = false; });

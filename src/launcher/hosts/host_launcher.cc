@@ -192,6 +192,7 @@ class HostLauncher {
     const Time next_job_from =
         supervisor_.job_is_over() ? supervisor_.last_seen_running().value_or(since) : since;
     std::vector<std::string> unchecked = agent_.known_hosts();
+    std::map<std::string, Time> last_heard;
     while (!unchecked.empty() && agent_.is_needed_by_others() && loop_.now() < deadline) {
       const auto batch = unchecked.end() - std::min(std::ssize(unchecked), kLingerBatch);
       const std::vector<std::string> asked(batch, unchecked.end());
@@ -201,11 +202,21 @@ class HostLauncher {
       const std::vector<LauncherStatus> answers = co_await env_.poll(asked, options);
       const size_t before = unchecked.size();
       for (const LauncherStatus& answer : answers) {
+        last_heard[answer.host] = asked_at;
         // Don't wait for a launcher of the next job, which is itself waiting for this host.
         const bool shares_ledger = answer.binding.ledger == agent_.binding().ledger;
         const Time too_young = shares_ledger ? next_job_from : *workers_started_;
         if (answer.busy && asked_at - answer.age_ms * 1ms < too_young) {
           unchecked.push_back(answer.host);
+        }
+      }
+      // While the job may be running, a silent host may only be cut off.
+      for (const std::string& host : asked) {
+        const Duration silence = asked_at - last_heard.try_emplace(host, since).first->second;
+        const bool is_silent = std::ranges::count(answers, host, &LauncherStatus::host) == 0;
+        if (is_silent && !supervisor_.job_is_over() && !env_.has_refused(host) &&
+            silence < options_.worker.unavailable_timeout) {
+          unchecked.push_back(host);
         }
       }
       if (unchecked.size() > before) co_await sleep(loop_, kLingerPoll);

@@ -196,6 +196,7 @@ Task<std::vector<LauncherStatus>> RealLedgerEnv::poll(std::vector<std::string> h
 
 Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
                           std::optional<LauncherStatus>& answer) {
+  refusing_.erase(host);
   try {
     const Url url = hosts_.launcher_url(host);
     const std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
@@ -204,8 +205,9 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
     auto status = Json::parse(response.body).get<LauncherStatus>();
     // One launcher under two names must not count twice.
     if (status.host == host) answer = std::move(status);
-  } catch (const std::exception&) {
-    // Down, cut off, not started yet or with another secret: all the same to the caller.
+  } catch (const std::exception& error) {
+    // Down, cut off, not started yet or with another secret: all the same to the agent.
+    if (std::string_view(error.what()).ends_with(strerror(ECONNREFUSED))) refusing_.insert(host);
   }
 }
 

@@ -1,6 +1,8 @@
 // Implements `LedgerEnv` with HTTPS, this host's disk and a real etcd.
 #pragma once
 
+#include <set>
+
 #include "base/settings.h"
 #include "launcher/hosts/etcd_process.h"
 #include "ledger/backends/etcd_client.h"
@@ -24,6 +26,8 @@ class RealLedgerEnv final : public LedgerEnv {
   void point_at(const LedgerBinding& binding, Settings& settings) const;
   /// Writes ledger.json again if someone has removed or emptied it.
   void restore(const LedgerBinding& binding);
+  /// Whether the host has refused the last poll's connection, and so is up but has no launcher.
+  bool has_refused(const std::string& host) const { return refusing_.contains(host); }
 
   void log(LogLevel level, std::string_view message) override;
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
@@ -59,6 +63,7 @@ class RealLedgerEnv final : public LedgerEnv {
   const std::filesystem::path binding_file_;
   const bool may_discard_binding_;
   HttpClient http_;
+  std::set<std::string> refusing_;
   /// Nothing if the ledger is in a site's etcd.
   std::optional<EtcdProcess> member_;
   std::unique_ptr<Api> any_voter_;

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kLockTimeout{5};
 constexpr const char* kLockName = "lock";
+constexpr std::array kDiskErrors{EIO, EROFS, EPERM, ENXIO, ENODEV, ESTALE, EUCLEAN};
 
 std::error_code last_error() { return {errno, std::generic_category()}; }
 
@@ -66,8 +67,10 @@ DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) {
   if (!error) fs::permissions(path_, fs::perms::owner_all, error);
   if (!error && !(lock_ = open_private(path_ / kLockName))) error = last_error();
   if (error) {
-    throw UsageError(
-        fmt::format("can't use the data folder {}: {}", path_.string(), error.message()));
+    const std::string message =
+        fmt::format("can't use the data folder {}: {}", path_.string(), error.message());
+    if (std::ranges::count(kDiskErrors, error.value()) != 0) throw FailedFolder(message);
+    throw UsageError(message);
   }
   if (!lock_once_free(lock_.get())) {
     throw UsageError(fmt::format("the data folder {} is in use by another worker", path_.string()));

@@ -8,9 +8,16 @@
 #include <vector>
 
 #include "base/files.h"
+#include "epocharray/errors.hpp"
 #include "io/disk.h"
 
 namespace epocharray {
+
+/// The folder's disk has failed or turned read-only, which may pass.
+class FailedFolder : public UsageError {
+ public:
+  using UsageError::UsageError;
+};
 
 /// A worker's folder, locked, and the files that are open in it. Everything here blocks.
 class DataFolder {

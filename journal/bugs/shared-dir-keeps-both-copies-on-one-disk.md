@@ -14,4 +14,5 @@ network file system.
 
 **Cost.** A store that was made in a shared folder needs `--shared-disk` from now on. Separate folders on one
 device that no host can tell is shared, as through FUSE or iSCSI, go unnoticed. The nodes of the Slurm test shared
-their `--dir`, and now each has its own.
+their `--dir`, and now each has its own. Four tests in `test_hosts.py`
+now pass the option.

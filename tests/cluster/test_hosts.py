@@ -161,7 +161,7 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
 
     def run(host, store, afterwards=":"):
         return lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", store, "--cache", "8MiB",
-                         "--failure-timeout", 20, "--", "sh", "-c",
+                         "--shared-disk", "--failure-timeout", 20, "--", "sh", "-c",
                          f"{BUILD}/bin/example-drift && {afterwards}")
 
     def ledgers(store):
@@ -253,7 +253,8 @@ def test_a_port_in_use_is_waited_for_briefly_and_then_named(lone_host):
 def test_many_hosts_find_the_ledger_and_give_it_five_members(lone_host, folder):
     stem = lone_host.address[:-1]
     launchers = [lone_host("--hosts", stem + "[1-24]", "--host", f"{stem}{last}", "--dir", "store",
-                           "--", "sh", "-c", "echo $EPOCHARRAY_SETTINGS; until [ -e stop ]; do sleep 1; done")
+                           "--shared-disk", "--", "sh", "-c",
+                           "echo $EPOCHARRAY_SETTINGS; until [ -e stop ]; do sleep 1; done")
                  for last in range(24, 0, -1)]
     for launcher in launchers:
         launcher.wait_for_output("etcd_prefix")
@@ -281,7 +282,7 @@ def test_jobs_start_again_after_a_crash_everywhere_while_their_ledgers_were_bein
         def run(host):
             with one_at_a_time:
                 return lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", f"store-{number}",
-                                 "--", "true", wrapper=one_core)
+                                 "--shared-disk", "--", "true", wrapper=one_core)
         first = [run(host) for host in hosts]
         wait_until(lambda: len(list(folder.glob(f"store-{number}/*/etcd/member/wal"))) > number % 2,
                    "a member")
@@ -357,7 +358,7 @@ def test_each_store_has_its_own_keys_in_the_sites_etcd(lone_host, site_etcd, fol
 
     def counts(store):
         launchers = [lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", store, "--etcd",
-                               url, *certificates, "--", PROBE, "stop") for host in hosts]
+                               url, *certificates, "--shared-disk", "--", PROBE, "stop") for host in hosts]
         for launcher in launchers:
             launcher.wait_for_output("won")
         (folder / "stop").touch()

@@ -9,7 +9,8 @@ choice, and thousands of those could queue ahead of each heartbeat.
 source addresses in turns, one step of a handshake at a time, and when it has too many connections it drops one of the source that has the most
 (`UnprovenSockets`). The only group is X25519. Under the same flood the job made 396 commits in 40 s, against 11.4 a second before it.
 A flood from one of the job's own hosts still competes with that host's *new* connections: etcd dials its peers itself, so we can't give those a
-cheap proof to show first.
+cheap proof to show first. A worker's port stays on the worker's loop, since a stranger's greeting costs it only one HMAC: under 65,000 such
+connections a second, phases of 30 ms took 78 ms at most.
 
 **Test.** `AStrangersHandshakeTakesNothingOfTheLoop` and `AStrangerCannotChooseACostlyGroup` in `https_test`, and
 `AFloodFromOneHostNeitherDisplacesNorDelaysAnother` in `tcp_test`.

@@ -8,9 +8,11 @@ code 0.
 **Fix.** The name also has the commit's author: the random id of the generation's first process. The ledger and every disk list the epochs at which
 the author changed. A disk whose commit is not in that history is refused untouched by a job and by `--rebuild-ledger`, whether it is behind, level or
 ahead, and counts as no copy for `ls` and `verify`.
+On several hosts the copy's member of etcd could still take over the ledger. So launchers compare their disks' authors before they start a member.
 
 **Test.** `History.ADiskFromACopyOfTheStoreIsRefusedUntouched`, `History.NoLedgerIsRebuiltFromTheDisksOfTwoCopies`, and
 `test_a_folder_from_a_copy_of_the_store_is_refused_and_kept`.
+On several hosts, `test_a_host_with_a_copy_of_the_store_keeps_out_of_the_ledger`.
 
 **Cost.** Format: the ledger's record has format 2. Format 1 is read, but its commits have no author, so copies that parted before can't be told apart
 until one commits again. The list takes 14 bytes a job, and has at most 1,024 entries. A disk that is older than all of them must be emptied by hand.

@@ -31,7 +31,7 @@ def test_the_old_disk_of_the_only_voter_undoes_nothing(make_hosts, folder, witne
     hosts = make_hosts(3)
     passes(launch(hosts, [0, 1], write=1))
     copy_folder(hosts.folder(0), folder / "snapshot")
-    second = wait_for_commit(launch(hosts, [0, 1], expect=1, write=2, linger=1))
+    wait_for_commit(launch(hosts, [0, 1], expect=1, write=2, linger=1))
     put_back(hosts, 0, folder / "snapshot")
     if witness == "is not listed":
         hosts.crash(1)
@@ -40,8 +40,8 @@ def test_the_old_disk_of_the_only_voter_undoes_nothing(make_hosts, folder, witne
     else:
         third = launch(hosts, [0, 1, 2], "--start-timeout", 1, only=[0, 2], expect=1)
         assert advice_of(third[0]) and "record later commits" in third[0].cause
-    assert third[2].wait(60) != 0
-    hosts.crash(*second)
+    hosts.crash(0, 1, 2)
+    assert third[0].stdout == third[2].stdout == ""
     passes(launch(hosts, [0, 1, 2], REBUILD, expect=2))
 
 
@@ -63,6 +63,39 @@ def test_the_launcher_of_another_job_is_no_witness(make_hosts, start, folder):
     for launcher in launch(hosts, [1, 2], *IMPATIENT, expect=1).values():
         assert advice_of(launcher)
     hosts.crash(0)
+    passes(launch(hosts, [0, 1, 2], expect=2))
+
+
+@pytest.mark.parametrize("others", ["start with it", "are running"])
+def test_a_host_with_a_copy_of_the_store_keeps_out_of_the_ledger(make_hosts, folder, others):
+    """The copy has run last and longer, so its member has the best log, and passes for intact."""
+    hosts = make_hosts(3)
+
+    def swap(*which):
+        for host in which:
+            hosts.folder(host).rename(folder / "aside")
+            (folder / f"copy-{host}").rename(hosts.folder(host))
+            (folder / "aside").rename(folder / f"copy-{host}")
+
+    passes(launch(hosts, [0, 1, 2], write=1))
+    for host in range(3):
+        copy_folder(hosts.folder(host), folder / f"copy-{host}")
+    if others == "start with it":
+        passes(launch(hosts, [0, 1, 2], expect=1, write=2))
+    swap(0, 1, 2)
+    for version in 1, 3:
+        passes(launch(hosts, [0, 1, 2], expect=version, write=3))
+    if others == "start with it":
+        swap(0, 1)
+        launch(hosts, [0, 1, 2], only=[0, 1], expect=2)
+    else:
+        swap(0, 1, 2)
+        wait_for_commit(launch(hosts, [0, 1, 2], expect=1, write=2, linger=1))
+        hosts.crash(2)
+        swap(2)
+    are_refused(launch(hosts, [0, 1, 2], only=[2]), "copies that have gone different ways")
+    hosts.crash(0, 1)
+    swap(2)
     passes(launch(hosts, [0, 1, 2], expect=2))
 
 

@@ -5,6 +5,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/link/secret.h"
 #include "launcher/lost_ledger.h"
+#include "ledger/agent/peer_table.h"
 #include "ledger/backends/etcd_ledger.h"
 #include "ledger/record/ledger_record.h"
 #include "monitoring/display/console.h"
@@ -15,10 +16,12 @@
 namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, history, epoch, authors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_ending)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
-                                   binding, member, progress, has_data, saved_epochs, obstacle,
-                                   has_failed, disks, busy, job_is_over, age_ms, workers_age_ms)
+                                   binding, member, progress, has_data, saved_epochs, lineage,
+                                   obstacle, has_failed, disks, busy, job_is_over, age_ms,
+                                   workers_age_ms)
 
 namespace {
 
@@ -44,6 +47,14 @@ Tls tls_for_etcd(const Settings& settings) {
 
 uint64_t history_of(uint64_t store, const wire::Incarnation& incarnation) {
   return store ^ incarnation.id();
+}
+
+Lineage lineage_of(const DiskSummary& disk) {
+  const wire::Incarnation& incarnation = disk.ledger().incarnation();
+  Lineage lineage{history_of(disk.store(), incarnation), disk.committed().commit().epoch()};
+  for (const auto& author : incarnation.authors())
+    lineage.authors[author.first_epoch()] = author.process();
+  return lineage;
 }
 
 }  // namespace
@@ -227,7 +238,7 @@ LedgerBinding RealLedgerEnv::read_binding() const {
                                binding_file_.parent_path().string(), member_ ? "with" : "without"));
 }
 
-LedgerEnv::Found RealLedgerEnv::examine_disks() const {
+LedgerEnv::Found RealLedgerEnv::examine_disks() {
   Found found;
   for (const Settings& worker : workers_) {
     found.has_data |= has_written_files(worker.data_folder);
@@ -235,8 +246,9 @@ LedgerEnv::Found RealLedgerEnv::examine_disks() const {
       const DiskSummary disk =
           summarize_manifest(StoreInspector(worker.data_folder).manifest(), worker.name);
       if (disk.store() == 0) continue;
-      uint64_t& epoch = found.saved_epochs[history_of(disk.store(), disk.ledger().incarnation())];
-      epoch = std::max(epoch, disk.committed().commit().epoch());
+      const Lineage lineage = lineage_of(disk);
+      merge_into(found.saved_epochs, {{lineage.history, lineage.epoch}});
+      if (lineage.epoch > found.lineage.epoch) found.lineage = lineage;
       found.hosts_with_blocks.insert(disk.machines().begin(), disk.machines().end());
     } catch (const std::exception&) {
       // That folder's worker will report it.

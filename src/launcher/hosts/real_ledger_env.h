@@ -33,7 +33,7 @@ class RealLedgerEnv final : public LedgerEnv {
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
                                          PollOptions options) override;
   Found examine_folder() override;
-  SavedEpochs read_saved_epochs() override { return examine_disks().saved_epochs; }
+  Found examine_disks() override;
   void save(const LedgerBinding& binding) override;
   void save_progress(uint64_t index) override { member_->save_progress(index); }
   MemberState member_state() const override;
@@ -53,7 +53,6 @@ class RealLedgerEnv final : public LedgerEnv {
   class Api;
   Task<> ask(std::string host, PollOptions options, std::optional<LauncherStatus>& answer);
   LedgerBinding read_binding() const;
-  Found examine_disks() const;
   std::vector<std::string> endpoints_of(const LedgerBinding& binding) const;
 
   RealLoop& loop_;

@@ -27,6 +27,7 @@ constexpr Duration kGrace = 10s;
 /// would swamp a job of hundreds of hosts.
 constexpr size_t kSeedHosts = 8;
 constexpr size_t kNeighbours = 3;
+constexpr size_t kAuthorsShown = 16;
 constexpr const char* kFewHostsAnswer =
     "there is one, but few of the listed hosts have answered yet";
 
@@ -50,13 +51,16 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
            .progress = found.progress,
            .has_data = found.has_data || !options_.renaming_advice.empty(),
            .saved_epochs = std::move(found.saved_epochs),
+           .lineage = std::move(found.lineage),
            .obstacle = "no host answers"};
   hosts_with_blocks_ = std::move(found.hosts_with_blocks);
   if (options_.rebuild) {
     self_.state = State::checking;
     self_.disks = env.summarize_disks();
   }
-  if (self_.state == State::waiting && found.member_is_intact) start_member();
+  may_be_a_copy_ = self_.state == State::waiting && self_.lineage.epoch != 0;
+  member_is_due_ = self_.state == State::waiting && found.member_is_intact;
+  if (member_is_due_ && !may_be_a_copy_) start_member();
   scope_.spawn(consult_peers_forever());
   scope_.spawn(follow_ledger_forever());
   if (!options_.at_site) scope_.spawn(watch_member_forever());
@@ -69,7 +73,8 @@ Task<> LedgerAgent::wait_until_ready() {
     const Duration limit =
         kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     std::string why = self_.obstacle;
-    if (expects_store && (!reading_ || age() >= limit) && !peers_.is_contested(target().ledger))
+    const bool is_one_store = !may_be_a_copy_ && !peers_.is_contested(target().ledger);
+    if (expects_store && is_one_store && (!reading_ || age() >= limit))
       why += ". " + options_.rebuild_advice;
     if (age() >= limit && !self_.has_failed) {
       if (self_.state >= State::searching)
@@ -95,8 +100,14 @@ LauncherStatus LedgerAgent::status(bool with_disks) const {
     status.member = MemberState::healthy;
   status.age_ms = age() / 1ms;
   if (!with_disks) status.disks.clear();
-  if (with_disks && self_.state == State::ready)
-    merge_into(status.saved_epochs, env_.read_saved_epochs());
+  if (member_is_due_) status.member = MemberState::started;
+  if (with_disks && self_.state == State::ready) {
+    LedgerEnv::Found now = env_.examine_disks();
+    merge_into(status.saved_epochs, now.saved_epochs);
+    status.lineage = std::move(now.lineage);
+  }
+  auto& authors = status.lineage.authors;
+  while (authors.size() > kAuthorsShown) authors.erase(authors.begin());
   return status;
 }
 
@@ -138,15 +149,14 @@ Task<> LedgerAgent::consult_peers() {
 }
 
 Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> hosts,
-                                                   bool with_disks) {
+                                                   LedgerEnv::PollOptions options) {
   std::ranges::sort(hosts);
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   const Duration asked_at = age();
-  LedgerEnv::PollOptions options{.with_disks = with_disks};
   // Nobody waits for a host that is not a seed, so such a host can afford a long timeout. If
   // hundreds of them gave up their handshakes and began again, that would only add to the seeds'
   // load.
-  if (order_ >= kSeedHosts || with_disks) options.timeout = kSlowestPoll;
+  if (order_ >= kSeedHosts) options.timeout = kSlowestPoll;
   std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   some_were_silent_ = answers.size() < hosts.size();
   for (const LauncherStatus& answer : answers) {
@@ -181,7 +191,8 @@ std::vector<std::string> LedgerAgent::a_few_hosts() {
 }
 
 Task<> LedgerAgent::search() {
-  const std::vector<LauncherStatus> answers = co_await ask(a_few_hosts());
+  const LedgerEnv::PollOptions options;
+  const std::vector<LauncherStatus> answers = co_await ask(a_few_hosts(), options);
   if (self_.binding.ledger != 0) co_return;  // The ledger has answered meanwhile.
   self_.state = State::searching;
   const LedgerBinding best = peers_.best_known_ledger();
@@ -210,7 +221,8 @@ Task<> LedgerAgent::create_if_all_are_empty() {
   const LauncherStatus* first = peers_.first_host();
   const bool is_first_up = first != nullptr && first->host == options_.self && order_ < kSeedHosts;
   const bool is_creator = order_ == 0 || (may_go_without_some && is_first_up && !options_.at_site);
-  if (is_creator) co_await ask(peers_.hosts_not_known_empty());
+  const LedgerEnv::PollOptions options;
+  if (is_creator) co_await ask(peers_.hosts_not_known_empty(), options);
 
   const std::vector<std::string> missing = peers_.hosts_not_known_empty();
   const size_t listed = options_.hosts.size();
@@ -248,13 +260,20 @@ Task<> LedgerAgent::help_ledger_back() {
   std::vector<std::string> asked = a_few_hosts();
   std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
   std::ranges::copy(witnesses(), std::back_inserter(asked));
-  const std::vector<LauncherStatus> answers = co_await ask(asked);
+  // What a running job has committed matters only to a host whose member could disturb it.
+  const LedgerEnv::PollOptions options{.with_disks =
+                                           may_be_a_copy_ && self_.binding.member_id != 0};
+  const std::vector<LauncherStatus> answers = co_await ask(asked, options);
   if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
     co_return fail(
         "this host's folder is of another store than most hosts' folders are. To join them, start "
         "it with an empty --dir, as after: " +
         options_.move_aside_command);
   }
+  if (self_.state == State::waiting)
+    compare_lineages(answers, std::set(asked.begin(), asked.end()).size());
+  if (may_be_a_copy_) co_return;
+  if (member_is_due_) start_member();
   for (const LauncherStatus& answer : answers) {
     if (answer.binding.ledger == self_.binding.ledger)
       merge_into(self_.saved_epochs, answer.saved_epochs);
@@ -271,6 +290,23 @@ Task<> LedgerAgent::help_ledger_back() {
     co_return;
   if (!is_only_voter(self_)) co_return start_member();
   if (without_witness(self_, answers, witnesses()).empty()) co_await start_only_voter();
+}
+
+/// The members of two copies of a store have the same ids and different logs, which Raft would mix.
+/// So neither side goes on while it hears the other, and a side that is outnumbered gives up.
+void LedgerAgent::compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked) {
+  std::vector<std::string> parted;
+  for (const LauncherStatus& answer : answers) {
+    const bool shares_ledger = answer.binding.ledger == self_.binding.ledger;
+    if (shares_ledger && have_parted(self_.lineage, answer.lineage)) parted.push_back(answer.host);
+  }
+  if (std::exchange(may_be_a_copy_, !parted.empty()) && parted.empty()) changed_.notify_all();
+  if (parted.empty()) return;
+  self_.obstacle = fmt::format(
+      "this host's folder is of another store than that on {}: they are copies that have gone "
+      "different ways. Put the right folder back. If this one is wrong, you may instead run: {}",
+      fmt::join(parted, ", "), options_.move_aside_command);
+  if (2 * parted.size() > asked) fail(self_.obstacle);
 }
 
 /// A quarantined member that last knew itself as the only voter would elect itself, whatever the
@@ -296,21 +332,23 @@ std::vector<std::string> LedgerAgent::witnesses() const {
 /// holds that against the ledger before any worker starts.
 Task<> LedgerAgent::start_only_voter() {
   const std::vector<std::string> hosts = witnesses();
-  const std::vector<LauncherStatus> answers = co_await ask(hosts, /*with_disks=*/true);
+  const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
+  const std::vector<LauncherStatus> answers = co_await ask(hosts, options);
   if (!without_witness(self_, answers, hosts).empty()) co_return;
   for (const LauncherStatus& answer : answers) merge_into(self_.saved_epochs, answer.saved_epochs);
   if (env_.member_state() == MemberState::quarantined) start_member();
 }
 
 /// Whether the job must not run on `ledger`, because it might run on another one too. The launcher
-/// fails once there is nobody left to wait for.
+/// fails once there is nobody left to wait for, and the others have had time to hear it.
 bool LedgerAgent::is_held_by_another_store(uint64_t ledger) {
   if (!peers_.is_contested(ledger)) return false;
   self_.obstacle = fmt::format(
       "{}. Leave the hosts of all but one out of --hosts, or give them an empty --dir, as after: "
       "{}",
       peers_.describe_stores(), options_.move_aside_command);
-  if (peers_.count_unheard() == 0 && age() >= kGrace) fail(self_.obstacle);
+  if (!heard_all_at_ && peers_.count_unheard() == 0) heard_all_at_ = loop_.now();
+  if (heard_all_at_ && loop_.now() >= *heard_all_at_ + kGrace) fail(self_.obstacle);
   return true;
 }
 
@@ -415,7 +453,8 @@ void LedgerAgent::forget_ledger() {
 Task<> LedgerAgent::follow_ledger_forever() {
   while (!self_.has_failed && !(options_.at_site && self_.state == State::ready)) {
     try {
-      if (target().ledger != 0 && self_.state >= State::forgotten) co_await follow_ledger();
+      if (target().ledger != 0 && self_.state >= State::forgotten && !may_be_a_copy_)
+        co_await follow_ledger();
     } catch (const std::exception& error) {
       reading_.reset();
       if (options_.at_site) self_.obstacle = error.what();
@@ -465,7 +504,7 @@ Task<> LedgerAgent::follow_ledger() {
              fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
                          commit.empty() ? 0 : commit.begin()->second));
   }
-  if (!self_.has_failed) enter(State::ready);
+  if (!self_.has_failed && !may_be_a_copy_) enter(State::ready);
 }
 
 void LedgerAgent::apply_status(const StatusReading& reading) {
@@ -602,6 +641,7 @@ void LedgerAgent::start_member() {
   const auto own = std::ranges::find(members, self_.binding.member_id, &EtcdMember::id);
   const bool is_learner = own != members.end() && own->learner;
   env_.start_member(is_learner ? members : std::vector<EtcdMember>());
+  member_is_due_ = false;
   ++member_starts_;
   member_is_healthy_ = false;
   member_answered_at_ = loop_.now();

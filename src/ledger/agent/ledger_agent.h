@@ -56,7 +56,8 @@ class LedgerAgent {
   // Asking other launchers.
   Task<> consult_peers_forever();
   Task<> consult_peers();
-  Task<std::vector<LauncherStatus>> ask(std::vector<std::string> hosts, bool with_disks = false);
+  Task<std::vector<LauncherStatus>> ask(std::vector<std::string> hosts,
+                                        LedgerEnv::PollOptions options);
   Task<std::vector<LauncherStatus>> poll_own_job(std::vector<std::string> hosts,
                                                  LedgerEnv::PollOptions options);
   std::vector<std::string> a_few_hosts();
@@ -64,6 +65,7 @@ class LedgerAgent {
   Task<> create_if_all_are_empty();
   Task<> create(bool tentative, std::string record);
   Task<> help_ledger_back();
+  void compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked);
   void take_newer_list(const LedgerBinding& newer);
   std::vector<std::string> witnesses() const;
   Task<> start_only_voter();
@@ -110,7 +112,13 @@ class LedgerAgent {
   LauncherStatus self_;
   PeerTable peers_;
   bool some_were_silent_ = false;
+  /// When every listed host had first answered, while the ledger was contested.
+  std::optional<Time> heard_all_at_;
   std::set<std::string> hosts_with_blocks_;
+  /// Until `compare_lineages` has found no fault, this host keeps away from the ledger.
+  bool may_be_a_copy_ = false;
+  /// Its member is intact, and starts as soon as that is so.
+  bool member_is_due_ = false;
   /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.
   LedgerBinding heard_of_;
   /// While this host coordinates a rebuild: the summaries of the disks, by host.

@@ -48,6 +48,15 @@ struct LedgerBinding {
 /// records as committed.
 using SavedEpochs = std::map<uint64_t, uint64_t>;
 
+/// How a host's disks came to their last commit. Copies of a store share their ledger's id, so
+/// launchers can tell them apart only by this.
+struct Lineage {
+  uint64_t history = 0;
+  uint64_t epoch = 0;
+  /// By the first epoch of each (ledger/record/incarnation.h). Only the latest are sent to others.
+  std::map<uint64_t, uint64_t> authors;
+};
+
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
 struct LauncherStatus {
   std::string host;
@@ -65,6 +74,7 @@ struct LauncherStatus {
   /// What its own disks recorded when it started, or now if it was asked `with_disks`. That is
   /// merged with what the hosts that it has polled report.
   SavedEpochs saved_epochs;
+  Lineage lineage;
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;
@@ -137,10 +147,11 @@ class LedgerEnv {
     bool member_is_intact = false;
     /// The hosts that hold the store's blocks, as of the last commit that its disks record.
     std::set<std::string> hosts_with_blocks;
+    Lineage lineage;
   };
   virtual Found examine_folder() = 0;
-  /// What the workers' disks record now. They may be in use.
-  virtual SavedEpochs read_saved_epochs() = 0;
+  /// Only what the workers' disks tell, as they are now. They may be in use.
+  virtual Found examine_disks() = 0;
   /// Writes ledger.json durably.
   virtual void save(const LedgerBinding& binding) = 0;
   /// Saves the member's Raft index, not durably. It goes in the member's folder, so that a rollback

@@ -180,6 +180,15 @@ bool is_foreign(const LauncherStatus& self, const LauncherStatus& peer) {
   return !shares_ledger && are_different_jobs(self.job, peer.job);
 }
 
+bool have_parted(const Lineage& one, const Lineage& other) {
+  const uint64_t epoch = std::min(one.epoch, other.epoch);
+  const auto after_one = one.authors.upper_bound(epoch);
+  const auto after_other = other.authors.upper_bound(epoch);
+  return one.history == other.history && after_one != one.authors.begin() &&
+         after_other != other.authors.begin() &&
+         std::prev(after_one)->second != std::prev(after_other)->second;
+}
+
 std::vector<std::string> without_witness(const LauncherStatus& self,
                                          const std::vector<LauncherStatus>& answers,
                                          std::vector<std::string> hosts) {

@@ -64,6 +64,9 @@ class PeerTable {
 /// Whether `peer` is neither of the ledger nor of the job of `self`. It then counts as silent.
 bool is_foreign(const LauncherStatus& self, const LauncherStatus& peer);
 
+/// Whether the two are known to have different commits for one epoch, as copies of a store have.
+bool have_parted(const Lineage& one, const Lineage& other);
+
 /// Those of `hosts` from which no launcher has answered that can speak for its part of the store of
 /// `self`, because it has that part or has lost it. One of another ledger knows nothing of this
 /// one.

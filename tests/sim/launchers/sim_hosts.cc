@@ -202,10 +202,12 @@ class Launcher final : public LedgerEnv {
   }
 
   Found examine_folder() override {
-    return {folder_.binding, !folder_.commit.empty(),  folder_.commit, folder_.progress,
-            is_intact_,      folder_.hosts_with_blocks};
+    Found found{folder_.binding, !folder_.commit.empty(),  folder_.commit, folder_.progress,
+                is_intact_,      folder_.hosts_with_blocks};
+    for (const auto& [history, epoch] : folder_.commit) found.lineage = {history, epoch};
+    return found;
   }
-  SavedEpochs read_saved_epochs() override { return folder_.commit; }
+  Found examine_disks() override { return examine_folder(); }
   void save(const LedgerBinding& binding) override {
     if (hosts_.stores_.at(1 - store_).ledgers.contains(binding.ledger)) {
       hosts_.report(host_.name + " has joined the ledger of the other job's store");

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "epocharray/errors.hpp"
 #include "launcher/link/launcher_link.h"
@@ -22,6 +23,20 @@ void keep_arenas_small() {
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
 }
 
+void add_start_options(CLI::App& app, Start& start) {
+  const auto add = [&](const char* name, Start meaning, const char* help) {
+    return app.add_flag_callback(
+        name, [&start, meaning] { start = meaning; }, help);
+  };
+  CLI::Option* resume =
+      add("--resume", Start::resume, "Go on from the last saved phase of this command's last run");
+  CLI::Option* changed = add("--resume-changed", Start::resume_changed,
+                             "The same, even if that run had another program or other arguments");
+  changed->excludes(resume);
+  add("--start-over", Start::over, "Start from the first phase, even if that run is unfinished")
+      ->excludes(resume, changed);
+}
+
 void add_worker_settings(CLI::App& app, Settings& worker) {
   add_size_option(app, "--cache", worker.cache_bytes, "Memory for each worker's cache");
   add_size_option(app, "--disk", worker.disk_bytes, "Each worker's quota on its disk");
@@ -32,7 +47,7 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
                                        "The size of a new store's blocks, 64KiB if not given")
       ->type_name("SIZE");
   app.add_option("--threads", worker.threads, "Compute threads in each worker");
-  app.add_flag("--resume", worker.resume, "Go on from the last run's last saved phase");
+  add_start_options(app, worker.start);
   app.add_flag("--tls", worker.tls, "Encrypt the traffic between workers");
   app.add_flag("!--no-hot-relief", worker.hot_relief,
                "Owners send hot blocks to everyone themselves; only for comparison");
@@ -117,6 +132,27 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
   return options;
 }
 
+void name_command(JobOptions& options) {
+  const std::vector<std::string>& words = options.program;
+  if (words.size() < 2 || std::filesystem::path(words[0]).filename() != "epocharray") return;
+  CLI::App launcher;
+  launcher.set_help_flag();
+  const auto unused = add_job_options(launcher, {});
+  options.command = {"epocharray"};
+  for (auto word = words.begin() + 1; word < words.end(); ++word) {
+    const std::string name = word->substr(0, word->find('='));
+    const CLI::Option* option =
+        name.starts_with("--") && name != "--" ? launcher.get_option_no_throw(name) : nullptr;
+    if (option == nullptr) {
+      options.command.push_back(*word);
+    } else if (option->get_items_expected_max() != 0 && name == *word && word + 1 < words.end()) {
+      ++word;  // The option's value.
+    }
+  }
+  // It may be given a later end, and refuses by itself what must not change.
+  if (words[1] == "nbody") options.words_to_resume = 2;
+}
+
 void require_dir_for(CLI::App& app, CLI::Option* option) {
   if (!settings_from_launcher()) option->needs(app.get_option("--dir"));
 }
@@ -136,6 +172,7 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
         }
         if (defaults.needs_store) require_store(options->folder);
         if (defaults.takes_whole_host) fit_to_host(*options);
+        name_command(*options);
         return run_locally(*options);
       };
 }

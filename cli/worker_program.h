@@ -26,6 +26,10 @@ struct ClusterDefaults {
 /// command line, on a temporary store if there is no --dir.
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main);
 
+/// If the program is one of epocharray's commands, leaves the options of a job out of
+/// `options.command`. It is then the same command with or without `run`, --resume or --cache.
+void name_command(JobOptions& options);
+
 /// Makes `option` require --dir, because its result would be lost with a temporary store. Call it
 /// after `worker_program`.
 void require_dir_for(CLI::App& app, CLI::Option* option);

@@ -119,6 +119,7 @@ int export_as_worker(const Options& options, const std::string& folder) {
 /// No job can run in a folder without a ledger. So the job gets a temporary store, and its workers
 /// only read the files in that folder.
 int launch_export(const Options& options, JobOptions cluster) {
+  name_command(cluster);
   if (!has_only_disks(cluster.folder)) {
     require_store(cluster.folder);
     return run_locally(cluster);

@@ -102,6 +102,7 @@ Action define_run(CLI::App& app) {
   app.add_option("PROGRAM", options->program, "After --: what each worker runs")->required();
   app.footer(kExamples);
   return [&app, options, hosts] {
+    name_command(*options);
     const auto asks_for_several = [](const CLI::Option* option) {
       return option->get_group() == kSeveralHosts && option->count() != 0;
     };

@@ -10,6 +10,35 @@
 
 namespace epocharray {
 
+/// Which run a job asks for. The ledger stores these numbers.
+enum class Start : uint32_t {
+  plain,           ///< A new one, unless this may be a host of an unfinished run that comes back.
+  over,            ///< A new one in any case.
+  resume,          ///< The last one, if it is of the same command.
+  resume_changed,  ///< The last one, whatever its command.
+  visit,           ///< None: the job looks after the store, and leaves its last run as it is.
+};
+
+constexpr bool asks_to_resume(Start start) {
+  return start == Start::resume || start == Start::resume_changed;
+}
+
+/// What the workers run. It is the same on all hosts of a job.
+struct Command {
+  /// Of the program's name and arguments.
+  uint64_t digest = 0;
+  /// Of what is left without the first word, without the first two, and so on. One of these is
+  /// the command itself if a wrapper such as `numactl` has been put before it.
+  std::vector<uint64_t> unwrapped;
+  /// Of the words that must be the same for --resume.
+  uint64_t resume_digest = 0;
+  /// For messages, and perhaps cut short.
+  std::string words;
+  /// A digest of the working folder, the named files and the environment. These may differ for a
+  /// host that comes back, so they count only before a run's first commit.
+  uint64_t inputs = 0;
+};
+
 struct Settings {
   /// Unique in the job, and the same for a replacement: "host/3".
   std::string name;
@@ -17,8 +46,7 @@ struct Settings {
   std::string machine;
   /// Shared by all processes that one launcher starts, replacements included. See `launcher_id_of`.
   uint64_t launch = 0;
-  /// A digest of the command and the files that it names, which all hosts share. 0 if unknown.
-  uint64_t command = 0;
+  Command command;
   /// How many workers the whole job starts with, and this worker's index among them.
   uint32_t expected_workers = 1;
   uint32_t start_order = 0;
@@ -29,8 +57,10 @@ struct Settings {
   /// The handle by which the machine's other workers find this worker's directory in shared memory.
   /// The worker fills it in itself.
   uint64_t shared_memory = 0;
-  /// Go on with the store's last run instead of starting a new one.
-  bool resume = false;
+  Start start = Start::plain;
+  /// With --resume: the last launch of this command in this folder that was to begin a new run,
+  /// unless a job has succeeded here since. Otherwise 0.
+  uint64_t launch_to_resume = 0;
   /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.
   bool leaves_two_copies = true;
   /// For --rebuild-ledger: the epoch to go on from, although a damaged disk tells of a later one.

@@ -2,6 +2,7 @@
 
 #include "base/run_list.h"
 #include "cluster/collectives/changes.h"
+#include "ledger/record/runs.h"
 
 namespace epocharray {
 
@@ -13,7 +14,7 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       durable_state_(durable_state),
       down_replicas_(down_replicas),
       sync_observer_(sync_observer),
-      run_(ledger.record().run()),
+      run_(run_after_commit(ledger.record())),
       commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
 
 Task<> SyncSteps::finish_repairs(Repairs& repairs) {
@@ -58,7 +59,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
 
 Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
   finish(*changes.mutable_outcome());
-  check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_));
+  check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_.id()));
   if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
 }
 
@@ -66,7 +67,10 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
                                   const wire::Changes& changes) {
   sync_observer_.all_drained();
   wire::Delta delta;
-  delta.set_run(run_);
+  delta.set_run(run_.id());
+  if (run_.SerializeAsString() != durable_state_.metadata().run().SerializeAsString()) {
+    *delta.mutable_changed_run() = run_;
+  }
   *delta.mutable_outcome() = changes.outcome();
   delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));
   CommitPlan plan(durable_state_.metadata(), layout, delta, peers_.self(), repairs.strays);

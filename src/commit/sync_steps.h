@@ -77,7 +77,7 @@ class SyncSteps {
   DurableState& durable_state_;
   DownReplicas& down_replicas_;
   SyncObserver& sync_observer_;
-  const uint64_t run_;
+  const wire::Run run_;
   CommitPoint commit_point_;
 };
 

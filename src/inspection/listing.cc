@@ -102,8 +102,8 @@ Json list_store(const LastCommit& commit) {
   const Json trees = take_trees(arrays, attributes);
   return {{"store", fmt::format("{:016x}", ledger.store())},
           {"epoch", ledger.commit_epoch()},
-          {"saved_phases", metadata.phases_saved_by(ledger.run())},
-          {"saved_phase_bytes", metadata.bytes_saved_by(ledger.run())},
+          {"saved_phases", metadata.phases_saved_by(metadata.run().id())},
+          {"saved_phase_bytes", metadata.bytes_saved_by(metadata.run().id())},
           {"block_bytes", ledger.block_bytes()},
           {"copies", ledger.copies()},
           {"workers", ledger.identities_size()},

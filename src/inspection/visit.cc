@@ -27,8 +27,7 @@ Job join_as_visitor(Settings worker) {
 }
 
 void visit_store(Settings worker, const std::function<void(Job&)>& look) {
-  // A new run would make the store forget the last one's saved phases.
-  worker.resume = true;
+  worker.start = Start::visit;
   worker.scrub_bytes_per_s = 0;  // `verify` is to report the damage that it finds.
   Job job = join_as_visitor(worker);
   require_a_commit(job.epoch(), worker.data_folder);

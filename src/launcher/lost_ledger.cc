@@ -9,7 +9,7 @@
 #include "launcher/link/secret.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/backends/ledger_folder.h"
-#include "ledger/record/ledger_record.h"
+#include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
 #include "storage/store/files.h"
 
@@ -26,6 +26,8 @@ constexpr std::array kLedgerTroubles = {"can't reach the ledger", "the ledger is
 constexpr std::array kMachineTroubles = {"no copy is within reach", "but only machine",
                                          "can neither work with"};
 constexpr std::array kDiskTroubles = {"out of disk"};
+/// And for hosts that have come back to a job that is gone.
+constexpr const char* kUnfinishedRun = "has an unfinished run of this command";
 
 std::string quoted_for_shell(const std::string& word) {
   const auto is_plain = boost::is_alnum() || boost::is_any_of("-_=+./,:@%");
@@ -43,17 +45,51 @@ std::vector<std::string> own_run_command() {
   return words;
 }
 
-std::string own_command_with(std::string_view option, const JobOptions& options) {
+/// The option that asks for `start`, if there is one.
+std::string option_for(Start start) {
+  if (start == Start::over) return "--start-over";
+  if (start == Start::resume) return "--resume";
+  return start == Start::resume_changed ? "--resume-changed" : "";
+}
+
+/// This launcher's command line, changed to ask for `start`, and to have `option` if that is given.
+std::string own_command_with(Start start, const std::string& option, const JobOptions& options) {
   std::vector<std::string> words = own_run_command();
-  if (words.empty()) words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
-  for (const std::string_view flag : {std::string_view("--resume"), option}) {
-    const auto program = std::ranges::find(words, "--");
-    words.erase(std::remove(words.begin(), program, flag), program);
+  if (words.empty()) {
+    words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
+    start = Start::plain;
   }
-  if (options.worker.resume && option != "--resume") words.insert(words.begin() + 2, "--resume");
-  words.emplace(words.begin() + 2, option);
+  for (const std::string& flag : {option_for(options.worker.start), option}) {
+    const auto program = std::ranges::find(words, "--");
+    if (!flag.empty()) words.erase(std::remove(words.begin(), program, flag), program);
+  }
+  for (const std::string& flag : {option_for(start), option}) {
+    if (!flag.empty()) words.insert(words.begin() + 2, flag);
+  }
   std::ranges::transform(words, words.begin(), quoted_for_shell);
   return boost::join(words, " ");
+}
+
+Start resuming(const JobOptions& options) {
+  return asks_to_resume(options.worker.start) ? options.worker.start : Start::resume;
+}
+
+/// Whether the latest commit on these workers' disks is of an unfinished run of their command.
+bool hold_unfinished_run(const std::vector<Settings>& workers) {
+  wire::DiskSummary::State latest;
+  for (const Settings& worker : workers) {
+    try {
+      const auto state = summarize_folder(worker.data_folder, worker.name).committed();
+      if (std::pair(state.commit().epoch(), state.run().state()) >
+          std::pair(latest.commit().epoch(), latest.run().state())) {
+        latest = state;
+      }
+    } catch (const std::runtime_error&) {
+      // A disk that can't be read tells nothing.
+    }
+  }
+  return latest.run().state() != wire::Run::FINISHED &&
+         is_same(latest.run().command(), purpose_of(workers.front()).command());
 }
 
 bool has_record(const fs::path& ledger_folder) {
@@ -72,18 +108,19 @@ void replace_ledger_folder(const fs::path& folder, const std::string& record) {
 
 }  // namespace
 
-std::string rebuild_advice(const JobOptions& options) {
+std::string rebuild_advice(const JobOptions& options, const std::vector<Settings>& workers) {
+  const Start start = hold_unfinished_run(workers) ? resuming(options) : options.worker.start;
   const char* const when =
       options.is_on_several_hosts
           ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
             "--hosts, and run this on each host that is left"
           : "To make a new ledger from the workers' disks, run";
-  return fmt::format("{}: {}", when, own_command_with("--rebuild-ledger", options));
+  return fmt::format("{}: {}", when, own_command_with(start, "--rebuild-ledger", options));
 }
 
 std::string new_store_advice(const JobOptions& options) {
   return "If you are sure that it does not, run this on each host: " +
-         own_command_with("--new", options);
+         own_command_with(options.worker.start, "--new", options);
 }
 
 std::string move_aside_command(const fs::path& folder) {
@@ -109,12 +146,19 @@ std::string renaming_advice(const fs::path& folder) {
   return "";
 }
 
-std::string with_advice(std::string cause, JobOptions options) {
+std::string with_advice(std::string cause, const JobOptions& options,
+                        const std::vector<Settings>& workers) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
   if (options.folder.empty()) return cause;
   if (std::ranges::any_of(kLedgerTroubles, is_named)) {
-    options.worker.resume |= is_named(kLedgerTroubles.front());  // The job was under way.
-    return fmt::format("{}. {}", cause, rebuild_advice(options));
+    return fmt::format("{}. {}", cause, rebuild_advice(options, workers));
+  }
+  if (is_named(kUnfinishedRun)) {
+    return fmt::format(
+        "{}. To start the program again, on the arrays as they are now, stop every launcher and "
+        "add "
+        "--start-over. To go on from the last saved phase, on each host run this: {}",
+        cause, own_command_with(Start::resume, "", options));
   }
   const bool lacks_machines = std::ranges::any_of(kMachineTroubles, is_named);
   if (!lacks_machines && std::ranges::none_of(kDiskTroubles, is_named)) return cause;
@@ -123,7 +167,7 @@ std::string with_advice(std::string cause, JobOptions options) {
       lacks_machines ? "the missing machines are back with their disks" : "there is room",
       options.is_on_several_hosts ? "on each host " : "",
       own_run_command().empty() ? "the same command again, with --resume if it has that option"
-                                : "this: " + own_command_with("--resume", options));
+                                : "this: " + own_command_with(resuming(options), "", options));
 }
 
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {
@@ -168,7 +212,7 @@ void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>
     if (disk.store() == 0) continue;
     throw UsageError(
         fmt::format("{} belongs to a store, but the ledger is empty; nothing was erased. {}",
-                    disk.name(), rebuild_advice(options)));
+                    disk.name(), rebuild_advice(options, workers)));
   }
   for (const Settings& worker : workers) {
     check_has_no_blocks(worker, quoted_for_shell(folder.parent_path()));

@@ -9,8 +9,10 @@
 
 namespace epocharray {
 
-/// Tells the operator to run this launcher's own command line with --rebuild-ledger.
-std::string rebuild_advice(const JobOptions& options);
+/// Tells the operator to run this launcher's own command line with --rebuild-ledger, and with
+/// --resume if the workers' disks hold an unfinished run of that command. It reads those disks, and
+/// blocks.
+std::string rebuild_advice(const JobOptions& options, const std::vector<Settings>& workers);
 
 /// The same with --new, for when every host that answers is empty, but some hosts don't answer.
 std::string new_store_advice(const JobOptions& options);
@@ -23,8 +25,9 @@ std::string move_aside_command(const std::filesystem::path& folder);
 std::string renaming_advice(const std::filesystem::path& folder);
 
 /// Adds the command to run to the cause of a job's failure, if the cause is a lost or outdated
-/// ledger, missing machines or a full disk.
-std::string with_advice(std::string cause, JobOptions options);
+/// ledger, missing machines, a full disk or an unfinished run. The workers must have ended.
+std::string with_advice(std::string cause, const JobOptions& options,
+                        const std::vector<Settings>& workers);
 
 /// Reads these workers' folders. It blocks, and throws UsageError.
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers);

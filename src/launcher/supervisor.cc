@@ -79,7 +79,9 @@ Task<Outcome> Supervisor::run() {
   Outcome outcome{.result = result_, .workers = status()};
   if (const std::optional<Failure> failure = verdict()) {
     outcome.exit_code = failure->exit_code;
-    outcome.cause = with_advice(failure->cause, options_);
+    std::vector<Settings> settings;
+    for (const Worker& worker : workers_) settings.push_back(worker.settings);
+    outcome.cause = with_advice(failure->cause, options_, settings);
   }
   try {
     monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);

@@ -186,8 +186,10 @@ void GenerationState::block(std::string obstacle, int fewest_copies) {
   copies_when_blocked_ = fewest_copies;
   obstacle_ = std::move(obstacle);
   context_.counters.add(Counter::generations_blocked);
-  if (!rounds_.parent())
+  if (!rounds_.parent()) {
     context_.log(LogLevel::warning, obstacle_ + ". Waiting for them to come back");
+    scope_.spawn(ledger_.note_blocked(stamp().generation));
+  }
   observer_.changed();
 }
 

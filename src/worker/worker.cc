@@ -51,6 +51,7 @@ Task<> Worker::live() {
   end_generation();
   co_await durable_state_->store().quiesce();
   if (!durable_state_->store().prepared()) durable_state_->store().rollback();
+  if (ends_saved_run_) co_await durable_state_->finish_run();
   co_await durable_state_->store().close();
   throw_end_of_job();
 }
@@ -102,6 +103,7 @@ Task<> Worker::serve_generation() {
       std::make_unique<GenerationState>(context_, seams_.network, ledger_, *durable_state_,
                                         *memory_, *scrubber_, down_replicas_, observer);
   served_ = generation_state_->stamp().generation;
+  const wire::Run run = run_after_commit(ledger_.record());
   generation_state_->start(admission_.confirmed_at());
   router_.connect(*generation_state_);
   while (!generation_state_->abort_cause() && !generation_state_->job_ended() &&
@@ -112,6 +114,9 @@ Task<> Worker::serve_generation() {
   if (generation_state_->job_ended()) {
     co_await flush_replies();
     job_succeeded_ = true;
+    const wire::Run& saved = metadata().run();
+    ends_saved_run_ = context_.settings.start != Start::visit && saved.id() == run.id() &&
+                      is_same(saved.command(), run.command());
   } else {
     co_await roll_back(*generation_state_->abort_cause());
   }
@@ -327,12 +332,33 @@ std::optional<Cause> Worker::obstacle() const {
   if (generation_state_ && !generation_state_->obstacle().empty()) {
     return Cause{ErrorKind::data_unavailable, generation_state_->obstacle()};
   }
-  if (ledger_.trouble().empty()) return std::nullopt;
+  if (ledger_.trouble().empty()) {
+    const std::string obstacle = admission_.obstacle();
+    if (obstacle.empty()) return std::nullopt;
+    return Cause{ErrorKind::data_unavailable, obstacle};
+  }
   if (tells_of_full_disk(ledger_.trouble())) {
     return Cause{ErrorKind::out_of_disk, "the ledger is out of disk: " + ledger_.trouble()};
   }
   return Cause{ErrorKind::fenced, fmt::format("worker {} can't reach the ledger: {}",
                                               context_.settings.name, ledger_.trouble())};
+}
+
+/// Says how many phases a resume has found, or what a new run is about to abandon.
+void Worker::announce_run() {
+  const wire::Run& saved = ledger_.record().saved_run();
+  const uint64_t run = generation_state_->run();
+  const uint64_t phases = metadata().phases_saved_by(saved.id());
+  const bool is_unfinished = saved.has_command() && saved.state() != wire::Run::FINISHED;
+  if (saved.id() != run && is_unfinished && phases != 0) {
+    context_.log(LogLevel::warning,
+                 fmt::format("starting from the first phase. After this job's first commit, the "
+                             "unfinished run of `{}` ({} saved phases) can't be resumed",
+                             saved.command().words(), phases));
+  } else if (asks_to_resume(context_.settings.start)) {
+    context_.log(LogLevel::info, fmt::format("--resume has found {} saved phases",
+                                             metadata().phases_saved_by(run)));
+  }
 }
 
 Task<Worker::RankInfo> Worker::recover() {
@@ -356,6 +382,9 @@ Task<Worker::RankInfo> Worker::recover() {
   abort_state_.recovered();
   on_change();
   const Roster& roster = generation_state_->roster();
+  if (!std::exchange(has_run_, true) && roster.rank_of(generation_state_->self()) == 0) {
+    announce_run();
+  }
   co_return RankInfo{roster.rank_of(generation_state_->self()),
                      roster.size(),
                      roster.machines(),
@@ -455,6 +484,8 @@ Task<Cause> Worker::abort(Cause cause) {
 }
 
 Task<> Worker::fail_job(Cause cause) {
+  // A program that gives up waiting for machines has not failed of itself.
+  if (const std::optional<Cause> stuck = obstacle()) cause.kind = stuck->kind;
   const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
     const wire::Member* member = find_member(record, context_.settings.name);
     if (member == nullptr || member->process() != admission_.process()) return false;

@@ -215,6 +215,7 @@ class Worker {
 
   bool is_running() const;
   bool has_confirmed_epoch() const;
+  void announce_run();
   void on_change();
   Task<> wait_for_lease(bool only_to_read = false);
   Task<> wait_for_abort_cause();
@@ -241,6 +242,8 @@ class Worker {
   int reads_through_syncs_ = 0;  // Those among the operations.
   AbortState abort_state_;
   bool job_succeeded_ = false;
+  bool ends_saved_run_ = false;  // The job has run the last commit's program to its end.
+  bool has_run_ = false;
   Scope scope_;
 };
 

@@ -18,6 +18,8 @@ PROBE = TEST_PROGRAMS / "ledger_probe"
 
 # Loopback is shared, and most of these listen there on the default ports.
 pytestmark = pytest.mark.xdist_group("default ports")
+# The hosts of a job need the same command, so what differs between them is in the environment.
+DRIFT_AND_THEN = f'{BUILD}/bin/example-drift && eval "$AFTERWARDS"'
 
 
 @pytest.fixture
@@ -111,7 +113,8 @@ def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, 
         """Where there is a member, the program goes on after it has left the job."""
         return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 600, "--", "sh", "-c",
                             f"{BUILD}/bin/example-drift && until [ -e stop ] || "
-                            f"[ ! -e {hosts.folder(host)}/*/etcd ]; do sleep 0.1; done")
+                            "[ ! -e $FOLDER/*/etcd ]; do sleep 0.1; done",
+                            env={"FOLDER": str(hosts.folder(host))})
 
     first = [run(host) for host in range(6)]
     early, = wait_until(lambda: [host for host in range(6) if first[host].process.poll() == 0],
@@ -129,7 +132,7 @@ def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, 
 def test_a_host_whose_only_worker_is_killed_after_the_last_barrier_succeeds(make_hosts):
     hosts = make_hosts(2)
     launchers = [hosts.launch(host, "--cache", "8MiB", "--", "sh", "-c",
-                              f"{BUILD}/bin/example-drift && {afterwards}")
+                              DRIFT_AND_THEN, env={"AFTERWARDS": afterwards})
                  for host, afterwards in enumerate([":", "kill -9 $$"])]
     for launcher in launchers:
         launcher.succeeds(90)
@@ -145,7 +148,8 @@ def test_a_host_with_another_build_is_named(make_hosts, folder):
     odd.chmod(0o700)
 
     def warnings(*programs):
-        launchers = [hosts.launch(host, "--cache", "8MiB", "--", program)
+        launchers = [hosts.launch(host, "--cache", "8MiB", "--", "sh", "-c", 'exec "$PROGRAM"',
+                                  env={"PROGRAM": str(program)})
                      for host, program in enumerate(programs)]
         return [line for launcher in launchers for line in launcher.succeeds(90).stderr.splitlines()
                 if "different builds" in line]
@@ -161,8 +165,8 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
 
     def run(host, store, afterwards=":"):
         return lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", store, "--cache", "8MiB",
-                         "--shared-disk", "--failure-timeout", 20, "--", "sh", "-c",
-                         f"{BUILD}/bin/example-drift && {afterwards}")
+                         "--shared-disk", "--failure-timeout", 20, "--", "sh", "-c", DRIFT_AND_THEN,
+                         env={"AFTERWARDS": afterwards})
 
     def ledgers(store):
         return {json.loads(file.read_text())["ledger"] for file in folder.glob(f"{store}/*/ledger.json")}

@@ -65,7 +65,7 @@ import os, time, epocharray
 def wait_for(file):
     while not os.path.exists(file):
         time.sleep(0.05)
-wait_for(os.environ["GATE"])
+wait_for(os.environ["EPOCHARRAY_MACHINE"] + ".gate")
 job = epocharray.join()
 print("admitted", flush=True)
 wait_for("commit")
@@ -76,31 +76,41 @@ while job.phase("more", lambda phase: (time.sleep(0.1), phase.sum("n", 1)))["n"]
 """
 
 
-@pytest.mark.parametrize("difference", [None, "an argument", "the script"])
+@pytest.mark.parametrize("difference", [None, "an argument", "the script", "a variable",
+                                        "the end of a file"])
 def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(make_hosts, folder,
                                                                               difference):
     hosts = make_hosts(4)
     is_same_job = difference is None
 
-    def launch(host, gate, *arguments):
+    def launch(host, *arguments, value="1"):
         return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 1, "--start-timeout", 8,
-                            "--", sys.executable, "gated.py", *arguments,
-                            env={"GATE": gate, "PYTHONPATH": str(BUILD / "python")})
+                            "--", sys.executable, "gated.py", "--input=input", *arguments,
+                            env={"VALUE": value, "PYTHONPATH": str(BUILD / "python")})
+
+    def open_gates(*which):
+        for host in which:
+            (folder / f"{hosts.addresses[host]}.gate").touch()
 
     script = GATED.replace("HOSTS", "4" if is_same_job else "2")
     (folder / "gated.py").write_text(script)
-    early = [launch(host, ".") for host in (0, 1)]
+    (folder / "input").write_bytes(bytes(2 << 20) + b"1")
+    open_gates(0, 1)
+    early = [launch(host) for host in (0, 1)]
+    for launcher in early:
+        launcher.wait_for_output("waiting for a ledger")
     if difference == "the script":
-        for launcher in early:
-            launcher.wait_for_output("waiting for a ledger")
         (folder / "gated.py").write_text(script + "# edited\n")
-    late = [launch(host, "late", *["other"] * (difference == "an argument")) for host in (2, 3)]
+    if difference == "the end of a file":
+        (folder / "input").write_bytes(bytes(2 << 20) + b"2")
+    late = [launch(host, *["other"] * (difference == "an argument"),
+                   value="2" if difference == "a variable" else "1") for host in (2, 3)]
     for launcher in early:
         launcher.wait_for_output("admitted")
     sleepers = [pid for launcher in early for pid in launcher.workers().values()]
     for pid in sleepers:
         send(pid, signal.SIGSTOP)
-    (folder / "late").touch()
+    open_gates(2, 3)
     (folder / "commit").touch()
     late[0].wait_for_output("committed")
     for pid in sleepers:

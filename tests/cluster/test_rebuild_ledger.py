@@ -81,7 +81,7 @@ def test_every_member_is_lost_and_a_host_that_was_left_out_stays_out(make_hosts,
     hosts.folder(0).rename(folder / "away")
     for host in 1, 2, 3:
         shutil.rmtree(hosts.member_folder(host), ignore_errors=True)
-    passes(launch(hosts, [1, 2, 3], REBUILD, expect=2, write=3))
+    passes(launch(hosts, [1, 2, 3], REBUILD, "--start-over", expect=2, write=3))
 
     (folder / "away").rename(hosts.folder(0))
     launchers = launch(hosts, [0, 1, 2, 3], "--start-timeout", 2, expect=3)
@@ -119,7 +119,7 @@ def test_a_refusal_changes_nothing(make_hosts, folder):
     are_refused(launch(hosts, [0, 1, 2], REBUILD, *IMPATIENT, only=[0, 1]),
                 f"{hosts.addresses[2]} takes no part")
     assert files_of(hosts.folder(0)) == before
-    passes(launch(hosts, list(running), expect=1))
+    passes(launch(hosts, list(running), "--start-over", expect=1))
 
 
 def test_a_host_that_was_only_paused_cannot_change_the_rebuilt_store(make_hosts, folder):
@@ -127,7 +127,8 @@ def test_a_host_that_was_only_paused_cannot_change_the_rebuilt_store(make_hosts,
     old = wait_for_commit(launch(hosts, [0, 1, 2], "--unavailable-timeout", 3, write=1, linger=1))
     hosts.signal(2, signal.SIGSTOP)
     hosts.crash(0, 1)
-    new = wait_for_commit(launch(hosts, [0, 1], REBUILD, expect=1, write=2, linger=1))
+    new = wait_for_commit(launch(hosts, [0, 1], REBUILD, "--start-over", expect=1, write=2,
+                                 linger=1))
     hosts.signal(2, signal.SIGCONT)
     (folder / "go on.flag").touch()
     passes(new)

@@ -40,7 +40,8 @@ ea_test(units_test SOURCES dataflow/tables/units_test.cc DEPENDS ea_tables)
 ea_test(launch_test SOURCES launcher/link/host_resources_test.cc DEPENDS ea_launcher_link)
 ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_list_test.cc
         DEPENDS ea_base)
-ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/transitions_test.cc
+ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/runs_test.cc
+        ledger/record/transitions_test.cc
         DEPENDS ea_membership)
 ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metadata)
 ea_test(ownership_test SOURCES cluster/ownership/layout_test.cc

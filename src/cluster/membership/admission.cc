@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/membership/timeouts.h"
+#include "ledger/record/transitions.h"
 
 namespace epocharray {
 
@@ -22,6 +23,7 @@ Admission::Admission(Context& context, LedgerClient& ledger, Network& network, C
 
 Task<bool> Admission::join() {
   const std::string& name = context_.settings.name;
+  const uint64_t launch = context_.settings.launch;
   const Duration first_pause =
       std::min<Duration>(1ms + 5ms * registrar_.finishing_order(), longest_pause());
   for (Duration pause = first_pause;; pause = std::min(pause * 3 / 2, longest_pause())) {
@@ -33,6 +35,13 @@ Task<bool> Admission::join() {
     const bool has_commit = co_await check_disk_(record);
     if (record.generation() != generation) continue;  // Another task has read a newer record.
     if (job_is_over()) co_return false;
+    if (is_displaced(record, launch)) {
+      co_await wait_to_take_back(pause);
+      continue;
+    }
+    if (const std::string why = why_not_resumable(record, context_.settings); !why.empty()) {
+      throw UsageError(why);
+    }
 
     const wire::Member* listed = find_member(record, name);
     Cause cause;  // Gets a message if only a view change can make this worker a member.
@@ -41,13 +50,10 @@ Task<bool> Admission::join() {
     } else if (record.state() == Record::OPEN) {
       if (!joiner_.is_backing_off()) co_await registrar_.advance(has_commit);
     } else if (listed == nullptr) {
-      awaited_run_ = record.run();
-      co_await joiner_.ask_to_join();
-      const bool are_gone = co_await joiner_.members_are_gone(pause);
+      const bool are_gone = co_await is_job_gone(pause);
       if (are_gone) cause.message = "no member of the job answers any more";
     } else if (listed->process() == process_) {
-      const bool is_own_job = std::ranges::count(record.launches(), context_.settings.launch) > 0;
-      (is_own_job ? run_ : awaited_run_) = record.run();
+      run_ = record.run();
       co_return true;
     } else if (run_ != 0) {
       throw Fenced(fmt::format("another process has taken the place of worker {}", name));
@@ -68,19 +74,63 @@ Task<bool> Admission::join() {
   }
 }
 
+/// For a worker that the running generation does not list. It asks to join if the job is its own.
+Task<bool> Admission::is_job_gone(Duration pause) {
+  const Settings& settings = context_.settings;
+  const Record& record = ledger_.record();
+  if (may_join(record, settings.launch, purpose_of(settings))) {
+    awaited_run_ = record.run();
+    co_await joiner_.ask_to_join();
+  } else if (joiner_.members_have_answered()) {
+    throw UsageError(fmt::format(
+        "another job is running on this store: `{}`, on {} among others. Wait for its end, or stop "
+        "it on all of its hosts. To add this host to it, run that job's own command line here",
+        record.purpose().command().words(), member_identity(record, record.members(0)).machine()));
+  }
+  co_return co_await joiner_.members_are_gone(pause);
+}
+
+/// The job that has taken the place of this worker's keeps it while it may yet commit.
+Task<> Admission::wait_to_take_back(Duration pause) {
+  const Settings& settings = context_.settings;
+  const Record& record = ledger_.record();
+  const uint64_t generation = record.generation();
+  if (!std::exchange(has_told_of_displacement_, true)) {
+    context_.log(LogLevel::warning,
+                 fmt::format("`{}` began while this job was silent. Waiting to see if it commits",
+                             record.purpose().command().words()));
+  }
+  const Duration longest_view_change = settings.start_timeout + 4 * settings.failure_timeout;
+  bool is_free = record.state() == Record::ENDED || record.blocked_generation() == generation ||
+                 (record.state() == Record::OPEN &&
+                  context_.loop.now() - ledger_.generation_seen_at() >= longest_view_change);
+  if (!is_free) is_free = co_await joiner_.members_are_gone(pause);
+  if (!is_free) co_return co_await sleep(context_.loop, pause);
+  const LedgerClient::Change change = [&](Record& changed) {
+    if (changed.generation() != generation || !is_displaced(changed, settings.launch)) return false;
+    take_back(changed);
+    return true;
+  };
+  co_await ledger_.update(change);
+}
+
 bool Admission::own_job_has_ended() const {
   const Record& record = ledger_.record();
   if (record.state() != Record::ENDED) return false;
   // A joiner that the job never admitted must not go on to start a job of its own.
-  if (run_ == 0 && awaited_run_ != 0 && awaited_run_ == record.run()) return true;
+  if (run_ == 0 && awaited_run_ != 0 && awaited_run_ == record.run() &&
+      is_same(record.purpose().command(), purpose_of(context_.settings).command())) {
+    return true;
+  }
   return std::ranges::count(record.ended_launches(), context_.settings.launch) > 0;
 }
 
 bool Admission::job_is_over() const {
   const Record& record = ledger_.record();
-  const bool has_seen_a_job = run_ != 0 || awaited_run_ != 0;
-  return (has_seen_a_job && record.state() == Record::ENDED) ||
-         (run_ != 0 && run_ != record.run()) || is_retired(record, context_.settings.launch);
+  const uint64_t launch = context_.settings.launch;
+  if (is_of_job(record, launch) || is_displaced(record, launch)) return false;
+  return run_ != 0 || (awaited_run_ != 0 && record.state() == Record::ENDED) ||
+         is_retired(record, launch);
 }
 
 /// Only the workers that may have to finish the view change need to ask the ledger often. The

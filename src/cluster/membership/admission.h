@@ -8,9 +8,11 @@ namespace epocharray {
 
 /// It reads the ledger again and again, and does what the record calls for:
 ///
+///   its job is displaced                       takes the store back, once the other can't use it
 ///   no job is running                          starts a view change
 ///   a view change is under way                 registers, and may finish it (Registrar)
 ///   the job runs without this worker           asks to join (Joiner)
+///   another job runs                           fails, or starts a view change if that job is gone
 ///   it lists an older process of this worker   starts a view change
 ///   it lists this process                      is done
 class Admission {
@@ -36,14 +38,19 @@ class Admission {
   }
 
   /// Returns true once the ledger's record lists this process in a generation that is new to it,
-  /// and false if its job is over. Throws Fenced if another process has taken its place.
+  /// and false if its job is over. Throws Fenced if another process has taken its place, and
+  /// UsageError if another job is running, or the last run is not this worker's to resume.
   Task<bool> join();
+  /// Why this worker can only wait for its job's other hosts. Empty if nothing holds it up.
+  std::string obstacle() const { return registrar_.obstacle(); }
   /// Going by the record as last read.
   bool job_is_over() const;
   /// Whether the record tells how this worker's job ended, and not how some later one did.
   bool own_job_has_ended() const;
 
  private:
+  Task<bool> is_job_gone(Duration pause);
+  Task<> wait_to_take_back(Duration pause);
   Duration longest_pause() const;
 
   Context& context_;
@@ -55,6 +62,7 @@ class Admission {
   uint64_t run_ = 0;  // Set once this worker's launch belongs to the job.
   // Set once it has waited for a job that its launch did not belong to yet.
   uint64_t awaited_run_ = 0;
+  bool has_told_of_displacement_ = false;
   Time confirmed_at_{};
   bool has_news_ = false;
   Signal news_;

@@ -67,6 +67,7 @@ Task<bool> Joiner::members_are_gone(Duration pause) {
   const Generation generation{ledger_.record().generation()};
   const uint64_t liveness_probe = ledger_.record().liveness_probe();
   if (ledger_.record().state() != Record::RUNNING) co_return false;
+  if (liveness_probe != 0) probed_in_ = generation;
   liveness_probe_age_ = std::exchange(liveness_probe_, liveness_probe) == liveness_probe
                             ? liveness_probe_age_ + pause
                             : 0s;
@@ -83,7 +84,12 @@ Task<bool> Joiner::members_are_gone(Duration pause) {
     return true;
   };
   co_await ledger_.update(ask);
+  probed_in_ = generation;
   co_return false;
+}
+
+bool Joiner::members_have_answered() const {
+  return is_running(ledger_.record(), probed_in_) && ledger_.record().liveness_probe() == 0;
 }
 
 }  // namespace epocharray

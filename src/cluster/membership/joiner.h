@@ -28,6 +28,8 @@ class Joiner {
   /// `pause` is the time between two calls. Only those pauses count as waiting, so that an outage
   /// of the ledger is not held against the members.
   Task<bool> members_are_gone(Duration pause);
+  /// Whether a member of the running generation has answered a probe that this worker has seen.
+  bool members_have_answered() const;
 
  private:
   void back_off_if_excluded();
@@ -44,6 +46,7 @@ class Joiner {
   std::set<std::string> unreached_;  // The addresses that have not answered.
   Time next_try_of_links_{};
 
+  Generation probed_in_{};
   uint64_t liveness_probe_ = 0;    // The last one seen, or 0 for none,
   Duration liveness_probe_age_{};  // and for how long this worker has been seeing it.
 };

@@ -70,9 +70,8 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.mutable_member()->set_has_commit(has_commit);
   registration.mutable_member()->set_shared_memory(settings.shared_memory);
   registration.set_launch(settings.launch);
-  registration.set_resume(settings.resume);
   registration.set_build(settings.build);
-  if (settings.command != 0) registration.set_job(settings.command ^ settings.build);
+  *registration.mutable_purpose() = purpose_of(settings);
   return registration;
 }
 
@@ -87,7 +86,7 @@ Duration Registrar::time_to_first_look() const {
 
 Task<> Registrar::try_finishing() {
   const uint64_t generation = view_change_.generation;
-  const std::vector<wire::Registration> registrations = co_await ledger_.registrations(generation);
+  std::vector<wire::Registration> registrations = co_await ledger_.registrations(generation);
   const Settings& settings = context_.settings;
   const std::vector<wire::Registration> joining =
       eligible(ledger_.record(), registrations, settings);
@@ -97,6 +96,11 @@ Task<> Registrar::try_finishing() {
     view_change_.generation = 0;  // The registry was out of reach or has been lost: post again.
     co_return;
   }
+  // The workers of a third job are waited for by nobody.
+  std::set<uint64_t> launches(ledger_.record().launches().begin(),
+                              ledger_.record().launches().end());
+  for (const wire::Registration& each : joining) launches.insert(each.launch());
+  std::erase_if(registrations, [&](const auto& each) { return !launches.contains(each.launch()); });
   if (registrations.size() > view_change_.arrivals) {
     // The first look says nothing about when those workers arrived.
     if (view_change_.arrivals > 0) view_change_.last_arrival = now;
@@ -112,6 +116,15 @@ Task<> Registrar::try_finishing() {
                             all_but_silent_registered(ledger_.record(), registrations, settings));
   if (!waited && !is_complete) co_return;
 
+  if (std::string why = why_wait(ledger_.record(), joining, settings); !why.empty()) {
+    if (is_complete) co_return co_await turn_all_away(joining, std::move(why));
+    if (view_change_.obstacle.empty()) {
+      context_.log(LogLevel::warning,
+                   why + ". Waiting for them, since neither --resume nor --start-over was given");
+    }
+    view_change_.obstacle = std::move(why);
+    co_return;
+  }
   if (!continues_job(ledger_.record(), registrations, settings) &&
       joining.size() < settings.expected_workers) {
     context_.log(LogLevel::warning,
@@ -128,15 +141,39 @@ Task<> Registrar::try_finishing() {
     context_.log(LogLevel::warning, odd);
 }
 
+/// Every host has a new launcher, so nobody is left to wait for.
+Task<> Registrar::turn_all_away(std::span<const wire::Registration> registrations,
+                                std::string why) {
+  const LedgerClient::Change change = [&](Record& record) {
+    if (record.state() != Record::OPEN || record.generation() != view_change_.generation) {
+      return false;
+    }
+    turn_away(record, registrations, {ErrorKind::usage, why});
+    return true;
+  };
+  co_await ledger_.update(change);
+}
+
+std::string Registrar::obstacle() const {
+  const Record& record = ledger_.record();
+  const bool is_current =
+      record.state() == Record::OPEN && record.generation() == view_change_.generation;
+  return is_current ? view_change_.obstacle : "";
+}
+
 Duration Registrar::window() const { return shortest_window(ledger_.record(), context_.settings); }
 
 /// The order is by rank. But the workers of a machine that has fallen silent are skipped, so that
-/// nobody waits for them.
+/// nobody waits for them. So are those of another machine on which a worker has crashed, since the
+/// rest may have crashed with it.
 size_t Registrar::finishing_order() const {
   const Record& record = ledger_.record();
-  const wire::Member* silent = silent_member(record);
+  const wire::Member* suspect = suspected_member(record);
   const std::string* skipped =
-      silent != nullptr ? &member_identity(record, *silent).machine() : nullptr;
+      suspect != nullptr ? &member_identity(record, *suspect).machine() : nullptr;
+  if (skipped != nullptr && *skipped == context_.settings.machine && !silent_member(record)) {
+    skipped = nullptr;
+  }
   size_t order = 0;
   for (const wire::Member& member : record.members()) {
     if (member.process() == process_) return order;

@@ -23,6 +23,8 @@ class Registrar {
   Generation generation() const { return registered_for_; }
   /// This worker's position in the order in which workers try to finish a view change.
   size_t finishing_order() const;
+  /// Why this worker must leave the view change to others (`why_wait`). Empty if it need not.
+  std::string obstacle() const;
 
  private:
   /// What this worker has seen of one view change.
@@ -32,11 +34,13 @@ class Registrar {
     Time next_look{};
     Time last_arrival{};
     size_t arrivals = 0;
+    std::string obstacle;
   };
 
   wire::Registration own_registration(bool has_commit) const;
   Duration time_to_first_look() const;
   Task<> try_finishing();
+  Task<> turn_all_away(std::span<const wire::Registration> registrations, std::string why);
   Duration window() const;
 
   Context& context_;

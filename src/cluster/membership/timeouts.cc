@@ -4,6 +4,8 @@
 #include <bit>
 #include <set>
 
+#include "ledger/record/runs.h"
+
 namespace epocharray {
 namespace {
 
@@ -78,9 +80,14 @@ bool all_registered(const wire::LedgerRecord& record,
 }
 
 const wire::Member* silent_member(const wire::LedgerRecord& record) {
-  if (record.suspicions_size() != 1) return nullptr;
-  const wire::Suspicion& suspicion = record.suspicions(0);
-  if (!suspicion.was_silent() || suspicion.generation() != record.generation()) return nullptr;
+  const bool is_one_silence = record.suspicions_size() == 1 && record.suspicions(0).was_silent();
+  return is_one_silence ? suspected_member(record) : nullptr;
+}
+
+const wire::Member* suspected_member(const wire::LedgerRecord& record) {
+  if (record.suspicions().empty()) return nullptr;
+  const wire::Suspicion& suspicion = *record.suspicions().rbegin();
+  if (suspicion.generation() != record.generation()) return nullptr;
   const auto found =
       std::ranges::find(record.members(), suspicion.suspected(), &wire::Member::worker);
   return found == record.members().end() ? nullptr : &*found;

@@ -19,6 +19,8 @@ bool all_registered(const wire::LedgerRecord& record,
 /// have been other suspicions since the last commit, because the suspect may then be busy testing
 /// its links.
 const wire::Member* silent_member(const wire::LedgerRecord& record);
+/// The member whose silence or crash has started this view change, or null.
+const wire::Member* suspected_member(const wire::LedgerRecord& record);
 /// Whether the view change lacks only that member, or only the whole of that member's machine.
 /// Those workers have had the failure timeout already, so they get only `grace_for_silent` more.
 /// That is enough for a worker to register if it was merely cut off from some of its peers.

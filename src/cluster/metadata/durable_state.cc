@@ -96,6 +96,12 @@ Task<> DurableState::give_back_inherited_space() {
   has_inherited_space_ = false;
 }
 
+Task<> DurableState::finish_run() {
+  if (metadata_.run().state() == wire::Run::FINISHED) co_return;
+  metadata_.finish_run();
+  co_await store_->replace_snapshot(metadata_.snapshot());
+}
+
 Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                              std::vector<ExtentId> dropped) {
   EA_CHECK(commit.epoch == next(store_->committed().epoch) && !store_->prepared());

@@ -30,6 +30,8 @@ class DurableState {
   /// For a disk at the last commit: frees what an earlier process left unused. That is the space of
   /// its last epoch, and holes that would otherwise be filled without a look at the free space.
   Task<> give_back_inherited_space();
+  /// Durably notes that the last commit's run has finished. A ledger that is rebuilt needs to know.
+  Task<> finish_run();
 
   Task<> prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                  std::vector<ExtentId> dropped);

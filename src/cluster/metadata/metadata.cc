@@ -19,12 +19,14 @@ ExtentId end_of(const wire::Array& array, uint32_t block_bytes) {
 
 ExtentId first_of(ArrayId array) { return extent_of(block_at(array, 0)); }
 
+constexpr size_t kMaxHeadBytes = 16;
+
 /// Adds a field of type `bytes` to an encoded message, just as Protocol Buffers would write it.
 void append_field(std::string& message, uint32_t number, std::string_view value) {
   using Stream = google::protobuf::io::CodedOutputStream;
   constexpr uint32_t kLengthDelimited = 2;
   if (value.empty()) return;
-  std::array<uint8_t, 16> head{};
+  std::array<uint8_t, kMaxHeadBytes> head{};
   uint8_t* end = Stream::WriteTagToArray(number << 3 | kLengthDelimited, head.data());
   end = Stream::WriteVarint64ToArray(value.size(), end);
   message.append(head.data(), end).append(value);
@@ -40,7 +42,8 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   catalogue_ = Catalogue(parsed.catalogue());
   for_each_placement(parsed.map(), {},
                      [this](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
-  run_ = parsed.run();
+  run_ = parsed.whole_run();
+  run_.set_id(parsed.run());
   catalogue_at_run_start_ = Catalogue(parsed.catalogue_at_run_start());
   phases_ = SavedPhases(std::move(*parsed.mutable_saved_phases()));
   setup_.assign(parsed.saved_setup().begin(), parsed.saved_setup().end());
@@ -54,7 +57,7 @@ std::string Metadata::snapshot() const {
   wire::Snapshot snapshot;
   snapshot.set_map(map_.encode());
   *snapshot.mutable_catalogue() = catalogue_.encode();
-  snapshot.set_run(run_);
+  snapshot.set_run(run_.id());
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
   snapshot.mutable_saved_setup()->Assign(setup_.begin(), setup_.end());
   for (const auto& [ordinal, catalogue] : between_phases_) {
@@ -66,7 +69,11 @@ std::string Metadata::snapshot() const {
   std::string bytes = snapshot.SerializeAsString();
   // The saved phases can be far larger than all the rest, so they are not first copied into the
   // message.
+  std::string last;
+  append_field(last, wire::Snapshot::kWholeRunFieldNumber, run_.SerializeAsString());
+  bytes.reserve(bytes.size() + kMaxHeadBytes + phases_.encoded().size() + last.size());
   append_field(bytes, wire::Snapshot::kSavedPhasesFieldNumber, phases_.encoded());
+  bytes += last;
   EA_CHECK(bytes.size() <= INT_MAX);  // Or it could not be read again.
   return bytes;
 }
@@ -109,8 +116,7 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
 }
 
 void Metadata::apply(const wire::Delta& delta) {
-  if (delta.run() != run_) {
-    run_ = delta.run();
+  if (delta.run() != run_.id()) {
     catalogue_at_run_start_ = catalogue_;
     phases_ = {};
     setup_.clear();
@@ -121,6 +127,8 @@ void Metadata::apply(const wire::Delta& delta) {
     catalogue_at_run_start_ = catalogue_;
     setup_.clear();
   }
+  if (delta.has_changed_run()) run_ = delta.changed_run();
+  run_.set_id(delta.run());
   for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
   catalogue_.apply(delta.outcome());
   is_phase ? save_phase(delta.outcome()) : save_sync(delta.outcome());

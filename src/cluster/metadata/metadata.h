@@ -23,17 +23,23 @@ class Metadata {
   const wire::LedgerCopy& ledger() const { return ledger_; }
   void set_ledger(wire::LedgerCopy copy) { ledger_ = std::move(copy); }
 
+  /// The run that made the commit. Its end is no commit, and is noted apart.
+  const wire::Run& run() const { return run_; }
+  void finish_run() { run_.set_state(wire::Run::FINISHED); }
+
   /// The catalogue that a replay of `run` starts from, and the phases that it skips. A run that has
   /// saved neither a phase nor a setup starts from the present catalogue.
   const Catalogue& catalogue_at_start_of(uint64_t run) const {
-    return run == run_ ? catalogue_at_run_start_ : catalogue_;
+    return run == run_.id() ? catalogue_at_run_start_ : catalogue_;
   }
-  uint64_t phases_saved_by(uint64_t run) const { return run == run_ ? phases_.count() : 0; }
-  size_t bytes_saved_by(uint64_t run) const { return run == run_ ? phases_.encoded().size() : 0; }
+  uint64_t phases_saved_by(uint64_t run) const { return run == run_.id() ? phases_.count() : 0; }
+  size_t bytes_saved_by(uint64_t run) const {
+    return run == run_.id() ? phases_.encoded().size() : 0;
+  }
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
   /// The edits with which a program that calls `sync` itself began the run.
   std::vector<wire::Edit> setup_saved_by(uint64_t run) const {
-    return run == run_ ? setup_ : std::vector<wire::Edit>();
+    return run == run_.id() ? setup_ : std::vector<wire::Edit>();
   }
   /// The catalogue that the phase of this ordinal began with, if that is not what the phase before
   /// it left: `epocharray drop` changes a store between two phases of a run.
@@ -56,7 +62,7 @@ class Metadata {
   uint32_t block_bytes_;
   OwnershipMap map_;
   Catalogue catalogue_;
-  uint64_t run_ = 0;
+  wire::Run run_;
   Catalogue catalogue_at_run_start_;
   SavedPhases phases_;
   std::vector<wire::Edit> setup_;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <future>
 #include <thread>
 
@@ -10,6 +9,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/real_ledger_env.h"
+#include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
@@ -34,28 +34,6 @@ constexpr Duration kLingerMargin = 5s;
 constexpr const char* kFullDiskAdvice =
     "This host is out of disk: free some megabytes on the file system of --dir, and try again";
 
-/// The size and the beginning of the file that `word` names, if there is one.
-std::string sample_of_file(const std::string& word) {
-  constexpr uintmax_t kSampleBytes = 1 << 20;
-  std::error_code error;
-  const uintmax_t size = fs::file_size(word, error);
-  if (error) return {};
-  std::string bytes(std::min(size, kSampleBytes), 0);
-  std::ifstream(word, std::ios::binary).read(bytes.data(), std::ssize(bytes));
-  return std::to_string(size) + bytes;
-}
-
-/// Covers the files that the command names, so that an edited script counts as another job. It
-/// leaves out this host's name, which the built-in commands pass on to their workers.
-uint64_t digest_of_command(const JobOptions& options, const std::string& host) {
-  std::error_code ignored;
-  std::string text = fs::current_path(ignored);
-  for (const std::string& word : options.program) {
-    if (word != host && word != "--host=" + host) text += '\0' + word + sample_of_file(word);
-  }
-  return scramble(checksum(std::as_bytes(std::span(text))));
-}
-
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
                                    const JobOptions& options) {
   const int count = int(folder.choose_shape(options).size());
@@ -64,7 +42,7 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
   check_range("--workers-per-host", count, 1, kMaxWorkers / int(hosts.hosts.size()));
   Settings common = settings_for_launch(options, count);
   common.launch = folder.new_launch();
-  common.command = digest_of_command(options, hosts.self);
+  common.command.inputs = digest_of_inputs(options, hosts.self);
   common.machine = common.host = hosts.self;
   common.expected_workers = count * hosts.hosts.size();
   common.expected_machines = std::max(hosts.hosts.size(), hosts.order() + 1);
@@ -95,7 +73,7 @@ void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
   }
 }
 
-/// Unlike the workers' digest it leaves out the files, which may have changed when a host returns.
+/// It leaves out the files, which may have changed when a host returns.
 JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
   const auto digest = [](const std::vector<std::string>& words) {
     const std::string text = fmt::format("{}", fmt::join(words, std::string_view("\0", 1)));
@@ -112,7 +90,8 @@ JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
 }
 
 LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options,
-                                   const StoreFolder& folder) {
+                                   const StoreFolder& folder,
+                                   const std::vector<Settings>& workers) {
   return {
       .hosts = hosts.hosts,
       .self = hosts.self,
@@ -124,7 +103,7 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .start_timeout = options.worker.start_timeout,
       .unavailable_timeout = options.worker.unavailable_timeout,
       .new_advice = new_store_advice(options),
-      .rebuild_advice = folder.is_disk_full() ? kFullDiskAdvice : rebuild_advice(options),
+      .rebuild_advice = folder.is_disk_full() ? kFullDiskAdvice : rebuild_advice(options, workers),
       .move_aside_command = move_aside_command(folder.path()),
       .open_ports_command = fmt::format(
           "firewall-cmd --add-port={0}-{1}/tcp && firewall-cmd --permanent --add-port={0}-{1}/tcp",
@@ -147,7 +126,7 @@ class HostLauncher {
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
                 [this](std::string_view path) { return answer(path); }),
-        agent_(loop, env_, agent_options(hosts, options, folder)) {
+        agent_(loop, env_, agent_options(hosts, options, folder, workers)) {
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
       env_.restore(agent_.binding());
@@ -286,7 +265,8 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   // A folder for each host, in case --dir is on a file system that they share.
   const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
   if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
-  const std::vector<Settings> workers = lay_out_host(folder, hosts, options);
+  std::vector<Settings> workers = lay_out_host(folder, hosts, options);
+  note_start(folder.path(), options, workers);
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
     monitoring::announce(
@@ -301,7 +281,9 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
   std::future<Outcome> ended = outcome.get_future();
   loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
-  return conclude(ended.get());
+  const Outcome result = ended.get();
+  if (result.exit_code == 0) forget_start(folder.path(), options);
+  return conclude(result);
 }
 
 }  // namespace epocharray

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "epocharray/errors.hpp"
+#include "launcher/link/command.h"
 #include "launcher/link/secret.h"
 
 namespace epocharray {
@@ -63,7 +64,7 @@ void check_options(const JobOptions& options) {
   if (options.worker.failure_timeout < kMinFailureTimeout) {
     throw UsageError("--failure-timeout must be at least 0.1 seconds");
   }
-  if (options.worker.resume && options.folder.empty()) {
+  if (asks_to_resume(options.worker.start) && options.folder.empty()) {
     throw UsageError("--resume needs the --dir of the run to go on with");
   }
   if (options.rebuild_ledger && options.folder.empty()) {
@@ -73,6 +74,7 @@ void check_options(const JobOptions& options) {
 
 Settings settings_for_launch(const JobOptions& options, int workers_here) {
   Settings settings = options.worker;
+  settings.command = describe_command(options);
   if (settings.secret.empty()) settings.secret = generate_secret();
   const HostShare host{usable_cores(), usable_memory_bytes()};
   if (settings.threads == 0) settings.threads = host.threads(workers_here);

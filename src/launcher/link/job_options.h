@@ -18,6 +18,10 @@ constexpr int kMaxThreads = 1024;
 struct JobOptions {
   /// What each worker runs: a program, looked for in PATH, and its arguments.
   std::vector<std::string> program;
+  /// Those words of `program` that tell this job from another. If empty, all of them do.
+  std::vector<std::string> command;
+  /// If not 0, --resume compares only so many words of the command. The program checks the rest.
+  size_t words_to_resume = 0;
   /// The store. If empty, a temporary one that is removed afterwards.
   std::string folder;
 

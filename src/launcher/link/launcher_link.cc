@@ -30,20 +30,23 @@ struct nlohmann::adl_serializer<std::chrono::milliseconds> {
 
 namespace epocharray {
 
-// Everything but the secret, which has a variable of its own so that the settings' variable is safe
-// to print.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, unwrapped, resume_digest, inputs)
+
+// Everything but the secret and the command's words. These have variables of their own, so that the
+// settings' variable is safe to print.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, expected_workers,
-                                   start_order, expected_machines, resume, data_folder, shared_disk,
-                                   ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id,
-                                   launcher_url, etcd_ca_file, etcd_cert_file, etcd_key_file, host,
-                                   port, tls, cache_bytes, disk_bytes, block_bytes, threads,
-                                   hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
-                                   save_interval, start_timeout, unavailable_timeout,
-                                   leaves_two_copies)
+                                   start_order, expected_machines, start, launch_to_resume,
+                                   data_folder, shared_disk, ledger_folder, etcd_endpoints,
+                                   etcd_prefix, etcd_cluster_id, launcher_url, etcd_ca_file,
+                                   etcd_cert_file, etcd_key_file, host, port, tls, cache_bytes,
+                                   disk_bytes, block_bytes, threads, hot_relief, machine_sharing,
+                                   scrub_bytes_per_s, failure_timeout, save_interval, start_timeout,
+                                   unavailable_timeout, leaves_two_copies)
 
 namespace {
 
 constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
+constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
 constexpr std::array kReportKinds{"joining", "failure", "result", "leaving", "left",
@@ -102,6 +105,7 @@ std::optional<Settings> settings_from_launcher() {
   try {
     auto settings = nlohmann::json::parse(text).get<Settings>();
     settings.secret = secret;
+    if (const char* words = getenv(kCommandVariable)) settings.command.words = words;
     return settings;
   } catch (const nlohmann::json::exception& error) {
     throw UsageError(
@@ -182,6 +186,7 @@ bool launcher_has_caught_up() {
 std::vector<std::string> worker_environment(const Settings& settings) {
   return {fmt::format("{}={}", kSettingsVariable, nlohmann::json(settings).dump()),
           fmt::format("{}={}", kSecretVariable, settings.secret),
+          fmt::format("{}={}", kCommandVariable, settings.command.words),
           // For wrapper scripts, which have no JSON parser.
           fmt::format("EPOCHARRAY_WORKER={}", settings.start_order),
           fmt::format("EPOCHARRAY_MACHINE={}", settings.machine)};

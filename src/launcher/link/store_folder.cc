@@ -287,6 +287,8 @@ std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOption
   Settings common = settings_for_launch(options, int(shape.size()));
   check_range("--port", common.port, 0, UINT16_MAX + 1 - int(shape.size()));
   common.launch = folder.new_launch();
+  // This launcher has locked the whole store, so it is no host that comes back to a job.
+  if (common.start == Start::plain) common.start = Start::over;
   common.expected_workers = shape.size();
   common.expected_machines = std::ranges::max(shape) + 1;
   // Pretend machines share one disk, and so its rate.

@@ -108,6 +108,15 @@ Task<> LedgerClient::start_view_change(Generation generation, Cause cause, Worke
   co_await update(change);
 }
 
+Task<> LedgerClient::note_blocked(Generation generation) {
+  const Change change = [&](wire::LedgerRecord& record) {
+    if (!is_running(record, generation) || !record.has_displaced()) return false;
+    record.set_blocked_generation(raw(generation));
+    return true;
+  };
+  co_await update(change);
+}
+
 Task<bool> LedgerClient::try_post(const wire::Registration& registration) {
   Future<std::string> future(context_.loop);
   ledger_.post(registration.identity().name(), registration.SerializeAsString(), future.callback());

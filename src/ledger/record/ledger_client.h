@@ -36,6 +36,8 @@ class LedgerClient {
   Task<> create(uint32_t block_bytes);
   /// Ends `generation`, unless somebody else has. The record then tells whose cause came first.
   Task<> start_view_change(Generation generation, Cause cause, WorkerId reporter = WorkerId::none);
+  /// Tells a displaced job, if there is one, that `generation` can't commit.
+  Task<> note_blocked(Generation generation);
 
   Task<bool> try_post(const wire::Registration& registration);
   /// The registrations for this store and generation; none if the ledger is out of reach.

@@ -1,6 +1,5 @@
 #include "ledger/record/ledger_record.h"
 
-#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <bit>
@@ -29,9 +28,11 @@ std::string serialize(wire::LedgerRecord record) {
   lists.mutable_members()->Swap(record.mutable_members());
   lists.mutable_exclusions()->Swap(record.mutable_exclusions());
   lists.mutable_launches()->Swap(record.mutable_launches());
-  lists.mutable_resuming_launches()->Swap(record.mutable_resuming_launches());
   lists.mutable_ended_launches()->Swap(record.mutable_ended_launches());
   lists.mutable_earlier_launches()->Swap(record.mutable_earlier_launches());
+  lists.mutable_unsaved_commands()->Swap(record.mutable_unsaved_commands());
+  lists.set_allocated_purpose(record.release_purpose());
+  lists.set_allocated_saved_run(record.release_saved_run());
   return lists.SerializeAsString() + record.SerializeAsString();
 }
 
@@ -51,6 +52,10 @@ wire::LedgerRecord parse_ledger_record(std::string_view bytes) {
     throw Malformed("record in the ledger");
   }
   Roster::check(record);
+  // An older version recorded no more of a run than its id.
+  if (record.commit_epoch() != 0 && record.run() != 0 && !record.has_saved_run()) {
+    record.mutable_saved_run()->set_id(record.run());
+  }
   return record;
 }
 
@@ -71,34 +76,6 @@ const wire::Member* find_member(const wire::LedgerRecord& record, const std::str
     if (member_identity(record, member).name() == name) return &member;
   }
   return nullptr;
-}
-
-bool is_retired(const wire::LedgerRecord& record, uint64_t launch) {
-  return absl::c_linear_search(record.ended_launches(), launch) ||
-         absl::c_linear_search(record.earlier_launches(), launch);
-}
-
-bool is_of_job(const wire::LedgerRecord& record, uint64_t launch) {
-  return absl::c_linear_search(record.launches(), launch);
-}
-
-bool continues_job(const wire::LedgerRecord& record,
-                   std::span<const wire::Registration> registrations, const Settings& finisher) {
-  if (!finisher.resume && !is_of_job(record, finisher.launch)) return false;
-  return std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
-    return is_of_job(record, registration.launch());
-  });
-}
-
-std::vector<wire::Registration> eligible(const wire::LedgerRecord& record,
-                                         std::span<const wire::Registration> registrations,
-                                         const Settings& finisher) {
-  std::vector<wire::Registration> found(registrations.begin(), registrations.end());
-  if (continues_job(record, registrations, finisher)) return found;
-  std::erase_if(found, [&](const wire::Registration& registration) {
-    return is_of_job(record, registration.launch());
-  });
-  return found;
 }
 
 std::optional<Cause> last_cause(const wire::LedgerRecord& record) {

@@ -32,25 +32,4 @@ inline WorkerId id_of(const wire::Member& member) {
   return WorkerId{static_cast<uint16_t>(member.worker())};
 }
 
-/// A *launch* is one start of a launcher, and a worker belongs to the job that its launch does.
-/// Returns whether `launch` was part of a job that is over.
-bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
-/// Whether `launch` is part of the job that the record describes.
-bool is_of_job(const wire::LedgerRecord& record, uint64_t launch);
-
-/// Whether the record's job goes on if the view change is finished by the worker whose settings are
-/// `finisher`.
-///
-/// A registration outlives its worker, so it does not prove that the job is alive. A worker of
-/// another job that relied on one could continue a dead job's run, and skip the phases that it had
-/// saved. So only a worker of the job, or one with --resume, can continue it, and only if some
-/// worker of the job has registered.
-bool continues_job(const wire::LedgerRecord& record,
-                   std::span<const wire::Registration> registrations, const Settings& finisher);
-/// The registrations that `finisher` would accept as members. A new job accepts none of the old
-/// job's workers.
-std::vector<wire::Registration> eligible(const wire::LedgerRecord& record,
-                                         std::span<const wire::Registration> registrations,
-                                         const Settings& finisher);
-
 }  // namespace epocharray

@@ -18,8 +18,6 @@ constexpr int kMaxSuspicions = 64;
 /// A lease lasts half the failure timeout. It is kept short because the first commit after a loss
 /// must wait for the lost worker's lease, whereas a lease that expires early only delays checkouts.
 constexpr int kLeasesPerTimeout = 2;
-/// The list grows by one for each launcher's folder that has left the store, or was emptied.
-constexpr size_t kMaxEarlierLaunches = 4096;
 
 void set_cause(wire::LedgerRecord& record, const Cause& cause) {
   record.mutable_cause()->set_kind(static_cast<uint32_t>(cause.kind));
@@ -65,99 +63,39 @@ void note_old_leases(wire::LedgerRecord& record, std::span<const wire::Member> s
   }
 }
 
-/// Retires the launches of the record's job, so that none of its workers can join a later job,
-/// however long it was paused. Of the launches with one launcher id, only the latest can be alive,
-/// so only that one is remembered.
-void retire_launches(wire::LedgerRecord& record) {
-  std::set<uint32_t> launcher_ids;
-  for (const uint64_t launch : record.launches()) launcher_ids.insert(launcher_id_of(launch));
-  std::vector<uint64_t> earlier(record.ended_launches().begin(), record.ended_launches().end());
-  earlier.insert(earlier.end(), record.earlier_launches().begin(), record.earlier_launches().end());
-  std::erase_if(earlier,
-                [&](uint64_t launch) { return launcher_ids.contains(launcher_id_of(launch)); });
-  earlier.resize(std::min(earlier.size(), kMaxEarlierLaunches));
-  record.mutable_earlier_launches()->Assign(earlier.begin(), earlier.end());
-  *record.mutable_ended_launches() = record.launches();
-  record.clear_launches();
-  record.clear_resuming_launches();
-}
-
-/// The hosts of a job that is being resumed arrive one by one, and some may be cut off again before
-/// the rest are there. Their launches don't belong to the job that died, so they are not retired,
-/// and can rejoin.
-void retire_all_but_resuming_launches(wire::LedgerRecord& record) {
-  const auto resuming = record.resuming_launches();
-  auto& launches = *record.mutable_launches();
-  launches.erase(
-      std::remove_if(launches.begin(), launches.end(),
-                     [&](uint64_t each) { return absl::c_linear_search(resuming, each); }),
-      launches.end());
-  if (!launches.empty()) retire_launches(record);
-  launches = resuming;
-  *record.mutable_resuming_launches() = resuming;
-}
-
-void add_launch(wire::LedgerRecord& record, uint64_t launch) {
-  if (!is_of_job(record, launch)) record.add_launches(launch);
-}
-
 /// The job was alive when the waiting launches asked to join, so they now belong to it. That holds
 /// even if they are the only ones to register in the next view change.
 void adopt_waiting_launches(wire::LedgerRecord& record) {
   for (const uint64_t launch : record.waiting_launches()) add_launch(record, launch);
 }
 
-/// Whether these workers can start a job of their own: one of them must have the last commit.
-/// Before the first commit there is none to have, but a job that was started on several machines
-/// must still have workers on two.
-bool can_take_over(const wire::LedgerRecord& record,
-                   std::span<const wire::Registration> registrations, const Settings& finisher) {
-  return std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
-    if (record.commit_epoch() > 0) return registration.member().has_commit();
-    return finisher.expected_machines == 1 ||
-           registration.identity().machine() != registrations.front().identity().machine();
-  });
+void forget_joiners(wire::LedgerRecord& record) {
+  record.clear_waiting();
+  record.clear_unfit();
+  record.clear_waiting_launches();
 }
 
-/// Whether these are hosts of the record's job that its members died too early to admit. The run
-/// has no phases to replay yet, so they can go on with it, and the members may return. A second
-/// launch on a member's host is someone running the command again, which begins another job.
-bool are_late_hosts(const wire::LedgerRecord& record,
-                    std::span<const wire::Registration> registrations) {
-  return std::ranges::all_of(registrations, [&](const wire::Registration& registration) {
-    return registration.job() != 0 && registration.job() == record.uncommitted_job() &&
-           !registration.resume() &&
-           std::ranges::count(record.launches(), launcher_id_of(registration.launch()),
-                              launcher_id_of) == 0;
-  });
+void close_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
+  record.set_generation(record.generation() + 1);
+  record.set_state(wire::LedgerRecord::ENDED);
+  record.clear_cause();
+  if (failure) {
+    set_cause(record, *failure);
+    note_old_leases(record, {});
+  }
+  record.clear_members();
+  adopt_waiting_launches(record);
+  forget_joiners(record);
+  retire_job(record);
 }
 
-/// Decides whether these workers go on with the record's job, or begin one of their own.
-void choose_run(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
-                const Settings& finisher, uint64_t random) {
-  if (!continues_job(record, registrations, finisher) && !are_late_hosts(record, registrations)) {
-    // Workers that can't take over can only wait. Leave the record's run as it is, since the
-    // unfinished job may yet come back and take them in.
-    if (!can_take_over(record, registrations, finisher) && !record.launches().empty()) return;
-    const bool resume = std::ranges::any_of(registrations, &wire::Registration::resume);
-    if (!resume || record.run() == 0) {
-      record.set_run(random | 1);
-      record.set_uncommitted_job(registrations.front().job());
-      record.clear_resuming_launches();
-    }
-    // Another command has resumed the run, so the first one's hosts may no longer go on with it.
-    if (record.uncommitted_job() != registrations.front().job()) record.clear_uncommitted_job();
-    retire_all_but_resuming_launches(record);  // Any that are left are of a job that died.
-    record.clear_suspicions();
-    record.clear_timeout_aborts();
-    record.clear_exclusions();
-    record.clear_failed_attempts();
-  }
-  for (const wire::Registration& registration : registrations) {
-    if (is_of_job(record, registration.launch())) continue;
-    record.add_launches(registration.launch());
-    if (registration.resume()) record.add_resuming_launches(registration.launch());
-  }
+/// A run that only lacked machines or room is not over: its hosts may be on their way back.
+wire::Run::State state_after(const std::optional<Cause>& failure) {
+  if (!failure) return wire::Run::FINISHED;
+  const bool is_to_be_resumed = failure->worth_retrying() ||
+                                failure->kind == ErrorKind::data_unavailable ||
+                                failure->kind == ErrorKind::out_of_disk;
+  return is_to_be_resumed ? wire::Run::UNFINISHED : wire::Run::FAILED;
 }
 
 /// Shorter names first, so that worker 9 comes before worker 10.
@@ -198,7 +136,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
             [](const wire::Registration& a, const wire::Registration& b) {
               return natural_order(a.identity()) < natural_order(b.identity());
             });
-  choose_run(record, registrations, settings, random);
+  choose_job(record, registrations, settings, random);
   std::vector<wire::Member> members = assign_identities(record, registrations);
   // Whoever has registered has given up its lease, even if it is now excluded.
   note_old_leases(record, members);
@@ -210,9 +148,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
       member_identity(record, members.back()).machine()) {
     record.set_copies(2);
   }
-  record.clear_waiting();
-  record.clear_unfit();
-  record.clear_waiting_launches();
+  forget_joiners(record);
   record.clear_liveness_probe();
   record.set_lease_ms(std::max<uint32_t>(1, settings.failure_timeout.count() / kLeasesPerTimeout));
   record.set_state(wire::LedgerRecord::RUNNING);
@@ -237,8 +173,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.set_commit_epoch(record.commit_epoch() + 1);
   record.set_map_digest(map_digest);
   record.clear_old_lease_ms();
-  record.clear_uncommitted_job();
-  record.clear_resuming_launches();
+  save_run(record);
   record.clear_suspicions();
   record.clear_timeout_aborts();
   record.clear_failed_attempts();
@@ -250,20 +185,22 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
 }
 
 void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
-  record.set_generation(record.generation() + 1);
-  record.set_state(wire::LedgerRecord::ENDED);
-  record.clear_cause();
-  record.clear_uncommitted_job();
-  if (failure) {
-    set_cause(record, *failure);
-    note_old_leases(record, {});
+  if (runs_saved_run(record) && record.saved_run().state() != wire::Run::FINISHED) {
+    record.mutable_saved_run()->set_state(state_after(failure));
   }
-  record.clear_members();
-  record.clear_waiting();
-  record.clear_unfit();
-  adopt_waiting_launches(record);
-  record.clear_waiting_launches();
-  retire_launches(record);
+  close_job(record, failure);
+}
+
+void turn_away(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
+               const Cause& cause) {
+  for (const wire::Registration& each : registrations) add_launch(record, each.launch());
+  close_job(record, cause);
+}
+
+void take_back(wire::LedgerRecord& record) {
+  restore_displaced_job(record);
+  forget_joiners(record);
+  start_view_change(record, {ErrorKind::epoch_aborted, "a job that was silent is back"});
 }
 
 }  // namespace epocharray

@@ -4,10 +4,12 @@
 //     finish_view_change   OPEN -> RUNNING      the members are fixed
 //     commit               RUNNING -> RUNNING   or -> OPEN, if joiners are waiting
 //     end_job              any state -> ENDED
+//     turn_away            OPEN -> ENDED
+//     take_back            any state -> OPEN    a displaced job returns
 #pragma once
 
 #include "base/settings.h"
-#include "ledger/record/ledger_record.h"
+#include "ledger/record/runs.h"
 
 namespace epocharray {
 
@@ -17,8 +19,8 @@ void start_view_change(wire::LedgerRecord& record, const Cause& cause,
                        WorkerId reporter = WorkerId::none);
 
 /// Makes the registered workers, who must be `eligible`, the members, less those who are
-/// excluded. A new job gets the run id `random` unless it resumes. Workers of another job that
-/// lack the last commit don't replace an unfinished job's run.
+/// excluded. `settings` are those of a worker that need not wait (`why_wait`). A new run gets its
+/// id from `random`.
 void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registration> registrations,
                         const Settings& settings, uint64_t random);
 
@@ -32,5 +34,12 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest);
 
 /// Ends the job: cleanly, with all members at the last barrier, or else for `failure`.
 void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure);
+
+/// Ends the launches of `registrations` for `cause`, and leaves the saved run as it is.
+void turn_away(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
+               const Cause& cause);
+
+/// Starts a view change for the displaced job, and retires the one that had taken its place.
+void take_back(wire::LedgerRecord& record);
 
 }  // namespace epocharray

@@ -15,6 +15,7 @@ DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& met
   DiskSummary::State state;
   *state.mutable_commit() = encode(commit_id(metadata.ledger().incarnation(), manifest.committed));
   state.set_map_digest(metadata.map().digest());
+  *state.mutable_run() = metadata.run();
 
   RunWriter written;
   metadata.map().for_each([&](ExtentId extent, Placement) { written.add(raw(extent)); });

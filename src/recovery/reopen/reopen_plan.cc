@@ -147,6 +147,15 @@ wire::Incarnation next_incarnation(const Disks& disks, const Disks& chosen, uint
   return incarnation;
 }
 
+/// The run that made the leader's commit. A disk may have missed its end.
+wire::Run run_of(const Disks& disks, const DiskSummary& leader) {
+  for (const DiskSummary* disk : disks) {
+    const wire::Run& run = disk->committed().run();
+    if (committed(*disk) == committed(leader) && run.state() == wire::Run::FINISHED) return run;
+  }
+  return leader.committed().run();
+}
+
 wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_t random,
                                 Duration lease) {
   const DiskSummary& leader = *chosen[0];
@@ -158,7 +167,7 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   record.set_map_digest(leader.committed().map_digest());
   record.set_copies(old.copies());
   *record.mutable_identities() = old.identities();
-  record.set_run(old.run());
+  if (record.commit_epoch() != 0) *record.mutable_saved_run() = run_of(disks, leader);
   // What is left of the old job must not join a new one, or start one.
   *record.mutable_earlier_launches() = old.launches();
 

@@ -340,7 +340,7 @@ def test_a_program_without_a_launcher_does_not_commit_alone_on_a_store_of_three(
 
 
 @pytest.mark.short
-@pytest.mark.parametrize("resume, due", [("", "2"), ("--resume", "1")])
+@pytest.mark.parametrize("resume, due", [("", "2"), ("--resume-changed", "1")])
 def test_only_resume_goes_on_with_a_job_that_died_during_a_recovery(resume, due):
     """Its last worker had registered for the recovery, and is the slowest in the next job."""
     line = program("""

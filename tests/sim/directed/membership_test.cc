@@ -77,28 +77,32 @@ TEST(Membership, NewcomersThatRegisterFirstDoNotEndTheJob) {
   }
 }
 
-// The newcomers start and finish a view change alone, but have none of the data.
+// With --resume the newcomers finish a view change alone, but have none of the data.
 TEST(Membership, NewcomersDoNotDisplaceMembersThatAreCutOffForLong) {
-  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
-    Script script(scenario, {create_and_fill, computing_for(1s), do_nothing, read_all});
-    script.run_to_epoch(1);
-    script.faults.cut({MachineId{0}, MachineId{1}, MachineId{2}}, {kLedgerMachine}, 15s);
-    script.faults.add_machine(3);
-    auto counts = script.finish();
-    EXPECT_GT(counts["generations_blocked"], 0);
-    return counts;
-  });
+  for (const Start start : {Start::plain, Start::resume}) {
+    with_many_seeds({1, 1, 1}, [=](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, computing_for(1s), do_nothing, read_all});
+      script.run_to_epoch(1);
+      script.faults.cut({MachineId{0}, MachineId{1}, MachineId{2}}, {kLedgerMachine}, 15s);
+      script.cluster.add_machine(3).start = start;
+      auto counts = script.finish();
+      EXPECT_GT(counts["liveness_probes_unanswered"], 0);
+      EXPECT_TRUE(start == Start::plain || counts["generations_blocked"] > 0);
+      return counts;
+    });
+  }
 }
 
 // Its program never got to the end, so its launcher must not report a success.
 TEST(Membership, AWorkerThatWakesDoesNotTakeALaterJobsEndForItsOwn) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(1s), read_all});
-    script.run_to_epoch(1);
+    script.run_until([&] { return script.cluster.oracle.ledger().members_size() == 3; });
     script.faults.pause(script.machine(2).nodes, 60s);
     script.faults.cut_power(script.machine(0), 1s);
     script.faults.cut_power(script.machine(1), 1s);
     script.cluster.relaunch();
+    for (Machine& machine : script.cluster.machines) ++machine.command;
     script.machine(2).launch = script.machine(0).launch;  // Or it is stopped as never admitted.
     script.run_until([&] { return script.cluster.job_has_ended(); });
     script.cluster.world.run_for(60s);
@@ -155,13 +159,15 @@ void add_hosts_while_all_are_down(Script& script, uint64_t command) {
   script.cluster.add_machine(1).command = command;
 }
 
-// The oracle checks that the run keeps its id. Seeds 58911 and 117982 found this.
+// Seeds 58911 and 117982 found this.
 TEST(Membership, LateHostsGoOnWithTheRunAndItsFirstHostsRejoin) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {computing_for(1s), create_and_fill, computing_for(60s), read_all});
     const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
     add_hosts_while_all_are_down(script, script.machine(0).command);
+    const uint64_t run = ledger.run();
     script.run_to_epoch(1);
+    EXPECT_EQ(ledger.run(), run);
     EXPECT_EQ(ledger.members_size(), 2);
     script.run_until([&] { return ledger.members_size() == 5; });
     return script.finish();
@@ -173,13 +179,14 @@ TEST(Membership, HostsWithAnotherCommandBeginARunThatTheFirstHostsCannotJoin) {
     Script script(scenario, {computing_for(1s), create_and_fill, computing_for(60s), read_all});
     add_hosts_while_all_are_down(script, script.machine(0).command + 1);
     Report& report = script.cluster.report;
-    script.run_until([&] { return report.failed(); });
-    EXPECT_EQ(std::exchange(report.failure, ""), "the job lost its run id");  // As it must here.
+    const uint64_t run = script.cluster.oracle.ledger().run();
+    script.run_until([&] { return script.cluster.oracle.ledger().run() != run; });
     script.cluster.on_swap = [&](const wire::LedgerRecord&) {
       EXPECT_LE(script.cluster.oracle.ledger().members_size(), 2);
     };
     script.run_until([&] { return script.was_told(ErrorKind::fenced); });
     EXPECT_THAT(script.errors, Contains(Property(&Error::what, HasSubstr("another has begun"))));
+    EXPECT_EQ(report.failure, "");
     return report.counts;
   });
 }

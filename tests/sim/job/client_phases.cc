@@ -131,6 +131,8 @@ Task<wire::Outcome> Client::save_phase(std::string name) {
   uncommitted_->contribution = static_cast<int64_t>(random_.below(1'000'000));
   wire::Outcome contribution;
   *contribution.mutable_step() = replay_->step(name);
+  uncommitted_->place = {context_.settings.command.digest, rank_info_.run,
+                         contribution.step().ordinal()};
   wire::Reduction& sum = *contribution.add_reductions();
   sum.set_name(kChecksum);  // Reductions go in the order of their names, and this is the first.
   sum.add_integers(*uncommitted_->contribution);

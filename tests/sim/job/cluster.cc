@@ -96,11 +96,13 @@ Settings Cluster::settings_of(const Node& node) const {
   return {.name = node.name,
           .machine = fmt::format("m{}", static_cast<int>(node.machine.home)),
           .launch = node.machine.launch,
-          .command = node.machine.command,
+          .command = {.digest = node.machine.command,
+                      .resume_digest = node.machine.command,
+                      .words = fmt::format("command {}", node.machine.command)},
           .expected_workers = static_cast<uint32_t>(expected_workers_),
           .start_order = node.order,
           .expected_machines = static_cast<uint32_t>(scenario.machines.size()),
-          .resume = resume_,
+          .start = node.machine.start.value_or(start_),
           .data_folder = node.name,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
           .disk_bytes = scenario.disk_bytes,
@@ -137,7 +139,7 @@ void Cluster::exit(Node& node, bool succeeded) {
 }
 
 void Cluster::relaunch() {
-  resume_ = true;
+  start_ = Start::resume;
   for (Machine& machine : machines) machine.launch = world.random().bits();
 }
 

@@ -54,6 +54,7 @@ struct Machine {
   int64_t drift_ppm = 0;
   uint64_t launch = 0;
   uint64_t command = 1;
+  std::optional<Start> start;  ///< If it is not that of the other machines.
   /// The machine that its workers are on, as far as they and the audit know. Normally its own.
   MachineId home = id;
   /// Its launcher's --start-timeout, if that is not the scenario's.
@@ -132,7 +133,7 @@ class Cluster {
   void audit_commit();
   void stop_unadmitted_workers();
 
-  bool resume_ = false;
+  Start start_ = Start::plain;
   size_t expected_workers_ = scenario.workers();
   uint64_t first_generation_ = 0;  // Of the present ledger.
   uint64_t next_port_ = 10'000;

@@ -87,9 +87,11 @@ void for_each_block(const wire::Array& array, Range range,
 
 bool Oracle::observe(const wire::LedgerRecord& record) {
   const wire::LedgerRecord before = std::exchange(ledger_, record);
-  if (before.run() != 0 && record.run() != before.run()) report_.fail("the job lost its run id");
   const Stamp stamp = wire::last_commit(record);
-  if (stamp == last_commit().stamp) return false;
+  if (stamp == last_commit().stamp) {
+    check_saved_run();
+    return false;
+  }
   if (stamp.epoch != next(last_commit().stamp.epoch) ||
       before.state() != wire::LedgerRecord::RUNNING ||
       before.generation() != raw(stamp.generation)) {
@@ -102,13 +104,14 @@ bool Oracle::observe(const wire::LedgerRecord& record) {
   if (report_.failed()) return false;
   Commit commit = merge(attempt);
   commit.items_left = items_left_after(attempt);
+  commit.place = check_place(attempt);
   commits_.push_back(std::move(commit));
+  check_saved_run();
   return true;
 }
 
 void Oracle::observe_reopening(const wire::LedgerRecord& record) {
-  const wire::LedgerRecord before = std::exchange(ledger_, record);
-  if (record.run() != before.run()) report_.fail("the job lost its run id");
+  ledger_ = record;
   ++report_.counts["sim.reopenings"];
   const auto is_base = [&](const Commit& commit) {
     return commit.stamp == wire::last_commit(record) &&
@@ -127,6 +130,32 @@ void Oracle::observe_reopening(const wire::LedgerRecord& record) {
     report_.fail(fmt::format("saved: the store was reopened at epoch {}, though it was at epoch {}",
                              record.commit_epoch(), raw(last_commit().stamp.epoch)));
   }
+  check_saved_run();
+}
+
+/// Whatever jobs have come and gone since the last commit, --resume must find that commit's run.
+void Oracle::check_saved_run() {
+  const Place& place = last_commit().place;
+  if (ledger_.saved_run().id() != place.run ||
+      ledger_.saved_run().command().digest() != place.command) {
+    report_.fail("runs: the ledger has lost the run of its last commit");
+  }
+}
+
+/// Each phase is committed once, in its turn, by workers of one command and one run.
+Place Oracle::check_place(const Attempt& attempt) {
+  const Place place = attempt.uncommitted_writes.front().place;
+  for (const Uncommitted& uncommitted : attempt.uncommitted_writes) {
+    if (uncommitted.place != place) {
+      report_.fail("runs: " + uncommitted.worker + " has taken part in another job's commit");
+    }
+  }
+  Place due = last_commit().place;
+  ++due.ordinal;
+  if (commits_.size() == 1 ? place.ordinal != 0 : place != due) {
+    report_.fail(fmt::format("runs: phase {} was committed out of its run's turn", place.ordinal));
+  }
+  return place;
 }
 
 void Oracle::check_attempt(const Attempt& attempt) {

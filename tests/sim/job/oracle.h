@@ -18,6 +18,14 @@ namespace epocharray::sim {
 
 using Arrays = std::map<ArrayId, wire::Array>;
 
+/// Which phase of which run a worker believes that it is in, and the command that it runs.
+struct Place {
+  uint64_t command = 0;
+  uint64_t run = 0;
+  uint64_t ordinal = 0;
+  friend bool operator==(const Place&, const Place&) = default;
+};
+
 /// What the store must hold after one commit. Blocks that are not listed are zeros.
 struct Commit {
   Stamp stamp;
@@ -35,6 +43,7 @@ struct Commit {
   uint64_t digest = 0;
   /// What a long loop has yet to run.
   std::set<uint64_t> items_left;
+  Place place;
 };
 
 inline uint64_t digest_after(uint64_t digest, int64_t sum) { return scramble(digest + sum + 1); }
@@ -65,6 +74,7 @@ struct Uncommitted {
   std::optional<std::string> attribute;
   std::optional<uint64_t> first_phase_of_loop;
   std::optional<int64_t> contribution;  ///< Once it has called sync.
+  Place place;                          ///< Likewise.
 };
 
 /// One call that claims records: a write checkout, a batch, a put or a discard.
@@ -130,6 +140,8 @@ class Oracle {
 
   const ClaimRecord* rival_of(const ClaimRecord& claim, ClaimRecord::State state) const;
   void check_attempt(const Attempt& attempt);
+  void check_saved_run();
+  Place check_place(const Attempt& attempt);
   std::set<uint64_t> items_left_after(const Attempt& attempt);
   Commit merge(const Attempt& attempt) const;
 

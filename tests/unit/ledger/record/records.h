@@ -26,14 +26,26 @@ inline std::vector<wire::Registration> registrations_of(int machines, int worker
   return registrations;
 }
 
+/// Those of the worker that has made `registration`.
+inline Settings settings_of(const wire::Registration& registration) {
+  const wire::Purpose& purpose = registration.purpose();
+  return {.launch = registration.launch(),
+          .command = {.digest = purpose.command().digest(),
+                      .unwrapped = {purpose.command().unwrapped().begin(),
+                                    purpose.command().unwrapped().end()},
+                      .resume_digest = purpose.command().resume_digest(),
+                      .words = purpose.command().words(),
+                      .inputs = purpose.inputs()},
+          .start = static_cast<Start>(purpose.start())};
+}
+
 /// Ends the generation, and closes the next one's list.
 inline void reassemble(wire::LedgerRecord& record,
                        const std::vector<wire::Registration>& registrations, int reporter = 0,
                        int suspected = 0) {
   start_view_change(record, {ErrorKind::epoch_aborted, "a test", worker(suspected)},
                     worker(reporter));
-  const Settings closer{.launch = registrations[0].launch(), .resume = registrations[0].resume()};
-  finish_view_change(record, registrations, closer, record.generation() * 2);
+  finish_view_change(record, registrations, settings_of(registrations[0]), record.generation() * 2);
 }
 
 inline wire::LedgerRecord running_record(const std::vector<wire::Registration>& registrations) {

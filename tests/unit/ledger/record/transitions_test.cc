@@ -17,10 +17,10 @@ class Transitions : public testing::Test {
     member.set_process(member.process() + 100);
   }
 
-  void launch_anew(uint64_t launch, bool resume) {
+  void launch_anew(uint64_t launch) {
     for (wire::Registration& registration : registrations_) {
       registration.set_launch(launch);
-      registration.set_resume(resume);
+      registration.mutable_purpose()->set_start(static_cast<uint32_t>(Start::over));
     }
     reassemble(record_, registrations_);
   }
@@ -65,66 +65,21 @@ TEST_F(Transitions, OnlyAJobThatFailedLeavesOldLeasesToTheNext) {
   EXPECT_GT(failed.old_lease_ms(), 0U);
   EXPECT_EQ(last_cause(failed)->message, "oops");
   EXPECT_FALSE(last_cause(record_));
-  launch_anew(501, false);
+  launch_anew(501);
   EXPECT_EQ(record_.old_lease_ms(), 0U);
-}
-
-TEST_F(Transitions, OnlyReplacementsAndResumesKeepTheRun) {
-  const uint64_t run = record_.run();
-  restart(1);
-  reassemble(record_, registrations_);
-  EXPECT_EQ(record_.run(), run);
-  launch_anew(501, true);
-  EXPECT_EQ(record_.run(), run);
-  launch_anew(502, false);
-  EXPECT_NE(record_.run(), run);
-}
-
-TEST_F(Transitions, HostsThatResumeOneAfterTheOtherAreOneJobUntilItsFirstCommit) {
-  const auto host = [](uint64_t place) { return place << 32 | 1; };
-  launch_anew(host(1), true);
-  launch_anew(host(2), true);  // While the first is cut off.
-  EXPECT_TRUE(is_retired(record_, kLaunch));
-  EXPECT_FALSE(is_retired(record_, host(1)));
-
-  commit(record_, 0);
-  launch_anew(host(3), true);
-  EXPECT_TRUE(is_retired(record_, host(1)));
-  EXPECT_TRUE(is_retired(record_, host(2)));
-  launch_anew(host(4), false);
-  EXPECT_TRUE(is_retired(record_, host(3)));
-}
-
-TEST_F(Transitions, OnlyLateHostsOfTheSameJobKeepARunAndOnlyUntilItCommits) {
-  const auto launch_on = [this](uint64_t host, uint64_t job) {
-    const uint64_t run = record_.run();
-    for (wire::Registration& registration : registrations_) registration.set_job(job);
-    const uint64_t launch = host << 32 | record_.generation();
-    launch_anew(launch, false);
-    EXPECT_TRUE(is_of_job(record_, launch));
-    return record_.run() == run ? record_.launches_size() : -record_.launches_size();
-  };
-  constexpr int kNewRun = -1;
-  commit(record_, 0);  // An earlier job's commits don't count.
-  EXPECT_EQ(launch_on(1, 7), kNewRun);
-  EXPECT_EQ(launch_on(2, 7), 2);
-  EXPECT_EQ(launch_on(1, 7), kNewRun) << "the command was run again";
-  EXPECT_EQ(launch_on(2, 8), kNewRun) << "another command";
-  commit(record_, 0);
-  EXPECT_EQ(launch_on(3, 8), kNewRun) << "it would replay a dead job's phases";
-  end_job(record_, std::nullopt);
-  EXPECT_EQ(launch_on(4, 8), kNewRun);
-  EXPECT_EQ(launch_on(5, 0), kNewRun);
-  EXPECT_EQ(launch_on(6, 0), kNewRun) << "unknown commands are not the same";
 }
 
 TEST_F(Transitions, ALaunchStaysRetiredUntilANewerOneHasItsLauncherId) {
   const uint64_t elsewhere = uint64_t{1} << 32;
-  for (uint64_t job = 1; job <= 9; ++job) launch_anew(elsewhere + job, false);
+  for (uint64_t job = 1; job <= 9; ++job) {
+    launch_anew(elsewhere + job);
+    commit(record_, 0);
+  }
   EXPECT_TRUE(is_retired(record_, kLaunch));
   EXPECT_FALSE(is_retired(record_, elsewhere + 9));
-  EXPECT_EQ(record_.earlier_launches_size(), 1);
-  launch_anew(kLaunch + 1, false);
+  EXPECT_EQ(record_.earlier_launches_size() + record_.ended_launches_size(), 1);
+  launch_anew(kLaunch + 1);
+  commit(record_, 0);
   end_job(record_, std::nullopt);
   EXPECT_TRUE(is_retired(record_, elsewhere + 9));
   EXPECT_FALSE(is_retired(record_, kLaunch));
@@ -164,19 +119,21 @@ TEST_F(Transitions, ALargeJobWaitsLongerOnlyIfMoreThanOneMachineIsMissing) {
 }
 
 TEST_F(Transitions, AnOutsiderContinuesNoJobUnlessItResumes) {
+  commit(record_, 0);
   registrations_[0].set_launch(kLaunch + 1);
   Settings outsider{.launch = kLaunch + 1, .expected_workers = 6};
   EXPECT_FALSE(continues_job(record_, registrations_, outsider));
   EXPECT_FALSE(all_registered(record_, registrations_, outsider));
   EXPECT_EQ(eligible(record_, registrations_, outsider).size(), 1U);
   EXPECT_EQ(registration_window(record_, registrations_, outsider), outsider.start_timeout);
-  outsider.resume = true;
+  outsider.start = Start::resume;
   EXPECT_TRUE(all_registered(record_, registrations_, outsider));
   EXPECT_EQ(eligible(record_, registrations_, outsider).size(), 6U);
 }
 
 TEST_F(Transitions, ACommitChangesOnlyTheEndOfTheRecord) {
   record_ = running_record(registrations_of(100, 10));
+  commit(record_, 98);
   const std::string before = serialize(record_);
   commit(record_, 99);
   start_view_change(record_, {ErrorKind::epoch_aborted, "a test", worker(1)}, worker(2));
@@ -247,27 +204,6 @@ TEST_F(Transitions, TwoSidesOfACutTakeTurnsAtBeingExcluded) {
   };
   const bool at_first = first_side_stays();
   EXPECT_NE(first_side_stays(), at_first);
-}
-
-TEST(Runs, AFirstCommandCannotGoOnWithARunThatAnotherHasResumed) {
-  std::vector<wire::Registration> registrations = registrations_of(2, 1);
-  wire::LedgerRecord record = new_ledger(StoreId{7}, kMinBlockBytes);
-  const auto start = [&](uint64_t host, uint64_t job, bool resume) {
-    const uint64_t launch = host << 32 | (record.generation() + 1);
-    for (wire::Registration& registration : registrations) {
-      registration.set_job(job);
-      registration.set_launch(launch);
-      registration.set_resume(resume);
-    }
-    reassemble(record, registrations);
-    return launch;
-  };
-  start(1, 7, false);
-  const uint64_t resumed = start(2, 8, true);
-  const uint64_t run = record.run();
-  start(1, 7, false);
-  EXPECT_TRUE(is_retired(record, resumed));
-  EXPECT_NE(record.run(), run);
 }
 
 TEST_F(Transitions, ARecordIsValidatedWhenItIsParsed) {

@@ -57,13 +57,23 @@ TEST(ReopenPlan, WaitsForTheLongerOfTheOldLeaseAndTheNew) {
   EXPECT_EQ(plan({disk("a", 3)}, 9s).record.old_lease_ms(), 9000);
 }
 
-TEST(ReopenPlan, TakesTheRunAndTheIdentitiesFromTheLatestCopyOfTheLedger) {
+TEST(ReopenPlan, TakesTheRunFromTheChosenCommitAndItsEndFromAnyDiskThatHasThat) {
+  std::vector disks{disk("a", 3), disk("b", 3), disk("old", 2)};
+  for (DiskSummary& each : disks) each.mutable_committed()->mutable_run()->set_id(5);
+  disks[2].mutable_ledger()->set_generation(9);
+  disks[2].mutable_committed()->mutable_run()->set_id(7);
+  disks[2].mutable_committed()->mutable_run()->set_state(wire::Run::FINISHED);
+  EXPECT_EQ(plan(disks).record.saved_run().id(), 5);
+  EXPECT_EQ(plan(disks).record.saved_run().state(), wire::Run::UNFINISHED);
+  disks[1].mutable_committed()->mutable_run()->set_state(wire::Run::FINISHED);
+  EXPECT_EQ(plan(disks).record.saved_run().state(), wire::Run::FINISHED);
+}
+
+TEST(ReopenPlan, TakesTheIdentitiesFromTheLatestCopyOfTheLedger) {
   DiskSummary later = disk("b", 3);
   later.mutable_ledger()->set_generation(9);
-  later.mutable_ledger()->set_run(5);
   later.mutable_ledger()->add_identities()->set_machine("gone");
   const ReopenPlan chosen = plan({disk("a", 3), later, disk("c", 3)});
-  EXPECT_EQ(chosen.record.run(), 5);
   EXPECT_GT(chosen.record.generation(), 9);
   EXPECT_THAT(chosen.absent_machines, ElementsAre("gone"));
 }

@@ -1,0 +1,16 @@
+# A host that came back alone took the run from a live job
+
+**How it showed.** The first of two hosts rebooted, and its link stayed down for longer than `--start-timeout`. The live host was then turned away,
+and the job gave 29 where 20 was due. If the host had an old disk, `--rebuild-ledger --resume` repeated all saved phases.
+
+**Cause.** A generation that could never commit replaced the run and retired the live job's launches. It also wrote the new run to the old disk, from
+which a reopening took it.
+
+**Fix.** Only a commit replaces the saved run. A job that takes the place of a silent one only displaces it: the silent job's workers take the store
+back if the other is blocked, has died or has ended, and are retired only by its first commit. A reopening takes the run from the commit that it has
+chosen.
+
+**Test.** `Runs.AJobThatCannotCommitGivesWayToTheSilentOneThatItDisplaced` in the simulator, `Runs.ADisplacedJobMayComeBackUntilTheOtherCommits`, and
+`ReopenPlan.TakesTheRunFromTheChosenCommitAndItsEndFromAnyDiskThatHasThat`.
+
+**Cost.** A host that wakes while a later job has yet to commit waits for that commit before it ends.

@@ -1,0 +1,17 @@
+# Hosts that were restarted beside paused ones began the program again
+
+**How it showed.** Two of three hosts crashed and got the job's command again while the third was paused. They began a new run on the half-finished
+arrays, and twenty steps that each add 1 gave 28, with exit code 0. With `--resume` the paused hosts were turned away when they woke.
+
+**Cause.** The view change took a job for dead if none of its workers registered in time. It then replaced the run, and retired the job's launches.
+
+**Fix.** The ledger and the disks record the run of the last commit, with its command and how it ended, and `ledger/record/runs.h` decides from that.
+On several hosts, a launcher of an unfinished run's command that has no `--resume` waits for a worker of the job. If none comes, or if every host has
+a new launcher, it ends and prints both choices. A `--resume` keeps the silent launches of its run.
+
+**Test.** `Runs.HostsThatComeBackBesidePausedOnesGoOnWithThem` in the simulator, whose oracle now checks that each phase is committed once, by workers
+of one command. `test_hosts_that_come_back_wait_for_a_paused_one` and `test_hosts_that_all_come_back_are_given_the_choice` in
+`tests/cluster/test_runs.py`.
+
+**Cost.** On several hosts it takes the new option `--start-over` to begin the same command anew after a stop or a crash. The ledger's record, the
+registrations and the disks' metadata have new fields.

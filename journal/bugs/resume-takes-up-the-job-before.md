@@ -1,0 +1,17 @@
+# `--resume` of a job that was stopped while starting gave the results of the job before
+
+**How it showed.** `fill.py 1` finished. `fill.py 1000` was stopped before its workers had joined. The same command with `--resume` skipped every
+phase, and exited with 0 and the first job's result.
+
+**Cause.** `--resume` took whichever run the ledger had, and compared no command.
+
+**Fix.** A run is recorded with a digest of its command, and `--resume` refuses another command's run. `--resume-changed` asks for it all the same,
+and `nbody`, which checks its own options, needs no such flag. If the command is the same and its run has finished, a later start of it counts
+instead. The ledger knows of that start if it was admitted, and the resume then begins from the first phase. Otherwise the launcher's file `starts`
+tells of it, and the resume is refused.
+
+**Test.** `test_a_job_that_was_stopped_while_starting_does_not_resume_the_one_before` and
+`test_another_command_resumes_a_run_only_if_that_is_asked_for` in `tests/cluster/test_runs.py`.
+
+**Cost.** A resume with other arguments, or another path to the program, needs `--resume-changed`. A launcher without `--resume` writes and syncs one
+small file at its start.

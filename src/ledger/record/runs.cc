@@ -1,0 +1,335 @@
+#include "ledger/record/runs.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <set>
+
+namespace epocharray {
+namespace {
+
+using Record = wire::LedgerRecord;
+using Registrations = std::span<const wire::Registration>;
+using Launches = google::protobuf::RepeatedField<uint64_t>;
+
+/// The list grows by one for each launcher's folder that has left the store, or was emptied.
+constexpr size_t kMaxEarlierLaunches = 4096;
+constexpr int kMaxUnsavedCommands = 16;
+
+Start start_of(const wire::Purpose& purpose) { return static_cast<Start>(purpose.start()); }
+
+bool asks_to_resume(const wire::Purpose& purpose) { return asks_to_resume(start_of(purpose)); }
+
+bool wraps(const wire::Command& outer, const wire::Command& inner) {
+  return absl::c_linear_search(outer.unwrapped(), inner.digest());
+}
+
+bool has_begun_unsaved(const Record& record, const wire::Command& command) {
+  return absl::c_any_of(record.unsaved_commands(),
+                        [&](const wire::Command& each) { return is_same(each, command); });
+}
+
+template <class Predicate>
+void erase_launches(Launches& launches, Predicate is_gone) {
+  launches.erase(std::remove_if(launches.begin(), launches.end(), is_gone), launches.end());
+}
+
+// ---- Which run
+
+/// Whether a job of this purpose goes on with the saved run.
+bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
+  if (!record.has_saved_run()) return false;
+  if (!asks_to_resume(purpose)) return start_of(purpose) == Start::visit;
+  const wire::Run& saved = record.saved_run();
+  const wire::Command& command = purpose.command();
+  const bool fits = start_of(purpose) == Start::resume_changed ||
+                    is_same(saved.command(), command) ||
+                    saved.command().resume_digest() == command.resume_digest() ||
+                    !saved.has_command() ||  // The store's format was older.
+                    (record.run() == saved.id() && is_same(record.purpose().command(), command));
+  // If the command was started anew after the saved run had finished, that start is to be resumed.
+  return fits && (saved.state() != wire::Run::FINISHED || !has_begun_unsaved(record, command));
+}
+
+/// The finisher's purpose. Hosts that come back without --resume go along with any that have it.
+wire::Purpose common_purpose(const Record& record, Registrations registrations,
+                             const Settings& finisher) {
+  wire::Purpose purpose = purpose_of(finisher);
+  if (finisher.start != Start::plain) return purpose;
+  for (const wire::Registration& other : registrations) {
+    const bool is_new = !is_of_job(record, other.launch()) && !is_retired(record, other.launch());
+    if (is_new && asks_to_resume(other.purpose()) &&
+        is_same(other.purpose().command(), purpose.command())) {
+      purpose.set_start(other.purpose().start());
+    }
+  }
+  return purpose;
+}
+
+/// Whether the newcomers are hosts that the present job was too early to admit. Its run has saved
+/// nothing, so they can go on with it, and its members may return. They must be like those members
+/// in all that can be compared. A second launch on a member's host is a second try.
+bool are_late_hosts(const Record& record, Registrations registrations,
+                    const wire::Purpose& purpose) {
+  if (record.run() == record.saved_run().id()) return false;
+  return std::ranges::all_of(registrations, [&](const wire::Registration& each) {
+    if (is_of_job(record, each.launch()) || !is_same(each.purpose().command(), purpose.command())) {
+      return true;
+    }
+    return each.purpose().inputs() == record.purpose().inputs() &&
+           std::ranges::count(record.launches(), launcher_id_of(each.launch()), launcher_id_of) ==
+               0;
+  });
+}
+
+enum class Choice {
+  go_on,    ///< With the present job, whose silent workers may rejoin.
+  take_up,  ///< The saved run, as another job.
+  wait,     ///< For a worker of the job that left the saved run unfinished.
+  begin,    ///< A new run.
+};
+
+Choice choose(const Record& record, Registrations registrations, const Settings& finisher) {
+  if (is_of_job(record, finisher.launch)) return Choice::go_on;
+  const wire::Purpose purpose = common_purpose(record, registrations, finisher);
+  const bool is_welcome = may_join(record, finisher.launch, purpose);
+  if (wants_saved_run(record, purpose)) return is_welcome ? Choice::go_on : Choice::take_up;
+  if (is_welcome && are_late_hosts(record, registrations, purpose)) return Choice::go_on;
+  const wire::Run& saved = record.saved_run();
+  const bool may_be_coming_back = start_of(purpose) == Start::plain && saved.has_command() &&
+                                  saved.state() == wire::Run::UNFINISHED &&
+                                  is_same(saved.command(), purpose.command());
+  return may_be_coming_back ? Choice::wait : Choice::begin;
+}
+
+// ---- Which job
+
+/// Of the launches with one launcher id only the latest can be alive, so only that is remembered.
+void retire(Record& record, Launches launches) {
+  if (launches.empty()) return;
+  std::set<uint32_t> launcher_ids;
+  for (const uint64_t launch : launches) launcher_ids.insert(launcher_id_of(launch));
+  std::vector<uint64_t> earlier(record.ended_launches().begin(), record.ended_launches().end());
+  earlier.insert(earlier.end(), record.earlier_launches().begin(), record.earlier_launches().end());
+  std::erase_if(earlier,
+                [&](uint64_t launch) { return launcher_ids.contains(launcher_id_of(launch)); });
+  earlier.resize(std::min(earlier.size(), kMaxEarlierLaunches));
+  record.mutable_earlier_launches()->Assign(earlier.begin(), earlier.end());
+  *record.mutable_ended_launches() = std::move(launches);
+}
+
+/// The troubles of earlier launches are not held against new ones.
+void forget_faults(Record& record) {
+  record.clear_suspicions();
+  record.clear_timeout_aborts();
+  record.clear_exclusions();
+  record.clear_failed_attempts();
+}
+
+/// Makes room for another job. If one is displaced already, that older one keeps its claim.
+void displace_job(Record& record) {
+  if (!record.has_displaced() && !record.launches().empty()) {
+    wire::DisplacedJob& displaced = *record.mutable_displaced();
+    displaced.set_run(record.run());
+    *displaced.mutable_purpose() = record.purpose();
+    displaced.mutable_launches()->Swap(record.mutable_launches());
+  }
+  retire_job(record);
+}
+
+void take_up_saved_run(Record& record, const wire::Purpose& purpose) {
+  const wire::DisplacedJob& displaced = record.displaced();
+  if (record.has_displaced() && displaced.run() == record.saved_run().id() &&
+      is_same(displaced.purpose().command(), purpose.command())) {
+    return restore_displaced_job(record);
+  }
+  displace_job(record);
+  record.set_run(record.saved_run().id());
+  *record.mutable_purpose() = purpose;
+  if (runs_saved_run(record) && record.saved_run().state() == wire::Run::FAILED) {
+    record.mutable_saved_run()->set_state(wire::Run::UNFINISHED);
+  }
+}
+
+void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
+  displace_job(record);
+  record.set_run(random | 1);
+  *record.mutable_purpose() = purpose;
+  auto& unsaved = *record.mutable_unsaved_commands();
+  if (has_begun_unsaved(record, purpose.command())) return;
+  if (unsaved.size() >= kMaxUnsavedCommands) unsaved.erase(unsaved.begin());
+  *unsaved.Add() = purpose.command();
+}
+
+void make_present(Record& record, Registrations registrations, const Settings& finisher,
+                  uint64_t random) {
+  const Choice choice = choose(record, registrations, finisher);
+  const wire::Purpose purpose = common_purpose(record, registrations, finisher);
+  if (!is_of_job(record, finisher.launch) && !continues_job(record, registrations, finisher)) {
+    forget_faults(record);
+  }
+  if (choice == Choice::take_up) take_up_saved_run(record, purpose);
+  if (choice == Choice::begin || choice == Choice::wait) begin_run(record, purpose, random);
+  add_launch(record, finisher.launch);
+  // The job goes by its bare command, so that other hosts may have other wrappers.
+  for (const wire::Registration& each : registrations) {
+    if (wraps(record.purpose().command(), each.purpose().command())) {
+      *record.mutable_purpose()->mutable_command() = each.purpose().command();
+    }
+  }
+}
+
+}  // namespace
+
+bool is_of_job(const Record& record, uint64_t launch) {
+  return absl::c_linear_search(record.launches(), launch);
+}
+
+bool is_displaced(const Record& record, uint64_t launch) {
+  return absl::c_linear_search(record.displaced().launches(), launch);
+}
+
+bool is_retired(const Record& record, uint64_t launch) {
+  return absl::c_linear_search(record.ended_launches(), launch) ||
+         absl::c_linear_search(record.earlier_launches(), launch);
+}
+
+bool is_same(const wire::Command& a, const wire::Command& b) {
+  return a.digest() == b.digest() || wraps(a, b) || wraps(b, a);
+}
+
+wire::Purpose purpose_of(const Settings& settings) {
+  wire::Purpose purpose;
+  wire::Command& command = *purpose.mutable_command();
+  command.set_digest(settings.command.digest);
+  command.mutable_unwrapped()->Add(settings.command.unwrapped.begin(),
+                                   settings.command.unwrapped.end());
+  command.set_resume_digest(settings.command.resume_digest);
+  command.set_words(settings.command.words);
+  purpose.set_inputs(settings.command.inputs ^ settings.build);
+  purpose.set_start(static_cast<uint32_t>(settings.start));
+  return purpose;
+}
+
+bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpose) {
+  if (is_of_job(record, launch)) return true;
+  if (record.launches().empty() || is_retired(record, launch) || is_displaced(record, launch) ||
+      !is_same(record.purpose().command(), purpose.command())) {
+    return false;
+  }
+  if (start_of(purpose) == Start::over) return start_of(record.purpose()) == Start::over;
+  return !wants_saved_run(record, purpose) || record.run() == record.saved_run().id();
+}
+
+std::string why_not_resumable(const Record& record, const Settings& settings) {
+  if (!asks_to_resume(settings.start) || !record.has_saved_run() ||
+      is_of_job(record, settings.launch)) {
+    return "";
+  }
+  const wire::Purpose purpose = purpose_of(settings);
+  if (wants_saved_run(record, purpose)) {
+    const uint64_t launch = settings.launch_to_resume;
+    const bool was_never_admitted =
+        launch != 0 && !is_of_job(record, launch) && !is_retired(record, launch);
+    if (!was_never_admitted || record.saved_run().state() != wire::Run::FINISHED) return "";
+    return "there is nothing to resume: this command was stopped here before it had joined a job, "
+           "and the run before that has finished. Leave out --resume to start from the first "
+           "phase, or replace it by --resume-changed to go on with the finished run";
+  }
+  if (has_begun_unsaved(record, purpose.command())) return "";
+  return fmt::format(
+      "this job is `{}`, but the run that it continues would be that of `{}`. Nothing was changed. "
+      "Leave out --resume to start from the first phase, or replace it by --resume-changed to skip "
+      "the phases that the other command saved",
+      purpose.command().words(), record.saved_run().command().words());
+}
+
+std::string why_wait(const Record& record, Registrations registrations, const Settings& finisher) {
+  if (choose(record, registrations, finisher) != Choice::wait) return "";
+  return fmt::format(
+      "the store has an unfinished run of this command, at epoch {}, and no worker of its job is "
+      "here",
+      record.commit_epoch());
+}
+
+bool continues_job(const Record& record, Registrations registrations, const Settings& finisher) {
+  const wire::Purpose purpose = purpose_of(finisher);
+  const bool is_entitled =
+      is_of_job(record, finisher.launch) ||
+      (wants_saved_run(record, purpose) && may_join(record, finisher.launch, purpose));
+  return is_entitled && std::ranges::any_of(registrations, [&](const wire::Registration& each) {
+           return is_of_job(record, each.launch());
+         });
+}
+
+std::vector<wire::Registration> eligible(Record record, Registrations registrations,
+                                         const Settings& finisher) {
+  std::vector<wire::Registration> found(registrations.begin(), registrations.end());
+  if (!continues_job(record, registrations, finisher)) {
+    std::erase_if(found, [&](const auto& each) { return is_of_job(record, each.launch()); });
+  }
+  make_present(record, found, finisher, ~record.saved_run().id());
+  std::erase_if(found,
+                [&](const auto& each) { return !may_join(record, each.launch(), each.purpose()); });
+  return found;
+}
+
+void choose_job(Record& record, Registrations registrations, const Settings& finisher,
+                uint64_t random) {
+  std::set<uint64_t> here;
+  std::set<uint32_t> launcher_ids;
+  for (const wire::Registration& registration : registrations) {
+    here.insert(registration.launch());
+    launcher_ids.insert(launcher_id_of(registration.launch()));
+  }
+  make_present(record, registrations, finisher, random);
+  for (const uint64_t launch : here) add_launch(record, launch);
+
+  // A launch whose folder a later one has locked is dead, and need not be remembered.
+  const auto is_dead = [&](uint64_t launch) {
+    return !here.contains(launch) && launcher_ids.contains(launcher_id_of(launch));
+  };
+  erase_launches(*record.mutable_launches(), is_dead);
+  if (!record.has_displaced()) return;
+  erase_launches(*record.mutable_displaced()->mutable_launches(), is_dead);
+  if (record.displaced().launches().empty()) record.clear_displaced();
+}
+
+void add_launch(Record& record, uint64_t launch) {
+  if (!is_of_job(record, launch)) record.add_launches(launch);
+}
+
+void retire_job(Record& record) { retire(record, std::exchange(*record.mutable_launches(), {})); }
+
+void restore_displaced_job(Record& record) {
+  retire_job(record);
+  forget_faults(record);
+  record.set_run(record.displaced().run());
+  *record.mutable_purpose() = record.displaced().purpose();
+  *record.mutable_launches() = record.displaced().launches();
+  record.clear_displaced();
+}
+
+wire::Run run_after_commit(const Record& record) {
+  if (start_of(record.purpose()) == Start::visit && record.has_saved_run()) {
+    return record.saved_run();
+  }
+  wire::Run run;
+  run.set_id(record.run());
+  *run.mutable_command() = record.purpose().command();
+  return run;
+}
+
+void save_run(Record& record) {
+  *record.mutable_saved_run() = run_after_commit(record);
+  if (runs_saved_run(record)) record.clear_unsaved_commands();
+  retire(record, record.displaced().launches());
+  record.clear_displaced();
+}
+
+bool runs_saved_run(const Record& record) {
+  return record.has_saved_run() && record.run() == record.saved_run().id() &&
+         is_same(record.purpose().command(), record.saved_run().command());
+}
+
+}  // namespace epocharray

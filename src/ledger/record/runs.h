@@ -1,0 +1,69 @@
+// Which job a worker belongs to, and which run a job takes up. These are the cases of "Which run a
+// job takes up" in docs/operations.md, as pure functions of the ledger's record.
+//
+// A *launch* is one start of a launcher, and a worker belongs to the job that its launch does. The
+// record has the *present job*, whose workers are the members, and the *saved run*, which made the
+// last commit. Two rules keep them safe:
+//
+// - Only a commit replaces the saved run.
+// - Silence ends no job. Another job may take the place of a silent one, which is then *displaced*.
+//   The displaced job is over only once the other commits, and may come back until then.
+#pragma once
+
+#include "ledger/record/ledger_record.h"
+
+namespace epocharray {
+
+bool is_of_job(const wire::LedgerRecord& record, uint64_t launch);
+bool is_displaced(const wire::LedgerRecord& record, uint64_t launch);
+/// Whether `launch` was part of a job that is over.
+bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
+
+/// A command stays the same if a wrapper is put before it, but not if its wrapper is changed.
+bool is_same(const wire::Command& a, const wire::Command& b);
+
+/// What a worker with these settings has come to do.
+wire::Purpose purpose_of(const Settings& settings);
+
+/// Whether the present job takes in a worker of this launch and purpose.
+bool may_join(const wire::LedgerRecord& record, uint64_t launch, const wire::Purpose& purpose);
+
+/// Why the store has no run that this worker may resume. Empty if it has, or if none is asked for.
+std::string why_not_resumable(const wire::LedgerRecord& record, const Settings& settings);
+
+/// Why the worker with the settings `finisher` may not finish the view change, but must wait for a
+/// worker of the job to do that. Empty if it may.
+std::string why_wait(const wire::LedgerRecord& record,
+                     std::span<const wire::Registration> registrations, const Settings& finisher);
+
+/// Whether the present job is only recovering, if `finisher` finishes the view change.
+///
+/// A registration outlives its worker, so it does not prove that the job is alive. So only a worker
+/// of the job, or one that asks for the job's run, relies on the job's registrations.
+bool continues_job(const wire::LedgerRecord& record,
+                   std::span<const wire::Registration> registrations, const Settings& finisher);
+
+/// The registrations that `finisher` would accept as members.
+std::vector<wire::Registration> eligible(wire::LedgerRecord record,
+                                         std::span<const wire::Registration> registrations,
+                                         const Settings& finisher);
+
+/// Makes the job of `finisher` the present one, and adds the launches of `registrations` to it.
+/// They must be `eligible`. A new run gets its id from `random`.
+void choose_job(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
+                const Settings& finisher, uint64_t random);
+
+void add_launch(wire::LedgerRecord& record, uint64_t launch);
+/// No worker of the present job's launches can then join a later job, however long it was paused.
+void retire_job(wire::LedgerRecord& record);
+/// Retires the present job, which has committed nothing, in favour of the displaced one.
+void restore_displaced_job(wire::LedgerRecord& record);
+
+/// The saved run, as it will be once the present job has committed.
+wire::Run run_after_commit(const wire::LedgerRecord& record);
+/// The present job's run becomes the saved one, and a displaced job is over.
+void save_run(wire::LedgerRecord& record);
+/// Whether the present job is running the program of the saved run.
+bool runs_saved_run(const wire::LedgerRecord& record);
+
+}  // namespace epocharray

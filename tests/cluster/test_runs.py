@@ -1,0 +1,184 @@
+"""Which run a job takes up, and who may join it: the table in docs/operations.md."""
+import re
+import shlex
+import shutil
+import signal
+import sys
+
+import pytest
+
+from harness import BUILD, send, wait_until
+
+# Each of six phases adds its argument. The job waits after the third while there is a file `hold`.
+STEPS = """
+import os, sys, time, epocharray
+def wait_while(file):
+    print("at", file, flush=True)
+    while os.path.exists(file):
+        time.sleep(0.05)
+wait_while("import")
+job = epocharray.join()
+x = job.array("x", 10_000, "i8")
+def add(phase):
+    for rows in phase.share(x):
+        x[rows] = x[rows] + int(sys.argv[1])
+for step in range(6):
+    job.phase("add", add)
+    if step == 2:
+        print("at hold", flush=True)
+        while job.phase("hold", lambda p: (time.sleep(0.1), p.max("on", int(os.path.exists("hold")))))["on"]:
+            print("workers", job.size, flush=True)
+print("answer", job.phase("look", lambda phase: phase.max("x", x[:].max()))["x"], flush=True)
+"""
+ENV = {"PYTHONPATH": str(BUILD / "python")}
+OPTIONS = "--cache", "8MiB", "--failure-timeout", 2
+REBUILD = "--rebuild-ledger"
+
+
+def steps(increment=1):
+    return "--", sys.executable, "steps.py", increment
+
+
+def answers(*launchers):
+    return {int(found) for each in launchers
+            for found in re.findall(r"answer (\d+)", each.succeeds(90).stdout)}
+
+
+def printed_by(launcher):
+    assert launcher.wait(90) != 0 and "answer" not in launcher.stdout
+    return shlex.split(re.search(r"epocharray (run --.*)$", launcher.cause)[1])
+
+
+@pytest.fixture(autouse=True)
+def program(folder):
+    (folder / "steps.py").write_text(STEPS)
+
+
+@pytest.fixture
+def run(start):
+    return lambda *words: start("run", "--dir", "store", "--workers", 2, "--machines", 2, *OPTIONS,
+                                *words, env=ENV)
+
+
+@pytest.fixture
+def stop_at(folder, run):
+    def stop(place, *words):
+        (folder / place).touch()
+        job = run(*words)
+        job.wait_for_output(f"at {place}", times=2)
+        job.process.terminate()
+        job.wait(60)
+        (folder / place).unlink()
+    return stop
+
+
+@pytest.fixture
+def half_way(make_hosts, folder):
+    """Gives hosts, and the launchers of a job on them that is holding."""
+    def begin(count, *options):
+        hosts = make_hosts(count)
+        (folder / "hold").touch()
+        launchers = hosts.launch_all(*OPTIONS, *options, *steps(), env=ENV)
+        for launcher in launchers.values():
+            launcher.wait_for_output(f"workers {count}")
+        return hosts, launchers
+    return begin
+
+
+def test_jobs_that_commit_nothing_leave_a_stopped_run_resumable(start, run, stop_at):
+    stop_at("hold", *steps())
+    assert start("export", "X", "x.npy", "--dir", "store").wait(60) != 0
+    reader = run("--", sys.executable, "-c", "import epocharray; epocharray.join()['x'][0]")
+    assert "the unfinished run of" in reader.succeeds(60).stderr
+    resumed = run("--resume", *steps())
+    assert answers(resumed) == {6} and re.search(r"found [1-9]\d* saved phases", resumed.stderr)
+
+
+def test_another_command_resumes_a_run_only_if_that_is_asked_for(run, stop_at):
+    stop_at("hold", *steps(1))
+    refused = run("--resume", *steps(100))
+    assert refused.wait(60) != 0 and "steps.py 1`" in refused.cause
+    assert answers(run("--resume-changed", *steps(100))) == {303}
+
+
+@pytest.mark.parametrize("increment", [1, 100])
+def test_a_job_that_was_stopped_while_starting_does_not_resume_the_one_before(run, stop_at,
+                                                                              increment):
+    assert answers(run(*steps())) == {6}
+    stop_at("import", *steps(increment))
+    refused = run("--resume", *steps(increment))
+    assert refused.wait(60) != 0 and "Leave out --resume" in refused.cause
+    assert answers(run(*steps(increment))) == {6 + 6 * increment}
+
+
+def test_hosts_that_come_back_wait_for_a_paused_one(half_way, folder):
+    hosts, launchers = half_way(3)
+    sleepers = launchers[2].workers().values()
+    for pid in sleepers:
+        send(pid, signal.SIGSTOP)
+    hosts.crash(0, 1)
+    (folder / "hold").unlink()
+    for host in 0, 1:
+        launchers[host] = hosts.launch(host, *OPTIONS, "--start-timeout", 1, *steps(), env=ENV)
+    wait_until(lambda: any("Waiting for them" in each.stderr or "answer" in each.stdout
+                           for each in launchers.values()), "the end of the start timeout")
+    for pid in sleepers:
+        send(pid, signal.SIGCONT)
+    assert answers(*launchers.values()) == {6}
+
+
+@pytest.mark.parametrize("option, due", [("--resume", 6), ("--start-over", 9)])
+def test_hosts_that_all_come_back_are_given_the_choice(half_way, start, folder, option, due):
+    hosts, _ = half_way(2)
+    hosts.crash(0, 1)
+    (folder / "hold").unlink()
+    refused = hosts.launch_all(*OPTIONS, *steps(), env=ENV)
+    commands = [printed_by(each) for each in refused.values()]
+    assert all(option in each.cause for each in refused.values())
+    assert answers(*[start(*[option if word == "--resume" else word for word in words],
+                           wrapper=hosts.wrapper(host), env=ENV)
+                     for host, words in enumerate(commands)]) == {due}
+
+
+def test_a_host_that_comes_back_to_nobody_leaves_the_run_resumable(half_way, folder):
+    impatient = "--unavailable-timeout", 2
+    hosts, launchers = half_way(2, *impatient)
+    hosts.crash(0)
+    assert launchers[1].wait(90) != 0
+    (folder / "hold").unlink()
+    alone = hosts.launch(0, *OPTIONS, *impatient, "--start-timeout", 1, *steps(), env=ENV)
+    assert "--resume" in printed_by(alone)
+    assert answers(*hosts.launch_all(*OPTIONS, "--resume", *steps(), env=ENV).values()) == {6}
+
+
+@pytest.mark.parametrize("other", [steps(100), ("--", BUILD / "bin" / "epocharray", "ls")])
+def test_a_host_with_another_command_is_refused(half_way, folder, other):
+    hosts, launchers = half_way(3)
+    hosts.crash(2)
+    stray = hosts.launch(2, *OPTIONS, *other, env=ENV)
+    wait_until(lambda: "another job is running" in stray.stderr or "workers" in stray.stdout
+               or stray.process.poll() is not None, "the stray host's fate")
+    (folder / "hold").unlink()
+    assert answers(launchers[0], launchers[1]) == {6}
+    assert stray.wait(60) != 0 and "steps.py 1`" in stray.cause
+
+
+def test_the_printed_rebuild_command_resumes_an_unfinished_run(half_way, start, folder):
+    hosts, _ = half_way(2)
+    hosts.crash(0, 1)
+    (folder / "hold").unlink()
+    shutil.rmtree(hosts.member_folder(0))
+    stuck = hosts.launch_all(*OPTIONS, "--unavailable-timeout", 1, *steps(), env=ENV)
+    commands = [printed_by(each) for each in stuck.values()]
+    assert all(words[:3] == ["run", REBUILD, "--resume"] for words in commands)
+    assert answers(*[start(*words, wrapper=hosts.wrapper(host), env=ENV)
+                     for host, words in enumerate(commands)]) == {6}
+
+
+@pytest.mark.parametrize("increment", [1, 100])
+def test_the_printed_rebuild_command_does_not_resume_a_finished_run(run, start, folder, increment):
+    assert answers(run(*steps())) == {6}
+    for record in (folder / "store/ledger/record").glob("record-*"):
+        record.write_bytes(record.read_bytes()[:-1] + b"?")
+    words = printed_by(run("--unavailable-timeout", 1, *steps(increment)))
+    assert answers(start(*words, env=ENV)) == {6 + 6 * increment}

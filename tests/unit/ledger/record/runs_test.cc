@@ -1,0 +1,209 @@
+// The table "Which run a job takes up" of docs/operations.md.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/ledger/record/records.h"
+
+namespace epocharray {
+namespace {
+
+using testing::HasSubstr;
+using Hosts = std::vector<wire::Registration>;
+
+constexpr uint64_t kOurs = 7;
+constexpr uint64_t kOther = 8;
+
+/// It begins with a job of the command `kOurs` on the hosts 1 to 3, which has committed nothing.
+class Runs : public testing::Test {
+ protected:
+  Runs() { admit(first_); }
+
+  /// A new launch on each of these hosts.
+  Hosts start(const std::vector<int>& numbers, uint64_t command, Start start = Start::plain,
+              uint64_t inputs = 0) {
+    const Settings settings{
+        .command = {command, {}, command, "command " + std::to_string(command), inputs},
+        .start = start};
+    Hosts hosts;
+    for (const int number : numbers) {
+      hosts.push_back(registrations_of(number, 1).back());
+      hosts.back().set_launch(uint64_t(number) << 32 | ++launches_);
+      *hosts.back().mutable_purpose() = purpose_of(settings);
+    }
+    return hosts;
+  }
+
+  /// Returns the run that they get.
+  uint64_t admit(const Hosts& hosts) {
+    EXPECT_EQ(why_not_resumable(record_, settings_of(hosts[0])), "");
+    EXPECT_FALSE(must_wait(hosts));
+    reassemble(record_, eligible(record_, hosts, settings_of(hosts[0])));
+    return record_.run();
+  }
+
+  uint64_t save() {
+    commit(record_, 0);
+    return record_.run();
+  }
+
+  bool must_wait(const Hosts& hosts) const {
+    return !why_wait(record_, hosts, settings_of(hosts[0])).empty();
+  }
+  bool may_join_now(const Hosts& hosts) const {
+    return may_join(record_, hosts[0].launch(), hosts[0].purpose());
+  }
+
+  uint32_t launches_ = 0;
+  wire::LedgerRecord record_ = new_ledger(StoreId{7}, kMinBlockBytes);
+  const Hosts first_ = start({1, 2, 3}, kOurs);
+};
+
+TEST_F(Runs, AnUnfinishedRunIsStartedOverOnlyIfThatIsAskedFor) {
+  const uint64_t run = save();
+  EXPECT_TRUE(must_wait(start({1, 2}, kOurs)));
+  EXPECT_TRUE(must_wait(start({4, 5}, kOurs)));
+  end_job(record_, Cause{ErrorKind::data_unavailable, "two machines are out"});
+  EXPECT_TRUE(must_wait(start({1, 2, 3}, kOurs)));
+  EXPECT_NE(admit(start({1, 2, 3}, kOurs, Start::over)), run);
+}
+
+TEST_F(Runs, ARunThatHasFinishedOrFailedIsStartedAnew) {
+  for (const auto& end : {std::optional<Cause>(), {Cause{ErrorKind::job_failed, "oops"}}}) {
+    const uint64_t run = save();
+    end_job(record_, end);
+    EXPECT_NE(admit(start({1, 2, 3}, kOurs)), run);
+  }
+}
+
+TEST_F(Runs, AFailedRunThatIsResumedIsUnfinishedAgain) {
+  const uint64_t run = save();
+  end_job(record_, Cause{ErrorKind::job_failed, "oops"});
+  EXPECT_EQ(admit(start({1, 2, 3}, kOurs, Start::resume)), run);
+  EXPECT_TRUE(must_wait(start({1, 2}, kOurs)));
+}
+
+TEST_F(Runs, AResumeKeepsTheSilentHostsOfItsRun) {
+  const uint64_t run = save();
+  const Hosts lone = start({1}, kOurs, Start::resume);
+  EXPECT_EQ(admit(lone), run);
+  EXPECT_EQ(admit(start({2}, kOurs, Start::resume)), run);  // While the first is cut off.
+  EXPECT_EQ(save(), run);
+  EXPECT_TRUE(is_of_job(record_, lone[0].launch()));
+  EXPECT_TRUE(is_of_job(record_, first_[2].launch()));
+  EXPECT_EQ(record_.launches_size(), 3);
+}
+
+TEST_F(Runs, HostsThatComeBackGoAlongWithOneThatResumes) {
+  const uint64_t run = save();
+  Hosts hosts = start({1, 2}, kOurs);
+  hosts.push_back(start({3}, kOurs, Start::resume)[0]);
+  EXPECT_EQ(admit(hosts), run);
+  EXPECT_EQ(record_.members_size(), 3);
+}
+
+TEST_F(Runs, JobsThatCommitNothingLeaveTheRunResumable) {
+  const uint64_t run = save();
+  admit(start({1, 2, 3}, kOther));
+  end_job(record_, std::nullopt);
+  admit(start({1}, kOurs, Start::over));
+  EXPECT_FALSE(may_join_now(start({2}, kOurs, Start::resume))) << "it would repeat the phases";
+  EXPECT_EQ(admit(start({1, 2, 3}, kOurs, Start::resume)), run);
+}
+
+TEST_F(Runs, AVisitThatCommitsLeavesTheRunAsItIs) {
+  const uint64_t run = save();
+  EXPECT_EQ(admit(start({1, 2, 3}, kOther, Start::visit)), run);
+  save();
+  end_job(record_, std::nullopt);
+  EXPECT_TRUE(must_wait(start({1, 2, 3}, kOurs)));
+  EXPECT_EQ(admit(start({1, 2, 3}, kOurs, Start::resume)), run);
+}
+
+TEST_F(Runs, AnotherCommandResumesOnlyIfThatIsAskedFor) {
+  const uint64_t run = save();
+  EXPECT_THAT(why_not_resumable(record_, settings_of(start({1}, kOther, Start::resume)[0])),
+              HasSubstr("`command 7`"));
+  EXPECT_EQ(admit(start({1, 2}, kOther, Start::resume_changed)), run);
+  EXPECT_FALSE(may_join_now({first_[2]}));
+  save();
+  EXPECT_TRUE(is_retired(record_, first_[2].launch()));
+  EXPECT_TRUE(must_wait(start({1, 2}, kOther)));
+}
+
+TEST_F(Runs, AStartThatSavedNothingIsResumedFromItsFirstPhase) {
+  const uint64_t run = save();
+  end_job(record_, std::nullopt);
+  for (const uint64_t command : {kOurs, kOther}) admit(start({1, 2, 3}, command));
+  for (const uint64_t command : {kOurs, kOther}) {
+    EXPECT_NE(admit(start({1, 2, 3}, command, Start::resume)), run);
+  }
+}
+
+TEST_F(Runs, AJobTakesInOnlyItsOwnCommand) {
+  save();
+  EXPECT_TRUE(may_join_now(start({4}, kOurs)));
+  EXPECT_TRUE(may_join_now(start({4}, kOurs, Start::resume)));
+  EXPECT_FALSE(may_join_now(start({4}, kOurs, Start::over)));
+  Hosts hosts = first_;
+  hosts.push_back(start({4}, kOther)[0]);
+  admit(hosts);
+  EXPECT_EQ(record_.members_size(), 3);
+}
+
+TEST_F(Runs, AHostMayWrapTheCommandButNotChangeItsWrapper) {
+  const auto wrapped = [&](int host, uint64_t wrapper) {
+    Hosts hosts = start({host}, wrapper);
+    hosts[0].mutable_purpose()->mutable_command()->add_unwrapped(kOther);
+    return hosts;
+  };
+  const Hosts first = wrapped(1, 101);
+  admit(first);
+  EXPECT_FALSE(may_join_now(wrapped(2, 102)));
+  admit({first[0], start({3}, kOther)[0]});
+  EXPECT_EQ(record_.members_size(), 2);
+  EXPECT_TRUE(may_join_now(wrapped(2, 102)));
+}
+
+TEST_F(Runs, ADisplacedJobMayComeBackUntilTheOtherCommits) {
+  const uint64_t run = save();
+  const Hosts strays = start({1, 2}, kOther);
+  admit(strays);
+  ASSERT_TRUE(is_displaced(record_, first_[2].launch()));
+  wire::LedgerRecord committed = record_;
+  commit(committed, 0);
+  EXPECT_TRUE(is_retired(committed, first_[2].launch()));
+
+  take_back(record_);
+  EXPECT_EQ(admit({first_[2], strays[0]}), run);
+  EXPECT_EQ(record_.members_size(), 1);
+  EXPECT_TRUE(is_retired(record_, strays[0].launch()));
+}
+
+TEST_F(Runs, OnlyLateHostsThatAreAlikeKeepARunBeforeItsFirstCommit) {
+  const uint64_t run = record_.run();
+  const wire::LedgerRecord before = record_;
+  const auto keeps_run = [&](const Hosts& hosts) {
+    record_ = before;
+    const bool is_kept = admit(hosts) == run;
+    save();
+    EXPECT_NE(is_retired(record_, first_[0].launch()), is_kept);
+    return is_kept;
+  };
+  for (const Start how : {Start::plain, Start::resume}) {
+    EXPECT_TRUE(keeps_run(start({4, 5}, kOurs, how)));
+    EXPECT_FALSE(keeps_run(start({3, 4}, kOurs, how))) << "the command was run again";
+    EXPECT_FALSE(keeps_run(start({4, 5}, kOurs, how, /*inputs=*/1)));
+    EXPECT_FALSE(keeps_run(start({4, 5}, kOther, how)));
+  }
+}
+
+TEST_F(Runs, TheRunOfAnOlderVersionIsResumedByAnyCommand) {
+  const uint64_t run = save();
+  record_.clear_saved_run();
+  record_.clear_purpose();
+  record_ = parse_ledger_record(serialize(record_));
+  EXPECT_EQ(admit(start({1, 2, 3}, kOther, Start::resume)), run);
+}
+
+}  // namespace
+}  // namespace epocharray

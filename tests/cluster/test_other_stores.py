@@ -42,7 +42,7 @@ def test_the_old_disk_of_the_only_voter_undoes_nothing(make_hosts, folder, witne
         assert advice_of(third[0]) and "record later commits" in third[0].cause
     hosts.crash(0, 1, 2)
     assert third[0].stdout == third[2].stdout == ""
-    passes(launch(hosts, [0, 1, 2], REBUILD, expect=2))
+    passes(launch(hosts, [0, 1, 2], REBUILD, "--start-over", expect=2))
 
 
 def test_the_only_voter_starts_after_a_reboot_once_the_other_host_answers(make_hosts):
@@ -96,7 +96,7 @@ def test_a_host_with_a_copy_of_the_store_keeps_out_of_the_ledger(make_hosts, fol
     are_refused(launch(hosts, [0, 1, 2], only=[2]), "copies that have gone different ways")
     hosts.crash(0, 1)
     swap(2)
-    passes(launch(hosts, [0, 1, 2], expect=2))
+    passes(launch(hosts, [0, 1, 2], "--start-over", expect=2))
 
 
 def test_a_job_does_not_join_another_that_has_one_of_its_hosts(make_hosts, start, folder):

@@ -62,6 +62,7 @@ struct Settings {
   /// unless a job has succeeded here since. Otherwise 0.
   uint64_t launch_to_resume = 0;
   /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.
+  /// If not, an epoch that changes no block also commits when there is no room for those copies.
   bool leaves_two_copies = true;
   /// For --rebuild-ledger: the epoch to go on from, although a damaged disk tells of a later one.
   /// Only the launcher uses it.

@@ -69,6 +69,19 @@ CommitPlan::CommitPlan(const Metadata& metadata, const Layout& layout, const wir
   }
 }
 
+bool has_edit(const wire::Step& step, wire::Edit::Kind kind) {
+  return std::ranges::count(step.edits(), kind, &wire::Edit::kind) > 0;
+}
+
+std::vector<ExtentId> dropped_among(std::vector<ExtentId> extents, const wire::Step& step) {
+  std::set<ArrayId> dropped;
+  for (const wire::Edit& edit : step.edits()) {
+    if (edit.kind() == wire::Edit::DROP) dropped.insert(ArrayId{edit.array().id()});
+  }
+  std::erase_if(extents, [&](ExtentId extent) { return !dropped.contains(array_of(extent)); });
+  return extents;
+}
+
 uint64_t invalidate(Cache& cache, const wire::Changes& changes, uint32_t block_bytes,
                     const std::function<bool(BlockId)>& is_current) {
   uint64_t count = 0;

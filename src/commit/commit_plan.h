@@ -28,6 +28,10 @@ struct CommitPlan {
   uint64_t map_digest = 0;
 };
 
+bool has_edit(const wire::Step& step, wire::Edit::Kind kind);
+/// Those of `extents` that are in arrays which the step drops.
+std::vector<ExtentId> dropped_among(std::vector<ExtentId> extents, const wire::Step& step);
+
 /// Drops from the cache the blocks that the commit changes, except those for which `is_current` is
 /// true. Returns how many it dropped.
 uint64_t invalidate(Cache& cache, const wire::Changes& changes, uint32_t block_bytes,

@@ -15,6 +15,7 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       down_replicas_(down_replicas),
       sync_observer_(sync_observer),
       run_(run_after_commit(ledger.record())),
+      may_skip_repairs_(!context.settings.leaves_two_copies),
       commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
 
 Task<> SyncSteps::finish_repairs(Repairs& repairs) {
@@ -24,7 +25,8 @@ Task<> SyncSteps::finish_repairs(Repairs& repairs) {
   co_await durable_state_.store().confirm_copies();
 }
 
-Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution, Reads reads) {
+Task<wire::Changes> SyncSteps::drain(Attempt& attempt, const Layout& layout, Repairs& repairs,
+                                     wire::Outcome contribution, Reads reads) {
   attempt.work().close();
   if (contribution.step().kind() != wire::Step::LEAVE) {
     co_await wait_if_curable(attempt.accumulations().apply());
@@ -43,6 +45,10 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
     mine.set_loops_digest(attempt.work().digest());
     contribution.mutable_step()->mutable_edits()->Assign(attempt.edits().begin(),
                                                          attempt.edits().end());
+    if (may_skip_repairs_ && repairs.repairer) {
+      const bool is_short = co_await lacks_room(layout, repairs, contribution.step());
+      mine.set_skips_repairs(is_short);
+    }
   }
   check_size(contribution);  // It may be too large even to send.
   *mine.mutable_outcome() = std::move(contribution);
@@ -57,7 +63,18 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
   co_return co_await all;
 }
 
+Task<bool> SyncSteps::lacks_room(const Layout& layout, Repairs& repairs, const wire::Step& step) {
+  wire::Delta edits;
+  *edits.mutable_outcome()->mutable_step() = step;
+  CommitPlan plan(durable_state_.metadata(), layout, edits, peers_.self(), {});
+  return repairs.repairer->lacks_room(std::move(plan.leaving));
+}
+
 Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
+  if (!changes.blocks().empty() || !changes.moves().empty() ||
+      has_edit(changes.outcome().step(), wire::Edit::SHRINK)) {
+    changes.clear_skips_repairs();
+  }
   finish(*changes.mutable_outcome());
   check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_.id()));
   if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
@@ -72,22 +89,20 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
     *delta.mutable_changed_run() = run_;
   }
   *delta.mutable_outcome() = changes.outcome();
-  delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));
-  CommitPlan plan(durable_state_.metadata(), layout, delta, peers_.self(), repairs.strays);
+  // Without the repairs the map stays as it is, and every disk keeps the copies that it has.
+  std::vector<ExtentId> strays = repairs.strays;
+  if (changes.skips_repairs()) {
+    strays = dropped_among(std::move(strays), changes.outcome().step());
+  } else {
+    delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));
+  }
+  CommitPlan plan(durable_state_.metadata(), layout, delta, peers_.self(), strays);
 
   co_await attempt.close_claims();
-  co_await wait_if_curable(finish_blocks(attempt.merger(), repairs, plan, layout, delta));
+  co_await wait_if_curable(finish_blocks(attempt.merger(), plan, layout, delta));
+  if (!changes.skips_repairs()) co_await wait_if_curable(add_repairs(plan, layout, repairs));
 
   const Store& store = durable_state_.store();
-  std::vector<ExtentId> completed;
-  if (repairs.repairer) completed = repairs.repairer->gained();
-  // Every copy that the recovery gave this worker is rebuilt, or it would be committed as zeros.
-  layout.amendments().scan([&](ExtentId extent, Placement placement) {
-    EA_CHECK(!placement.includes(peers_.self()) || store.holds(extent) ||
-             std::ranges::binary_search(plan.leaving, extent) ||
-             std::ranges::binary_search(completed, extent));
-  });
-  plan.arriving.insert(plan.arriving.end(), completed.begin(), completed.end());
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
   std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });
   const Stamp commit{peers_.stamp().generation, next(peers_.stamp().epoch)};
@@ -96,13 +111,26 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   co_return plan.map_digest;
 }
 
-Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan,
-                                const Layout& layout, const wire::Delta& delta) {
+Task<> SyncSteps::finish_blocks(Merger& merger, const CommitPlan& plan, const Layout& layout,
+                                const wire::Delta& delta) {
   co_await merger.finish();
   co_await restore_damaged_blocks(merger, plan, layout, delta);
   for (const Cut cut : plan.cuts) co_await merger.truncate(cut.block, cut.offset);
-  if (!repairs.repairer) co_return;
-  co_await repairs.repairer->finish(plan.leaving, Repairer::Staged::are_committed);
+}
+
+Task<> SyncSteps::add_repairs(CommitPlan& plan, const Layout& layout, Repairs& repairs) {
+  std::vector<ExtentId> completed;
+  if (repairs.repairer) {
+    co_await repairs.repairer->finish(plan.leaving, Repairer::Staged::are_committed);
+    completed = repairs.repairer->gained();
+  }
+  // Every copy that the recovery gave this worker is rebuilt, or it would be committed as zeros.
+  layout.amendments().scan([&](ExtentId extent, Placement placement) {
+    EA_CHECK(!placement.includes(peers_.self()) || durable_state_.store().holds(extent) ||
+             std::ranges::binary_search(plan.leaving, extent) ||
+             std::ranges::binary_search(completed, extent));
+  });
+  plan.arriving.insert(plan.arriving.end(), completed.begin(), completed.end());
 }
 
 /// Runs `step`. If it needs a block whose only sound copy is on an absent worker, this waits for

@@ -56,7 +56,8 @@ class SyncSteps {
   Task<> finish_repairs(Repairs& repairs);
   /// Returns what all workers have changed, once all their writes have reached both replicas.
   /// If the step is LEAVE, the job has then ended, and nothing follows.
-  Task<wire::Changes> drain(Attempt& attempt, wire::Outcome contribution, Reads reads);
+  Task<wire::Changes> drain(Attempt& attempt, const Layout& layout, Repairs& repairs,
+                            wire::Outcome contribution, Reads reads);
   /// Returns the new map's digest, once the disk durably holds all that this map gives the worker.
   Task<uint64_t> prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,
                          const wire::Changes& changes);
@@ -65,10 +66,12 @@ class SyncSteps {
   bool awaits_stale_leases() const { return commit_point_.awaits_stale_leases(); }
 
  private:
+  Task<bool> lacks_room(const Layout& layout, Repairs& repairs, const wire::Step& step);
   Task<> decide_on_changes(wire::Changes& changes);
   Task<> wait_if_curable(Task<> step);
-  Task<> finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan,
-                       const Layout& layout, const wire::Delta& delta);
+  Task<> finish_blocks(Merger& merger, const CommitPlan& plan, const Layout& layout,
+                       const wire::Delta& delta);
+  Task<> add_repairs(CommitPlan& plan, const Layout& layout, Repairs& repairs);
   Task<> restore_damaged_blocks(Merger& merger, const CommitPlan& plan, const Layout& layout,
                                 const wire::Delta& delta);
 
@@ -78,6 +81,9 @@ class SyncSteps {
   DownReplicas& down_replicas_;
   SyncObserver& sync_observer_;
   const wire::Run run_;
+  /// Whether an epoch that changes no block may commit if there is no room for the repairs. Without
+  /// that, an array could not be dropped to make the room.
+  const bool may_skip_repairs_;
   CommitPoint commit_point_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <future>
+#include <set>
 
 #include "base/run_list.h"
 #include "epocharray/errors.hpp"
@@ -152,7 +153,21 @@ void read_to_heal(Job& job, const Catalogue& catalogue, std::string_view blocks)
 
 }  // namespace
 
-Findings findings_of(const LastCommit& commit, const std::vector<DiskAudit>& audits) {
+Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits) {
+  // The map still names the workers of a lost machine if there was no room for their copies.
+  std::set<WorkerId> audited{WorkerId::none};
+  for (const DiskAudit& audit : audits) audited.insert(audit.worker);
+  std::map<WorkerId, RunWriter> absent;
+  commit.metadata.map().for_each([&](ExtentId extent, Placement placement) {
+    for (const WorkerId worker : {placement.owner, placement.backup}) {
+      if (!audited.contains(worker)) absent[worker].add(raw(extent));
+    }
+  });
+  for (auto& [worker, extents] : absent) {
+    audits.push_back({.worker = worker,
+                      .trouble = "it is not in the job, and the others have no room for them",
+                      .missing_extents = extents.finish()});
+  }
   return Comparison(commit, audits).findings();
 }
 

@@ -16,7 +16,7 @@ namespace epocharray {
 using Findings = nlohmann::ordered_json;
 
 /// `audits` must include that of every worker that holds an extent.
-Findings findings_of(const LastCommit& commit, const std::vector<DiskAudit>& audits);
+Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits);
 
 /// The findings as text for people.
 std::string format_findings(const Findings& findings);

@@ -154,6 +154,14 @@ Task<> Repairer::wait() const {
   while (running_) co_await finished_.wait();
 }
 
+Task<bool> Repairer::lacks_room(std::vector<ExtentId> unwanted) {
+  unwanted_ = std::move(unwanted);
+  co_await wait();
+  co_return std::ranges::any_of(failures_, [this](const auto& failure) {
+    return is_wanted(failure.first) && cause_of(failure.second).kind == ErrorKind::out_of_disk;
+  });
+}
+
 Task<> Repairer::finish(std::vector<ExtentId> unwanted, Staged staged) {
   unwanted_ = std::move(unwanted);
   co_await wait();

@@ -28,6 +28,8 @@ class Repairer {
   /// After `finish`: the extents that only staged blocks complete, ascending. The prepare gains
   /// them.
   const std::vector<ExtentId>& gained() const { return gained_; }
+  /// Waits as `finish` does, but only says whether a copy was refused for lack of room.
+  Task<bool> lacks_room(std::vector<ExtentId> unwanted);
   Task<> wait() const;
   bool is_running() const { return running_; }
   /// Whether a copy is still missing, be it because the repair is under way or has failed.

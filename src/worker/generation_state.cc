@@ -242,7 +242,8 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
     if (is_repairing()) context_.log(LogLevel::info, "rebuilding lost copies before the job ends");
     co_await steps_.finish_repairs(repairs_);
   }
-  drained_ = co_await steps_.drain(*attempt_, std::move(contribution), reads_in_sync_);
+  drained_ =
+      co_await steps_.drain(*attempt_, *layout_, repairs_, std::move(contribution), reads_in_sync_);
   end_step(Counter::sync_drain_us);
   const wire::Changes& changes = *drained_;
   if (changes.outcome().step().kind() == wire::Step::LEAVE) {
@@ -253,11 +254,18 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   end_step(Counter::sync_prepare_us);
   co_await steps_.commit(map_digest);
   end_step(Counter::sync_commit_us);
+  // The layout then stays in use. If it names extents that are gone, a view change must renew it.
+  const bool is_layout_stale =
+      changes.skips_repairs() && has_edit(changes.outcome().step(), wire::Edit::DROP);
   apply_commit(changes, map_digest);
   drained_.reset();
   co_await confirmation_.confirm();
   end_step(Counter::sync_confirm_us);
   durable_state_.note_confirmed();
+  if (is_layout_stale) {
+    co_return abort(
+        {ErrorKind::epoch_aborted, "arrays were dropped, which makes room for repairs"});
+  }
   is_syncing_ = false;
   observer_.changed();
 }
@@ -270,11 +278,18 @@ void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_di
   attempt_.reset();
   part_policy_.forget(changes.blocks());
   sharing_.close();
-  repairs_.repairer.reset();
-  repairs_.strays.clear();
+  if (!changes.skips_repairs()) {
+    repairs_.repairer.reset();
+    repairs_.strays.clear();
+    layout_->forget_amendments();
+  } else if (!rounds_.parent() && !std::exchange(has_warned_of_one_copy_, true)) {
+    context_.log(
+        LogLevel::warning,
+        "there is no room to rebuild lost copies, so some blocks may be on one machine only. "
+        "The next job rebuilds them, once arrays have been dropped or room has been made");
+  }
   durable_state_.commit();
   EA_CHECK(durable_state_.metadata().map().digest() == map_digest);
-  layout_->forget_amendments();
   peers_.enter_next_epoch();
   begin_attempt();
 }

@@ -102,6 +102,7 @@ class GenerationState {
   std::string obstacle_;
   int copies_when_blocked_ = 0;
   bool is_syncing_ = false;
+  bool has_warned_of_one_copy_ = false;
   Reads reads_in_sync_ = Reads::stop;
   bool job_ended_ = false;
   Fetcher::PeerStats fetch_peer_stats_{FetchTimes(roster_)};

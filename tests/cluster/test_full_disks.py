@@ -12,7 +12,7 @@ MIB = 1 << 20
 FILE_SYSTEMS = ["ext4", "xfs"]
 FORMAT = {"ext4": ["mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=16"], "xfs": ["mkfs.xfs", "-q"]}
 OPTIONS = ["--cache", "32MiB", "--unavailable-timeout", 30]
-FEW_POINTS, TOO_MANY_POINTS = 200_000, 20_000_000
+FEW_POINTS, SOME_POINTS, TOO_MANY_POINTS = 200_000, 500_000, 20_000_000
 
 
 @pytest.fixture
@@ -75,8 +75,9 @@ class SeveralHosts:
         self._hosts, self.disks = hosts, disks
 
     def run(self, *command, options=()):
-        jobs = [self._hosts.launch(host, *OPTIONS, *options, "--", EPOCHARRAY, *command)
-                for host in range(len(self.disks))]
+        among = range(len(self.disks))
+        jobs = list(self._hosts.launch_all(*OPTIONS, *options, "--", EPOCHARRAY, *command,
+                                           among=among).values())
         for job in jobs:
             job.wait()
         return jobs
@@ -104,7 +105,7 @@ def succeeds(jobs):
 def check_out_of_disk(jobs):
     for job in jobs:
         assert job.wait() != 0 and "out of disk" in job.cause
-        assert "--rebuild-ledger" not in job.stderr
+        assert "--rebuild-ledger" not in job.cause
 
 
 def check_store_can_be_managed(cluster, folder):
@@ -145,3 +146,49 @@ def test_a_ledger_without_any_room_is_not_taken_for_lost(mount, start, folder):
         reserve.unlink()
     fill(cluster.disks[0])
     check_out_of_disk([start("drop", "kept", "--dir", folder / "disk/store", "--unavailable-timeout", 1)])
+
+
+def check_room_can_be_made_after_a_loss(cluster, folder, options=()):
+    """The disks that are left have room for two copies of 'kept', but not beside 'scratch'."""
+    def run(*command):
+        return cluster.run(*command, options=options)
+
+    check_out_of_disk(run(*generate("more", 1000)))
+    assert "scratch" in succeeds(run("ls"))
+    export = run("export", "kept", folder / "kept.npy")
+    succeeds(export)
+    assert any("one machine only" in job.stderr for job in export)
+    assert (np.load(folder / "kept.npy")["id"] == np.arange(SOME_POINTS)).all()
+    verify = run("verify", "--json")
+    findings = next(job for job in verify if job.stdout).result()
+    assert not findings["ok"] and findings["missing_extent_copies"] > 0
+    assert findings["blocks_without_a_sound_copy"] == 0
+
+    succeeds(run("drop", "scratch"))
+    succeeds(run(*generate("more", 1000)))
+    assert "intact on two machines" in succeeds(run("verify"))
+    succeeds(run("export", "kept", folder / "again.npy"))
+    assert (np.load(folder / "again.npy") == np.load(folder / "kept.npy")).all()
+
+
+def lose_a_host(hosts, disks):
+    cluster = SeveralHosts(hosts, disks)
+    succeeds(cluster.run(*generate("kept", SOME_POINTS)))
+    succeeds(cluster.run(*generate("scratch", 3 * SOME_POINTS)))
+    return SeveralHosts(hosts, disks[:-1])
+
+
+@pytest.mark.parametrize("file_system", FILE_SYSTEMS)
+def test_drop_makes_room_on_full_disks_for_a_lost_hosts_copies(mount, make_hosts, folder, file_system):
+    hosts = make_hosts(3)
+    cluster = lose_a_host(hosts, [mount(file_system, hosts.folder(host)) for host in range(3)])
+    for disk in cluster.disks:
+        fill(disk, leaving=14 * MIB)
+    check_room_can_be_made_after_a_loss(cluster, folder)
+
+
+def test_drop_makes_room_in_full_quotas_for_a_lost_hosts_copies(make_hosts, folder):
+    hosts = make_hosts(3)
+    cluster = lose_a_host(hosts, [hosts.folder(host) for host in range(3)])
+    quota_bytes = max(map(blocks_bytes, cluster.disks)) + 2 * MIB
+    check_room_can_be_made_after_a_loss(cluster, folder, ["--disk", quota_bytes])

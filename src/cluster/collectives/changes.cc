@@ -88,6 +88,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   outcome.set_setup_edits(std::min(outcome.setup_edits(), other.outcome().setup_edits()));
   check_size(outcome);
   into.set_writer(std::max(into.writer(), other.writer()));
+  if (other.skips_repairs()) into.set_skips_repairs(true);
   if (other.has_poll()) combine(*into.mutable_poll(), other.poll());
   if (!other.blocks().empty()) into.set_blocks(merge_runs(into.blocks(), other.blocks()));
   if (!other.moves().empty()) into.set_moves(merge_runs(into.moves(), other.moves()));

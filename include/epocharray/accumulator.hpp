@@ -77,7 +77,8 @@ class Accumulating : public Reductions {
   /// Collective, and a barrier. For the rest of this epoch every worker may add to any record of
   /// the array, while plain writes, `discard`, `resize` and `drop` of the array throw UsageError.
   /// Each array that accumulates takes an eighth of the cache, up to 64 MiB, and 4 MiB outside the
-  /// cache.
+  /// cache. Until the sync its updates take disk space too, however many there are: up to about
+  /// three times the records in the blocks that they touch, with 8 more bytes for each record.
   ///
   /// If any worker has written, discarded or resized the array in this epoch, the call throws
   /// UsageError on every worker, and the epoch goes on. If the workers name different arrays or

@@ -189,6 +189,10 @@ def test_exit_with_the_job_alive_gives_the_programs_own_code(make_store, code, i
 
 
 @pytest.mark.sanitize
+def test_the_disk_that_updates_take_does_not_grow_with_their_number(make_store):
+    make_store(cache=16 * MIB).passes("Driven.ManyUpdatesOfFewRecords", "--disk", 6 * MIB)
+
+
 @pytest.mark.parametrize("name", ["Driven.OutOfDisk", "Driven.OutOfDiskInAPhase"])
 def test_a_full_quota_loses_nothing_and_can_be_emptied(make_store, name):
     store = make_store()

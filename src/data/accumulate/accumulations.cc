@@ -129,8 +129,11 @@ Task<> Accumulations::receive(Incoming call) {
     index += step;
     if (index >= end_of_block) {
       const BlockId block = array.shape.block_of(index);
-      array.touched[extent_of(block)] |= mask_of(block);
-      end_of_block = array.shape.records_of(block).end;
+      const Range records = array.shape.records_of(block);
+      BlockMask& touched = array.touched[extent_of(block)];
+      if ((touched & mask_of(block)) == 0) array.log->expect(records.size());
+      touched |= mask_of(block);
+      end_of_block = records.end;
     }
     if (array.log->is_full()) co_await array.log->make_room();
     array.log->add(index, value);

@@ -124,14 +124,15 @@ class UpdateLog::Appender {
       std::memcpy(block_.data() + used, rest.data(), count);
       rest = rest.subspan(count);
       run_.bytes += count;
+      log_.spilled_bytes_ += count;
       if (used + count == block_.size()) start_write();
     }
   }
 
-  Task<> finish() {
+  Task<Run> finish() {
     if (block_) start_write();
     co_await writes_.wait();
-    log_.runs_.push_back(std::move(run_));
+    co_return std::move(run_);
   }
 
  private:
@@ -225,6 +226,8 @@ class UpdateLog::Merge {
       const size_t bytes = std::min<uint64_t>(run.bytes, log_.block_bytes_);
       source.window.append_bytes(source.next_block.span().first(bytes));
       run.bytes -= bytes;
+      log_.merged_bytes_ += bytes;
+      log_.merge_advanced_.notify_all();
       start_reading_ahead(source);
     }
   }
@@ -250,7 +253,8 @@ UpdateLog::UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Com
       fan_in_(std::clamp<size_t>(memory_bytes / block_bytes / 2, 2, kMaxFanIn)),
       write_buffers_(context.loop, fan_in_, block_bytes),
       buffer_(combiner, memory_bytes),
-      changed_(context.loop) {}
+      changed_(context.loop),
+      merge_advanced_(context.loop) {}
 
 UpdateLog::~UpdateLog() = default;
 
@@ -263,19 +267,34 @@ Task<> UpdateLog::make_room() {
 
 Task<> UpdateLog::spill(Updates updates) {
   is_spilling_ = true;
-  Appender run(*this, 0);
-  co_await run.append(updates);
-  co_await run.finish();
+  // A merge can take seconds, and the workers that send updates must not wait for all of it. It is
+  // enough that it goes twice as fast as they do.
+  const uint64_t due_bytes = merged_bytes_ + 2 * updates.bytes().size();
+  while (is_merging_ && takes_too_much_disk() && merged_bytes_ < due_bytes) {
+    co_await merge_advanced_.wait();
+  }
+  Appender appender(*this, 0);
+  co_await appender.append(updates);
+  Run run = co_await appender.finish();
+  runs_.push_back(std::move(run));
   is_spilling_ = false;
   changed_.notify_all();
-  // A merge can take seconds, and the workers that send updates must not wait for it.
   if (!is_merging_) scope_.spawn(merge_in_background());
 }
 
 Task<> UpdateLog::merge_in_background() {
   is_merging_ = true;
-  while (const std::optional<int> level = crowded_level()) co_await merge_runs(*level);
+  for (;;) {
+    if (runs_.size() > 1 && takes_too_much_disk()) {
+      co_await merge_all();
+    } else if (const std::optional<int> level = crowded_level()) {
+      co_await merge_some(runs_, *level);
+    } else {
+      break;
+    }
+  }
   is_merging_ = false;
+  merge_advanced_.notify_all();
   changed_.notify_all();
 }
 
@@ -289,29 +308,38 @@ std::optional<int> UpdateLog::crowded_level() const {
   return lowest;
 }
 
-/// Replaces `fan_in_` runs by one. It takes those of the lowest levels from `lowest_level` up.
-Task<> UpdateLog::merge_runs(int lowest_level) {
-  std::ranges::stable_sort(runs_, {}, &Run::level);
-  const auto first = std::ranges::lower_bound(runs_, lowest_level, {}, &Run::level);
-  const auto last = first + static_cast<ptrdiff_t>(fan_in_);
-  std::vector<Run> inputs(std::make_move_iterator(first), std::make_move_iterator(last));
-  runs_.erase(first, last);
+/// Runs that are spilled meanwhile are left for the next time.
+Task<> UpdateLog::merge_all() {
+  std::vector<Run> runs = std::exchange(runs_, {});
+  while (runs.size() > 1) co_await merge_some(runs, 0);
+  runs_.push_back(std::move(runs.front()));
+}
 
-  Appender run(*this, inputs.back().level + 1);
+/// Replaces up to `fan_in_` runs by one. It takes those of the lowest levels from `lowest_level`
+/// up.
+Task<> UpdateLog::merge_some(std::vector<Run>& runs, int lowest_level) {
+  std::ranges::stable_sort(runs, {}, &Run::level);
+  const auto first = std::ranges::lower_bound(runs, lowest_level, {}, &Run::level);
+  const auto last = first + std::min(static_cast<ptrdiff_t>(fan_in_), runs.end() - first);
+  std::vector<Run> inputs(std::make_move_iterator(first), std::make_move_iterator(last));
+  runs.erase(first, last);
+
+  Appender appender(*this, inputs.back().level + 1);
   Merge merge(*this, std::move(inputs), Updates(combiner_.record_bytes()));
   co_await merge.start();
   for (;;) {
     const Updates updates = co_await merge.read();
     if (updates.empty()) break;
-    co_await run.append(updates);
+    co_await appender.append(updates);
   }
-  co_await run.finish();
+  Run run = co_await appender.finish();
+  runs.push_back(std::move(run));
   context_.counters.add(Counter::update_merges);
 }
 
 Task<> UpdateLog::start_reading() {
   while (is_spilling_ || is_merging_) co_await changed_.wait();
-  while (runs_.size() > fan_in_) co_await merge_runs(0);
+  while (runs_.size() > fan_in_) co_await merge_some(runs_, 0);
   reader_ = std::make_unique<Merge>(*this, std::exchange(runs_, {}), buffer_.take());
   co_await reader_->start();
 }

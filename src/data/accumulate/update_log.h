@@ -91,7 +91,9 @@ class UpdateBuffer {
 
 /// An external merge sort that combines equal indices at every step. What does not fit into memory
 /// goes to the disk as sorted *runs*, which are merged in the background. The cost of an update
-/// therefore does not depend on the order in which they come. It lives for one epoch, on the loop.
+/// therefore does not depend on the order in which they come. Runs repeat each other's indices, so
+/// all are merged once they take twice what a single run could. It lives for one epoch, on the
+/// loop.
 class UpdateLog {
  public:
   /// It needs three times `memory_bytes`: to collect updates, to write runs, and to read them.
@@ -99,6 +101,10 @@ class UpdateLog {
             uint32_t block_bytes, size_t memory_bytes);
   ~UpdateLog();
 
+  /// Says that so many more records may get updates.
+  void expect(uint64_t records) {
+    longest_run_bytes_ += records * (sizeof(uint64_t) + combiner_.record_bytes());
+  }
   bool is_full() const { return buffer_.is_full(); }
   /// The log must not be full.
   void add(uint64_t index, const std::byte* value) { buffer_.add(index, value); }
@@ -120,7 +126,11 @@ class UpdateLog {
   Task<> spill(Updates updates);
   Task<> merge_in_background();
   std::optional<int> crowded_level() const;
-  Task<> merge_runs(int lowest_level);
+  bool takes_too_much_disk() const {
+    return spilled_bytes_ > merged_bytes_ + 2 * longest_run_bytes_;
+  }
+  Task<> merge_some(std::vector<Run>& runs, int lowest_level);
+  Task<> merge_all();
   Task<> start_reading();
 
   Context& context_;
@@ -132,9 +142,14 @@ class UpdateLog {
   BufferPool write_buffers_;  // At least two, since a spill and a merge each hold one.
   UpdateBuffer buffer_;
   std::vector<Run> runs_;
+  uint64_t longest_run_bytes_ = 0;
+  /// How much has been written to runs so far, and how much of that a merge has read and freed.
+  uint64_t spilled_bytes_ = 0;
+  uint64_t merged_bytes_ = 0;
   bool is_spilling_ = false;
   bool is_merging_ = false;
   Signal changed_;
+  Signal merge_advanced_;
   std::unique_ptr<Merge> reader_;
 };
 

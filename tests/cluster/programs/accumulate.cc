@@ -52,6 +52,24 @@ TEST(Accumulate, IntegerSumsAreExactFarBeyondTheMemoryForThem) {
   EXPECT_GT(counts.integer("update_merges"), 0);
 }
 
+/// For a quota of a few times the array, and a cache with which many runs could pile up.
+TEST(Driven, ManyUpdatesOfFewRecords) {
+  Job job = Job::join();
+  const Words array = array_of_extents(job, "counts", 16);
+  const uint64_t per_item = 200'000;
+  job.phase("add", [&](Phase& phase) {
+    const Accumulator<uint64_t> counts = phase.accumulate(array, sum);
+    phase.for_each(kItems, [&](uint64_t item) {
+      for (const uint64_t index : indices_of(item, per_item, array.size())) counts.add(index, 1);
+    });
+  });
+  job.phase("check", [&](Phase&) {
+    std::vector<uint64_t> counts(array.size());
+    array.get(0, counts);
+    EXPECT_EQ(std::reduce(counts.begin(), counts.end()), kItems * per_item);
+  });
+}
+
 TEST(Accumulate, RecordsOfSeveralNumbersAndMinimaAndMaxima) {
   using Vector = std::array<float, 3>;
   Job job = Job::join();

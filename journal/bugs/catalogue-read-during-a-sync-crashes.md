@@ -8,6 +8,7 @@ died of SIGSEGV within seconds.
 **Fix.** The catalogue and the list of handles are read and changed only on the worker's loop, and callers get copies. The ranks
 have a mutex.
 
-**Test.** `test_another_thread_may_look_at_the_catalogue_during_syncs` in tests/python/test_setup.py.
+**Test.** `test_another_thread_may_look_at_the_catalogue_during_syncs` in tests/python/test_setup.py, and
+`Phases.AnotherThreadMayLookAtTheJobMeanwhile` under ThreadSanitizer.
 
 **Cost.** A look at the catalogue takes the loop's lock, and `rank` a mutex.

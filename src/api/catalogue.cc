@@ -249,7 +249,7 @@ void detail::Client::save_edits_at_end() {
       const wire::Changes all = runtime_.in_attempt<wire::Changes>(
           monitoring::Use::sync, [&](Attempt& attempt) { return attempt.barrier(mine); });
       if (all.poll().has_work()) return;
-      commit_own_epoch();
+      commit_own_epoch(Reads::go_on);  // A program may leave with read checkouts held.
     } catch (const Error& error) {
       if (!Cause{error.kind()}.worth_retrying()) throw;
       roll_back_or_retire();

@@ -286,18 +286,18 @@ void Client::retry_between_phases(const std::function<void()>& action) {
 // ---- Programs that call sync and recover themselves
 
 Results Client::sync() {
-  Results results = commit_own_epoch();
+  Results results = commit_own_epoch(Reads::stop);
   told_rank_ = 0;  // What the program did with it is committed.
   return results;
 }
 
-Results Client::commit_own_epoch() {
+Results Client::commit_own_epoch(Reads reads) {
   if (rules_.is_in_setup()) begin_change();
   rules_.choose(Style::own_loop, "sync");
   make_setup();
   wire::Outcome mine = contribution_.outcome();
   mine.set_setup_edits(replay_.deferred().size());
-  wire::Outcome outcome = commit(std::move(mine));
+  wire::Outcome outcome = commit(std::move(mine), reads);
   contribution_.clear();
   return results_of(std::move(outcome));
 }

@@ -109,7 +109,7 @@ class Client {
   wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution,
                              Reads reads = Reads::stop);
   wire::Outcome commit(wire::Outcome contribution, Reads reads = Reads::stop);
-  Results commit_own_epoch();
+  Results commit_own_epoch(Reads reads);
   void forget_epoch();
   void roll_back(Worker::RankInfo (*wait)(Runtime&));
   void roll_back_or_retire();

@@ -6,7 +6,7 @@ target_link_libraries(ledger_probe PRIVATE ea_launcher_link ea_ledger)
 set_target_properties(ledger_probe PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
-foreach(preloaded IN ITEMS die_at_fsync failing_reads hold_calls late_errors)
+foreach(preloaded IN ITEMS die_at_fsync failing_reads failing_threads hold_calls late_errors)
   add_library(${preloaded} MODULE ${preloaded}.cc)
   set_target_properties(${preloaded} PROPERTIES
                         LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

@@ -7,6 +7,8 @@ import signal
 
 import pytest
 
+from harness import TEST_PROGRAMS
+
 OFTEN = ("--save-interval", "20ms", "--threads", 2)
 
 
@@ -57,7 +59,8 @@ def test_what_a_loop_keeps_for_a_replay_does_not_grow_with_its_items(make_store)
 
 
 def test_a_thread_that_cannot_start_is_an_error(make_store):
-    make_store().passes("Driven.ALongLoopWhoseThreadsCannotAllStartThrows", "--threads", 2)
+    make_store().passes("Driven.ALongLoopWhoseThreadsCannotAllStartThrows", "--threads", 2,
+                        wrapper=["env", f"LD_PRELOAD={TEST_PROGRAMS / 'libfailing_threads.so'}"])
 
 
 def run_overlapping(make_store, *options):

@@ -1,12 +1,9 @@
 // Job::for_each, which saves its work as it goes.
+#include <dlfcn.h>
 #include <fmt/format.h>
-#include <pthread.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <chrono>
 #include <csignal>
-#include <fstream>
 #include <future>
 #include <thread>
 
@@ -282,20 +279,19 @@ TEST(Driven, ALongLoopKeepsOnlyItsLatestListOfItems) {
   for (const Results& save : saves) EXPECT_THAT(save.names(), testing::IsEmpty());
 }
 
-/// There is room for the stack of one more thread, but not for two.
+/// The loop needs two more threads. See ../failing_threads.cc.
 TEST(Driven, ALongLoopWhoseThreadsCannotAllStartThrows) {
-  constexpr uint64_t kStackBytes = 1 << 30;
   Job job = Job::join();
-  pthread_attr_t attributes;
-  pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kStackBytes);
-  pthread_setattr_default_np(&attributes);
-  uint64_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages;
-  const rlimit limit{pages * getpagesize() + kStackBytes * 3 / 2, RLIM_INFINITY};
-  ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+  const auto limit_threads = reinterpret_cast<void (*)(int)>(dlsym(RTLD_DEFAULT, "limit_threads"));
+  ASSERT_NE(limit_threads, nullptr);
   const auto describe = [] { return Items{100}; };
-  EXPECT_THROW(job.for_each("work", describe, [](Phase&, uint64_t) {}), std::system_error);
+  const auto loop = [&] { job.for_each("work", describe, [](Phase&, uint64_t) {}); };
+  for (const int threads : {0, 1}) {
+    limit_threads(threads);
+    EXPECT_THROW(loop(), std::system_error);
+  }
+  limit_threads(-1);
+  loop();
 }
 
 TEST(LongLoops, AShortOrEmptyOneIsOnePhaseAndSafepointsDoNothingElsewhere) {

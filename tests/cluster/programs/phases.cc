@@ -203,6 +203,24 @@ TEST(Phases, OneWhoseHookThrowsDoesNotCommitThoughItGoesOn) {
   EXPECT_THAT([&] { job.phase("home", without_homes); }, throws<Error>("for_each"));
 }
 
+TEST(Phases, AnotherThreadMayLookAtTheJobMeanwhile) {
+  Job job = Job::join();
+  job.array<uint64_t>("a", 10);
+  const std::jthread looking([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::yield()) {
+      EXPECT_EQ(job.open("a").size(), 10U);
+      EXPECT_NE(job.attribute("step"), "");
+      EXPECT_LE(job.arrays().size(), 2U);
+      EXPECT_LT(job.machine_of(job.rank()), job.machines());
+      EXPECT_LE(job.epoch(), 100U);
+    }
+  });
+  for (int step = 0; step < 10; ++step) {
+    job.phase("step", [&](Phase& phase) { phase.set_attribute("step", std::to_string(step)); });
+    job.array<uint64_t>("b", 1).drop();
+  }
+}
+
 TEST(Phases, ABusyWorkerHearsOfEachThatFailed) {
   Job job = Job::join();
   const auto fail_on_rank_0 = [&](Phase&) {

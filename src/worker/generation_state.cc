@@ -279,6 +279,8 @@ void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_di
   part_policy_.forget(changes.blocks());
   sharing_.close();
   if (!changes.skips_repairs()) {
+    // With two copies, the prepare has shown that every lost block was written again or dropped.
+    if (layout_->copies() > 1) durable_state_.store().clear_suspicion();
     repairs_.repairer.reset();
     repairs_.strays.clear();
     layout_->forget_amendments();

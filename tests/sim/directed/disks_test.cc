@@ -246,6 +246,24 @@ TEST(Disks, ALostBlockCanBeWrittenAgainAfterTheLossOfAMachine) {
   });
 }
 
+// A seed found this. The guard does not look for new damage in a file that is suspect.
+TEST(Disks, AFileIsNoLongerSuspectOnceItsLostBlocksHaveBeenWrittenAgain) {
+  const Body rewrite_later = [](Client& client) -> Task<> {
+    co_await sleep(client.loop(), 1s);
+    co_await rewrite(client);
+  };
+  Script script({.seed = 1, .machines = {1, 1}},
+                {create_and_fill, do_nothing, rewrite_later, computing_for(1s), rewrite, read_all});
+  script.run_to_epoch(2);
+  lose_second_block(script);
+  Node& node = *script.machine(0).nodes[0];
+  script.faults.crash(node, 10ms);
+  node.disk.punch_hole("blocks", 0, 2 * kPageBytes);  // Its labels.
+  script.run_to_epoch(4);
+  EXPECT_FALSE(node.process->worker()->durable_state().store().is_suspect());
+  EXPECT_GT(script.finish()["suspect_disks"], 0);
+}
+
 /// One machine's copies rot while the machine with the other copies of some of them is away.
 void rot_while_a_machine_is_away(Script& script, Duration away) {
   script.run_to_epoch(1);

@@ -13,7 +13,7 @@ import urllib.request
 
 import pytest
 
-from harness import EPOCHARRAY, wait_until
+from harness import EPOCHARRAY, allocated_bytes, wait_until
 from programs import KIB, command_line
 
 HOLDER = r"\[(\S+)\] holding"
@@ -74,7 +74,8 @@ def test_status_names_the_worker_that_a_sync_waits_for(make_store, folder):
     assert held["waiting_for"] == [holder]
     assert [held[key] for key in ("state", "phase", "epoch", "members", "machines", "copies")] == [
         "syncing", "dawdle 2/2", 6, 4, 2, 2]
-    assert 2 * 8 * 32 * 4 * KIB <= held["disk_bytes"] <= store.allocated_bytes() * 1.1
+    in_workers_folders = allocated_bytes(store.path.glob("machine-*/*/*"))
+    assert 2 * 8 * 32 * 4 * KIB <= held["disk_bytes"] <= in_workers_folders * 1.1
     assert f"waiting for {holder} (computing)" in store.command("status").succeeds().stdout
 
     watcher = store.command("status", "--watch", "--json")

@@ -73,7 +73,7 @@ Task<> LedgerAgent::wait_until_ready() {
     const Duration limit =
         kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     std::string why = self_.obstacle;
-    const bool is_one_store = !may_be_a_copy_ && !peers_.is_contested(target().ledger);
+    const bool is_one_store = !hears_a_copy_ && !peers_.is_contested(target().ledger);
     if (expects_store && is_one_store && (!reading_ || age() >= limit))
       why += ". " + options_.rebuild_advice;
     if (age() >= limit && !self_.has_failed) {
@@ -261,8 +261,9 @@ Task<> LedgerAgent::help_ledger_back() {
   std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
   std::ranges::copy(witnesses(), std::back_inserter(asked));
   // What a running job has committed matters only to a host whose member could disturb it.
-  const LedgerEnv::PollOptions options{.with_disks =
-                                           may_be_a_copy_ && self_.binding.member_id != 0};
+  const LedgerEnv::PollOptions options{.with_disks = self_.state == State::waiting &&
+                                                     self_.lineage.epoch != 0 &&
+                                                     self_.binding.member_id != 0};
   const std::vector<LauncherStatus> answers = co_await ask(asked, options);
   if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
     co_return fail(
@@ -294,14 +295,21 @@ Task<> LedgerAgent::help_ledger_back() {
 
 /// The members of two copies of a store have the same ids and different logs, which Raft would mix.
 /// So neither side goes on while it hears the other, and a side that is outnumbered gives up.
+/// Silence clears nobody, but a ledger whose other hosts are all silent can't be used anyway.
 void LedgerAgent::compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked) {
   std::vector<std::string> parted;
+  bool has_compared = !may_be_a_copy_ || is_only_voter(self_);
   for (const LauncherStatus& answer : answers) {
-    const bool shares_ledger = answer.binding.ledger == self_.binding.ledger;
-    if (shares_ledger && have_parted(self_.lineage, answer.lineage)) parted.push_back(answer.host);
+    if (answer.host == self_.host || answer.binding.ledger != self_.binding.ledger) continue;
+    has_compared = true;
+    if (have_parted(self_.lineage, answer.lineage)) parted.push_back(answer.host);
   }
-  if (std::exchange(may_be_a_copy_, !parted.empty()) && parted.empty()) changed_.notify_all();
-  if (parted.empty()) return;
+  hears_a_copy_ = !parted.empty();
+  const bool was_held = std::exchange(may_be_a_copy_, hears_a_copy_ || !has_compared);
+  if (was_held && !may_be_a_copy_) changed_.notify_all();
+  if (!has_compared && !is_held_by_another_store(target().ledger))
+    self_.obstacle = silent_ledger_obstacle(answers);
+  if (!hears_a_copy_) return;
   self_.obstacle = fmt::format(
       "this host's folder is of another store than that on {}: they are copies that have gone "
       "different ways. Put the right folder back. If this one is wrong, you may instead run: {}",

@@ -117,6 +117,7 @@ class LedgerAgent {
   std::set<std::string> hosts_with_blocks_;
   /// Until `compare_lineages` has found no fault, this host keeps away from the ledger.
   bool may_be_a_copy_ = false;
+  bool hears_a_copy_ = false;
   /// Its member is intact, and starts as soon as that is so.
   bool member_is_due_ = false;
   /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.

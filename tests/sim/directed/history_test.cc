@@ -54,20 +54,18 @@ void run_into_epoch(Script& script, uint64_t epoch) {
 void with_a_disk_from_a_copy(const std::function<void(Script&)>& check) {
   const Body wait = computing_for(1s);
   const std::vector<Body> bodies{create_and_fill, wait, wait, wait, wait, read_all};
-  for (const uint64_t epoch : {2, 3, 4}) {
-    with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
-      Script script(scenario, bodies), copy(scenario, bodies);
-      for (Script* each : {&script, &copy}) run_into_epoch(*each, 1);
-      for (int draw = 0; draw < 1000; ++draw) copy.cluster.world.random().bits();  // They part.
-      for (Script* each : {&script, &copy}) each->faults.cut_all_power(1ms);
-      run_into_epoch(script, 3);
-      run_into_epoch(copy, epoch);
-      script.faults.cut_power(script.machine(1), 10ms);
-      script.machine(1).nodes[0]->disk = copy.machine(1).nodes[0]->disk;
-      check(script);
-      return std::map<std::string, uint64_t>();
-    });
-  }
+  with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+    Script script(scenario, bodies), copy(scenario, bodies);
+    for (Script* each : {&script, &copy}) run_into_epoch(*each, 1);
+    for (int draw = 0; draw < 1000; ++draw) copy.cluster.world.random().bits();  // They part.
+    for (Script* each : {&script, &copy}) each->faults.cut_all_power(1ms);
+    run_into_epoch(script, 3);
+    run_into_epoch(copy, 2 + scenario.seed % 3);
+    script.faults.cut_power(script.machine(1), 10ms);
+    script.machine(1).nodes[0]->disk = copy.machine(1).nodes[0]->disk;
+    check(script);
+    return std::map<std::string, uint64_t>();
+  });
 }
 
 TEST(History, ADiskFromACopyOfTheStoreIsRefusedUntouched) {

@@ -27,10 +27,15 @@ class Faults {
     options_.listed = machines_ = hosts_.names();
   }
 
-  LaunchersOutcome run() {
+  LaunchersOutcome run(std::string_view only) {
+    if (!only.empty() && std::ranges::count(kKinds, only, &Kind::name) == 0) {
+      return {.breach = "there is no such fault"};
+    }
     LaunchersOutcome outcome;
     for (int count = 0; count <= kFaultsPerRun && hosts_.breach().empty();) {
       const Kind kind = count == 0 ? random_.pick(kStarts) : random_.pick(kKinds);
+      if (count > 0 && !only.empty() && kind.name != only) continue;
+      if (count > 0 && !only.empty() && machines_.size() < kind.fewest_machines) break;
       if (machines_.size() < kind.fewest_machines) continue;
       hosts_.log("fault", kind.name);
       (this->*kind.inflict)();
@@ -348,6 +353,17 @@ class Faults {
     lose(four[2]);
   }
 
+  /// The second loss comes about when the controller turns to removing the first voter.
+  void lose_a_voter_as_another_is_removed() {
+    const Names five = shuffled(voters());
+    lose(five[0]);
+    world_.run_for(3 * Hosts::kFailureTimeout);
+    wait(1500ms);
+    lose(five[1]);
+    goes_on();
+    lose(five[2]);
+  }
+
   /// The host that returns has lost its vote. It must have one again before it takes part in a
   /// commit.
   void pause_two_voters_as_a_host_returns() {
@@ -624,6 +640,7 @@ class Faults {
                                         EA_FAULT(pause_a_voter_and_lose_another, 4),
                                         EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
                                         EA_FAULT(pause_two_voters_as_a_host_returns, 5),
+                                        EA_FAULT(lose_a_voter_as_another_is_removed, 6),
                                         EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
                                         EA_FAULT(stop_and_start_again, 2),
                                         EA_FAULT(start_again_without_a_voter, 3),
@@ -646,9 +663,9 @@ class Faults {
 
 }  // namespace
 
-LaunchersOutcome simulate_launchers(uint64_t seed, bool verbose) {
+LaunchersOutcome simulate_launchers(uint64_t seed, bool verbose, std::string_view only) {
   World world(seed);
-  return Faults(world, verbose).run();
+  return Faults(world, verbose).run(only);
 }
 
 }  // namespace epocharray::sim

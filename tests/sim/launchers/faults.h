@@ -15,7 +15,8 @@ struct LaunchersOutcome {
   std::map<std::string, uint64_t> counts;
 };
 
-/// The same seed gives the same run. With `verbose` it prints what happens.
-LaunchersOutcome simulate_launchers(uint64_t seed, bool verbose);
+/// The same seed gives the same run. With `verbose` it prints what happens. If `only` names a kind
+/// of fault, no other follows the start.
+LaunchersOutcome simulate_launchers(uint64_t seed, bool verbose, std::string_view only = {});
 
 }  // namespace epocharray::sim

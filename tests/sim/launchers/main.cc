@@ -13,12 +13,14 @@ int main(int argc, char** argv) {
   app.add_option("--first", first, "The first seed")->excludes(one);
   app.add_option("--seeds", seeds, "How many")->excludes(one);
   app.add_option("--max-failures", max_failures, "Stop after so many");
+  std::string only;
+  app.add_option("--fault", only, "Inflict only this kind of fault");
   CLI11_PARSE(app, argc, argv);
 
   std::map<std::string, uint64_t> totals;
   uint64_t failures = 0;
   for (uint64_t seed = first; seed < first + seeds && failures < max_failures; ++seed) {
-    const auto outcome = epocharray::sim::simulate_launchers(seed, one->count() != 0);
+    const auto outcome = epocharray::sim::simulate_launchers(seed, one->count() != 0, only);
     for (const auto& [name, count] : outcome.counts) totals[name] += count;
     if (outcome.breach.empty()) continue;
     fmt::print("seed {}: {}\n", seed, outcome.breach);

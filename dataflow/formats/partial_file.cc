@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <array>
 #include <charconv>
 #include <filesystem>
 #include <mutex>
@@ -79,21 +80,27 @@ std::vector<Placement> create_durably(const std::string& path, const std::string
 struct Identity {
   std::uint64_t bytes = 0;
   std::uint64_t inode = 0;
-  std::int64_t time_s = 0, time_ns = 0;
+  std::array<std::int64_t, 2> born{}, changed{};  ///< In s and ns. `born` is 0 if it is not known.
 
-  friend bool operator==(const Identity&, const Identity&) = default;
+  /// The time of birth is preferred, since the late write of a paused worker does not change it.
+  /// But a file server may know it while its clients don't.
+  bool is_same(const std::optional<Identity>& other) const {
+    if (!other || bytes != other->bytes) return false;
+    if (born[0] == 0 || other->born[0] == 0) return changed == other->changed;
+    return inode == other->inode && born == other->born;
+  }
 };
 
-/// Nothing if there is no such file. The time of birth is preferred, since the late write of a
-/// paused worker does not change it.
+/// Nothing if there is no such file.
 std::optional<Identity> identity_of(const std::string& path) {
   struct statx file {};
   const unsigned wanted = STATX_BASIC_STATS | STATX_BTIME;
   if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, wanted, &file) != 0) return std::nullopt;
-  if ((file.stx_mask & STATX_BTIME) != 0 && file.stx_btime.tv_sec != 0) {
-    return Identity{file.stx_size, file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec};
-  }
-  return Identity{file.stx_size, 0, file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec};
+  if ((file.stx_mask & STATX_BTIME) == 0) file.stx_btime = {};
+  return Identity{file.stx_size,
+                  file.stx_ino,
+                  {file.stx_btime.tv_sec, file.stx_btime.tv_nsec},
+                  {file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec}};
 }
 
 Results on_one_worker(Job& job, const std::string& name, const std::function<void(Phase&)>& work) {
@@ -193,7 +200,7 @@ bool PartialFile::take_the_name() const {
     fs::rename(path_, name_, error);
     const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
     const bool was_gone = error == std::errc::no_such_file_or_directory;
-    if (error && !(was_gone && identity_of(name_) == ours[0])) {
+    if (error && !(was_gone && ours[0].is_same(identity_of(name_)))) {
       if (was_gone && need_ == Need::replaceable) return;
       throw UsageError(path_ + ": " + error.message());
     }

@@ -20,3 +20,11 @@ that lacks the folder can't cause endless tries.
 **Cost.** Writing a file again takes one more pass over the forces. A run that is resumed with other options no longer
 completes the file that it was writing under the old ones. A snapshot that is moved before its rename is saved is
 written twice.
+
+**Independent check.** Two kinds of resumed run were still refused, and are mended. One had been stopped while it tried
+a new output, and came back with its former options or with no output: the trial now has an iteration of its own, with
+the same phases for any options, which costs up to three syncs when options change. The other was a program that had
+been stopped while it wrote a file, and came back with an array: the saved state now says which of the two its output
+is. The tests are `test_a_run_that_is_stopped_while_it_tries_a_new_output_is_resumed_with_other_options` and
+`test_a_program_that_is_stopped_while_it_writes_a_file_is_resumed_with_an_array`. Runs that were killed at random and
+resumed with random outputs, some of them begun by the older version, ended with the same result.

@@ -13,3 +13,6 @@ it has changed, the unfinished file is given up and written anew with the new co
 
 **Cost.** The loop's saved state has the kept columns after the output's name. A state of an older version is read as
 one without `--keep`.
+
+**Independent check.** Runs were killed at random, and resumed with random choices of `--keep`, `--forces` and output.
+Every .npy file that was left had the right values under each name.

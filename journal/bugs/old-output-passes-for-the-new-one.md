@@ -18,3 +18,8 @@ was for.
 the rename ends the job with an error, although the file is whole. A run that an older version stopped after it had
 named an output, or while it named a CSV output, is refused by `--resume`; a snapshot that `nbody` had completed is no
 obstacle.
+
+**Independent check.** If the worker that renamed the file was lost, and only one of it and its successor saw times of
+birth, as a file server and its client may, the job failed although the file was whole. The time of change now decides
+in that case: `test_a_renamed_output_is_known_to_a_worker_that_sees_no_times_of_birth`. On four hosts, the loss of the
+one that wrote, synced or renamed a snapshot left all files whole.

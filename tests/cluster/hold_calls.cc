@@ -1,9 +1,10 @@
 // A library to preload into a job, which holds a thread just before a system call on a partial
 // output file. If a file hold.CALL is in the working folder, the first thread to make that call
 // turns it into held.CALL, writes its pid there, and waits until the test removes it. With
-// hold.renamed, it waits after the rename.
+// hold.renamed, it waits after the rename. While no.birth is there, out.* has no time of birth.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdarg>
@@ -59,5 +60,19 @@ extern "C" int rename(const char* from, const char* to) noexcept {
   hold("rename", from);
   const int result = real<decltype(rename)>("rename")(from, to);
   if (result == 0) hold("renamed", from);
+  return result;
+}
+
+extern "C" int remove(const char* path) noexcept {
+  hold("remove", path);
+  return real<int(const char*)>("remove")(path);
+}
+
+extern "C" int statx(int folder, const char* path, int flags, unsigned mask,
+                     struct statx* file) noexcept {
+  const int result = real<int(int, const char*, int, unsigned, struct statx*)>("statx")(
+      folder, path, flags, mask, file);
+  if (result == 0 && std::string_view(path).starts_with("out.") && access("no.birth", F_OK) == 0)
+    file->stx_mask &= ~STATX_BTIME;
   return result;
 }

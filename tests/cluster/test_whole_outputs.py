@@ -1,12 +1,13 @@
 """An output that has its name is whole and this job's, and a stopped `nbody` can always write one."""
 import os
 import signal
+import sys
 
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from harness import TEST_PROGRAMS
+from harness import BUILD, TEST_PROGRAMS
 from test_stale_output import HOLDING, Hold
 
 STORE = ("--workers", 2, "--threads", 1, "--cache", "16MiB", "--dir", "store")
@@ -81,6 +82,17 @@ def test_an_output_whose_worker_is_lost_just_after_the_rename_has_its_name(start
     assert_array_equal(np.load(folder / "out.npy"), bodies)
 
 
+def test_a_renamed_output_is_known_to_a_worker_that_sees_no_times_of_birth(start, folder, bodies):
+    start("import", "in.npy", "x", *STORE).succeeds()
+    hold = Hold(folder, "renamed")
+    command = start("export", "x", "out.npy", *STORE, env=HOLDING)
+    namer = hold.wait_for_pid()
+    (folder / "no.birth").touch()
+    os.kill(namer, signal.SIGKILL)
+    command.succeeds()
+    assert_array_equal(np.load(folder / "out.npy"), bodies)
+
+
 @pytest.mark.parametrize("mode", [0o600, 0o444])
 def test_an_output_has_the_permissions_of_the_file_that_it_replaces(start, folder, bodies, mode):
     (folder / "out.npy").touch(mode)
@@ -143,3 +155,30 @@ def test_a_run_that_is_resumed_with_another_keep_writes_those_columns(start, sto
     written = np.load(folder / "back.npy")
     assert "age" not in written.dtype.names
     assert_array_equal(written["metal"], bodies["metal"])
+
+
+@pytest.mark.parametrize("words", [("-o", "out.npy"), ()])
+def test_a_run_that_is_stopped_while_it_tries_a_new_output_is_resumed_with_other_options(start, folder, bodies, words):
+    assert start(*RUN, "-o", "out.npy", env=losing(50_000)).wait() == 2
+    create = Hold(folder, "create")
+    command = start(*RUN, "-o", "new.npy", "--resume", env=HOLDING)
+    create.wait_for_pid()
+    remove = Hold(folder, "remove")
+    create.release()
+    remove.wait_for_pid()
+    command.kill()
+    remove.release()
+    start(*RUN, *words, "--resume").succeeds()
+    assert not words or np.load(folder / "out.npy")["age"].tolist() == bodies["age"].tolist()
+
+
+def test_a_program_that_is_stopped_while_it_writes_a_file_is_resumed_with_an_array(start, folder, bodies):
+    start(*RUN, "-o", "clean.npy").succeeds()
+    (folder / "program.py").write_text("import os, epocharray as ea\n"
+                                       "ea.nbody(ea.join(), 'in.npy', steps=2, dt=0.01, softening=0.05, output=os.environ['OUT'])")
+    program = ("--", "env", f"PYTHONPATH={BUILD / 'python'}", sys.executable, "program.py")
+    assert start("run", *STORE, *program, env={**losing(50_000), "OUT": "out.npy"}).wait() != 0
+    start("run", *STORE, "--resume", *program, env={"OUT": "result"}).succeeds()
+    start("export", "result", "back.npy", *STORE).succeeds()
+    assert_array_equal(np.load(folder / "back.npy"), np.load(folder / "clean.npy"))
+    assert outputs_in(folder) == []

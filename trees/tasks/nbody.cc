@@ -1,6 +1,7 @@
 // A run of `nbody` is one loop, whose iterations either take some steps or write one file. Nothing
 // follows the loop, so a run that has finished can be resumed with a later end.
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -18,6 +19,8 @@ using gravity::Simulation;
 
 /// Between the names in a saved state: ASCII's unit separator.
 constexpr char kSeparator[] = "\x1f";
+/// Follows the saved name of an output that is an array.
+constexpr char kArrayMark[] = "\x1e";
 
 /// run.h5 gives run_000100.h5.
 Destination snapshot_of(const Destination& output, std::uint64_t step) {
@@ -105,7 +108,9 @@ class Run {
   struct State {
     Plan plan;
     std::uint64_t last_snapshot = 0;
-    bool is_finished = false;
+    // These share a byte, because the bytes after it are undefined in older states.
+    bool is_finished : 1 = false;
+    bool tries_options : 1 = false;  // In the next iteration, so that its phases are known.
   };
 
   const gravity::Leapfrog::State& now() const { return simulation_->leapfrog().state(); }
@@ -125,6 +130,11 @@ class Run {
 
   void apply_new_options() {
     try_output();
+    // A trial that was stopped may be resumed without a file, so the phases are always a file's.
+    if (task_.output.name.empty() || task_.output.is_array)
+      PartialFile(job_, "", nullptr, Need::unwanted).remove();
+    state_.tries_options = false;
+    if (!has_other_options()) return;
     state_.plan = wanted_;
     state_.is_finished = false;
     output_ = task_.output;
@@ -143,12 +153,13 @@ class Run {
       throw UsageError(fmt::format("the run that this one continues is past its end already, at {}",
                                    place_in_words(now().step, now().time)));
     }
-    return !state_.is_finished || has_other_options();
+    return !state_.is_finished || state_.tries_options || has_other_options();
   }
 
   void iterate() {
+    if (state_.tries_options) return apply_new_options();
     if (!state_.is_finished) work();
-    if (has_other_options()) apply_new_options();
+    state_.tries_options = has_other_options();
   }
 
   void work() {
@@ -224,7 +235,7 @@ class Run {
 
   std::string save() const {
     const std::string state(reinterpret_cast<const char*>(&state_), sizeof state_);
-    std::string names = output_.name;
+    std::string names = output_.name + (output_.is_array ? kArrayMark : "");
     for (const std::string& column : keep_) names += kSeparator + column;
     return state + names + '\0' + simulation_->save();
   }
@@ -233,7 +244,9 @@ class Run {
     saved.copy(reinterpret_cast<char*>(&state_), sizeof state_);
     const std::string names = &saved.at(sizeof state_);
     keep_ = absl::StrSplit(names, kSeparator);
-    output_.name = keep_.front();
+    const std::string name(absl::StripSuffix(keep_.front(), kArrayMark));
+    const bool is_marked = name != keep_.front();  // The states of older versions have no mark.
+    output_ = name == task_.output.name ? task_.output : Destination{name, is_marked};
     keep_.erase(keep_.begin());
     simulation_->restore(saved.substr(sizeof state_ + names.size() + 1));
   }

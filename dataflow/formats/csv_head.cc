@@ -138,7 +138,13 @@ Head read_head(const InputFile& file) {
   head.dialect.separator = separator_of(path, head.comments);
   const std::string original = text;  // `lines` rewrites quoted fields.
   Lines lines(std::span<char>{text}.subspan(start), head.dialect);
-  if (!lines.next() || lines.fields().empty()) {
+  bool has_line = lines.next();
+  // Lines of tabs are rows, unless they lie above the names.
+  while (has_line && head.dialect.separator == '\t' && !lines.fields().empty() &&
+         std::ranges::all_of(lines.fields(), &std::string_view::empty)) {
+    has_line = lines.next();
+  }
+  if (!has_line || lines.fields().empty()) {
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
   const bool is_named = head.comments.starts_with("# %ECSV") || has_names(lines);

@@ -31,8 +31,13 @@ bool loses_digits_as_double(std::string_view field) {
   if (field.starts_with('+') || field.starts_with('-')) field.remove_prefix(1);
   if (!std::ranges::all_of(field, [](char c) { return c >= '0' && c <= '9'; })) return false;
   field.remove_prefix(std::min(field.find_first_not_of('0'), field.size()));
-  if (field.find_last_not_of('0') + 1 <= std::numeric_limits<double>::digits10) return false;
-  return fmt::format("{:.0f}", number_in<double>(field).value_or(0)) != field;
+  const std::size_t digits = field.find_last_not_of('0') + 1;
+  if (digits <= std::numeric_limits<double>::digits10) return false;
+  // A double is printed with all of its digits, or with up to 17 and then zeros.
+  const double value = number_in<double>(field).value_or(0);
+  std::string rounded = fmt::format("{:.{}e}", value, digits - 1);
+  rounded.erase(1, 1);
+  return !rounded.starts_with(field.substr(0, digits));
 }
 
 template <class T>

@@ -91,8 +91,10 @@ class Hdf5Reader : public TableReader {
     std::erase_if(names, [](const std::string& name) { return name.ends_with(kAstropySuffix); });
     for (const std::string& name : names) {
       const std::string full_name = part.empty() ? name : fmt::format("{}/{}", part, name);
-      if (H5Iget_type(*open_object(full_name)) != H5I_DATASET) {
-        left_out.push_back(name);
+      if (const Handle object = open_object(full_name); H5Iget_type(*object) != H5I_DATASET) {
+        // A group that has only attributes, such as a run's settings, is no part of the table.
+        if (H5Iget_type(*object) == H5I_GROUP && !names_in(*object).empty())
+          left_out.push_back(name);
         continue;
       }
       Dataset dataset(*file_, path_, full_name, threads_);

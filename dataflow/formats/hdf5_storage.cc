@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 using Lengths = std::array<hsize_t, H5S_MAX_RANK>;
 
 constexpr int kMaxDepth = 8;
+/// How many numbers beyond a pattern's last source are tried.
+constexpr std::uint64_t kNumbersAhead = 256;
 
 std::vector<hsize_t> shape_of(hid_t space) {
   std::vector<hsize_t> shape(std::max(0, H5Sget_simple_extent_ndims(space)));
@@ -67,6 +69,17 @@ void check_filters(hid_t dataset, const std::string& origin) {
         fmt::format("{}: this HDF5 library lacks its filter '{}' (number {}); name a folder with a "
                     "plugin for it in HDF5_PLUGIN_PATH",
                     origin, name, filter));
+  }
+}
+
+/// The library leaves a field of a record unread if the source lacks it.
+void check_has_members(hid_t source, hid_t whole, const std::string& origin) {
+  const Handle theirs(H5Dget_type(source), origin), ours(H5Dget_type(whole), origin);
+  if (H5Tget_class(*ours) != H5T_COMPOUND) return;
+  for (int index = 0; index < H5Tget_nmembers(*ours); ++index) {
+    const std::string name = member_name(*ours, index);
+    if (H5Tget_member_index(*theirs, name.c_str()) < 0)
+      throw UsageError(fmt::format("{}: it has no field '{}'", origin, name));
   }
 }
 
@@ -129,8 +142,8 @@ void Storage::add_mapping(hid_t creation, std::size_t index) {
              clipped(*here, *Handle(H5Dget_space(*dataset_), origin_), origin_), *there);
 }
 
-/// The library ends the dataset before the first source that it can't open. So the next two must
-/// not exist: the first would be damaged, and the second would follow a missing one.
+/// The library ends the dataset before the first source that it can't open. So no further one may
+/// exist: it would be damaged, or would follow a missing one.
 void Storage::add_pattern(const std::string& file, const std::string& name, hid_t here,
                           hid_t there) {
   Lengths start{}, stride{}, count{}, block{};
@@ -145,10 +158,15 @@ void Storage::add_pattern(const std::string& file, const std::string& name, hid_
                         block.data());
     add_source(with_number(file, number), with_number(name, number), std::move(part), there);
   }
-  if (is_pattern(file) &&
-      (find_file(with_number(file, number)) || find_file(with_number(file, number + 1)))) {
-    throw UsageError(fmt::format("{}: a part of it is in {}, which is missing or can't be read",
-                                 origin_, with_number(file, number)));
+  for (std::uint64_t later = number; later < number + kNumbersAhead; ++later) {
+    const std::optional<std::string> path = find_file(with_number(file, later));
+    if (!path) continue;
+    if (!is_pattern(file) &&
+        H5Lexists(*open_for_reading(*path), with_number(name, later).c_str(), H5P_DEFAULT) <= 0) {
+      continue;
+    }
+    throw UsageError(fmt::format("{}: a part of it is in {}:{}, which is missing or can't be read",
+                                 origin_, with_number(file, number), with_number(name, number)));
   }
 }
 
@@ -162,6 +180,7 @@ void Storage::add_source(const std::string& file, const std::string& name, Handl
   const std::string misfit = source->origin_ + ": it does not have the shape of that part";
   Handle part = clipped(there, *Handle(H5Dget_space(source->dataset()), misfit), misfit);
   if (H5Sget_select_npoints(*part) != H5Sget_select_npoints(*here)) throw UsageError(misfit);
+  check_has_members(source->dataset(), *dataset_, source->origin_);
   files_.insert(source->files_.begin(), source->files_.end());
   compressed_chunk_rows_ = std::max(compressed_chunk_rows_, source->compressed_chunk_rows_);
   if (H5Sget_select_npoints(*here) == 0) return;

@@ -9,3 +9,7 @@
 **Test.** `test_an_integer_of_more_than_64_bits_keeps_its_digits` in tests/cluster/test_formats.py.
 
 **Cost.** None.
+
+**Independent check.** A double that is written as its 16 or 17 digits and then zeros, as Rust and Go do, had made text
+of a column of masses. It is a number again, since a double gives those digits back:
+`test_a_double_that_is_written_out_with_zeros_is_a_number`.

@@ -17,3 +17,9 @@ tests/cluster/test_formats.py.
 
 **Cost.** Each worker opens every source once for each dataset, when it opens the input. It keeps fewer of them open than the
 library did.
+
+**Independent check.** About 140 virtual datasets of 16 layouts (strided, reshaped, overlapping, nested, unlimited, with
+gaps) and ten types were read as h5py reads them. Two kinds of damage still passed, and are now refused: a source that
+lacks a field of the records (`test_a_part_of_a_virtual_table_must_have_all_fields`), and a pattern that ended at two
+missing files or one missing dataset (`test_a_pattern_does_not_end_at_a_run_of_missing_parts`). The next 256 numbers are
+now tried. The loss of a pattern's last sources can't be seen, since the file does not count them.

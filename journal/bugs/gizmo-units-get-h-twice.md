@@ -11,3 +11,6 @@
 source, and not by GIZMO.
 
 **Cost.** A GIZMO snapshot that was imported earlier has the wrong units in the store, and must be imported again.
+
+**Independent check.** A header made after the same source gave the G and the unit of time of its GADGET twin, also
+after `import` and in an output.

@@ -15,3 +15,7 @@ never taken to be at rest, which also holds after an import. A group with coordi
 
 **Cost.** A table without masses or velocities that has other text than ids and names now needs `--mass 1` or `--velocity 0` for
 `nbody`, and `fof` gives NaN for its groups' masses without that. A table with another column of numbers was treated so before.
+
+**Independent check.** An HDF5 file with only positions and a group of attributes, such as `Config`, was newly refused.
+Such a group no longer counts as left out: `test_a_group_of_settings_is_not_taken_for_velocities_or_masses`. Tables of
+astropy with descriptions or masks still get the defaults.

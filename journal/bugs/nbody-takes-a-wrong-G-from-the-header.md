@@ -14,3 +14,7 @@ columns' units give another G.
 tests/cluster/test_science.py.
 
 **Cost.** Headers have a new key, `G_units`. An older output that has units and a G of the user's own needs `--G` again.
+
+**Independent check.** A G of the user's or the snapshot's own came through all four formats, `import`, `export` and
+comoving snapshots. Older outputs are read, or refused as described. That refusal also meets a snapshot with a G of its
+own that an older version imported.

@@ -15,3 +15,7 @@ differ in it are refused until the command gives its own.
 
 **Cost.** The recipe has a new field; older recipes are still read. In Python, a `box` with a unit is passed as
 `--length-unit`, so later plain lengths for that tree are in that unit.
+
+**Independent check.** Trees with a box, with and without `--length-unit`, gave the counts of their file under later
+units. A tree of the older version has no record of `--length-unit`, so its box always follows a correction of the
+positions' unit; give `--box` again.

@@ -16,3 +16,5 @@ tests/cluster/test_searches.py.
 **Cost.** A group with a member of unknown velocity has NaN for its velocity, and one with a member of unknown mass also
 for its mass and centre. `--mass 1` gives plain centres. The tree's recipe has a new field; older recipes are still
 read.
+
+**Independent check.** Trees of both versions, with missing masses and weights, gave the counts of their file.

@@ -11,3 +11,6 @@ Coordinates are read from the representations, whatever the SkyCoord's own is.
 **Test.** `test_a_skycoord_with_distances_is_searched_in_space` in tests/python/test_notebook.py.
 
 **Cost.** None.
+
+**Independent check.** Eleven kinds of SkyCoord, in four frames, with and without distances, were taken for directions
+or positions as they should be.

@@ -12,3 +12,6 @@ be read as cosmological, its flags are set to say that it is not.
 **Test.** `test_a_static_run_goes_on_from_its_time_whatever_its_cosmology` in tests/cluster/test_snapshots.py.
 
 **Cost.** Such an output has the redshift 0, and no longer that of the input.
+
+**Independent check.** Static runs from GADGET and GIZMO snapshots, also after an `import`, went on from their time out
+of HDF5 and FITS.

@@ -16,3 +16,6 @@ exact integers.
 **Cost.** Weighted counts take about 1.6 times the CPU time (800,000 uniform points, 15 bins). A node's sum of weights
 takes 16 bytes instead of 8, so a weighted count builds its own tree in place of one that an older version saved. In
 C++, `TileKernels::weigh_between` replaces `weigh_within`.
+
+**Independent check.** Weights of both signs, up to 2^40, gave the exactly rounded sums on 1 and 3 workers. A weighted
+tree of the older version is built anew.

@@ -1,4 +1,5 @@
 """HDF5, FITS and CSV, in and out, against h5py and astropy."""
+import decimal
 import os
 import signal
 
@@ -209,9 +210,44 @@ def test_parts_that_a_pattern_names_and_raw_files_must_be_whole(folder, imported
     refused("raw.bin, which is cut short", "import", "raw.h5", "x")
 
 
+@pytest.mark.parametrize("file_name, name", [("part%b.h5", "data"), ("parts.h5", "data%b")])
+def test_a_pattern_does_not_end_at_a_run_of_missing_parts(folder, refused, file_name, name):
+    for number in "0", "5":
+        with h5py.File(folder / file_name.replace("%b", number), "a") as file:
+            file[name.replace("%b", number)] = np.ones(10)
+    space, creation = h5py.h5s.create_simple((0,), (h5py.h5s.UNLIMITED,)), h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    space.select_hyperslab((0,), (h5py.h5s.UNLIMITED,), (10,), (10,))
+    creation.set_virtual(space, file_name.encode(), name.encode(), h5py.h5s.create_simple((10,)))
+    with h5py.File(folder / "whole.h5", "w") as file:
+        h5py.h5d.create(file.id, b"data", h5py.h5t.NATIVE_DOUBLE, space, creation)
+    refused(f"{file_name}:{name}".replace("%b", "1"), "import", "whole.h5", "x")
+
+
+def test_a_part_of_a_virtual_table_must_have_all_fields(folder, refused):
+    with h5py.File(folder / "whole.h5", "w") as file:
+        file["parts/a"] = np.ones(10, [("x", "f8")])
+        layout = h5py.VirtualLayout((10,), [("x", "f8"), ("mass", "f8")])
+        layout[:] = h5py.VirtualSource(".", "parts/a", shape=(10,))
+        file.create_virtual_dataset("data", layout)
+    refused("no field 'mass'", "import", "whole.h5:data", "x")
+
+
 def test_a_line_of_tabs_is_a_row(folder, imported):
     (folder / "in.tsv").write_text("ra\tdec\n10\t0\n\t\n \n20\t0\n")
     assert_array_equal(imported("in.tsv")[0]["ra"], [10, np.nan, 20])
+
+
+def test_a_line_of_tabs_above_the_names_is_no_row(folder, imported):
+    (folder / "named.tsv").write_text("\t\nra\tdec\n10\t0\n")
+    assert_array_equal(imported("named.tsv")[0]["ra"], [10])
+    (folder / "bare.tsv").write_text("\t\n10\t0\n")
+    assert_array_equal(imported("bare.tsv")[0]["col1"], [np.nan, 10])
+
+
+def test_a_double_that_is_written_out_with_zeros_is_a_number(folder, imported):
+    grams = [1.988409870698051e33, 1.2345678901234567e40]
+    (folder / "in.csv").write_text("n,grams\n" + "".join(f"1,{decimal.Decimal(repr(mass)):f}\n" for mass in grams))
+    assert imported("in.csv")[0]["grams"].tolist() == grams
 
 
 def test_an_integer_of_more_than_64_bits_keeps_its_digits(folder, imported):

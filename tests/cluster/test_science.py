@@ -125,6 +125,16 @@ def test_no_default_is_taken_beside_what_could_not_be_read_as_numbers(first_tota
     assert_energies(first_totals("named.csv"), mass=1, velocity=0 * VELOCITY)
 
 
+def test_a_group_of_settings_is_not_taken_for_velocities_or_masses(first_totals, refused, folder):
+    with h5py.File(folder / "in.h5", "w") as file:
+        file["position"] = POSITION
+        file.create_group("Config").attrs["seed"] = 1
+    assert_energies(first_totals("in.h5"), mass=1, velocity=0 * VELOCITY)
+    with h5py.File(folder / "in.h5", "a") as file:
+        file["motion/vx"] = VELOCITY[:, 0]
+    refused("could be among: motion", "nbody", "in.h5", "--steps", 0)
+
+
 def test_logarithms_are_no_masses(run, refused, folder):
     with h5py.File(folder / "in.h5", "w") as file:
         file["position"] = [[0.0, 0, 0], [1, 0, 0]]

@@ -7,7 +7,7 @@ To see the tail, 4.2 million of the job's 60 million points are compared with a 
 2e-5 (whose own rms error against direct summation is 7e-6), and dealt into 4,194 samples of 1,000.
 Times are as in gravity-kernels.md.
 
-The constants and the errors below are the first ones. [less-computing.md](less-computing.md) tells how some of their slack was spent.
+The constants and the errors below are the first ones. [less-computing.md](less-computing.md) tells how some of their slack was spent. [gravity-measured.md](gravity-measured.md) tells how the error came to be measured.
 
 ## An error estimate, not an opening angle
 

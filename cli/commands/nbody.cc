@@ -88,7 +88,8 @@ void add_force_options(CLI::App& app, NbodyTask& task) {
          "The spline is Newtonian from 2.8 lengths; it is the default for a header's lengths")
       ->type_name("plummer|spline");
   app.add_option("--accuracy", task.accuracy,
-                 "The rms relative error that forces may have, from 1e-5 to 0.1. It does not hold "
+                 "The rms relative error that forces may have, from 1e-5 to 0.1. It is measured on "
+                 "a sample, and does not hold "
                  "for a point whose pulls cancel almost exactly, as at the centre of a lattice")
       ->capture_default_str();
 }

@@ -91,3 +91,16 @@ def test_a_machine_lost_while_the_mesh_is_made_changes_no_bit(start, folder):
     command.succeeds()
     assert "restarting it" in command.stderr
     np.testing.assert_array_equal(np.load(folder / "again.npy"), np.load(folder / "clean.npy"))
+
+
+def test_a_shared_mesh_that_beats_with_a_lattice_gives_way_to_a_finer_one(start, folder):
+    """With the tracers, the first mesh has 64 cells a side. The lattice should feel nothing."""
+    sites = np.indices((50, 50, 50)).reshape(3, -1).T + 0.25
+    points = bodies_at(np.vstack([sites, np.random.default_rng(1).uniform(0, 50, (140_000, 3))]))
+    points["mass"][len(sites):] = 0
+    np.save(folder / "in.npy", points)
+    start("nbody", "in.npy", "--box", 50, "--softening", 0, "--steps", 0, "--forces", "-o", "out.npy",
+          *CLUSTER).succeeds()
+    felt = np.linalg.norm(np.load(folder / "out.npy")["acceleration"][:len(sites)], axis=1)
+    floor = 0.02 * len(sites) / len(points) * (len(points) / len(sites))**(2 / 3)  # See docs/nbody.md.
+    assert np.sqrt(np.sum((felt / floor)**2) / len(points)) < 1e-3

@@ -21,6 +21,8 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thr
           DEPENDS ea_gravity_kernels)
   ea_test(periodic_test COMPUTES SHARDS 6 SOURCES trees/gravity/periodic_test.cc
           DEPENDS ea_gravity_kernels)
+  ea_test(accuracy_test COMPUTES SHARDS 2 SOURCES trees/gravity/accuracy_test.cc
+          DEPENDS ea_gravity_kernels)
   ea_test(softening_test COMPUTES SOURCES trees/gravity/softening_test.cc
           DEPENDS ea_gravity_kernels)
   ea_test(store_crash_test COMPUTES SHARDS 3 SOURCES storage/store/crash_test.cc

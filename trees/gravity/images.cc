@@ -44,8 +44,7 @@ Images::Images(TreeReader& tree, const Kinds& kinds, const Units& units, const S
   density_ = mass * units.mass / lattice_.volume();
   const double spacing = std::cbrt(lattice_.volume() / std::max<double>(root.points.size(), 1));
   least_acceleration_ =
-      density_ * std::max(tuning::kLeastPull * spacing,
-                          2 * tuning::kFinestPrecision / accuracy * lattice_.longest());
+      density_ * tuning::least_acceleration(spacing, lattice_.longest(), accuracy);
 }
 
 std::vector<Position> Images::shifts() const {
@@ -64,6 +63,10 @@ std::vector<Position> Images::shifts() const {
 const FarImages& Images::fit_for(double acceleration, const Softening& softening) {
   const double allowed = tuning::kFarShare * accuracy_ * acceleration;
   if (allowed >= coarse_precision_ * density_ * lattice_.longest()) return coarse(softening);
+  return finest(softening);
+}
+
+const FarImages& Images::finest(const Softening& softening) {
   return far(softening, tuning::kFinestPrecision);
 }
 

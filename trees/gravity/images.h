@@ -26,6 +26,7 @@ class Images {
 
   /// Good enough for accelerations like those of a clustered box.
   const FarImages& coarse(const Softening& softening) { return far(softening, coarse_precision_); }
+  const FarImages& finest(const Softening& softening);
   /// Good enough for this acceleration.
   const FarImages& fit_for(double acceleration, const Softening& softening);
 

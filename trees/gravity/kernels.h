@@ -16,16 +16,20 @@ struct Targets {
   std::span<const Node> nodes;
 };
 
+class CellCache;
+
 /// See Solver, which chooses one of these.
 class Kernels {
  public:
   virtual ~Kernels() = default;
   virtual void expect(Range points) = 0;
   virtual void expect(const Targets& targets) = 0;
-  /// Only for a tree of one kind.
-  virtual void evaluate(Range points, std::span<Force> forces, Work& work) = 0;
+  /// Only for a tree of one kind. `share` is a factor on the tolerance.
+  virtual void evaluate(Range points, float share, std::span<Force> forces, Work& work) = 0;
   /// The targets are all of that `kind`.
-  virtual void evaluate(const Targets& targets, int kind, std::span<Force> forces, Work& work) = 0;
+  virtual void evaluate(const Targets& targets, int kind, float share, std::span<Force> forces,
+                        Work& work) = 0;
+  virtual CellCache& cells() = 0;
 };
 
 /// Defined for 128 bits everywhere, and for 256 (AVX2) and 512 (AVX-512) on x86-64.

@@ -149,4 +149,21 @@ TreeShape tree_shape() {
   return summarizer.shape();
 }
 
+Node leaf_holding(TreeReader& tree, std::uint64_t index) {
+  Node nodes[2];
+  Part unused[2];
+  read_parts(tree, 0, 0, {nodes, 1}, unused);
+  Node node = nodes[0];
+  while (!node.is_leaf()) {
+    read_parts(tree, 0, node.children, nodes, unused);
+    node = nodes[index >= nodes[0].points.end];
+  }
+  return node;
+}
+
+Point point_in(TreeReader& tree, std::uint64_t index) {
+  const Node leaf = leaf_holding(tree, index);
+  return join(tree.read_sources(leaf)[index - leaf.points.begin], {});
+}
+
 }  // namespace epocharray::trees::gravity

@@ -58,4 +58,8 @@ class MultipoleSummarizer : public Summarizer {
 /// The shape for points that all have one softening length.
 TreeShape tree_shape();
 
+/// The leaf that holds the point of that index, and that point without its state.
+Node leaf_holding(TreeReader& tree, std::uint64_t index);
+Point point_in(TreeReader& tree, std::uint64_t index);
+
 }  // namespace epocharray::trees::gravity

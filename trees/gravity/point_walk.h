@@ -8,6 +8,19 @@ namespace epocharray::trees::gravity {
 /// The potential (counted positive) and the acceleration at a point, in the solver's units.
 using Field = std::array<double, 4>;
 
+/// In the caller's units. `own_mass` is the point's mass if the field includes the point itself,
+/// and otherwise 0.
+[[gnu::always_inline]] inline Force force_of(const Field& field, float own_mass,
+                                             const Softening& softening, const Units& units) {
+  const double per_potential = units.length * units.per_mass;
+  const bool includes_own = own_mass > 0 && softening.own() > 0;
+  Force force;
+  force.potential = ((includes_own ? own_mass / softening.own() : 0) - field[0]) * per_potential;
+  for (int axis = 0; axis < 3; ++axis)
+    force.acceleration[axis] = field[1 + axis] * per_potential * units.length;
+  return force;
+}
+
 /// Of a unit mass at that squared distance: the potential, and the pull over the distance.
 std::pair<double, double> pair_field(Kernel kernel, double squared, double length);
 

@@ -34,8 +34,8 @@ struct Settings {
   /// The length for all points that `kinds` does not cover. If it is 0, coincident points ignore
   /// each other.
   double softening = 0;
-  /// A bound on the rms of |error| / |acceleration|. The solver aims at about 0.6 of it, since
-  /// the rms of a small sample scatters widely.
+  /// A bound on the rms of |error| / |acceleration|. The solver aims at about 0.6 of it, measures
+  /// the error on a sample, and works more finely where that is above 0.8 of it.
   double accuracy = 1e-3;
   Kernel kernel = Kernel::plummer;
   /// In ascending order of `first_id`. A pair of points with unequal lengths uses the larger. If
@@ -63,8 +63,11 @@ struct Work {
   std::uint64_t split_calls = 0;         ///< Calls that were split for the same reason.
   /// In calls that ran again, since most of their forces cancelled.
   std::uint64_t repeated_points = 0;
-  std::uint64_t mesh_points = 0;     ///< Solved with a mesh instead of multipoles.
-  std::uint64_t overflow_bytes = 0;  ///< Of cells that had no room in the solver's memory.
+  std::uint64_t measured_points = 0;  ///< Solved by a Reference too, to measure the error.
+  std::uint64_t missed_points = 0;    ///< In calls that ran again, since that error was too large.
+  std::uint64_t walked_points = 0;    ///< Left to the Reference, since no try was good enough.
+  std::uint64_t mesh_points = 0;      ///< Solved with a mesh instead of multipoles.
+  std::uint64_t overflow_bytes = 0;   ///< Of cells that had no room in the solver's memory.
 };
 
 }  // namespace epocharray::trees::gravity

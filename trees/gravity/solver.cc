@@ -6,6 +6,8 @@
 #include "epocharray/errors.hpp"
 #include "trees/gravity/cell_cache.h"
 #include "trees/gravity/mesh/mesh_solver.h"
+#include "trees/gravity/reference.h"
+#include "trees/gravity/tuning.h"
 #include "trees/memory_tree.h"
 
 namespace epocharray::trees::gravity {
@@ -49,6 +51,10 @@ void collect_points(TreeReader& tree, std::uint64_t index, Range wanted, std::ve
   }
 }
 
+Reference::Body body_of(const Point& point, std::uint64_t index, const Kinds& kinds) {
+  return {index, point.position, point.mass, kinds.of(point.id)};
+}
+
 }  // namespace
 
 void validate(const Settings& settings, const Space& space) {
@@ -68,6 +74,9 @@ Solver::Solver(TreeReader& tree, const Settings& settings, InstructionSet instru
                std::span<std::byte> memory)
     : tree_(tree), settings_(settings), instructions_(instructions), kinds_(settings) {
   validate(settings, tree.space());
+  Node root;
+  read_root(tree, root);
+  tree_points_ = root.points.size();
   if (memory.empty()) {
     own_memory_ = std::make_unique_for_overwrite<std::byte[]>(memory_bytes());
     memory = {own_memory_.get(), memory_bytes()};
@@ -94,7 +103,41 @@ MeshSolver* Solver::mesh_solver() {
   return mesh_solver_.get();
 }
 
-void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_of,
+Reference Solver::reference() {
+  return {kernels_->cells(), kernels_->cells().start(), settings_.accuracy};
+}
+
+bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
+  Reference right = reference();
+  double errors = 0, measured = 0;
+  const auto error_with = [&](std::uint64_t more) {
+    for (const std::uint64_t place : draw_sample(forces.size(), more, body_at(0).index + more)) {
+      errors += right.squared_error(body_at(place), forces[place]);
+      ++measured;
+      ++work_.measured_points;
+    }
+    return std::sqrt(errors / measured);
+  };
+  const std::uint64_t count =
+      std::max({tuning::kLeastSample, forces.size() / tuning::kPointsPerSample,
+                tuning::kWholeSample * forces.size() / tree_points_});
+  return error_with(count) <= tuning::kClearShare ||
+         error_with(tuning::kSecondSample * count) <= tuning::kPassingShare;
+}
+
+void Solver::meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces) {
+  for (const float share : tuning::kTries) {
+    solve(share);
+    if (is_accurate(body_at, forces)) return;
+    work_.missed_points += forces.size();
+  }
+  Reference right = reference();
+  for (std::size_t place = 0; place < forces.size(); ++place)
+    forces[place] = right.force_on(body_at(place), forces[place]);
+  work_.walked_points += forces.size();
+}
+
+void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_of, float share,
                               std::span<Force> forces) {
   for (int kind = 0; kind < kinds_.count(); ++kind) {
     std::vector<Point> chosen;
@@ -106,7 +149,7 @@ void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_o
     std::vector<std::uint64_t> indices;
     for (const Point& point : targets.points()) indices.push_back(index_of(point.user));
     std::vector<Force> found(indices.size());
-    kernels_->evaluate({targets.points(), indices, targets.nodes()}, kind, found, work_);
+    kernels_->evaluate({targets.points(), indices, targets.nodes()}, kind, share, found, work_);
     for (std::size_t i = 0; i < found.size(); ++i) forces[targets.points()[i].user] = found[i];
   }
 }
@@ -119,9 +162,15 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
   std::vector<Range> leaves;
   if (mesh != nullptr || kinds_.count() > 1) collect_points(tree_, 0, points, copies, leaves);
   if (mesh != nullptr && mesh->evaluate(copies, leaves, forces, work_)) return;
-  if (kinds_.count() == 1) return kernels_->evaluate(points, forces, work_);
-  evaluate_by_kind(
-      copies, [&](std::size_t place) { return points.begin + place; }, forces);
+  const auto index_of = [&](std::size_t place) { return points.begin + place; };
+  const auto body_at = [&](std::size_t place) {
+    return body_of(point_in(tree_, index_of(place)), index_of(place), kinds_);
+  };
+  const auto solve = [&](float share) {
+    if (kinds_.count() == 1) return kernels_->evaluate(points, share, forces, work_);
+    evaluate_by_kind(copies, index_of, share, forces);
+  };
+  meet_accuracy(solve, body_at, forces);
 }
 
 void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces) {
@@ -135,9 +184,15 @@ void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces)
     std::ranges::sort(leaves, {}, &Range::begin);
     if (mesh->evaluate(targets.points, leaves, forces, work_)) return;
   }
-  if (kinds_.count() == 1) return kernels_->evaluate(targets, 0, forces, work_);
-  evaluate_by_kind(
-      targets.points, [&](std::size_t place) { return targets.indices[place]; }, forces);
+  const auto index_of = [&](std::size_t place) { return targets.indices[place]; };
+  const auto body_at = [&](std::size_t place) {
+    return body_of(targets.points[place], index_of(place), kinds_);
+  };
+  const auto solve = [&](float share) {
+    if (kinds_.count() == 1) return kernels_->evaluate(targets, 0, share, forces, work_);
+    evaluate_by_kind(targets.points, index_of, share, forces);
+  };
+  meet_accuracy(solve, body_at, forces);
 }
 
 }  // namespace epocharray::trees::gravity

@@ -15,6 +15,7 @@ void validate(const Settings& settings, const Space& space = {});
 
 struct Mesh;
 class MeshSolver;
+class Reference;
 
 /// Computes the forces within one tree, which has MultipoleSummarizer's shape. It only reads the
 /// tree, and takes about 14 MiB whatever its size and shape, or more at fine accuracies. Not
@@ -55,8 +56,13 @@ class Solver {
 
  private:
   /// The kernels take targets of one kind at a time, so each kind gets a tree of its own.
-  void evaluate_by_kind(std::span<const Point> points, const auto& index_of,
+  void evaluate_by_kind(std::span<const Point> points, const auto& index_of, float share,
                         std::span<Force> forces);
+  /// Calls solve(a factor on the tolerance), which fills `forces`, until their error is small
+  /// enough. body_at(a place of `forces`) gives the Reference::Body.
+  void meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces);
+  bool is_accurate(const auto& body_at, std::span<const Force> forces);
+  Reference reference();
 
   MeshSolver* mesh_solver();
 
@@ -64,6 +70,7 @@ class Solver {
   const Settings settings_;
   const InstructionSet instructions_;
   const Kinds kinds_;
+  std::uint64_t tree_points_;
   std::unique_ptr<std::byte[]> own_memory_;
   std::unique_ptr<Kernels> kernels_;
   bool has_chosen_mesh_ = false;

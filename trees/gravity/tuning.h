@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdint>
 
 namespace epocharray::trees::gravity::tuning {
 
@@ -68,6 +69,12 @@ inline constexpr float kLeastDiskDiscount = 0.2f;
 inline constexpr float kSoftenedShare = 0.25f;
 inline constexpr float kSoftenedReach = 12.0f;
 
+/// A source counts kClumpWeight times if its spread is at most kClumpSize of the target's radius,
+/// and it gives at least kClumpPull of the acceleration.
+inline constexpr float kClumpWeight = 5.0f;
+inline constexpr float kClumpSize = 0.25f;
+inline constexpr float kClumpPull = 0.01f;
+
 /// A source is opened, rather than handed down, for targets below this share of its radius.
 inline constexpr float kOpeningRatio = 0.7f;
 
@@ -75,14 +82,36 @@ inline constexpr float kOpeningRatio = 0.7f;
 inline constexpr float kRoundingShare = 0.2f;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 5.0f;
-/// The share of the tolerance when such a point is redone, like kPointShare.
-inline constexpr float kWeakShare = 1.0f;
-/// Float32 moments can't resolve an acceleration below this share of the estimate.
+/// Float32 moments can't resolve an acceleration below this share of the pulls that make it up.
 inline constexpr float kDeepestCancellation = 1e-4f;
 /// A whole call is repeated if its accelerations were overestimated by this factor, as an rms.
 inline constexpr float kOverestimate = 1.4f;
 /// In that rms, no point's factor counts as more than this.
 inline constexpr float kMostOverestimate = 8.0f;
+
+// The measurement of the error: journal/gravity-measured.md.
+/// The tolerances of the walks that an error is measured against, as shares of the solver's.
+inline constexpr double kWalkShares[] = {0x1p-2, 0x1p-5, 0x1p-8, 0x1p-11, 0x1p-14};
+/// Two forces agree if they differ by at most this share of the accuracy.
+inline constexpr double kAgreement = 0.7;
+/// A call's first sample has one point in kPointsPerSample, but at least kLeastSample, and at least
+/// the call's share of kWholeSample.
+inline constexpr std::uint64_t kPointsPerSample = 1024;
+inline constexpr std::uint64_t kLeastSample = 4;
+inline constexpr std::uint64_t kWholeSample = 128;
+/// An rms error below this share of the accuracy settles it. Otherwise a sample that is
+/// kSecondSample times as large is added, and kPassingShare decides.
+inline constexpr double kClearShare = 0.6;
+inline constexpr std::uint64_t kSecondSample = 4;
+inline constexpr double kPassingShare = 0.8;
+/// Factors on the tolerance, for the tries of a call. After the last, every point gets a walk.
+inline constexpr float kTries[] = {1, 1.0f / 8, 1.0f / 64};
+/// A mesh is measured once, on so many points, against one whose reach is so many cells.
+inline constexpr std::uint64_t kMeshSample = 256;
+inline constexpr double kWitnessReach = 13;
+/// Unless its error is below kClearShare, so many finer ones are tried. The last may use
+/// kPassingShare.
+inline constexpr int kMostFinerMeshes = 2;
 
 // In a periodic box. Precisions are errors of the acceleration, in units of the mean density times
 // the longest side: journal/gravity-periodic.md.
@@ -96,12 +125,17 @@ inline constexpr double kFarShare = 0.2;
 inline constexpr float kFarTide = 8;
 /// The part of the allowed error that may go to taking their field as uniform across a group.
 inline constexpr float kUniformFarShare = 1;
-inline int far_degree_for(double precision) { return std::ceil(-1.8 * std::log10(precision)); }
+/// Enough for the worst case, in which all mass lies on a corner.
+inline int far_degree_for(double precision) { return std::ceil(-3 * std::log10(precision) - 2); }
 /// The largest radius of a cell that is represented by its multipole, over the longest side.
 inline double far_cell_for(double precision) { return 3 * std::pow(precision, 0.25); }
 /// Weaker accelerations than this are not distinguished from 0. The unit is the pull of a mean mass
 /// at the mean spacing.
 inline constexpr double kLeastPull = 0.02;
+/// The same with the limit of float32, over the mean density.
+inline double least_acceleration(double spacing, double longest_side, double accuracy) {
+  return std::max(kLeastPull * spacing, 2 * kFinestPrecision / accuracy * longest_side);
+}
 /// Where an acceleration is less than this share of the sum of its pulls' magnitudes, so many cells
 /// are near the tolerance that the tolerance must fall faster than the acceleration.
 inline constexpr float kCancellingShare = 0.7f;

@@ -2,7 +2,9 @@
 
 #include <cmath>
 
+#include "trees/gravity/mesh/choice.h"
 #include "trees/gravity/multipole.h"
+#include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -32,17 +34,22 @@ std::int64_t wrapped(std::int64_t index, std::int64_t period) {
 
 std::unique_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
                                            InstructionSet instructions) {
+  const auto make = [&](const MeshShape& shape) {
+    const MeshStages stages(shape, instructions);
+    auto store = std::make_unique<MemoryStore>(stages.store_cells());
+    for (int stage = 0; stage < MeshStages::kStages; ++stage) {
+      for (std::uint64_t item = 0; item < stages.items(stage); ++item)
+        stages.run(stage, item, tree, *store);
+    }
+    return std::make_unique<Mesh>(stages, std::move(store));
+  };
+  const auto probe = [&](const Mesh& mesh) {
+    return probe_mesh(tree, mesh, settings, {0, tuning::kMeshSample});
+  };
   Node root;
   read_root(tree, root);
-  const std::optional<MeshShape> shape = mesh_shape_for(tree.space(), root.points.size(), settings);
-  if (!shape || !is_even(tree, *shape)) return nullptr;
-  const MeshStages stages(*shape, instructions);
-  auto store = std::make_unique<MemoryStore>(stages.store_cells());
-  for (int stage = 0; stage < MeshStages::kStages; ++stage) {
-    for (std::uint64_t item = 0; item < stages.items(stage); ++item)
-      stages.run(stage, item, tree, *store);
-  }
-  return std::make_unique<Mesh>(stages, std::move(store));
+  return choose_mesh(tree.space(), root.points.size(), settings,
+                     {[&](const MeshShape& shape) { return is_even(tree, shape); }, make, probe});
 }
 
 void MeshReader::frame(const Box& box, Block& block) const {

@@ -12,7 +12,7 @@ struct Mesh {
   const std::unique_ptr<MeshStore> store;  ///< After all stages.
 };
 
-/// Runs all stages. Returns null if a mesh would not pay for this tree.
+/// Runs all stages of the mesh that choose_mesh takes. Returns null if it takes none.
 std::unique_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
                                            InstructionSet instructions);
 

@@ -17,33 +17,33 @@ bool is_smooth(std::int64_t number) {
   return number == 1;
 }
 
-/// The number of bricks for a side of that many mean spacings. Ideally a cell is one spacing wide.
-/// If it is 0.68 to 0.88 of a spacing, a lattice beats with the mesh at a wave number that neither
+/// Whether a lattice beats with cells of that many of its spacings, at a wave number that neither
 /// the stencil nor the split damps.
+bool beats(double width) { return width > 0.65 && width < 0.88; }
+
+/// The number of bricks for a side of that many mean spacings. Ideally a cell is one spacing wide.
 std::int64_t bricks_for(double spacings) {
+  // Gas and dark matter start on a lattice each, which has half of the points.
+  const double of_two = spacings / std::cbrt(2.0);
+  const double sites = std::abs(of_two - std::round(of_two)) < 1e-4 ? of_two : spacings;
   std::int64_t coarser = 0;
   for (std::int64_t bricks = std::ceil(spacings / (1.2 * kBrickSide));; ++bricks) {
-    if (!is_smooth(bricks)) continue;
-    const double width = spacings / (bricks * kBrickSide);
-    if (width <= 1.01 && width >= 0.88) return bricks;
-    if (width > 1) {
-      coarser = bricks;
-    } else if (coarser > 0 || width <= 0.68) {
-      return coarser > 0 ? coarser : bricks;
-    }
+    const double cells = bricks * kBrickSide, width = spacings / cells;
+    if (!is_smooth(bricks) || beats(sites / cells)) continue;
+    if (width <= 1.01) return width >= 0.88 || coarser == 0 ? bricks : coarser;
+    coarser = bricks;
   }
+}
+
+std::int64_t finer_than(std::int64_t bricks) {
+  bricks += (bricks + 4) / 5;
+  while (!is_smooth(bricks)) ++bricks;
+  return bricks;
 }
 
 /// Whether the group of points that holds that index is much denser than the mean.
 bool is_in_clump(TreeReader& tree, std::uint64_t index, const MeshShape& shape) {
-  Node nodes[2];
-  Part unused[2];
-  read_parts(tree, 0, 0, {nodes, 1}, unused);
-  Node node = nodes[0];
-  while (!node.is_leaf()) {
-    read_parts(tree, 0, node.children, nodes, unused);
-    node = nodes[index >= nodes[0].points.end];
-  }
+  const Node node = leaf_holding(tree, index);
   const std::size_t first = (index - node.points.begin) / kGroupPoints * kGroupPoints;
   const std::size_t count = std::min<std::size_t>(kGroupPoints, node.points.size() - first);
   Box box;
@@ -56,17 +56,19 @@ bool is_in_clump(TreeReader& tree, std::uint64_t index, const MeshShape& shape) 
 }  // namespace
 
 std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points,
-                                        const Settings& settings) {
+                                        const Settings& settings, int level) {
   if (!space.periodic() || points < tuning::kLeastMeshPoints) return std::nullopt;
   MeshShape shape{.lengths = space.lengths(), .points = points};
   const double mean_spacing = std::cbrt(shape.volume() / points);
   double widest = mean_spacing;
   for (int axis = 0; axis < 3; ++axis) {
     shape.bricks[axis] = bricks_for(shape.lengths[axis] / mean_spacing);
+    for (int i = 0; i < level; ++i) shape.bricks[axis] = finer_than(shape.bricks[axis]);
     widest = std::max(widest, shape.spacing(axis));
   }
-  shape.sharpness = tuning::mesh_sharpness_for(settings.accuracy);
-  shape.reach = tuning::mesh_reach_for(settings.accuracy) * widest;
+  const double aim = std::max(settings.accuracy / std::pow(4, level), Settings::kFinestAccuracy);
+  shape.sharpness = tuning::mesh_sharpness_for(aim);
+  shape.reach = tuning::mesh_reach_for(aim) * widest;
 
   const Kinds kinds(settings);
   if (kSplineReach * kinds.largest() > shape.reach) return std::nullopt;
@@ -79,6 +81,14 @@ std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points
   if (neglected > tuning::kNeglectedSoftening * settings.accuracy * mean_spacing * mean_spacing) {
     return std::nullopt;
   }
+  return shape;
+}
+
+MeshShape witness_of(MeshShape shape) {
+  const double widest = std::max({std::cbrt(shape.volume() / shape.points), shape.spacing(0),
+                                  shape.spacing(1), shape.spacing(2)});
+  shape.sharpness = tuning::mesh_sharpness_for(Settings::kFinestAccuracy);
+  shape.reach = tuning::kWitnessReach * widest;
   return shape;
 }
 

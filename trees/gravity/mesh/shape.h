@@ -31,8 +31,13 @@ struct MeshShape {
 };
 
 /// Returns nothing in open space, for few points, or if a mesh can't represent the softening.
+/// Level 0 is the usual mesh, and each higher level is finer.
 std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points,
-                                        const Settings& settings);
+                                        const Settings& settings, int level);
+
+/// The mesh that others are measured against. It leaves to the pairs all waves that its cells could
+/// get wrong, so it is accurate, but too slow for more than a sample.
+MeshShape witness_of(MeshShape shape);
 
 /// Whether most points lie outside dense clumps. It reads a few dozen leaves.
 bool is_even(TreeReader& tree, const MeshShape& shape);

@@ -3,12 +3,16 @@
 #include <fmt/format.h>
 
 #include "dataflow/passes/arrays.h"
+#include "trees/gravity/mesh/choice.h"
+#include "trees/gravity/tuning.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {
 namespace {
 
 constexpr char kIsEven[] = "gravity.is_even";
+constexpr char kProbes[] = "gravity.mesh_probes";
+constexpr std::uint64_t kProbesPerItem = 8;
 
 class ArrayStore : public MeshStore {
  public:
@@ -34,12 +38,8 @@ bool agree_if_even(Job& job, const Tree& tree, const MeshShape& shape) {
   return PassResults{{results}}.integer(kIsEven, Reduce::sum) > 0;
 }
 
-}  // namespace
-
-std::unique_ptr<const Mesh> store_mesh(Job& job, const Tree& tree, const Settings& settings) {
-  const std::optional<MeshShape> shape = mesh_shape_for(tree.space, tree.layout.points, settings);
-  if (!shape || !agree_if_even(job, tree, *shape)) return nullptr;
-  const MeshStages stages(*shape, instruction_sets().back());
+std::unique_ptr<const Mesh> make_mesh(Job& job, const Tree& tree, const MeshShape& shape) {
+  const MeshStages stages(shape, instruction_sets().back());
   const Array<float> cells = fresh_array<float>(job, mesh_name(tree), stages.store_cells());
   auto store = std::make_unique<ArrayStore>(cells);
   for (int stage = 0; stage < MeshStages::kStages; ++stage) {
@@ -52,6 +52,30 @@ std::unique_ptr<const Mesh> store_mesh(Job& job, const Tree& tree, const Setting
         });
   }
   return std::make_unique<Mesh>(stages, std::move(store));
+}
+
+std::vector<MeshProbe> probe_together(Job& job, const Tree& tree, const Mesh& mesh,
+                                      const Settings& settings) {
+  const Results results = job.phase("measure the mesh's error", [&](Phase& phase) {
+    phase.for_each(tuning::kMeshSample / kProbesPerItem, [&](std::uint64_t item) {
+      StoredTreeReader reader(tree);
+      const Range which{item * kProbesPerItem, (item + 1) * kProbesPerItem};
+      for (std::uint64_t place = which.begin;
+           const MeshProbe& probe : probe_mesh(reader, mesh, settings, which))
+        phase.gather(kProbes, place++, probe);
+    });
+  });
+  return results.gathered<MeshProbe>(kProbes);
+}
+
+}  // namespace
+
+std::unique_ptr<const Mesh> store_mesh(Job& job, const Tree& tree, const Settings& settings) {
+  return choose_mesh(tree.space, tree.layout.points, settings,
+                     {[&](const MeshShape& shape) { return agree_if_even(job, tree, shape); },
+                      [&](const MeshShape& shape) { return make_mesh(job, tree, shape); },
+                      [&](const Mesh& mesh) { return probe_together(job, tree, mesh, settings); },
+                      [&] { drop_mesh(job, tree); }});
 }
 
 void drop_mesh(Job& job, const Tree& tree) { job.open(mesh_name(tree)).drop(); }

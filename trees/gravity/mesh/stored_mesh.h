@@ -6,7 +6,7 @@
 
 namespace epocharray::trees::gravity {
 
-/// Collective. Runs each stage as a pass. Returns null if a mesh would not pay for this tree. In
+/// Collective. Runs each stage as a pass. Returns null if choose_mesh takes no mesh. In
 /// open space it runs no phase.
 std::unique_ptr<const Mesh> store_mesh(Job& job, const Tree& tree, const Settings& settings);
 /// Collective.

@@ -45,15 +45,18 @@ class Descent final : public Kernels {
     prefetcher_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
   }
 
-  void evaluate(Range points, std::span<Force> forces, Work& work) override {
-    solve({cells_.start()[0], nullptr, 0, work}, points, forces);
+  void evaluate(Range points, float share, std::span<Force> forces, Work& work) override {
+    solve({cells_.start()[0], nullptr, 0, share, work}, points, forces);
   }
 
-  void evaluate(const Targets& targets, int kind, std::span<Force> forces, Work& work) override {
+  void evaluate(const Targets& targets, int kind, float share, std::span<Force> forces,
+                Work& work) override {
     expect(targets);
-    solve({target_cells_.build(targets, cells_.units()), &targets, kind, work}, {0, forces.size()},
-          forces);
+    solve({target_cells_.build(targets, cells_.units()), &targets, kind, share, work},
+          {0, forces.size()}, forces);
   }
+
+  CellCache& cells() override { return cells_; }
 
  private:
   struct PlannedLeaf {
@@ -67,6 +70,7 @@ class Descent final : public Kernels {
     const Cell& target_root;
     const Targets* scattered;
     int kind;
+    float share;  // A factor on the tolerance.
     Work& work;
   };
 
@@ -85,8 +89,8 @@ class Descent final : public Kernels {
             forces,
             cells_.softening_for(call.kind),
             accuracy_,
-            static_cast<float>(share * tolerance_),
-            accuracy_ < float{kFineAccuracy},
+            static_cast<float>(share * call.share * tolerance_),
+            accuracy_ < float{kFineAccuracy} || call.share < 1,
             call.work,
             {.nodes = scaled(kMostUpperNodes + more_points / kPointsPerUpperNode)},
             {scaled(kLowerLimits.nodes), scaled(kLowerLimits.leaves)}};
@@ -116,7 +120,8 @@ class Descent final : public Kernels {
     if (regions.empty()) return;
     regions.resize(std::min<std::size_t>(regions.size(), kLanes));
     Work unused;
-    const Evaluation evaluation = evaluation_of(roots, {roots[0], nullptr, 0, unused}, points, {});
+    const Evaluation evaluation =
+        evaluation_of(roots, {roots[0], nullptr, 0, 1, unused}, points, {});
     Pack pack(regions, Target{&roots[0]}, *regions[0], evaluation.softening);
     const Interaction root{.source = &roots[0]};
     InteractionList seen, kept;

@@ -1,6 +1,7 @@
 // The lower half of the walk: from one leaf through its groups to its points.
 #pragma once
 
+#include "trees/gravity/reference.h"
 #include "trees/gravity/simd/group_sum.h"
 #include "trees/gravity/simd/opening_test.h"
 
@@ -25,20 +26,25 @@ class LeafSolver {
     return true;
   }
 
-  /// Points whose pulls nearly cancel are only redone at the end of the call, since a run may be
-  /// discarded and repeated.
+  /// Where pulls nearly cancel, errors that suit the neighbours are too large. Such points would
+  /// dominate the rms error, so they are redone from the root. That waits for the end of the call,
+  /// since a run may be discarded and repeated.
   void forget_weak_points() { weak_.clear(); }
   void redo_weak_points() {
-    for (const WeakPoint& point : weak_) redo(point);
+    if (weak_.empty()) return;
+    Evaluation& evaluation = *evaluation_;
+    Reference reference(evaluation.cells, evaluation.roots, evaluation.accuracy);
+    for (const auto& [leaf, place] : weak_) {
+      leaf_ = leaf;
+      if (Force* force = force_at(place)) *force = reference.force_on(body_at(place), *force);
+    }
+    evaluation.work.weak_points += weak_.size();
   }
 
  private:
   struct WeakPoint {
     const Cell* leaf;
     int place;
-    float mass;
-    double strength;
-    double least_strength;
   };
 
   enum class Outcome { solved, incomplete, too_wide };
@@ -93,8 +99,8 @@ class LeafSolver {
   void leave_to_lone_walks(const Target& target) {
     const Group& group = *target.cell->group;
     for (int i = 0; i < target.cell->leaf_points; ++i) {
-      weak_.push_back({leaf_, group.first_place + i, group.mass[i], target.strength,
-                       target.assumed * tuning::kDeepestCancellation});
+      store(group.first_place + i, {0, target.strength, 0, 0}, 0);  // For the first tolerance.
+      weak_.push_back({leaf_, group.first_place + i});
     }
   }
 
@@ -115,14 +121,14 @@ class LeafSolver {
         leaf_->node->points.begin + group.group->first_place, group.leaf_points);
   }
 
-  PointWalk start_walk(int place, double tolerance) const {
-    CellCache& cells = evaluation_->cells;
+  Reference::Body body_at(int place) const {
     const std::uint64_t at = leaf_->node->points.begin + place;
+    const int kind = evaluation_->softening.kind;
     if (const Targets* targets = evaluation_->scattered) {
-      return {cells, targets->indices[at], targets->points[at].position, evaluation_->softening,
-              tolerance};
+      return {targets->indices[at], targets->points[at].position, targets->points[at].mass, kind};
     }
-    return {cells, at, cells.leaf_points(*leaf_)[place].where(), evaluation_->softening, tolerance};
+    const SourcePoint& point = evaluation_->cells.leaf_points(*leaf_)[place];
+    return {at, point.where(), point.mass, kind};
   }
 
   [[gnu::noinline]] void solve_group(const Target& target, int group_lane) {
@@ -159,8 +165,7 @@ class LeafSolver {
       const int lane = __builtin_ctz(left);
       const float mass = cell.group->mass[lane];
       if (mass > 0.9 * total[0][lane] * evaluation_->softening.own()) {
-        weak_.push_back(
-            {leaf_, cell.group->first_place + lane, mass, target.strength, target.strength});
+        weak_.push_back({leaf_, cell.group->first_place + lane});
       }
     }
   }
@@ -181,7 +186,9 @@ class LeafSolver {
     const float tolerance =
         target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
     const int place = group.group->first_place + lane;
-    PointWalk walk = start_walk(place, tolerance);
+    const Reference::Body body = body_at(place);
+    PointWalk walk(evaluation_->cells, body.index, body.position, evaluation_->softening,
+                   tolerance);
     for (const Interaction& interaction : group_opening_test_.close()) {
       if (interaction.lanes >> group_lane & 1) walk.add(*interaction.source, interaction.image);
     }
@@ -200,53 +207,19 @@ class LeafSolver {
     const Lanes root = inverse_root(share);
     evaluation_->overestimates += fold(select(lanes, power<4>(root), 0.0f), kAdd);
     for (Mask weak = lanes & at_most(strength, target.weakest); weak != 0; weak &= weak - 1) {
-      const int lane = __builtin_ctz(weak);
-      const Group& group = *target.cell->group;
-      weak_.push_back(
-          {leaf_, group.first_place + lane, group.mass[lane], strength[lane],
-           std::max(target.assumed * tuning::kDeepestCancellation, evaluation_->least_strength)});
+      weak_.push_back({leaf_, target.cell->group->first_place + __builtin_ctz(weak)});
     }
   }
 
-  /// Where pulls nearly cancel, errors that suit the neighbours are too large. Such points would
-  /// dominate the rms error, so their walks start again from the root, now that their acceleration
-  /// is known.
-  void redo(const WeakPoint& point) {
-    ++evaluation_->work.weak_points;
-    leaf_ = point.leaf;
-    for (double strength = point.strength;;) {
-      evaluation_->cells.pin_briefly();
-      const double tolerance =
-          std::max(strength, point.least_strength) * evaluation_->tolerance * tuning::kWeakShare;
-      PointWalk walk = start_walk(point.place, tolerance);
-      walk.add_tree(evaluation_->roots);
-      if (Images* images = evaluation_->cells.images()) {
-        // Such points are few, so the far images may use up all of their allowed error.
-        walk.add(images->fit_for(strength / tuning::kFarShare, evaluation_->softening));
-      }
-      const Field& field = walk.field();
-      store(point.place, field, walk.met_itself() ? 0 : point.mass);
-      // The acceleration that set the tolerance may have been mostly error. If so, repeat.
-      const double found = std::hypot(field[1], field[2], field[3]);
-      if (!(strength > point.least_strength && found < strength / 2)) return;
-      strength = found;
-    }
+  /// Null if the call does not want that point of the leaf.
+  EA_INLINE Force* force_at(int place) const {
+    const std::uint64_t index = leaf_->node->points.begin + place - evaluation_->wanted.begin;
+    return index < evaluation_->forces.size() ? &evaluation_->forces[index] : nullptr;
   }
 
-  /// `own_mass` is the point's mass if the field includes the point itself, and otherwise 0.
   EA_INLINE void store(int place, const Field& field, float own_mass) {
-    const Evaluation& evaluation = *evaluation_;
-    const std::uint64_t index = leaf_->node->points.begin + place - evaluation.wanted.begin;
-    if (index >= evaluation.forces.size()) return;
-    const Units& units = evaluation.cells.units();
-    const double per_potential = units.length * units.per_mass;
-    const bool includes_own = own_mass > 0 && evaluation.softening.own() > 0;
-    Force& force = evaluation.forces[index];
-    force.potential =
-        ((includes_own ? own_mass / evaluation.softening.own() : 0) - field[0]) * per_potential;
-    unroll<0, 3>([&](auto axis) EA_INLINE {
-      force.acceleration[axis] = field[1 + axis] * per_potential * units.length;
-    });
+    if (Force* force = force_at(place))
+      *force = force_of(field, own_mass, evaluation_->softening, evaluation_->cells.units());
   }
 
   Evaluation* evaluation_ = nullptr;

@@ -161,10 +161,14 @@ class Pack {
 
   EA_INLINE Mask far_enough(const Interaction& interaction) const {
     const Cell& source = *interaction.source;
-    const Lanes size = reach_ + source.spread;
-    const Lanes need = strictness_ * source.error_coefficient * size * (reach_ + source.radius);
     Lanes away[3];
-    return Viewpoints::far_enough(view_.separate(interaction, away), view_.softening_squared,
+    const Lanes squared = view_.separate(interaction, away), size = reach_ + source.spread;
+    // A clump may arrive in dozens of parts. The lane's own series errs alike for all of them.
+    const Mask is_clump = at_most(source.spread, tuning::kClumpSize * radius_) &
+                          at_most(tuning::kClumpPull * strength_ * squared, source.mass);
+    const Lanes weight = select(is_clump, tuning::kClumpWeight, 1.0f) * source.error_coefficient;
+    const Lanes need = strictness_ * weight * size * (reach_ + source.radius);
+    return Viewpoints::far_enough(squared, view_.softening_squared,
                                   reach_ + kRimMargin * source.radius, need);
   }
   /// The lanes that are too large for it to pay to open the source.

@@ -1,0 +1,224 @@
+// The promise of Settings::accuracy, on catalogues that are made to be hard.
+#include <gtest/gtest.h>
+
+#include <numbers>
+
+#include "helpers.h"
+#include "trees/gravity/direct.h"
+#include "trees/gravity/ewald.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+struct Catalogue {
+  std::vector<Point> points;
+  Settings settings;
+  Space space;
+
+  void add(const Position& position, double mass) {
+    points.push_back(
+        {.id = points.size(), .position = space.wrap(position), .mass = static_cast<float>(mass)});
+  }
+};
+
+class Dice {
+ public:
+  explicit Dice(int seed) : engine_(seed) {}
+
+  double uniform() { return std::uniform_real_distribution<>()(engine_); }
+  double normal() { return std::normal_distribution<>()(engine_); }
+  int below(int count) { return engine_() % count; }
+  /// Evenly in the logarithm.
+  double between(double low, double high) { return low * std::pow(high / low, uniform()); }
+  Position in_cube() { return {uniform() - 0.5, uniform() - 0.5, uniform() - 0.5}; }
+  Position on_sphere(double radius) {
+    const Position toward{normal(), normal(), normal()};
+    const double scale = radius / std::sqrt(squared_distance(toward, {}));
+    return {toward[0] * scale, toward[1] * scale, toward[2] * scale};
+  }
+  Position in_ball(double radius) { return on_sphere(radius * std::cbrt(uniform())); }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+struct Outcome {
+  double error;  ///< The rms relative error, over the accuracy.
+  Work work;
+};
+
+/// The least acceleration that the probe's error is relative to: see trees/gravity/README.md.
+double floor_for(const Point& probe, const Catalogue& catalogue) {
+  const auto& [points, settings, space] = catalogue;
+  double mass = 0, pulls = 0;
+  for (const Point& point : points) {
+    mass += point.mass;
+    const double r = std::sqrt(squared_distance(point.position, probe.position));
+    if (r > 0) pulls += point.mass * r / std::pow(std::max(r, settings.softening), 3);
+  }
+  if (!space.periodic()) return 1e-4 * pulls;
+  return mass * std::max(0.02 / std::cbrt(points.size()), 2e-7 / settings.accuracy);
+}
+
+Outcome solve(const Catalogue& catalogue, bool scattered = false) {
+  const auto& [input, settings, space] = catalogue;
+  const MultipoleSummarizer summarizer(settings);
+  MemoryTree tree(input, summarizer.shape(), scattered ? kLeafPoints / 2 : 1, space);
+  Solver solver(tree, settings);
+  const std::vector<Force> forces = solve_all(solver, tree.points(), scattered);
+
+  const bool is_plain =
+      !space.periodic() && settings.kinds.empty() && settings.kernel == Kernel::plummer;
+  const std::size_t stride = input.size() / (is_plain ? 8000 : 1000) | 1;
+  std::vector<Point> probes;
+  for (std::size_t i = 0; i < input.size(); i += stride) probes.push_back(tree.points()[i]);
+  DirectSum direct(probes, settings.softening);
+  if (is_plain) direct.add(input);
+  const std::vector<double> exact =
+      is_plain ? direct.sums() : exact_forces(probes, input, settings, space);
+  double squares = 0;
+  for (std::size_t i = 0; i < probes.size(); ++i) {
+    const auto [x, y, z] = forces[i * stride].acceleration;
+    const Position right{exact[4 * i], exact[4 * i + 1], exact[4 * i + 2]};
+    const double miss = squared_distance({x, y, z}, right);
+    double size = squared_distance(right, {});
+    // The floor takes long to find, so in open space only a point that needs it gets it.
+    if (space.periodic() || miss > size * std::pow(settings.accuracy, 2))
+      size = std::max(size, std::pow(floor_for(probes[i], catalogue), 2));
+    if (miss != 0) squares += miss / size;
+  }
+  const Outcome outcome{std::sqrt(squares / probes.size()) / settings.accuracy, solver.work()};
+  std::printf(
+      "%zu points, %s, accuracy %g: error %.2f of that; %lu missed, %lu walked, %lu by mesh\n",
+      input.size(), space.periodic() ? "periodic" : "open", settings.accuracy, outcome.error,
+      outcome.work.missed_points, outcome.work.walked_points, outcome.work.mesh_points);
+  return outcome;
+}
+
+TEST(Accuracy, LightBodiesAroundACompactClump) {
+  for (int seed = 0; seed < 12; ++seed) {
+    Dice dice(seed);
+    Catalogue catalogue{.settings = {.softening = 1e-3}};
+    for (int i = 0; i < 1000; ++i) catalogue.add(dice.in_ball(0.02), 1);
+    for (int i = 0; i < 2000; ++i)
+      catalogue.add(seed % 2 ? dice.in_ball(1) : dice.on_sphere(1), 0.005);
+    const Outcome outcome = solve(catalogue, seed % 4 > 1);
+    EXPECT_LT(outcome.error, 1);
+    EXPECT_EQ(outcome.work.missed_points, 0) << "the first try should do";
+  }
+}
+
+/// In a unit box. `offset` and `jitter` are in spacings.
+void add_lattice(Catalogue& catalogue, int side, double offset, double jitter, double mass,
+                 Dice& dice) {
+  for (int i = 0; i < side * side * side; ++i) {
+    Position position = dice.on_sphere(jitter);
+    for (int rest = i; double& x : position)
+      x = (x + offset + std::exchange(rest, rest / side) % side) / side;
+    catalogue.add(position, mass);
+  }
+}
+
+TEST(Accuracy, GasAndDarkMatterOnTwoLattices) {
+  for (const double accuracy : {1e-3, 1e-4}) {
+    Dice dice(1);
+    Catalogue catalogue{{}, {1e-3, accuracy, Kernel::spline}, Space::cube(1)};
+    add_lattice(catalogue, 12, 0.75, 0.01, 0.16, dice);
+    add_lattice(catalogue, 12, 0.25, 0.01, 0.84, dice);
+    const Outcome outcome = solve(catalogue);
+    EXPECT_LT(outcome.error, 1);
+    EXPECT_EQ(outcome.work.mesh_points, catalogue.points.size());
+  }
+}
+
+/// Nothing but the measured error tells of this lattice.
+TEST(Accuracy, AMeshThatBeatsWithALatticeGivesWayToAFinerOne) {
+  Dice dice(1);
+  Catalogue catalogue{{}, {1e-3, 1e-4, Kernel::spline}, Space::cube(1)};
+  add_lattice(catalogue, 12, 0.25, 0.01, 1, dice);
+  for (int i = 0; i < 1500; ++i) catalogue.add(dice.in_cube(), 0);
+  const Outcome outcome = solve(catalogue);
+  EXPECT_LT(outcome.error, 1);
+  EXPECT_EQ(outcome.work.mesh_points, catalogue.points.size());
+}
+
+/// One of ten shapes, about 1 across.
+std::vector<Position> random_shape(int count, Dice& dice) {
+  const int shape = dice.below(10), side = std::cbrt(count), copies = dice.between(2, 300);
+  const double thickness = dice.between(1e-4, 0.1), jitter = dice.below(2) * thickness;
+  std::vector<Position> all;
+  for (int i = 0; i < (shape == 3 ? side * side * side : count); ++i) {
+    const auto [x, y, z] = dice.in_cube();
+    const auto site = [&](int place, double by) {
+      return (place % side + jitter * by) / side - 0.5;
+    };
+    const double angle = 2 * std::numbers::pi * i / count;
+    const Position choices[] = {{x, y, z},
+                                {x, y, jitter * z},
+                                {x, x / 2 + jitter * y, jitter * z},
+                                {site(i, x), site(i / side, y), site(i / side / side, z)},
+                                i % copies ? all.back() : Position{x, y, z},
+                                dice.on_sphere(std::pow(dice.uniform(), 3)),
+                                dice.on_sphere(0.5),
+                                dice.in_ball(0.5),
+                                {std::cos(angle) / 3, std::sin(angle) / 3, jitter * z},
+                                {dice.normal() / 4, dice.normal() / 4, dice.normal() / 4}};
+    all.push_back(choices[shape]);
+  }
+  return all;
+}
+
+/// Up to four shapes, at scales from 1e-7 to 1. Every third is in a box, and half of those start
+/// with one or two lattices that fill it. From seed 3000 on they are larger, so that the solver's
+/// samples are thin.
+Catalogue mixture(int seed) {
+  Dice dice(seed);
+  const bool is_periodic = seed % 3 == 2, has_lattice = seed % 6 == 5;
+  Catalogue catalogue{.space = is_periodic ? Space::cube(1) : Space()};
+  Settings& settings = catalogue.settings;
+  settings.accuracy = std::array{1e-1, 1e-2, 1e-3, 1e-3, 1e-3, 1e-3, 1e-4, 1e-5}[dice.below(8)];
+  settings.kernel = dice.below(4) ? Kernel::plummer : Kernel::spline;
+  // In a box, `exact_forces` softens only the nearest image.
+  const double longest = is_periodic && settings.kernel == Kernel::plummer ? 1e-4 : 0.03;
+  settings.softening = dice.below(3) ? dice.between(1e-7, longest) : 0;
+  const bool has_kinds = dice.below(6) == 0;
+  if (has_lattice) {
+    const int side = 8 + dice.below(13);
+    const double jitter = dice.between(0.003, 0.3), mass = std::pow(side, -3);
+    add_lattice(catalogue, side, 0.25, jitter, mass, dice);
+    if (dice.below(2)) add_lattice(catalogue, side, 0.75, jitter, mass * dice.uniform(), dice);
+  }
+  for (int left = dice.below(has_lattice ? 2 : 4) + !has_lattice; left > 0; --left) {
+    const bool is_first = catalogue.points.empty(), is_uneven = dice.below(4) == 0;
+    const int count = (seed < 3000 ? 1 : 15) * dice.between(30, is_periodic ? 4000 : 20'000);
+    const double scale =
+        is_first || dice.below(4) == 0 ? 1 : dice.between(dice.below(3) ? 1e-3 : 1e-7, 1);
+    const double mass = is_first ? 1 : dice.below(8) ? dice.between(1e-3, 1e3) : 0;
+    const Position centre = dice.below(2) ? dice.in_cube() : Position{};
+    if (has_kinds) settings.kinds.push_back({catalogue.points.size(), dice.between(1e-6, longest)});
+    for (Position position : random_shape(count, dice)) {
+      for (int axis = 0; axis < 3; ++axis) position[axis] = centre[axis] + scale * position[axis];
+      catalogue.add(position, mass / count * (is_uneven ? std::exp(2 * dice.normal()) : 1));
+    }
+  }
+  return catalogue;
+}
+
+using Mixture = testing::TestWithParam<int>;
+TEST_P(Mixture, MeetsItsAccuracy) {
+  EXPECT_LT(solve(mixture(GetParam()), GetParam() % 5 == 0).error, 1);
+}
+
+// Each of these missed its accuracy without one part of the error control.
+INSTANTIATE_TEST_SUITE_P(FarImagesOfAClumpOnACorner, Mixture, testing::Values(20, 866));
+INSTANTIATE_TEST_SUITE_P(CallsThatRunAgain, Mixture, testing::Values(591, 1852, 1968));
+INSTANTIATE_TEST_SUITE_P(ACallThatIsLeftToWalks, Mixture, testing::Values(476));
+INSTANTIATE_TEST_SUITE_P(AMeshBesideAHeavyClump, Mixture, testing::Values(803));
+INSTANTIATE_TEST_SUITE_P(AWeakPoint, Mixture, testing::Values(2556));
+
+/// They take half an hour. Run them after a change of tuning.h, with
+/// --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Mixture, testing::Range(0, 3300));
+
+}  // namespace
+}  // namespace epocharray::trees::gravity

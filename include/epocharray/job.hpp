@@ -190,7 +190,9 @@ class Job : public Accumulating {
   /// are then saved only if they drop and resize nothing.
   void leave(bool saves_drops = true);
   /// Ends the job as failed: the other workers get JobFailed, and the launcher names `cause`.
-  void fail(const std::string& cause);
+  /// Without a launcher, an exit code of 0 becomes 1, unless `denies_success` is false or the
+  /// process joins another job.
+  void fail(const std::string& cause, bool denies_success = true);
 
   /// For an interactive prompt or a notebook. Call it straight after `join`. It lifts the rules
   /// that exist for replays: arrays may then be used between phases, and phases may be mixed with

@@ -16,3 +16,8 @@ dropped, and now counts too.
 **Cost.** Three more lines in the pipe to the launcher. A script can no longer hide a program's failure with `||
 true`. A program that ends with `_exit(0)` after leaving, under a script that does not `exec` it, can't be told
 from one that was killed, and counts as lost.
+
+**Independent check.** Failures before and after leaving, behind pipes and under Python wrappers, all failed the job. Without a launcher,
+`job.fail` still left exit code 0. It now makes that 1, unless the process joins another job
+(`test_a_job_without_a_launcher_fails_its_process`). A program that catches its own exception keeps its code. The cases `_exit` and `killed` of the test
+could hang, when one machine's workers ended before the others had reached the phase. They now wait for each other first.

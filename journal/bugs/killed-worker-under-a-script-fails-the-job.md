@@ -13,3 +13,6 @@ the code is 0, and the worker counts as lost because it never left the job.
 **Test.** `tests/python/test_exit_codes.py`: `test_a_worker_that_is_killed_under_a_script_is_restarted`.
 
 **Cost.** A script that itself exits with 137 is restarted.
+
+**Independent check.** A program that `timeout` ended in a pipeline was restarted, and failed the job in the end. Scripts that exit with 137 or 1 after a good
+program failed it with those codes. Forked children and a pool of processes did not disturb it.

@@ -13,3 +13,6 @@ descriptor, which is when NFS tells of a full quota. A report that can't be writ
 `test_a_report_that_is_lost_fails_the_command`.
 
 **Cost.** None.
+
+**Independent check.** `--version`, `--help` and `status` on a full disk, and `generate` and `ls` with standard output closed, all exited with 1, and the
+store was sound afterwards.

@@ -15,3 +15,7 @@ running job, and for temporary stores too. `write_file` always makes a new file,
 
 **Cost.** A `--dir` or `TMPDIR` below a colleague's folder, or below one that a group can write to, is refused, and
 so is `/tmp` itself. Another user can still keep a job from starting, by taking its folder's name first.
+
+**Independent check.** A store below a lab's shared folder, which had worked, was refused, and the only remedy in place was to take the lab's write
+permission away. `EPOCHARRAY_TRUST_PARENTS=1` now vouches for the folders above a store, and the message says so. The store's own folder is still checked
+(`test_a_store_may_lie_below_a_shared_folder_if_that_is_meant`).

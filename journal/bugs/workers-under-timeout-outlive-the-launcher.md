@@ -11,3 +11,6 @@ then kills the process. That happens when the script ends, and when the launcher
 **Test.** `tests/python/test_exit_codes.py`: `test_workers_in_another_process_group_end_with_their_launcher`.
 
 **Cost.** One sleeping thread and one descriptor in each worker. Such a worker gets SIGKILL, and no SIGTERM first.
+
+**Independent check.** A Python program that was still importing when its launcher was stopped found the pipe closed, took that for having no launcher,
+and ran the whole job. It now ends at its join (`test_a_worker_that_joins_after_its_launcher_has_ended_does_not_run`).

@@ -210,5 +210,5 @@ def _ending_at_ctrl_c(job: Job) -> Iterator[None]:
     try:
         yield
     except KeyboardInterrupt:
-        job.fail("KeyboardInterrupt")
+        job._job.fail("KeyboardInterrupt", False)
         raise

@@ -54,11 +54,11 @@ def _is_at_prompt() -> bool:
 def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
     error = getattr(sys, "last_value", None)
     if error is not None and error is not earlier_error and not _is_at_prompt():
-        return job.fail(_describe(error))
+        return job._fail_for(error)
     try:
         job.leave()
     except BaseException as failure:  # Raising would leave the exit code at 0.
-        job.fail(_describe(failure))
+        job._fail_for(failure)
         with contextlib.suppress(Exception):
             sys.stdout.flush()
         os._exit(1)
@@ -178,7 +178,11 @@ class Job(Reductions):
 
     def fail(self, cause: str) -> None:
         """Ends the job as failed: the others get JobFailed, and the launcher names `cause`."""
-        self._job.fail(cause)
+        self._job.fail(cause, not _is_at_prompt())
+
+    def _fail_for(self, error: BaseException) -> None:
+        """A program that catches the exception may still end with 0, if it has no launcher."""
+        self._job.fail(_describe(error), False)
 
     def __enter__(self) -> "Job":
         return self
@@ -187,7 +191,7 @@ class Job(Reductions):
         if error is None or (isinstance(error, SystemExit) and not error.code):
             self.leave()
         else:
-            self.fail(_describe(error))
+            self._fail_for(error)
 
     def counters(self) -> dict[str, int]:
         """What this worker has done since it started."""

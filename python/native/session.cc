@@ -44,13 +44,14 @@ void Session::leave() {
   job_.reset();
 }
 
-void Session::fail(const std::string& cause) {
+void Session::fail(const std::string& cause, bool denies_success) {
   if (is_forked()) return;
+  if (denies_success) deny_success();
   // The job may have been left, but its exit code is still open.
-  if (!job_) return settings_from_launcher() ? report_failure(cause) : void();
+  if (!job_) return denies_success || settings_from_launcher() ? report_failure(cause) : void();
   const std::shared_ptr<Job> job = std::move(job_);
   const py::gil_scoped_release released;
-  job->fail(cause);
+  job->fail(cause, denies_success);
 }
 
 bool Session::is_interrupted() {

@@ -53,7 +53,7 @@ class Session {
   int calls() const { return calls_; }
 
   void leave();
-  void fail(const std::string& cause);
+  void fail(const std::string& cause, bool denies_success = false);
 
  private:
   bool is_interrupted();

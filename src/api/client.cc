@@ -340,7 +340,6 @@ void Client::leave() {
   save_edits_at_end();
   rules_.note_leaving();
   std::fflush(stdout);  // Once the barrier is passed, nobody prints it again.
-  report_leaving();
   for (;;) {
     try {
       set_rank_info(wait_until_running(runtime_));
@@ -351,6 +350,7 @@ void Client::leave() {
     // Programs give their answers on rank 0. This one has passed those lines with another rank.
     if (rank_info_.rank == 0 && told_rank_ != 0 && !has_reported_result())
       exit_to_run_as_rank_zero();
+    report_leaving(rank_info_.machine);
     try {
       runtime_.wait([](Worker& worker) { return worker.leave(); });
       break;

@@ -56,9 +56,10 @@ void Job::leave(bool saves_drops) {
   client_->leave();
 }
 
-void Job::fail(const std::string& cause) {
+void Job::fail(const std::string& cause, bool denies_success) {
   detail::check_not_forked();
   report_failure(cause);
+  if (denies_success) deny_success();
   client_->fail_job(cause);
 }
 

@@ -55,6 +55,10 @@ void fail_job(const std::string& message) {
 void end_job_at_exit(int code, void* /*unused*/) {
   if (g_is_forked) return;
   report_exit(code);
+  if (code == 0 && is_success_denied()) {
+    std::fflush(nullptr);
+    std::_Exit(1);
+  }
   const std::lock_guard lock(g_exiting);
   Client* const client = g_client;
   if (client == nullptr) return;

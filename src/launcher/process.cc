@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -126,6 +127,11 @@ class Process::LineReader {
     if (!partial_.empty()) on_line_(std::exchange(partial_, {}));
   }
 
+  bool has_writer() {
+    pollfd closed{.fd = stream_.native_handle()};
+    return poll(&closed, 1, 0) == 0;
+  }
+
  private:
   Task<> follow(RealLoop& loop) {
     do co_await ready(loop, stream_, Stream::wait_read);
@@ -184,7 +190,9 @@ Task<Exit> Process::wait() {
     co_await ready(loop_, ended, Stream::wait_read);
   }
   while (!has_ended()) co_await sleep(loop_, 100ms);  // Kernels before 5.3 have no pidfd.
-  const Exit exit = reap();
+  const bool left_children = !readers_.empty() && readers_.back()->has_writer();
+  Exit exit = reap();
+  exit.left_children = left_children;
   for (const auto& reader : readers_) reader->finish();
   co_return exit;
 }

@@ -15,6 +15,8 @@ namespace epocharray {
 struct Exit {
   int code = 0;
   int signal = 0;  ///< Not 0 if that is what ended it.
+  /// Whether a process that it had started was still running, with its last output open.
+  bool left_children = false;
   /// As the kernel counted them.
   uint64_t peak_rss_bytes = 0;
   double cpu_seconds = 0;

@@ -24,6 +24,9 @@ constexpr Duration kRestartDelay = 100ms;
 constexpr int kMaxRestartDoublings = 5;
 constexpr uint64_t kReservedDescriptors = 64;
 constexpr int kExitSignalBase = 128;
+constexpr char kLeftInBackground[] =
+    "worker {} ended before its program, which it had started in the background. End a script "
+    "with `wait`, and give `setsid` the option --wait";
 
 void pass_on(int descriptor, const std::string& prefix, std::string_view line) {
   monitoring::print_line(descriptor, fmt::format("{}{}", prefix, line));
@@ -101,8 +104,8 @@ std::optional<Supervisor::Failure> Supervisor::verdict() const {
     return first_loss_.value_or(Failure{.exit_code = 1, .cause = "every worker was lost"});
 
   // Programs give their answers on rank 0, unless they hand the launcher a result.
-  const bool lacks_rank_zero =
-      rank_zero_loss_ || (any_joined_ && !others_finish && !rank_zero_succeeded_);
+  const bool owes_rank_zero = any_joined_ && (!others_finish || hosts_rank_zero_);
+  const bool lacks_rank_zero = rank_zero_loss_ || (owes_rank_zero && !rank_zero_succeeded_);
   if (lacks_rank_zero && result_.empty()) {
     Failure failure =
         rank_zero_loss_.value_or(Failure{.exit_code = 1, .cause = "a worker was lost"});
@@ -196,7 +199,9 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       monitor_.hear(worker.index, report->text);
       break;
     case Report::Kind::leaving:
-      if (!job_left_) last_seen_running_ = loop_.now();
+      if (job_left_) break;
+      last_seen_running_ = loop_.now();
+      hosts_rank_zero_ = report->text == "0";
       break;
     case Report::Kind::left:
       heard.left = true;
@@ -240,6 +245,10 @@ bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
   const Heard& heard = worker.heard;
   const bool gave_a_cause = !heard.failure.empty();
   if (heard.wants_rerun && !gave_a_cause) return !job_left_;
+  if (exit.ok() && heard.program == 0 && exit.left_children && !worker.dismissed) {
+    fail({loop_.now(), 1, fmt::format(kLeftInBackground, worker.settings.name)});
+    return false;
+  }
   // Under a script that ends with 0, as a pipeline does, a killed program has only fallen silent.
   const bool has_vanished =
       exit.ok() && heard.program != worker.pid && !(heard.left && heard.exit_code);

@@ -125,6 +125,8 @@ class Supervisor {
   bool job_left_ = false;
   std::optional<Time> last_seen_running_;
   bool any_succeeded_ = false;
+  /// Whether rank 0 was on this host when its workers last entered the last barrier.
+  bool hosts_rank_zero_ = false;
   bool rank_zero_succeeded_ = false;
   bool signalled_ = false;
   std::optional<Failure> failure_;

@@ -73,6 +73,18 @@ def test_what_another_user_has_put_in_the_way_is_refused(start, folder, theirs):
     os.lchown(folder / theirs, OTHER_USER, OTHER_USER)
     job = start("run", "--dir", "link", "--", "true")
     assert job.wait(60) == 2 and f"{folder / theirs} belongs to another user" in job.cause
+    job = start("run", "--dir", "link", "--", "true", env={"EPOCHARRAY_TRUST_PARENTS": "1"})
+    assert job.wait(60) == (2 if "store" in theirs else 0)
+
+
+def test_a_store_may_lie_below_a_shared_folder_if_that_is_meant(start, folder):
+    (folder / "lab").mkdir()
+    (folder / "lab").chmod(0o777)
+    job = start("run", "--dir", "lab/store", "--", "true")
+    assert job.wait(60) == 2 and "EPOCHARRAY_TRUST_PARENTS=1" in job.cause
+    trust = {"EPOCHARRAY_TRUST_PARENTS": "1"}
+    start("run", "--dir", "lab/store", "--", "true", env=trust).succeeds()
+    assert start("run", "--dir", "lab", "--", "true", env=trust).wait(60) == 2
 
 
 def test_hosts_share_a_dir_only_if_that_is_meant(make_hosts, start, folder):

@@ -1,4 +1,5 @@
 """Exit code 0 means that the program ran to its end, on rank 0 too, and that its output was written."""
+import os
 import re
 import signal
 import subprocess
@@ -18,8 +19,14 @@ def first_time(name="struck"):
 def die(number=signal.SIGKILL):
     os.kill(os.getpid(), number)
 
+def wait_for_all():  # Otherwise the last workers could be left waiting for a machine that is gone.
+    os.makedirs(f"arrived/{job.rank}", exist_ok=True)
+    while len(os.listdir("arrived")) < job.size:
+        time.sleep(0.01)
+
 job = ea.join()
 """
+ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
 DIRECTLY, IN_A_PIPELINE, IN_A_SCRIPT = 'exec "$@"', '"$@" | cat', '"$@"; exit $?'
 
 
@@ -29,7 +36,7 @@ def run(start, folder):
         (folder / "program.py").write_text(PREAMBLE + source)
         return start("run", "--workers", 4, "--machines", 2, "--cache", "16MiB", "--dir", "store",
                      *options, "--", "sh", "-c", script, "-", sys.executable, "program.py",
-                     env={"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"})
+                     env=ENVIRONMENT)
     return run_program
 
 
@@ -38,8 +45,8 @@ def run(start, folder):
     ("job.leave(); job.fail('bad rows')", DIRECTLY, 1, "bad rows"),
     ("job.phase('divide', lambda _: 1 / 0)", IN_A_PIPELINE, 1, "ZeroDivisionError"),
     ("sys.exit(3)", IN_A_PIPELINE, 3, "exited with code 3"),
-    ("job.phase('end', lambda _: os._exit(0))", DIRECTLY, 1, "without finishing"),
-    ("job.phase('end', lambda _: die())", IN_A_PIPELINE, 1, "without finishing")],
+    ("job.phase('end', lambda _: wait_for_all() or os._exit(0))", DIRECTLY, 1, "without finishing"),
+    ("job.phase('end', lambda _: wait_for_all() or die())", IN_A_PIPELINE, 1, "without finishing")],
     ids=["fail", "fail after leave", "exception", "exit", "_exit", "killed"])
 def test_a_failed_job_fails_though_its_processes_exit_with_0(run, start, source, script, code, cause):
     job = run(source, "--max-restarts", 0, script=script)
@@ -103,6 +110,62 @@ def test_workers_in_another_process_group_end_with_their_launcher(run, number):
     finally:
         for pid in filter(is_running, pids):
             send(pid, signal.SIGKILL)
+
+
+def test_a_worker_that_joins_after_its_launcher_has_ended_does_not_run(start, folder):
+    (folder / "program.py").write_text(f"""
+import os, time
+open("starting", "w").write(str(os.getpid())), os.rename("starting", "pid")
+while not os.path.exists("go"):
+    time.sleep(0.05)
+{PREAMBLE}
+open("went-on", "w")
+""")
+    job = start("run", "--workers", 1, "--dir", "store", "--", "sh", "-c",
+                'timeout 600 "$@" > log 2>&1; exit $?', "-", sys.executable, "program.py", env=ENVIRONMENT)
+    wait_until((folder / "pid").exists, "the program to start")
+    job.process.terminate()
+    job.wait(60)
+    (folder / "go").touch()
+    wait_until(lambda: not is_running(int((folder / "pid").read_text())), "the program to end")
+    assert not (folder / "went-on").exists()
+
+
+def test_a_script_that_does_not_wait_for_its_program_fails_the_job(run):
+    job = run("", script='(sleep 600; "$@") &')
+    assert job.wait(60) == 1 and "in the background" in job.cause
+
+
+@pytest.mark.parametrize("source, code", [
+    ("job.fail('bad rows')", 1),
+    ("job.leave(); job.fail('bad rows')", 1),
+    ("job.fail('bad rows'); sys.exit(3)", 3),
+    ("job.fail('bad rows'); ea.join()", 0),
+    ("try:\n    with job: raise KeyError('bad rows')\nexcept KeyError: pass", 0)],
+    ids=["fail", "fail after leave", "own code", "another job", "caught exception"])
+def test_a_job_without_a_launcher_fails_its_process(folder, source, code):
+    done = subprocess.run([sys.executable, "-c", PREAMBLE + source], cwd=folder, env=os.environ | ENVIRONMENT,
+                          capture_output=True, text=True, timeout=120)
+    assert done.returncode == code and "bad rows" in done.stderr
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_host_whose_rank_0_is_killed_before_it_tells_of_leaving_fails(make_hosts, folder, workers):
+    (folder / "program.py").write_text(PREAMBLE + """
+job.phase("work", lambda _: None)
+if job.rank == 0:
+    launcher, unheard = os.dup(3), os.pipe()
+    os.dup2(unheard[1], 3)
+    job.leave()
+    reports = os.read(unheard[0], 65536)
+    os.write(launcher, reports[:reports.index(b'{"kind":"left"')])
+    die()
+""")
+    hosts = make_hosts(2)
+    launchers = hosts.launch_all("--workers-per-host", workers, "--cache", "16MiB", "--", sys.executable,
+                                 "program.py", env=ENVIRONMENT).values()
+    assert sorted(launcher.wait(120) for launcher in launchers) == [0, 1]
+    assert any("--resume runs that part again" in launcher.stderr for launcher in launchers)
 
 
 @pytest.mark.parametrize("command, text", [

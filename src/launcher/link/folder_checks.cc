@@ -18,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kTrustVariable = "EPOCHARRAY_TRUST_PARENTS";
+
 /// By the numbers that statfs gives.
 constexpr std::pair<uint32_t, const char*> kNetworkFileSystems[] = {
     {0x00006969, "NFS"},      {0x0BD00BD0, "Lustre"}, {0x47504653, "GPFS"}, {0x19830326, "BeeGFS"},
@@ -60,30 +62,33 @@ bool others_can_write(const struct stat& status) {
       path.string(), fault, remedy));
 }
 
-void check_owner(const fs::path& path, const struct stat& status) {
-  if (!is_trusted(status.st_uid)) refuse(path, "belongs to another user", "");
+void check_owner(const fs::path& path, const struct stat& status, std::string_view remedy = "") {
+  if (!is_trusted(status.st_uid)) refuse(path, "belongs to another user", remedy);
 }
 
-[[noreturn]] void refuse_as_writable(const fs::path& path) {
+[[noreturn]] void refuse_as_writable(const fs::path& path, std::string_view remedy = "") {
   refuse(path, "is open to writes by other users",
-         fmt::format(", or run: chmod go-w {}", path.string()));
+         fmt::format("{}, or run: chmod go-w {}", remedy, path.string()));
 }
 
 }  // namespace
 
 void check_way_is_safe(const fs::path& path) {
+  if (const char* trust = getenv(kTrustVariable); trust != nullptr && *trust != '\0') return;
+  const std::string remedy = fmt::format(
+      ", or set {}=1 if you trust all who can change the folders above --dir", kTrustVariable);
   fs::path here;
   for (const fs::path& name : fs::absolute(path)) {
     if (name.empty() || name == ".") continue;
     // In a sticky folder, such as /tmp, others can't touch what is not theirs.
     if (const auto above = status_of(here / ".");
         !here.empty() && above && others_can_write(*above) && (above->st_mode & S_ISVTX) == 0) {
-      refuse_as_writable(here);
+      refuse_as_writable(here, remedy);
     }
     here /= name;
     const auto status = status_of(here);
     if (!status) return;
-    check_owner(here, *status);
+    check_owner(here, *status, remedy);
     // `exists` throws if links go round in a circle.
     if (S_ISLNK(status->st_mode) && fs::exists(here)) {
       check_way_is_safe(here.parent_path() / fs::read_symlink(here));
@@ -93,8 +98,9 @@ void check_way_is_safe(const fs::path& path) {
 
 void check_is_private(const fs::path& folder) {
   check_way_is_safe(folder);
-  if (const auto status = status_of(folder / "."); status && others_can_write(*status)) {
-    refuse_as_writable(folder);
+  if (const auto status = status_of(folder / ".")) {
+    check_owner(folder, *status);
+    if (others_can_write(*status)) refuse_as_writable(folder);
   }
   // It may have been open in the past.
   std::error_code not_there;

@@ -8,6 +8,7 @@
 namespace epocharray {
 
 /// No other user may be able to replace a folder on the way to `path`, as far as those exist.
+/// With EPOCHARRAY_TRUST_PARENTS, the user vouches for those folders.
 void check_way_is_safe(const std::filesystem::path& path);
 
 /// The same, and no other user may own the folder, or be able to write to it.

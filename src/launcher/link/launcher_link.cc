@@ -54,6 +54,7 @@ constexpr std::array kReportKinds{"joining", "failure", "result", "leaving", "le
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 std::atomic<bool> g_has_left = false;
+std::atomic<bool> g_is_success_denied = false;
 std::atomic<bool> g_has_reported_result = false;
 
 bool has_launcher() {
@@ -135,6 +136,10 @@ void report_failure(const std::string& cause) {
   if (!send({Report::Kind::failure, cause})) fmt::print(stderr, "epocharray: {}\n", cause);
 }
 
+void deny_success() { g_is_success_denied = !has_launcher(); }
+
+bool is_success_denied() { return g_is_success_denied; }
+
 void report_result(const std::string& text) {
   g_has_reported_result = true;
   if (!send({Report::Kind::result, text})) fmt::print("{}\n", text);
@@ -144,12 +149,17 @@ bool has_reported_result() { return g_has_reported_result; }
 
 void report_joining() {
   if (g_has_left) throw UsageError(kJoinedTwice);
-  if (!send({Report::Kind::joining, std::to_string(getpid())})) return;
+  g_is_success_denied = false;
+  if (!has_launcher()) return;
+  if (!send({Report::Kind::joining, std::to_string(getpid())})) {
+    if (errno == EPIPE) kill(getpid(), SIGKILL);  // The launcher has ended before we came so far.
+    return;
+  }
   static std::once_flag once;
   std::call_once(once, die_when_unheard);
 }
 
-void report_leaving() { send({Report::Kind::leaving}); }
+void report_leaving(int machine) { send({Report::Kind::leaving, std::to_string(machine)}); }
 
 void report_left(int rank) {
   g_has_left = getenv(kSettingsVariable) != nullptr;

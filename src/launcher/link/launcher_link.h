@@ -22,6 +22,11 @@ Settings standalone_settings();
 /// it if there is no launcher.
 void report_failure(const std::string& cause);
 
+/// Without a launcher, only the process itself can turn an exit code of 0 into 1 after a failure.
+/// Joining another job takes that back.
+void deny_success();
+bool is_success_denied();
+
 /// The cause that a worker gives when it fails the job during the unwinding of an exception, whose
 /// message can't be read at that time. Other workers may report this cause to their launcher before
 /// the failed worker has caught the exception and reported the real one.
@@ -41,8 +46,9 @@ bool has_reported_result();
 /// when the launcher no longer listens to it, even if a script has put it in another process group.
 /// Throws UsageError if the process has left the launcher's job already.
 void report_joining();
-/// Tells the launcher that this worker is about to enter the job's last barrier.
-void report_leaving();
+/// Tells the launcher that this worker is about to enter the job's last barrier, as part of the
+/// machine with this index. Rank 0 is on machine 0.
+void report_leaving(int machine);
 /// Tells the launcher that this worker has passed the job's last barrier, with this rank. From then
 /// on no worker is restarted. A worker that does not pass the barrier soon is a straggler: it is
 /// stopped, and its exit does not fail the job.

@@ -1,0 +1,15 @@
+# A program that was started in the background never ran, and the job exited with 0
+
+**How it showed.** An independent check ran `epocharray run -- setsid python program.py`, and a script that ended in
+`python program.py &`. Both exited with 0 at once, and no phase had run.
+
+**Cause.** `setsid` forks when it leads a process group, as a worker does. The worker's process ended with 0 before
+anything had joined, so the launcher took it for a program that never joins, such as `true`.
+
+**Fix.** A worker that ends with 0 and has not joined fails the job, if a process that it started still has the pipe
+to the launcher open. The message says to use `wait`, or `setsid --wait`.
+
+**Test.** `tests/python/test_exit_codes.py`: `test_a_script_that_does_not_wait_for_its_program_fails_the_job`.
+
+**Cost.** A script that never joins the job, and leaves something running, now fails. The launcher has always killed
+what was left in the worker's process group.

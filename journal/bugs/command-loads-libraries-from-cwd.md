@@ -13,3 +13,5 @@ copy these files.
 
 **Cost.** The installed files also search the folders outside the tree that they were linked against, such as
 HDF5's.
+
+**Independent check.** No file of the build or of `make dist` has an empty or relative entry in its search path.

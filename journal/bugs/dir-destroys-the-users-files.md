@@ -15,3 +15,6 @@ longer names the whole `--dir`.
 
 **Cost.** Such folders are refused. A launcher reads its status file before each rewrite, and one that is full of
 garbage must be removed by hand.
+
+**Independent check.** Of thirteen more names, one was destroyed in `--dir`: `starts`, which a launcher had since taken for its note of a start.
+That file is now `launcher.starts`, and the second test has the case. A folder `etcd` inside a host's own folder is still taken for the store's.

@@ -16,3 +16,6 @@ connections a second, phases of 30 ms took 78 ms at most.
 `AFloodFromOneHostNeitherDisplacesNorDelaysAnother` in `tcp_test`.
 
 **Cost.** A launcher has three more threads. A flood can keep one of them busy for each port that it hits.
+
+**Independent check.** Two of three hosts got 20,000 to 40,000 connections each in 25 s, on the launcher's, etcd's, the workers' and the metrics' ports: garbled
+ClientHellos, empty records, huge trailers and lengths, pipelined requests, and resets. Workers were killed meanwhile. The job gave the right answer, with and without `--tls`.

@@ -12,3 +12,6 @@ the same way, neither it nor `HttpClient` ever got past a silent first address o
 **Test.** `NamesTest.AnAddressThatHasFallenSilentIsLookedUpAgain` and `NamesTest.ASilentOrRefusingAddressDoesNotHideTheNext` in `tcp_test`.
 
 **Cost.** One more lookup after a dial that was given up.
+
+**Independent check.** Workers and launchers got past two silent addresses for each name. The members of etcd, which dial for themselves, did not:
+see `tests/known_bugs/silent-address-keeps-a-host-out-of-the-ledger`.

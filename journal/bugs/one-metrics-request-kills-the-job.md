@@ -12,3 +12,5 @@ from a connection gets past its port.
 TLS handshake, and `datagram_fuzzer` the last parser that strangers reach.
 
 **Cost.** None.
+
+**Independent check.** No launcher ended under the flood of garbled requests that [handshake-flood-stalls-job](handshake-flood-stalls-job.md) describes.

@@ -7,7 +7,7 @@ phase, and exited with 0 and the first job's result.
 
 **Fix.** A run is recorded with a digest of its command, and `--resume` refuses another command's run. `--resume-changed` asks for it all the same,
 and `nbody`, which checks its own options, needs no such flag. If the command is the same and its run has finished, a later start of it counts
-instead. The ledger knows of that start if it was admitted, and the resume then begins from the first phase. Otherwise the launcher's file `starts`
+instead. The ledger knows of that start if it was admitted, and the resume then begins from the first phase. Otherwise the launcher's file `launcher.starts`
 tells of it, and the resume is refused.
 
 **Test.** `test_a_job_that_was_stopped_while_starting_does_not_resume_the_one_before` and

@@ -17,3 +17,7 @@ passes TLS on can neither read nor change it.
 `bench/micro/transport` on loopback, on a busy AMD EPYC, as medians of three alternating runs, in CPU time for both ends of a call: a block of
 64 KiB went from 55 to 114 µs (`--tls` took 177 before, and takes 188), and one connection from 18,800 to 11,900 blocks a second. A call of
 64 bytes went from 6 to 13 µs of user time, beside 35 in the kernel. Poly1305 saved 15 µs a block, but OpenSSL lacks it in FIPS mode.
+
+**Independent check.** Reading found no way to use a nonce twice, to reflect a frame, or to deliver a payload before its tag is checked. With `--tls`, a
+relayed connection reaches a worker that refuses requests for another process. Jobs on three hosts, over IPv6 and with four or five addresses
+for each name, gave the right answer through 8 to 10 killed workers each, and logged no frame or handshake as forged.

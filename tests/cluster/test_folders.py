@@ -36,12 +36,12 @@ def test_a_new_store_takes_none_of_the_users_files_for_its_own(start, folder, na
 
 
 def test_files_that_the_user_adds_to_a_store_outlive_a_rebuild(start, folder):
-    write(folder, "notes")
+    write(folder, "notes", "starts")
     start(*GENERATE, *SHAPE, "--dir", ".").succeeds()
     names = "status.json", "ledger/2026.csv", "ledger.old/backup"
     write(folder, *names)
     start("run", "--dir", ".", "--rebuild-ledger", "--", EPOCHARRAY, "verify").succeeds()
-    assert are_intact(folder, "notes", *names)
+    assert are_intact(folder, "notes", "starts", *names)
 
 
 def test_a_backup_of_a_member_of_etcd_is_kept(make_hosts):

@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kStartsFile = "starts";
+constexpr const char* kStartsFile = "launcher.starts";
 constexpr size_t kMaxWrapperWords = 24;
 constexpr size_t kMaxShownBytes = 300;
 /// What logins and batch systems set for each host or session. A variable counts if it begins so.

@@ -53,7 +53,9 @@ std::vector<Tag> tags_in_use(const std::string& name) {
 void take_permissions(const std::string& path, const std::string& of, mode_t more = 0) {
   struct stat old {};
   if (::stat(of.c_str(), &old) != 0 || !S_ISREG(old.st_mode)) return;
-  std::ignore = ::chown(path.c_str(), -1, old.st_gid);
+  // Another group than the old one gets only what everybody had.
+  if (::chown(path.c_str(), -1, old.st_gid) != 0 && errno == EPERM)
+    old.st_mode &= ~S_IRWXG | (old.st_mode & S_IRWXO) << 3;
   ::chmod(path.c_str(), (old.st_mode & ACCESSPERMS) | more);
 }
 

@@ -50,17 +50,32 @@ bool has_attribute(hid_t file, const char* group, const char* name) {
   return H5Aexists_by_name(file, group, name, H5P_DEFAULT) > 0;
 }
 
-/// Whoever splits or merges a snapshot leaves the run's parameters as they were.
-double file_count_of(hid_t file) {
-  for (const char* name : {"NumFilesPerSnapshot", "NumFiles"}) {
-    if (const auto values = header_numbers(file, name); !values.empty()) return values[0];
-  }
-  return parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1);
+/// 0 if there is no such dataset.
+hssize_t values_in(hid_t file, const std::string& name) {
+  const hid_t dataset = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
+  return dataset < 0 ? 0 : H5Sget_simple_extent_npoints(*Handle(H5Dget_space(*Handle(dataset))));
 }
 
-bool has_rows(hid_t file, const std::string& name) {
-  const hid_t dataset = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
-  return dataset >= 0 && H5Sget_simple_extent_npoints(*Handle(H5Dget_space(*Handle(dataset)))) > 0;
+bool has_rows(hid_t file, const std::string& name) { return values_in(file, name) > 0; }
+
+/// Whether the file has some of a kind of particle, but fewer than its header's total.
+bool is_a_piece(hid_t file) {
+  const std::vector<double> totals = header_numbers(file, "NumPart_Total");
+  for (std::size_t type = 0; type < totals.size(); ++type) {
+    const hssize_t rows = values_in(file, group_of(int(type)) + "/" + kCoordinates) / 3;
+    if (rows > 0 && static_cast<double>(rows) < totals[type]) return true;
+  }
+  return false;
+}
+
+/// Whoever splits or merges a snapshot leaves the run's parameters as they were. So the header
+/// comes first, unless it calls a piece the only file.
+double file_count_of(hid_t file) {
+  for (const char* name : {"NumFilesPerSnapshot", "NumFiles"}) {
+    const std::vector<double> values = header_numbers(file, name);
+    if (!values.empty() && (values[0] > 1 || !is_a_piece(file))) return values[0];
+  }
+  return parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1);
 }
 
 /// The codes give a box to an isolated system too.

@@ -51,7 +51,8 @@ std::string yaml_value(const std::string& mapping, const std::string& key) {
 
 }  // namespace
 
-std::string encode_annotations(const TableHeader& header, const Columns& columns) {
+std::string encode_annotations(const TableHeader& header, const Columns& columns,
+                               const std::vector<std::string>& left_out) {
   Json json;
   if (header.is_snapshot) json["snapshot"] = true;
   put(json, "box", header.box);
@@ -61,6 +62,7 @@ std::string encode_annotations(const TableHeader& header, const Columns& columns
   put(json, "time", header.time);
   if (!header.kinds.empty()) json["kinds"] = header.kinds;
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
+  if (!left_out.empty()) json["left_out"] = left_out;
   const std::vector<std::string> names = spelled_names(columns);
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (!columns[i].unit.empty()) json["units"][names[i]] = columns[i].unit;
@@ -95,6 +97,7 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   get(json, "time", header.time);
   header.kinds = json.value("kinds", header.kinds);
   header.other_particles = json.value("other_particles", header.other_particles);
+  table.left_out = json.value("left_out", table.left_out);
   const Json units = json.value("units", Json::object()),
              nulls = json.value("nulls", Json::object());
   const std::vector<std::string> names = spelled_names(table.columns);

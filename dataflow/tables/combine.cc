@@ -47,13 +47,15 @@ class Concatenation : public TableReader {
       origin = file.origin;
       columns = file.columns;
       header = file.header;
-      left_out = file.left_out;
       snapshot_file = file.snapshot_file;
     } else if (!have_same_layout(file.columns, columns)) {
       throw UsageError(fmt::format("{}: its rows are {}, but those of {} are {}", file.origin,
                                    record_type_of(file.columns), origin, record_type_of(columns)));
     }
     merge_annotations(file, *this);
+    for (const std::string& name : file.left_out) {
+      if (std::ranges::count(left_out, name) == 0) left_out.push_back(name);
+    }
   }
 
   std::shared_ptr<const TableReader> reopen(std::size_t range) const {
@@ -83,9 +85,11 @@ class Selection : public TableReader {
     for (const std::string& name : names) {
       const std::size_t index = column_named(*whole_, name);
       if (wanted_[index]) throw UsageError(fmt::format("the column '{}' is named twice", name));
-      wanted_[index] = true;
-      columns.push_back(whole_->columns[index]);
-      offsets_.push_back(offset_of(whole_->columns, index));
+      take(index);
+    }
+    for (std::size_t named = 0; named < names.size(); ++named) {
+      const std::optional<std::size_t> mask = mask_of(whole_->columns, columns[named]);
+      if (mask && !wanted_[*mask]) take(*mask);
     }
   }
 
@@ -110,6 +114,12 @@ class Selection : public TableReader {
 
  private:
   static constexpr std::uint64_t kBytesPerRead = 1 << 20;
+
+  void take(std::size_t index) {
+    wanted_[index] = true;
+    columns.push_back(whole_->columns[index]);
+    offsets_.push_back(offset_of(whole_->columns, index));
+  }
 
   std::shared_ptr<const TableReader> whole_;
   Wanted wanted_;

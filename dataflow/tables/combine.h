@@ -36,7 +36,7 @@ using OpenOne = std::function<std::shared_ptr<const TableReader>(const std::stri
 std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
                                                OpenOne open);
 
-/// Only those columns, in that order.
+/// Only those columns, in that order, and then their masks.
 std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableReader> table,
                                                   const std::vector<std::string>& names);
 

@@ -85,6 +85,14 @@ std::optional<std::size_t> find_column(const Columns& columns, const std::string
   return found == columns.end() ? std::nullopt : std::optional(found - columns.begin());
 }
 
+std::optional<std::size_t> mask_of(const Columns& columns, const Column& column) {
+  std::optional<std::size_t> index = find_column(columns, column.name + ".mask");
+  if (const std::size_t end = column.name.rfind('_'); !index && end != std::string::npos) {
+    index = find_column(columns, std::string(column.name).insert(end, ".mask"));
+  }
+  return index && columns[*index].shape == column.shape ? index : std::nullopt;
+}
+
 std::size_t column_named(const TableReader& table, const std::string& name) {
   if (const auto index = find_column(table.columns, name)) return *index;
   throw UsageError(fmt::format("{}: there is no column '{}' in {}", table.origin, name,

@@ -155,6 +155,9 @@ void drop_stale_kinds(TableReader& table);
 
 /// The index of the column of that name; failing that, of one that differs only in case.
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name);
+/// astropy stores the mask of the column NAME as NAME.mask. In text, a vector's parts are NAME_0
+/// and NAME.mask_0.
+std::optional<std::size_t> mask_of(const Columns& columns, const Column& column);
 /// Throws UsageError if there is none.
 std::size_t column_named(const TableReader& table, const std::string& name);
 /// Where the column starts in a row, in bytes.

@@ -72,6 +72,8 @@ class Rows:
     def _add(self, name: str, column: Any) -> None:
         values = np.asarray(getattr(column, "unmasked", column))
         if values.dtype.kind not in "biufS" or values.ndim == 0:
+            if not _is_coordinates(column):  # It may hold velocities or masses.
+                self.annotations.setdefault("left_out", []).append(name)
             return
         if getattr(column, "unit", None) is not None:
             self.annotations.setdefault("units", {})[name] = str(column.unit)
@@ -114,6 +116,10 @@ class Rows:
                 file.write(self[first:first + step].data)
 
 
+def _is_coordinates(column: Any) -> bool:
+    return hasattr(type(column), "separation")
+
+
 def _columns_of(table: Any) -> Mapping[Any, Any]:
     if isinstance(table, Mapping):
         return table
@@ -121,7 +127,7 @@ def _columns_of(table: Any) -> Mapping[Any, Any]:
         return _columns_of_coordinates(table)
     if hasattr(table, "colnames"):
         columns = {name: table[name] for name in table.colnames}
-        places = [column for column in columns.values() if hasattr(type(column), "separation")]
+        places = [column for column in columns.values() if _is_coordinates(column)]
         return {**(_columns_of_coordinates(places[0]) if len(places) == 1 else {}), **columns}
     names = getattr(getattr(table, "dtype", None), "names", None) or getattr(table, "columns", None)
     return {"position": table} if names is None else {name: table[name] for name in names}

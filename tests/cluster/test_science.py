@@ -125,6 +125,18 @@ def test_no_default_is_taken_beside_what_could_not_be_read_as_numbers(first_tota
     assert_energies(first_totals("named.csv"), mass=1, velocity=0 * VELOCITY)
 
 
+@pytest.mark.parametrize("words", [("import", "part*.h5", "x"), ("tree", "part*.h5", "--name", "x")])
+def test_what_was_left_out_of_any_file_is_remembered_in_the_store(run, refused, folder, words):
+    for name, half in ("part0.h5", slice(0, 150)), ("part1.h5", slice(150, None)):
+        with h5py.File(folder / name, "w") as file:
+            file["position"] = POSITION[half]
+            if name == "part1.h5":
+                file["velocity"] = VELOCITY[half].astype(np.longdouble)
+    run(*words, *STORE)
+    refused("could be among: velocity", "nbody", "x", "--steps", 0, *STORE)
+    run("nbody", "x", "--steps", 0, "--velocity", 0, "--mass", 1, *STORE)
+
+
 def test_a_group_of_settings_is_not_taken_for_velocities_or_masses(first_totals, refused, folder):
     with h5py.File(folder / "in.h5", "w") as file:
         file["position"] = POSITION
@@ -429,6 +441,16 @@ def test_a_mask_in_words_is_a_mask(refused, folder, columns):
     table.columns[0].mask[7] = True
     table.write(folder / "in.ecsv", serialize_method="data_mask")
     refused("row 7 ", "knn", "in.ecsv", "-o", "nearest.h5")
+
+
+def test_a_column_that_is_chosen_keeps_its_mask(run, refused, folder):
+    table = Table([*POSITION.T, MASS], names=[*"xyzm"], masked=True)
+    table["y"].mask[7] = True
+    table.write(folder / "in.fits", serialize_method="data_mask")
+    run("import", "in.fits", "x", "--columns", "x,y,z", "--unchecked", *STORE)
+    refused("row 7 ", "knn", "x", "-o", "nearest.h5", *STORE)
+    run("nbody", "in.fits", "--position", "x,z,m", "--velocity", 0, "--mass", 1, "--steps", 0, "--keep", "y", "-o", "out.npy")
+    assert np.load(folder / "out.npy")["y.mask"][7]
 
 
 def test_a_blank_field_of_a_scaled_column_is_no_coordinate(refused, folder):

@@ -135,6 +135,15 @@ def test_the_header_tells_the_number_of_files(run, folder, files, files_of_the_r
     assert len(np.load(folder / "out.npy")) == 375
 
 
+def test_a_piece_whose_header_calls_it_the_only_file_is_read_with_the_others(run, folder):
+    write_files(folder, particles(), 4, {}, Parameters={"NumFilesPerSnapshot": 4})
+    for path in folder.glob("snap.*.hdf5"):
+        with h5py.File(path, "a") as file:
+            file["Header"].attrs["NumFilesPerSnapshot"] = 1
+    run("knn", "snap.0.hdf5", "-k", 1, "-o", "out.npy")
+    assert len(np.load(folder / "out.npy")) == 375
+
+
 @pytest.mark.parametrize("write, options", [
     (functools.partial(write_gadget, a=1), ["--static"]), (functools.partial(write_swift, a=0.5), ["--open", "--G", 43]),
     (lambda *arguments: write_files(*arguments, 1, {"BoxSize": BOX, "Time": 0.0, "Omega0": 0.3}) or "snap.hdf5", ["--G", 43])])

@@ -100,6 +100,14 @@ def test_an_output_has_the_permissions_of_the_file_that_it_replaces(start, folde
     assert (folder / "out.npy").stat().st_mode & 0o777 == mode
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_an_output_that_cannot_take_the_old_group_gives_its_own_no_more_than_others(start, folder, bodies):
+    (folder / "out.npy").touch(0o640)
+    os.chown(folder / "out.npy", -1, 12345)
+    start("knn", "in.npy", "-o", "out.npy", *STORE, wrapper=["setpriv", "--bounding-set=-chown", "--inh-caps=-chown"]).succeeds()
+    assert (folder / "out.npy").stat().st_mode & 0o777 == 0o600
+
+
 @pytest.mark.parametrize("is_link_to_link", [False, True])
 def test_a_snapshot_does_not_replace_an_input_that_is_named_through_a_link(start, folder, bodies, is_link_to_link):
     if is_link_to_link:

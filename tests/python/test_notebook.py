@@ -61,6 +61,12 @@ def test_tables_keep_their_units():
     assert_allclose(found["distances"][:, 0].to_value("deg"), angles.deg, rtol=1e-9)
 
 
+@pytest.mark.parametrize("mass", [np.full(2000, 5.0, object), 5.0])
+def test_masses_that_make_no_column_are_not_taken_to_be_1(mass):
+    with pytest.raises(ea.UsageError, match="could be among: mass"):
+        ea.nbody({"position": POINTS, "velocity": POINTS, "mass": mass}, steps=0, **SMALL)
+
+
 def test_matches_pairs_and_groups_take_lengths_with_units():
     table = QTable({"position": POINTS * u.Mpc, "mass": np.full(2000, 2e45) * u.g})
     tree = cKDTree(POINTS, boxsize=1)

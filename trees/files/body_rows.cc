@@ -41,7 +41,9 @@ bool was_read(const PointDecoder& input, const std::string& name) {
 }
 
 bool is_kept(const std::vector<std::string>& kept, const std::string& name) {
-  const auto names_it = [&](const std::string& word) { return absl::EqualsIgnoreCase(word, name); };
+  const auto names_it = [&](const std::string& word) {
+    return absl::EqualsIgnoreCase(word, name) || absl::EqualsIgnoreCase(word + ".mask", name);
+  };
   return kept.empty() || name == kIds || std::ranges::any_of(kept, names_it);
 }
 

@@ -21,16 +21,6 @@ auto* converter_for(const Column& column) {
   });
 }
 
-/// astropy stores the mask of the column NAME as NAME.mask. In text, a vector's parts are NAME_0
-/// and NAME.mask_0.
-std::optional<std::size_t> mask_of(const Columns& columns, const Column& column) {
-  std::optional<std::size_t> index = find_column(columns, column.name + ".mask");
-  if (const std::size_t end = column.name.rfind('_'); !index && end != std::string::npos) {
-    index = find_column(columns, std::string(column.name).insert(end, ".mask"));
-  }
-  return index && columns[*index].shape == column.shape ? index : std::nullopt;
-}
-
 /// A mask holds numbers, booleans, or the words True and False.
 auto* mask_reader_for(const Column& mask) {
   if (auto* const convert = converter_for(mask)) return convert;

@@ -10,3 +10,7 @@ column, and so does `--mass`. Logarithmic distances are refused too.
 **Test.** `test_logarithms_are_no_masses` in tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** `log(Msun)`, `log10(Msun/h)` and `[solMass]` gave NaN, and so did astropy's `Dex` in ECSV, FITS,
+HDF5 and a saved tree. `nbody` refused the tree and an import. A unit that only ends in such a word, as `Msun (log)`
+does, is not recognized. Any unit in square brackets counts as a logarithm, as it does at the CDS.

@@ -13,3 +13,8 @@ ASCII table.
 tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** Masked floats, integers, vectors and quantities in ECSV, FITS and HDF5 were refused, also after
+an import and an export. But `--columns` dropped the mask, so that the values beneath it were used, and so did `nbody
+--keep`. Both now take a column's mask with it, which adds that column to their result:
+`test_a_column_that_is_chosen_keeps_its_mask`.

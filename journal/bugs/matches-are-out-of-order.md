@@ -13,4 +13,5 @@ angle on the sky.
 **Cost.** In C++, `Match` has `distance` in place of `squared_distance`. A `match` that an older version stopped after
 it had begun to store pairs can't be resumed.
 
-**Independent check.** A `match` that the older version began was resumed rightly or refused.
+**Independent check.** A `match` that the older version began was resumed rightly or refused. On shuffled grids the
+order was right in space, with `--length-unit`, and on the sky.

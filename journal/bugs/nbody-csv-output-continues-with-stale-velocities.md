@@ -13,3 +13,6 @@ tests/cluster/test_long_runs.py.
 
 **Cost.** Any table with both sets of columns now has its velocities taken from `velocity_0` and so on. The command's
 first line names them.
+
+**Independent check.** With other names and cases for the input's velocities and positions, runs from CSV and FITS
+outputs began with the energies that the first run ended with.

@@ -13,3 +13,6 @@ that is refused there can be resumed with another output.
 tests/cluster/test_whole_outputs.py.
 
 **Cost.** None. A run whose `--steps` end before the input's number is no longer refused.
+
+**Independent check.** The input was named through a hard link, a linked folder, a wildcard over links, and an external
+link of HDF5. Each run was refused, and so was one whose final output was the linked input.

@@ -11,3 +11,7 @@ of Omega_m.
 **Test.** `test_a_density_that_lacks_the_gas_is_said_to_give_a_wrong_H0` in tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** The warning also came for an import, an export of it, gas alone, and a run that went on from a
+FITS or CSV output, and not for `:all`. It is not repeated by a run that goes on from an HDF5 output, which is a
+snapshot that no longer tells of the gas.

@@ -10,3 +10,7 @@ owner may write it until it is finished. Access control lists are not copied.
 **Test.** `test_an_output_has_the_permissions_of_the_file_that_it_replaces` in tests/cluster/test_whole_outputs.py.
 
 **Cost.** None.
+
+**Independent check.** Modes and groups were kept in every format, and through a link. But if the user could not give
+the file the old group, the old group's rights went to the user's own. That group now gets only what everybody had:
+`test_an_output_that_cannot_take_the_old_group_gives_its_own_no_more_than_others`.

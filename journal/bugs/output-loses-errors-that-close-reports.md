@@ -17,3 +17,7 @@ header of each format.
 
 **Cost.** A CSV output is opened once for each chunk of 512 KiB or more. In return its writing is saved every few
 seconds.
+
+**Independent check.** A write at the start, middle or end of the file was lost for `nbody`'s HDF5 snapshots, `fof` with
+its groups, `match` and `pairs`. Each lost write failed the command, and `--resume` gave the right files. No real
+network file system was used.

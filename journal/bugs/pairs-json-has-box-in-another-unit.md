@@ -13,3 +13,6 @@ up to rounding is taken to be exactly that.
 
 **Cost.** Converted lengths may change in their last bit. In C++, `PairsOutcome` has `box` and `unit` in place of
 `space`.
+
+**Independent check.** The box, the unit and the counts agreed for a snapshot's box, a box of three lengths, and saved
+trees that were asked in their own unit and in others.

@@ -12,3 +12,6 @@ its size.
 **Test.** `Trees.ResultsHaveARowForEachRowThatTheTreeHasSkipped` in tests/cluster/programs/trees.cc.
 
 **Cost.** None.
+
+**Independent check.** Saved trees that had skipped their first rows, their last rows, or all but three gave the right
+CSV and FITS outputs.

@@ -11,3 +11,6 @@ The same points had their distances as queries.
 **Test.** `Trees.ARulesSourcesHaveTheirLatestNeighbourhoods` in tests/cluster/programs/trees.cc.
 
 **Cost.** A rule that takes whole points also fetches their neighbourhoods, if the tree has them apart.
+
+**Independent check.** Neighbourhoods were stored three times with different k, and read by a rule after each, on three
+workers with caches of 640 KiB. The last rule saw only the last ones.

@@ -10,3 +10,7 @@ option is no number is refused.
 **Test.** `test_a_stretched_box_is_no_cube` in tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** Options as numbers and as text, on several axes, and beside a `BoxSize` of three numbers gave the
+right neighbours, also after `nbody` had written the file again. A file whose option is no number is refused even with
+`--box`, which the older version accepted.

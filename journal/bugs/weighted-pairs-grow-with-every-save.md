@@ -14,4 +14,4 @@ saves. Plain counts grew too, by 16 bytes for each bin and save.
 resumed.
 
 **Independent check.** A count that the older version began was resumed rightly or refused. With 3,000 bins and over 300
-saves no process took more than 42 MiB. Counts and sums agreed with SciPy's.
+saves no process took more than 42 MiB. Counts and sums agreed with SciPy's. They also did after three kills.

@@ -92,6 +92,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   // Without the repairs the map stays as it is, and every disk keeps the copies that it has.
   std::vector<ExtentId> strays = repairs.strays;
   if (changes.skips_repairs()) {
+    *delta.mutable_same_blocks_as() = encode(durable_state_.committed());
     strays = dropped_among(std::move(strays), changes.outcome().step());
   } else {
     delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));

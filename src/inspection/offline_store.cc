@@ -51,12 +51,11 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
   for (const fs::path& folder : folders) summaries.push_back(summarize_folder(folder, folder));
   // The record goes into no ledger, so it needs no new incarnation and no lease.
   const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{}, back_to_epoch);
-  for (const fs::path& folder : folders) {
-    if (std::ranges::count(plan.stale_disks, folder.string()) > 0) continue;
-    std::unique_ptr<Disk> disk(new Disk{StoreInspector(folder, wire::last_commit(plan.record))});
+  for (const auto& [folder, commit] : plan.usable_disks) {
+    std::unique_ptr<Disk> disk(new Disk{StoreInspector(folder, commit)});
+    if (disk->files.committed() != commit) continue;
     std::optional<Metadata> metadata = metadata_of(disk->files, plan.record);
-    if (!metadata) continue;
-    if (!commit_) commit_.emplace(LastCommit{plan.record, std::move(*metadata)});
+    if (metadata && !commit_) commit_.emplace(LastCommit{plan.record, std::move(*metadata)});
     disks_.push_back(std::move(disk));
   }
   if (!commit_) throw DataUnavailable(fmt::format("no manifest in {} can be read", folder_));

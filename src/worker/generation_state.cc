@@ -133,8 +133,9 @@ void GenerationState::handle(Incoming call) try {
   on_error(std::current_exception());
 }
 
-/// No disk is changed until the members are known to have all that the job needs. A disk that is
-/// behind counts as empty, but if the others lack something, it may be the operator's last hope.
+/// No disk is changed until the members are known to have all that the job needs. A disk that has
+/// missed a change of blocks counts as empty, but if the others lack something, it may be the
+/// operator's last hope.
 Task<> GenerationState::assemble(wire::LedgerRecord record) {
   std::optional<Metadata> fetched;
   if (!durable_state_.has_last_commit(record)) {
@@ -152,7 +153,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   EA_CHECK(last_commit.map().digest() == record.map_digest());
 
   std::vector<ExtentId> held;
-  if (!fetched) held = durable_state_.store().held();
+  if (!fetched || durable_state_.keeps_blocks_for(*fetched)) held = durable_state_.store().held();
   const wire::BlockReport holdings =
       co_await exchange_block_reports(rounds_, last_commit.map(), held, self());
   const auto lay_out = [&](const Metadata& commit) {

@@ -187,8 +187,35 @@ def test_drop_makes_room_on_full_disks_for_a_lost_hosts_copies(mount, make_hosts
     check_room_can_be_made_after_a_loss(cluster, folder)
 
 
-def test_drop_makes_room_in_full_quotas_for_a_lost_hosts_copies(make_hosts, folder):
-    hosts = make_hosts(3)
+def lose_a_host_of_full_quotas(hosts):
     cluster = lose_a_host(hosts, [hosts.folder(host) for host in range(3)])
-    quota_bytes = max(map(blocks_bytes, cluster.disks)) + 2 * MIB
-    check_room_can_be_made_after_a_loss(cluster, folder, ["--disk", quota_bytes])
+    return cluster, ["--disk", max(map(blocks_bytes, cluster.disks)) + 2 * MIB]
+
+
+def test_drop_makes_room_in_full_quotas_for_a_lost_hosts_copies(make_hosts, folder):
+    cluster, options = lose_a_host_of_full_quotas(make_hosts(3))
+    check_room_can_be_made_after_a_loss(cluster, folder, options)
+
+
+@pytest.mark.parametrize("way", ["ledger", "new ledger", "no ledger"])
+def test_commits_without_repairs_leave_an_absent_hosts_copies_valid(make_hosts, start, folder, way):
+    hosts = make_hosts(3)
+    cluster, options = lose_a_host_of_full_quotas(hosts)
+    export = cluster.run("export", "kept", folder / "kept.npy", options=options)
+    succeeds(export)
+    assert any("one machine only" in job.stderr for job in export)
+
+    # The absent host comes back, and the only disk that is ever lost is another one.
+    hosts.destroy(1)
+    again = "export", "kept", folder / "again.npy"
+    if way == "no ledger":
+        (folder / "disks").mkdir()
+        for host in 0, 2:
+            hosts.launcher_folder(host).rename(folder / "disks" / str(host))
+        start(*again, "--dir", folder / "disks").succeeds()
+    else:
+        rebuild = ["--rebuild-ledger"] if way == "new ledger" else []
+        for command in (*rebuild, "--", EPOCHARRAY, *again), ("--", EPOCHARRAY, "verify"):
+            output = succeeds(hosts.launch_all(*OPTIONS, *command, among=[0, 2]).values())
+        assert "intact on two machines" in output
+    assert (np.load(folder / "again.npy") == np.load(folder / "kept.npy")).all()

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "epocharray/errors.hpp"
-#include "ledger/record/incarnation.h"
 
 namespace epocharray {
 
@@ -26,7 +25,7 @@ void DurableState::check_belongs_to(const wire::LedgerRecord& record) const {
         folder, raw(store_->id()), record.store()));
   }
   const Stamp mine = store_->committed();
-  const CommitId commit = commit_id(incarnation(), mine);
+  const CommitId commit = committed();
   const bool was_reopened = incarnation().id() != record.incarnation().id();
   const std::string why =
       was_reopened
@@ -65,17 +64,32 @@ bool DurableState::reconcile(const wire::LedgerRecord& record) {
 }
 
 bool DurableState::has_last_commit(const wire::LedgerRecord& record) const {
-  return raw(store_->id()) == record.store() &&
-         commit_id(incarnation(), store_->committed()) == last_commit_id(record);
+  return raw(store_->id()) == record.store() && committed() == last_commit_id(record);
+}
+
+bool DurableState::keeps_blocks_for(const Metadata& later) {
+  const auto has_same_blocks = [&](Stamp stamp) {
+    return std::ranges::count(later.same_blocks_as(), commit_id(incarnation(), stamp), decode) > 0;
+  };
+  if (store_->id() == StoreId::none) return false;
+  if (store_->prepared() && has_same_blocks(*store_->prepared())) commit();
+  return has_same_blocks(store_->committed());
 }
 
 Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {
+  // An interrupted checkpoint would make the replay forget an outcome that is not yet recorded.
+  if (keeps_blocks_for(metadata)) co_await store_->record_commit();
   // After this wait the store goes on with its part even if this task is cancelled, so the metadata
   // and the store change together.
   co_await store_->quiesce();
+  const bool keeps_blocks = keeps_blocks_for(metadata);
   metadata_ = std::move(metadata);
   metadata_.set_ledger(copy_for_disk(record, context_.settings.machine));
   is_ledger_copy_durable_ = true;
+  if (keeps_blocks) {
+    co_await store_->skip_to(wire::last_commit(record), metadata_.snapshot());
+    co_return co_await give_back_inherited_space();
+  }
   has_inherited_space_ = false;
   co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),
                                     wire::last_commit(record), metadata_.snapshot());

@@ -3,6 +3,7 @@
 
 #include "cluster/metadata/metadata.h"
 #include "io/context.h"
+#include "ledger/record/incarnation.h"
 #include "storage/store/store.h"
 
 namespace epocharray {
@@ -22,7 +23,13 @@ class DurableState {
   /// not in the ledger's history.
   bool reconcile(const wire::LedgerRecord& record);
   bool has_last_commit(const wire::LedgerRecord& record) const;
-  /// Starts over at the record's last commit, with that commit's metadata and no blocks.
+  /// The name of the commit that this disk is at.
+  CommitId committed() const { return commit_id(incarnation(), store_->committed()); }
+  /// For a disk that is behind: whether its blocks are those of the commit that `later` describes.
+  /// If they will be so once what is prepared is committed, this commits it.
+  bool keeps_blocks_for(const Metadata& later);
+  /// Moves to the record's last commit, with that commit's metadata. No blocks are left, unless
+  /// `keeps_blocks_for` says so.
   Task<> install_snapshot(const wire::LedgerRecord& record, Metadata metadata);
   /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
   /// After a reopening, this is what moves the disk to the new incarnation.

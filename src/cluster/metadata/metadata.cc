@@ -51,6 +51,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
     between_phases_[each.ordinal()] = Catalogue(each.catalogue());
   }
   ledger_ = std::move(*parsed.mutable_ledger());
+  same_blocks_as_.assign(parsed.same_blocks_as().begin(), parsed.same_blocks_as().end());
 }
 
 std::string Metadata::snapshot() const {
@@ -66,6 +67,7 @@ std::string Metadata::snapshot() const {
     *each.mutable_catalogue() = catalogue.encode();
   }
   *snapshot.mutable_ledger() = ledger_;
+  snapshot.mutable_same_blocks_as()->Assign(same_blocks_as_.begin(), same_blocks_as_.end());
   std::string bytes = snapshot.SerializeAsString();
   // The saved phases can be far larger than all the rest, so they are not first copied into the
   // message.
@@ -129,6 +131,11 @@ void Metadata::apply(const wire::Delta& delta) {
   }
   if (delta.has_changed_run()) run_ = delta.changed_run();
   run_.set_id(delta.run());
+  if (delta.has_same_blocks_as()) {
+    same_blocks_as_.push_back(delta.same_blocks_as());
+  } else {
+    same_blocks_as_.clear();
+  }
   for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
   catalogue_.apply(delta.outcome());
   is_phase ? save_phase(delta.outcome()) : save_sync(delta.outcome());

@@ -27,6 +27,10 @@ class Metadata {
   const wire::Run& run() const { return run_; }
   void finish_run() { run_.set_state(wire::Run::FINISHED); }
 
+  /// The earlier commits since which every commit has skipped repairs, and so changed no block. A
+  /// disk that was away meanwhile has all that it should have, and may hold the second copy.
+  const std::vector<wire::CommitId>& same_blocks_as() const { return same_blocks_as_; }
+
   /// The catalogue that a replay of `run` starts from, and the phases that it skips. A run that has
   /// saved neither a phase nor a setup starts from the present catalogue.
   const Catalogue& catalogue_at_start_of(uint64_t run) const {
@@ -68,6 +72,7 @@ class Metadata {
   std::vector<wire::Edit> setup_;
   std::map<uint64_t, Catalogue> between_phases_;  // By the ordinal of the next phase.
   wire::LedgerCopy ledger_;
+  std::vector<wire::CommitId> same_blocks_as_;
 };
 
 }  // namespace epocharray

@@ -16,6 +16,8 @@ DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& met
   *state.mutable_commit() = encode(commit_id(metadata.ledger().incarnation(), manifest.committed));
   state.set_map_digest(metadata.map().digest());
   *state.mutable_run() = metadata.run();
+  state.mutable_same_blocks_as()->Assign(metadata.same_blocks_as().begin(),
+                                         metadata.same_blocks_as().end());
 
   RunWriter written;
   metadata.map().for_each([&](ExtentId extent, Placement) { written.add(raw(extent)); });

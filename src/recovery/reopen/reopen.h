@@ -18,13 +18,14 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "io/loop.h"
-#include "rpc/wire/records.pb.h"
+#include "rpc/wire/convert.h"
 
 namespace epocharray {
 
@@ -49,8 +50,10 @@ struct ReopenPlan {
   /// The new ledger's first record, for `serialize` in ledger/record/ledger_record.h. No job is
   /// running in it, and the first commit will wait until every old lease has run out.
   wire::LedgerRecord record;
-  /// The folders, by name, that are not empty but lack the chosen commit. Their workers join as
-  /// empty.
+  /// The folders, by name, that have the chosen commit's blocks, each with the commit as of which
+  /// it has them. That is the chosen one, or one since which no block has changed.
+  std::map<std::string, Stamp> usable_disks;
+  /// The other folders that are not empty. Their workers join as empty.
   std::vector<std::string> stale_disks;
   /// The machines that the store has known, and from which no disk with the chosen commit is here.
   std::vector<std::string> absent_machines;

@@ -120,6 +120,15 @@ const DiskSummary::State* state_at(const DiskSummary& disk, CommitId commit) {
   return has_prepared ? &disk.prepared() : nullptr;
 }
 
+/// The disk as of the leader's commit, or else of an earlier one that has the same blocks.
+const DiskSummary::State* usable_state(const DiskSummary& disk, const DiskSummary& leader) {
+  const DiskSummary::State* state = state_at(disk, committed(leader));
+  for (const wire::CommitId& earlier : leader.committed().same_blocks_as()) {
+    if (state == nullptr) state = state_at(disk, decode(earlier));
+  }
+  return state;
+}
+
 // ---- The new record
 
 wire::Incarnation next_incarnation(const Disks& disks, const Disks& chosen, uint64_t random) {
@@ -271,7 +280,8 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
   std::string held;
   for (const DiskSummary* disk : disks) {
     check_agrees(*disk, leader, plan.record);
-    if (const DiskSummary::State* state = state_at(*disk, committed(leader))) {
+    if (const DiskSummary::State* state = usable_state(*disk, leader)) {
+      plan.usable_disks[disk->name()] = decode(state->commit()).stamp;
       held = merge_runs(held, state->held());
       absent.erase(disk->ledger().own_machine());
     } else {

@@ -65,6 +65,12 @@ Task<> ManifestRecorder::install_snapshot(StoreId id, uint32_t block_bytes, Stam
   co_await result_of(installing_);
 }
 
+Task<> ManifestRecorder::skip_to(Stamp commit, std::string snapshot) {
+  installing_ = std::make_shared<InstallJob>();
+  *installing_ = {{}, contents_.id, contents_.block_bytes, commit, std::move(snapshot), false};
+  co_await result_of(installing_);
+}
+
 Task<> ManifestRecorder::seal(ExtentId extent, BlockTable& restored) {
   auto job = seal_job_of(extent);
   if (!job) {
@@ -200,23 +206,27 @@ Task<> ManifestRecorder::finish(Job& job, Task<> work) {
   recorded_.notify_all();
 }
 
-Task<> ManifestRecorder::record_install(const InstallJob& job) {
+Task<> ManifestRecorder::erase_files(uint32_t block_bytes) {
   co_await manifest_.erase();
   outcome_is_recorded();
   co_await slots_.quiet();
-  slots_.reset(job.block_bytes, 0);
+  slots_.reset(block_bytes, 0);
   co_await disk_.truncate(kBlocksFile, 0);
   const DiskRequest room_for_labels{DiskRequest::Kind::allocate, kBlocksFile, 0, kLabelSlot.bytes};
   const bool has_room = co_await disk_.take_space(room_for_labels);
   if (!has_room) throw quota_.refusal(kLabelSlot.bytes);
   slots_.mark_taken(kLabelSlot);
   co_await guard_.reset();
+}
 
-  const ManifestWriter::Checkpoint empty{job.id,         job.block_bytes, job.commit,
+Task<> ManifestRecorder::record_install(const InstallJob& job) {
+  if (job.erases) co_await erase_files(job.block_bytes);
+  const ManifestWriter::Checkpoint first{job.id,         job.block_bytes, job.commit,
                                          contents_.held, job.snapshot,    guard_.label()};
-  if (!co_await manifest_.write_checkpoint(empty)) {
+  if (!co_await manifest_.write_checkpoint(first)) {
     throw quota_.refusal(manifest_.missing_bytes(job.snapshot.size() + 2 * kPageBytes));
   }
+  outcome_is_recorded();
   contents_.id = job.id;
   contents_.block_bytes = job.block_bytes;
   contents_.committed = job.commit;

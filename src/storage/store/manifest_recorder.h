@@ -32,6 +32,8 @@ class ManifestRecorder {
 
   /// Empties all files, and writes a first checkpoint.
   Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);
+  /// Writes a checkpoint of the held extents as those of `commit`.
+  Task<> skip_to(Stamp commit, std::string snapshot);
 
   /// Moves the extent from `restored` to the held extents. If the extent is being sealed already,
   /// this waits for that seal.
@@ -72,6 +74,7 @@ class ManifestRecorder {
     uint32_t block_bytes = 0;
     Stamp commit;
     std::string snapshot;
+    bool erases = true;
   };
   struct SealJob : Job {
     BlockTable extents;
@@ -88,6 +91,7 @@ class ManifestRecorder {
   void wake();
   Task<> run();
   Task<> finish(Job& job, Task<> work);
+  Task<> erase_files(uint32_t block_bytes);
   Task<> record_install(const InstallJob& job);
   Task<> record_checkpoint();
   Task<> record_seals(SealJob& job);

@@ -262,6 +262,12 @@ Task<> ShadowStore::install_snapshot(StoreId id, uint32_t block_bytes, Stamp com
   co_await recorder_.install_snapshot(id, block_bytes, commit, std::move(snapshot));
 }
 
+Task<> ShadowStore::skip_to(Stamp commit, std::string snapshot) {
+  EA_CHECK(contents_.id != StoreId::none && commit.epoch > contents_.committed.epoch);
+  rollback();
+  return recorder_.skip_to(commit, std::move(snapshot));
+}
+
 Task<> ShadowStore::seal(ExtentId extent) {
   disk_.throw_if_failed();
   EA_CHECK(contents_.id != StoreId::none);

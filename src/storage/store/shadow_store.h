@@ -47,6 +47,7 @@ class ShadowStore final : public Store {
 
   Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
                           std::string snapshot) override;
+  Task<> skip_to(Stamp commit, std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
   void stage_restored(ExtentId extent) override;
   Task<> prepare(Prepare prepare) override;

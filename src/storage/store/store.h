@@ -85,6 +85,9 @@ class Store {
   /// Forgets everything, and durably becomes a store at `commit` that holds no extent.
   virtual Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
                                   std::string snapshot) = 0;
+  /// Durably moves to a later commit that has the same blocks, and forgets what is prepared. Call
+  /// `quiesce` first.
+  virtual Task<> skip_to(Stamp commit, std::string snapshot) = 0;
 
   virtual bool holds(ExtentId extent) const = 0;
   /// In ascending order.

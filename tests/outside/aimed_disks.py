@@ -119,18 +119,22 @@ def seconds_of_a_scrub(host):
 
 
 def silently(damage):
-    """Nobody runs `verify`, and meanwhile the job works on its small arrays alone."""
+    """Nobody runs `verify`, and meanwhile the job works on its small arrays alone.
+
+    The files stay open, since their closing would tell the workers what only the scrub should find.
+    """
     def damage_and_wait(cluster, host, second, *_):
         (cluster.folder / "spare-big").touch()
         cluster.await_commits()
         cluster.await_commits()
-        with paused(host.pids("client")):
-            for path in host.own_folder.glob("worker-*/blocks"):
-                with path.open("r+b") as file:
+        with contextlib.ExitStack() as open_files:
+            with paused(host.pids("client")):
+                for path in host.own_folder.glob("worker-*/blocks"):
+                    file = open_files.enter_context(path.open("r+b"))
                     damage(file, path.stat().st_size, cluster)
                     os.fsync(file.fileno())
-        time.sleep(TIMEOUT + 2 * seconds_of_a_scrub(host))
-        cluster.await_commits(without=[host])
+            time.sleep(TIMEOUT + 2 * seconds_of_a_scrub(host))
+            cluster.await_commits(without=[host])
         (cluster.folder / "spare-big").unlink()
         lose_second(host, second)
     return damage_and_wait

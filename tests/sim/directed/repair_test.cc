@@ -132,6 +132,32 @@ TEST(Repair, AJobDoesNotEndBeforeTheLostCopiesAreRebuilt) {
   });
 }
 
+// The machine may leave before it has recorded the last change of blocks. When it is back, it loses
+// power again as it catches up, and by then it has the only copy of some extents.
+TEST(Repair, CommitsWithoutRepairsLeaveAnAbsentMachinesCopiesValid) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.leaves_two_copies = false;
+    Script script(scenario,
+                  {create_and_fill, read_all, do_nothing, computing_for(30s), rewrite, read_all});
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(scenario.seed % 2 * 2ms);
+    script.faults.cut_power(script.machine(2), 10s);
+    for (const size_t left : {0, 1}) {
+      SimDisk& disk = script.machine(left).nodes[0]->disk;
+      disk.faults.capacity_bytes = disk.allocated_bytes() + kExtentBytes / 2;
+    }
+    script.run_to_epoch(3);
+    script.faults.destroy(script.machine(1));
+    script.machine(0).nodes[0]->disk.faults = {};
+    script.moments.at(Moment::snapshot, 0, [](Machine&) {});
+    script.run_until([&] { return !script.moments.is_waiting(); });
+    script.cluster.world.run_for(scenario.seed * 200us);
+    script.faults.cut_power(script.machine(2), 1ms);
+    return script.finish();
+  });
+  EXPECT_GT(counts["snapshots_installed"], 0);
+}
+
 TEST(Repair, ANewMachineGetsItsShare) {
   auto totals = with_many_seeds({2, 2, 2}, [](const Scenario& scenario) {
     const Body grow = [](Client& client) -> Task<> {

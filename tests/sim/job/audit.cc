@@ -40,9 +40,12 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
   DurableState durable_state(context, std::move(opened), kBlockBytes);
   Store& store = durable_state.store();
   if (store.id() == StoreId::none) co_return;
-  if (store.prepared() == commit_.stamp) durable_state.commit();
-  const CommitId id = commit_id(durable_state.metadata().ledger().incarnation(), store.committed());
-  is_at_commit = id.incarnation == commit_.incarnation && id.stamp == commit_.stamp;
+  const auto has_the_blocks = [this](std::optional<Stamp> stamp) {
+    return stamp == commit_.stamp || std::ranges::count(commit_.same_blocks_as, stamp) > 0;
+  };
+  if (has_the_blocks(store.prepared())) durable_state.commit();
+  const CommitId id = durable_state.committed();
+  is_at_commit = id.incarnation == commit_.incarnation && has_the_blocks(id.stamp);
   if (!is_at_commit) co_return;
   if (!owned_) {
     owned_.emplace();

@@ -64,7 +64,7 @@ Cluster::Cluster(const Scenario& scenario, Program program)
       world(scenario.seed),
       links(world, scenario.network_latency),
       fabric(world, links, scenario.fabric),
-      oracle(report),
+      oracle(report, !scenario.leaves_two_copies),
       program(std::move(program)) {
   ledger.on_swap = [this](const std::string& record) { observe(record); };
   for (const int workers : scenario.machines) add_machine(workers);
@@ -103,6 +103,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .start_order = node.order,
           .expected_machines = static_cast<uint32_t>(scenario.machines.size()),
           .start = node.machine.start.value_or(start_),
+          .leaves_two_copies = scenario.leaves_two_copies,
           .data_folder = node.name,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
           .disk_bytes = scenario.disk_bytes,

@@ -207,6 +207,10 @@ Commit Oracle::merge(const Attempt& attempt) const {
     }
   }
   zero_beyond_ends(commit);
+  if (may_skip_repairs_ && commit.blocks == last_commit().blocks) {
+    commit.same_blocks_as = last_commit().same_blocks_as;
+    commit.same_blocks_as.push_back(last_commit().stamp);
+  }
   const Uncommitted& any = attempt.uncommitted_writes.front();
   commit.attribute = any.attribute ? any.attribute : last_commit().attribute;
   commit.first_phase_of_loop = any.first_phase_of_loop;

@@ -44,6 +44,8 @@ struct Commit {
   /// What a long loop has yet to run.
   std::set<uint64_t> items_left;
   Place place;
+  /// The earlier commits whose disks count as copies of this one.
+  std::vector<Stamp> same_blocks_as;
 };
 
 inline uint64_t digest_after(uint64_t digest, int64_t sum) { return scramble(digest + sum + 1); }
@@ -90,7 +92,8 @@ struct ClaimRecord {
 /// returns lasts as long as the oracle.
 class Oracle {
  public:
-  explicit Oracle(Report& report) : report_(report), commits_(1) {}
+  Oracle(Report& report, bool may_skip_repairs)
+      : report_(report), may_skip_repairs_(may_skip_repairs), commits_(1) {}
 
   /// Call it at each swap. True if that was a commit.
   bool observe(const wire::LedgerRecord& record);
@@ -146,6 +149,7 @@ class Oracle {
   Commit merge(const Attempt& attempt) const;
 
   Report& report_;
+  const bool may_skip_repairs_;
   wire::LedgerRecord ledger_;
   std::deque<Commit> commits_;  // By epoch.
   std::map<AttemptId, Attempt> attempts_;

@@ -44,6 +44,8 @@ struct Scenario {
   /// Whether a restarted worker listens where its predecessor did.
   bool fixed_ports = false;
   bool machine_sharing = true;
+  /// If not, the job commits without repairs that find no room, as `export` does.
+  bool leaves_two_copies = true;
 
   uint64_t phases = 4;
   uint64_t array_extents = 4;

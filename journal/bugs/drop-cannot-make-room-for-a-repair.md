@@ -12,4 +12,6 @@ that. `verify` counts the copies on absent workers as missing. A program's own s
 **Test.** `tests/cluster/test_full_disks.py`: `drop_makes_room_in_full_quotas_for_a_lost_hosts_copies`.
 
 **Cost.** A new field in the sync's message. `drop` and `export` can end with 0 while some blocks have one copy, and the next job rebuilds the
-other. Such a commit, like any other, leaves the absent machine's disk behind, so that its copies no longer count if it comes back.
+other.
+
+**Independent check.** One more fault after such a commit lost data: [export-on-full-disks-gives-up-a-copy](export-on-full-disks-gives-up-a-copy.md).

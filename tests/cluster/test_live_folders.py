@@ -68,6 +68,17 @@ def test_the_next_sync_after_an_accident_has_two_real_copies(make_store, folder,
     survives_a_second_loss(store, write or 2)
 
 
+@pytest.mark.parametrize("accident", ["blocks_regrown", "blocks_punched", "old_blocks"])
+def test_a_job_that_ends_after_an_accident_leaves_two_real_copies(make_store, folder, accident):
+    store = make_store(workers=2, machines=2)
+    job = wait_for_accident(store, folder, 3)
+    shell(folder, "touch 'step 3.flag'")
+    job.wait_for_output("done", store.workers)
+    shell(folder, f"{ACCIDENTS[accident]}; touch 'go on.flag'")
+    job.succeeds()
+    survives_a_second_loss(store, 3)
+
+
 def test_a_blocks_file_that_is_put_back_in_one_place_is_found_by_the_next_sync(make_store, folder):
     """No label, length or hole tells of it, nor a sample of the new blocks."""
     store = make_store(workers=2, machines=2)

@@ -146,6 +146,14 @@ Task<> FolderGuard::check_blocks(const BlockTable& fresh, Record record) {
   other_writers_checked_ = *examined.other_writers;
 }
 
+Task<> FolderGuard::check_committed() {
+  const BlockTable none;
+  co_await check_blocks(none, Record::prepare);
+  co_await check_label();
+  co_await check_manifest(false);
+  co_await check_spare_manifest();
+}
+
 /// Reads every `stride`th block.
 Task<> FolderGuard::require_intact(const BlockTable& table, size_t stride) {
   bool has_lost_block = false;

@@ -67,6 +67,8 @@ class FolderGuard {
   /// back after that has the wrong label.
   enum class Record { seals, prepare };
   Task<> check_blocks(const BlockTable& fresh, Record record);
+  /// For a job's end, which has no prepare. Blocks may be staged meanwhile.
+  Task<> check_committed();
   /// Checks the files' names and lengths once per period, so that damage is found before a long
   /// epoch ends.
   void start_watching(Duration period);

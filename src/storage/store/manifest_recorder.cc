@@ -102,6 +102,11 @@ Task<> ManifestRecorder::prepare(Stamp commit, std::string delta) {
   co_await result_of(preparing_);
 }
 
+Task<> ManifestRecorder::check_committed() {
+  if (!checking_) checking_ = std::make_shared<Job>();
+  co_await result_of(checking_);
+}
+
 void ManifestRecorder::record_outcome_soon() {
   outcome_ = Outcome::can_wait;
   if (slots_.retired_count() > kFewRetiredSlots) return record_outcome_now();
@@ -181,6 +186,9 @@ Task<> ManifestRecorder::run() {
       } else if (preparing_) {
         co_await finish(*preparing_, record_prepare(*preparing_));
         preparing_.reset();
+      } else if (checking_) {
+        co_await finish(*checking_, guard_.check_committed());
+        checking_.reset();
       } else if (outcome_ == Outcome::wanted) {
         co_await record_outcome();
       } else {

@@ -43,6 +43,8 @@ class ManifestRecorder {
   /// Records the contents' changes, which must stay as they are until the epoch has ended.
   Task<> prepare(Stamp commit, std::string delta);
   bool is_preparing() const { return preparing_ != nullptr; }
+  /// Runs `FolderGuard::check_committed` between two records.
+  Task<> check_committed();
 
   /// Call it when the prepared epoch has been committed or rolled back. The slots that this retired
   /// are freed once a record gives that *outcome*. Usually that record is the next prepare.
@@ -119,6 +121,7 @@ class ManifestRecorder {
   std::shared_ptr<SealJob> sealing_;
   std::shared_ptr<SealJob> next_sealing_;  ///< Gathers seals while the disk is busy.
   std::shared_ptr<PrepareJob> preparing_;
+  std::shared_ptr<Job> checking_;
   Outcome outcome_ = Outcome::recorded;
   std::unique_ptr<Pending> outcome_timer_;
 

@@ -306,7 +306,7 @@ Task<> ShadowStore::prepare(Prepare prepare) {
 
 Task<> ShadowStore::confirm_copies() {
   if (recorder_.has_mended_blocks()) co_await disk_.sync(kBlocksFile);
-  co_await disk_.examine();
+  co_await recorder_.check_committed();
 }
 
 Task<> ShadowStore::close() {

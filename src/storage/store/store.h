@@ -162,7 +162,7 @@ class Store {
   /// is still under way counts as not held.
   virtual Task<> prepare(Prepare prepare) = 0;
   /// For a job's end, which has no `prepare`: makes mended blocks durable, and declares the disk
-  /// failed if one of its files was removed, replaced or truncated.
+  /// failed if one of its files was removed, replaced, truncated or overwritten.
   virtual Task<> confirm_copies() = 0;
   /// Waits for what cancelled tasks left under way, so that `prepared()` and `held()` are final.
   virtual Task<> quiesce() = 0;

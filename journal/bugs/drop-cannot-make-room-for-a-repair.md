@@ -15,3 +15,4 @@ that. `verify` counts the copies on absent workers as missing. A program's own s
 other.
 
 **Independent check.** One more fault after such a commit lost data: [export-on-full-disks-gives-up-a-copy](export-on-full-disks-gives-up-a-copy.md).
+With that mended, killing such exports, a `drop`, the loss of a second host and `--rebuild-ledger` lost nothing. `status` showed one copy.

@@ -15,3 +15,7 @@ tests/unit/monitoring.
 
 **Cost.** After a loss, a short job takes as long as the repair. One that only reads now fails if there is no room for the second copies, or
 if the only copy of a block is corrupt.
+
+**Independent check.** A `blocks` file that was put back, punched, or cut and regrown after the last sync went unnoticed, and the job exited with 0 on one copy.
+The job's end now reads the label and the manifests back, and every block if another program has had a file open for writing
+(`a_job_that_ends_after_an_accident_leaves_two_real_copies` in tests/cluster/test_live_folders.py). That costs a few reads of a page.

@@ -13,5 +13,9 @@ records an outcome, which had cut off those frames even in a job that could not 
 **Test.** `a_damaged_manifest_does_not_pass_for_an_older_commit` in tests/cluster/test_lone_host.py;
 `ABlankedHeadIsDamageIfItsFileTellsOfLaterCommits` and `RecordsPastTheDamageOutliveARollback` in tests/unit/storage/store/faults_test.cc.
 
-**Cost.** A new option, and a new field in a disk's summary. Opening a manifest looks at all its pages. Rot in the very last frame still
-looks like a torn write.
+**Cost.** A new option, and a new field in a disk's summary. Opening a manifest looks at all its pages.
+
+**Independent check.** On two hosts `--back-to-epoch` worked, and so did a later reopening; given only to the second host, it is refused. Rot in the
+last frame still went back a commit in silence. Such a frame now counts as the prepare's outcome if its salt and stamp are whole
+(`rot_in_the_last_record_does_not_undo_its_commit`). Without those it can't be told from no frame:
+[still open](../../tests/known_bugs/lone-disk-without-its-last-record-goes-back-a-commit).

@@ -87,13 +87,32 @@ def test_a_corrupt_block_comes_from_its_other_copy_or_is_refused(start, folder):
     assert not (folder / "part.npy").exists()
 
 
+def frames_of(manifest):
+    """Where they begin, and the epochs that they name."""
+    data = manifest.read_bytes()
+    frames = [at for at in range(0, len(data), 4096) if data.startswith(b"epcharr1", at)]
+    return frames, [int.from_bytes(data[at + 48:at + 56], "little") for at in frames]
+
+
+def test_rot_in_the_last_record_does_not_undo_its_commit(start, folder):
+    store = stopped_store_without_ledger(start, folder, machines=2)
+    shutil.rmtree(store / "machine-0")
+    for manifest in store.glob("machine-1/*/manifest.0"):
+        frames, epochs = frames_of(manifest)
+        if epochs[-1] == 3:  # Only a machine's first worker is sure to have recorded it.
+            rot(manifest, frames[-1] - 92)  # Its checksum.
+    start("export", "x", "lone.npy", "--dir", store).succeeds()
+    start("run", "--rebuild-ledger", "--dir", store, "--", "true").succeeds()
+    start("export", "x", "reopened.npy", "--dir", store).succeeds()
+    for name in "lone.npy", "reopened.npy":
+        assert np.array_equal(np.load(folder / name), SAVED)
+
+
 def test_a_damaged_manifest_does_not_pass_for_an_older_commit(start, folder):
     store = stopped_store_without_ledger(start, folder, machines=2)
     shutil.rmtree(store / "machine-0")
     for manifest in store.glob("machine-1/*/manifest.0"):
-        data = manifest.read_bytes()
-        frames = [at for at in range(0, len(data), 4096) if data.startswith(b"epcharr1", at)]
-        epochs = [int.from_bytes(data[at + 48:at + 56], "little") for at in frames]
+        frames, epochs = frames_of(manifest)
         rot(manifest, frames[epochs.index(2)] - 100)  # The headers of the first records of two epochs.
         rot(manifest, frames[epochs.index(1)] - 100)
     before = fingerprint(store / "machine-1")

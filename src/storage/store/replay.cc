@@ -215,6 +215,13 @@ Stamp latest_named_in(const ManifestBytes& files, StoreId store) {
 /// Takes account of the frames that the replay did not reach.
 void note_later_frames(Replayed& store, const ManifestBytes& files, DamageReport& damage) {
   store.latest_named = latest_named_in(files, store.id);
+  // A frame names only a commit that was made. So a last frame that is torn or has rotted still
+  // gives the outcome of the prepare, if its header names just that commit.
+  const ManifestPosition& end = store.position;
+  if (store.prepared && store.latest_named.epoch < store.prepared->epoch &&
+      stated_stamp(files[raw(end.file)], end.end_offset, end.salt) == store.prepared) {
+    store.latest_named = *store.prepared;
+  }
   const Epoch latest = store.latest_named.epoch;
   if (store.id == StoreId::none || latest <= store.committed.epoch) return;
   if (store.prepared && latest == store.prepared->epoch) return;

@@ -28,8 +28,8 @@ struct Replayed : Contents {
   Store::Metadata metadata;
   /// Describes any corruption found. Empty if a mere crash could have left the files like this.
   std::string damage;
-  /// The latest commit that any intact frame of either file names. It is later than `committed` if
-  /// records have been lost, or if a checkpoint was interrupted.
+  /// The latest commit that a frame of either file is known to name. It is later than `committed`
+  /// if records have been lost, or if a checkpoint was interrupted.
   Stamp latest_named;
   ManifestPosition position;
   uint64_t blocks_label = 0;

@@ -54,7 +54,7 @@ class RawArray {
 
   const ArrayInfo& info() const;
   const std::string& name() const { return info().name; }
-  std::uint64_t size() const { return info().size; }
+  std::uint64_t size() const;
   std::uint64_t records_per_block() const;
   /// An *extent* is a run of consecutive blocks that one worker owns. A worker that rewrites a
   /// whole extent becomes its owner, if that worker has room.

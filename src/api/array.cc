@@ -17,6 +17,12 @@ wire::Edit edit_of(const ArrayState& array, wire::Edit::Kind kind) {
 }  // namespace
 
 const ArrayInfo& RawArray::info() const { return state_ ? state_->info : existing(state_).info; }
+
+uint64_t RawArray::size() const {
+  if (state_ && state_->exists) state_->client->before_telling_size(state_->id);
+  return info().size;
+}
+
 uint64_t RawArray::records_per_block() const { return existing(state_).records_per_block; }
 uint64_t RawArray::records_per_extent() const { return records_per_block() * kExtentBlocks; }
 

@@ -225,6 +225,12 @@ void detail::Client::begin_access() {
   make_setup();
 }
 
+void detail::Client::before_telling_size(ArrayId id) {
+  if (has_caught_up_ || !rules_.is_in_setup() || is_forked()) return;
+  runtime_.enter(
+      [&](Worker& worker) { setup_.before_telling_size(id, worker.metadata(), epoch()); });
+}
+
 void detail::Client::begin_change() {
   if (rules_.has_changes()) return;
   if (rules_.is_in_setup()) {

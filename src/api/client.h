@@ -38,6 +38,7 @@ class Client {
   void begin_access();
   /// Call it before a write too.
   void begin_change();
+  void before_telling_size(ArrayId id);
   /// Throws UsageError between phases.
   Contribution& contribution();
   /// Sends the calling thread's contributions to `held` instead, until this is called with null.

@@ -15,8 +15,8 @@ bool is_resize(const wire::Edit& edit) {
 
 [[noreturn]] void throw_unclear(const wire::Edit& edit) {
   throw UsageError(fmt::format(
-      "the run has done '{}' already, and can't tell whether the program means to do it once, or "
-      "in each step. Call recover() after setting up the arrays, and before the first step",
+      "the run has saved its setup already, and can't tell whether '{}' is part of that, or of a "
+      "step. Call recover() after setting up the arrays, and before the first step",
       name_of(edit)));
 }
 
@@ -41,6 +41,20 @@ void Setup::show_last_commit(const Metadata& metadata, Epoch epoch) {
   replay_.jump_to(metadata.catalogue());
 }
 
+bool Setup::was_resized_by_a_step(ArrayId id, const Metadata& metadata) const {
+  const wire::Array *then = outcome_.find(id), *now = metadata.catalogue().find(id);
+  return then != nullptr && now != nullptr && then->size() != now->size();
+}
+
+void Setup::before_telling_size(ArrayId id, const Metadata& metadata, Epoch epoch) {
+  if (!is_behind() || !was_resized_by_a_step(id, metadata)) return;
+  const wire::Array* shown = replay_.catalogue().find(id);
+  // A resize that is still to come may be worked out from the old size.
+  if (shown == nullptr || shown->size() != outcome_.find(id)->size()) return;
+  catch_up(metadata, epoch);
+  note_progress_seen();
+}
+
 bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch epoch) {
   if (is_behind()) {
     wire::Outcome outcome;
@@ -48,22 +62,25 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     check_same_edit(edit, outcome.step());
     replay_.committed(outcome);
     saved_.pop_front();
-    const wire::Array* now = metadata.catalogue().find(ArrayId{edit.array().id()});
-    if (is_resize(edit)) {
-      const bool has_moved_on = now != nullptr && now->size() != edit.array().size();
-      in_doubt_ = has_moved_on ? std::optional(edit) : std::nullopt;
+    if (is_resize(edit) && was_resized_by_a_step(ArrayId{edit.array().id()}, metadata)) {
+      in_doubt_ = edit;
     }
     if (saved_.empty()) catch_up(metadata, epoch);
     return true;
   }
+  if (saved_.empty() || edit.kind() == wire::Edit::CREATE) return false;
   // Having caught up, the program may take another path. It may now find, and so drop, an array
-  // that its setup goes on to create.
+  // that its setup goes on to create, or that a step has created.
   const auto saved = std::ranges::find_if(saved_, [&](const wire::Edit& each) {
     return each.array().name() == edit.array().name() && is_resize(each) == is_resize(edit);
   });
-  if (saved == saved_.end() || edit.kind() == wire::Edit::CREATE) return false;
+  if (saved == saved_.end()) {
+    (knows_progress_ ? in_doubt_ : may_follow_setup_) = edit;
+    return true;
+  }
   if (is_resize(edit) && saved->array().size() != edit.array().size()) throw_unclear(edit);
-  if (knows_progress_) in_doubt_ = edit;
+  const bool was_replaced_by_a_step = outcome_.find(ArrayId{edit.array().id()}) == nullptr;
+  if (knows_progress_ || was_replaced_by_a_step) in_doubt_ = edit;
   if (saved->kind() != wire::Edit::CREATE) saved_.erase(saved);
   return true;
 }
@@ -78,11 +95,13 @@ std::optional<wire::Array> Setup::pass_over_creation(const wire::Array& wanted) 
   if (is_behind() || saved == saved_.end()) return std::nullopt;
   const wire::Array array = saved->array();
   saved_.erase(saved_.begin(), std::next(saved));
+  may_follow_setup_.reset();
   return array;
 }
 
 void Setup::end(const Metadata& metadata, Epoch epoch) {
   if (in_doubt_) throw_unclear(*in_doubt_);
+  if (may_follow_setup_) throw_unclear(*may_follow_setup_);
   catch_up(metadata, epoch);
 }
 

@@ -34,8 +34,11 @@ class Setup {
   void catch_up(const Metadata& metadata, Epoch epoch);
   /// The program has read an attribute or contents of the last commit, and so may know its step.
   void note_progress_seen() { knows_progress_ = true; }
+  /// Catches up if the array's size is out of date.
+  void before_telling_size(ArrayId id, const Metadata& metadata, Epoch epoch);
 
-  /// Returns true if the run has saved this edit, which must then not be made again.
+  /// Returns true if the edit must not be made. Either the run has saved it, or it is a drop or a
+  /// resize that comes before the end of the saved setup, where the run made none.
   bool pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch epoch);
   /// If the saved setup creates this array, and the program has caught up, passes over that
   /// creation and returns it. The array may have been resized or dropped since.
@@ -53,12 +56,14 @@ class Setup {
 
  private:
   void show_last_commit(const Metadata& metadata, Epoch epoch);
+  bool was_resized_by_a_step(ArrayId id, const Metadata& metadata) const;
 
   Replay& replay_;
   const Epoch joined_in_;
   std::deque<wire::Edit> saved_;  // Those that the program has not come to yet.
   Catalogue outcome_;
   std::optional<wire::Edit> in_doubt_;  // It was passed over, but may have been meant for a step.
+  std::optional<wire::Edit> may_follow_setup_;  // The same, unless a saved creation comes after it.
   bool has_caught_up_ = false;
   bool knows_progress_ = false;
   bool is_delimited_ = false;

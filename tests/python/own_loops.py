@@ -89,6 +89,38 @@ def extends_an_array_once():
     take_steps(x, 0, before=lambda step: x.resize(8 + step), recovers_first=True)
 
 
+def counts_its_steps_by_a_size():
+    log = job.array("log", 0)
+    step = len(log)
+    take_steps(job.array("x", 4), step, after=lambda step: log.resize(step + 1))
+
+
+def begins_by_dropping_everything():
+    for name in list(job):
+        job[name].drop()
+    steps = take_steps(job.array("x", 4), job.attrs.get("step", 0),
+                       after=lambda step: job.array(f"snapshot {step}", 4))
+    assert len(list(job)) == 1 + steps
+
+
+def begins_each_step_with_a_new_array():
+    for step in range(5):
+        if "work" in job:
+            job["work"].drop()
+        job.array("work", 4)
+        strike(step)
+        job.sync()
+
+
+def begins_each_step_with_two_edits():
+    log, work = job.array("log", 0), job.array("work", 0)
+    for step in range(5):
+        log.resize(len(log) + 1)
+        work.resize(8)
+        strike(step)
+        job.sync()
+
+
 def begins_each_step_with_an_edit():
     x, log = job.array("x", 4), job.array("log", 0)
     take_steps(x, job.attrs.get("step", 0), before=lambda _: log.resize(len(log) + 1))

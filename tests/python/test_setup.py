@@ -13,7 +13,7 @@ from test_python import ENVIRONMENT
 OWN_LOOPS = pathlib.Path(__file__).with_name("own_loops.py")
 PROGRAMS = ["edits_after_writing", "reads_its_step_first", "starts_afresh_if_its_array_is_new",
             "drops_its_last_array", "replaces_its_array", "drops_an_array_by_name",
-            "extends_an_array_once"]
+            "extends_an_array_once", "counts_its_steps_by_a_size", "begins_by_dropping_everything"]
 
 
 @pytest.fixture
@@ -46,8 +46,9 @@ def test_each_step_counts_once_after_a_resume(run, program):
     run(OWN_LOOPS, program, "raise", 3, options=["--resume"]).succeeds()
 
 
-def test_an_edit_that_may_be_meant_once_or_for_each_step_is_refused(run):
-    program = OWN_LOOPS, "begins_each_step_with_an_edit", "raise", 3
+@pytest.mark.parametrize("what", ["an_edit", "two_edits", "a_new_array"])
+def test_an_edit_that_may_be_meant_once_or_for_each_step_is_refused(run, what):
+    program = OWN_LOOPS, f"begins_each_step_with_{what}", "raise", 3
     assert run(*program).wait() == 1
     resumed = run(*program, options=["--resume"])
     assert resumed.wait() == 1 and "Call recover()" in resumed.cause

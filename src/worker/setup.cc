@@ -78,9 +78,9 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     (knows_progress_ ? in_doubt_ : may_follow_setup_) = edit;
     return true;
   }
-  if (is_resize(edit) && saved->array().size() != edit.array().size()) throw_unclear(edit);
+  const bool has_other_size = is_resize(edit) && saved->array().size() != edit.array().size();
   const bool was_replaced_by_a_step = outcome_.find(ArrayId{edit.array().id()}) == nullptr;
-  if (knows_progress_ || was_replaced_by_a_step) in_doubt_ = edit;
+  if (knows_progress_ || has_other_size || was_replaced_by_a_step) in_doubt_ = edit;
   if (saved->kind() != wire::Edit::CREATE) saved_.erase(saved);
   return true;
 }

@@ -89,6 +89,15 @@ def extends_an_array_once():
     take_steps(x, 0, before=lambda step: x.resize(8 + step), recovers_first=True)
 
 
+def looks_and_extends_an_array_once():
+    assert "y" not in job or "x" in job
+    x = job.array("x", 4)
+    x.resize(len(x) + 3)
+    job.array("y", 4)
+    take_steps(x, 0, recovers_first=True)
+    assert len(x) == 7
+
+
 def counts_its_steps_by_a_size():
     log = job.array("log", 0)
     step = len(log)

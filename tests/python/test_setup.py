@@ -13,7 +13,8 @@ from test_python import ENVIRONMENT
 OWN_LOOPS = pathlib.Path(__file__).with_name("own_loops.py")
 PROGRAMS = ["edits_after_writing", "reads_its_step_first", "starts_afresh_if_its_array_is_new",
             "drops_its_last_array", "replaces_its_array", "drops_an_array_by_name",
-            "extends_an_array_once", "counts_its_steps_by_a_size", "begins_by_dropping_everything"]
+            "extends_an_array_once", "looks_and_extends_an_array_once",
+            "counts_its_steps_by_a_size", "begins_by_dropping_everything"]
 
 
 @pytest.fixture

@@ -13,3 +13,6 @@ The disk that updates take now depends on the array, and not on their number. Th
 **Test.** `tests/cluster/test_api.py`: `the_disk_that_updates_take_does_not_grow_with_their_number`.
 
 **Cost.** With many updates for each record, a spilled update is read and written about twice as often as before, and senders can be slowed.
+
+**Independent check.** Eight million updates each went to arrays of 3 to a million rows, evenly and skewed, with a cache of 2 MiB
+and one kill. All sums were exact.

@@ -11,3 +11,5 @@ reached the thief's loop, aborts the epoch with a UsageError that names the call
 **Test.** `Phases.AccumulatingOnOneWorkerBeforeALoopIsRefused` in tests/cluster/programs/phases.cc.
 
 **Cost.** A new field in the request for items.
+
+**Independent check.** The fix was read, and its test ran under ThreadSanitizer without a report.

@@ -11,3 +11,5 @@
 **Test.** `accumulating_at_a_tuple` in tests/python/workers.py.
 
 **Cost.** A program that gave the rows of a matrix as a tuple must give them as a list.
+
+**Independent check.** Tuples of several lengths, nested lists and masks either agreed with `np.add.at` or were refused.

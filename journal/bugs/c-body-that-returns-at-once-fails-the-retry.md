@@ -12,3 +12,5 @@ maximum.
 **Test.** `CCalls.ABodyThatFailsLeavesNoCheckoutBehind` in tests/cluster/programs/c_calls.cc.
 
 **Cost.** A checkout from C or Fortran takes a mutex twice. One that is left behind leaks about a hundred bytes.
+
+**Independent check.** The fix was read, and its test ran under ThreadSanitizer without a report.

@@ -12,3 +12,5 @@ have a mutex.
 `Phases.AnotherThreadMayLookAtTheJobMeanwhile` under ThreadSanitizer.
 
 **Cost.** A look at the catalogue takes the loop's lock, and `rank` a mutex.
+
+**Independent check.** The fix was read, and its test ran under ThreadSanitizer without a report.

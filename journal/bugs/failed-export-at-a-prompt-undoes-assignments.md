@@ -13,3 +13,6 @@ error.
 **Test.** `test_at_a_prompt_a_phase_that_fails_undoes_no_assignment` in tests/python/test_setup.py.
 
 **Cost.** One more sync before a phase at a prompt, if anything is unsaved, and one after a science call.
+
+**Independent check.** Phases and a long loop with helper threads failed at a prompt after writes, accumulations and results that
+were too large. Each earlier assignment stayed.

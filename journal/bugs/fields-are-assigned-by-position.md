@@ -12,3 +12,6 @@ assignment raises `ValueError`.
 **Test.** `fields_by_name` in tests/python/workers.py.
 
 **Cost.** A program that relied on NumPy's rule to swap two fields gets h5py's.
+
+**Independent check.** Record arrays, masked arrays, single records, astropy tables and their rows, and lists of field names were
+all matched by name.

@@ -11,3 +11,5 @@ job's failure. Every call that needs the worker's loop throws UsageError, as in 
 **Test.** `test_a_mistake_neither_crashes_nor_hangs_a_worker` in tests/cluster/test_api.py.
 
 **Cost.** A child of a process that has joined a job can't join one without an `exec`.
+
+**Independent check.** Children of a process pool can still call `ea.knn` after their parent has.

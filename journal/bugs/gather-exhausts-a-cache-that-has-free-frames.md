@@ -10,3 +10,6 @@ loads' pins from the program's, and threw.
 **Test.** `LargeCalls.AGatherNeedsOnlyAFewFreeFrames`.
 
 **Cost.** None.
+
+**Independent check.** On each of three workers, three threads gathered for 15 s while two others pinned the whole cache again and
+again. Every call gave the right values or threw CacheExhausted. None hung.

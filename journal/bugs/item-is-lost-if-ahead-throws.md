@@ -12,3 +12,5 @@ of `Job::join`, which unwound a thread whose task was still running, now counts 
 **Test.** `Phases.OneWhoseHookThrowsDoesNotCommitThoughItGoesOn` in tests/cluster/programs/phases.cc, for `ahead` and `home`.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and its test ran under ThreadSanitizer without a report.

@@ -12,3 +12,5 @@ other items end before the next attempt begins, and their threads may be OpenMP'
 **Test.** `test_an_item_with_a_thread_of_its_own_counts_once` in tests/cluster/test_long_loops.py.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and its test ran under ThreadSanitizer without a report.

@@ -10,3 +10,6 @@ takes most of the cache as scratch, and then reads scattered ranges.
 **Test.** `test_a_search_finishes_with_threads_small_blocks_and_a_small_cache` in tests/cluster/test_knn.py.
 
 **Cost.** None.
+
+**Independent check.** On each of three workers, three threads gathered for 15 s while two others pinned the whole cache again and
+again. Every call gave the right values or threw CacheExhausted. None hung.

@@ -17,3 +17,7 @@ tests/python/test_setup.py.
 **Cost.** A program that only edits the catalogue saves that when it leaves. Python can't tell there whether the program has
 failed, so without a sync it saves only creations, and warns of a drop. A program that writes and never syncs saves no array at
 all. In the first epoch, as in any other, an array can't shrink and then grow, nor be resized and then accumulate.
+
+**Independent check.** Programs of both styles ran 36 times on a store of the earlier build, with three random kills each, in the
+setup and in the first epochs. A C program that only edits the catalogue lost a worker while it left. Nothing was lost. A C++ or C
+program that drops an array, writes nothing and then returns 1 still saves the drop, as the header says.

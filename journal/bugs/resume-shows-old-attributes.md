@@ -16,3 +16,7 @@ tests/python/test_setup.py.
 
 **Cost.** New optional fields in the metadata and in a sync's outcome. Older stores are read, but a run that an older build began
 has no saved setup, and replays as it did.
+
+**Independent check.** Stopped runs of the earlier build were resumed rightly. But a replay still told old sizes, and dropped
+arrays that the steps had made: see replayed-setup-drops-the-runs-arrays.md. One case is open: tests/known_bugs/step-that-begins-
+with-an-edit-is-passed-over.

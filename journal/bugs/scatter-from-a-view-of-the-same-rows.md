@@ -13,3 +13,6 @@ view of the rows that it writes.
 **Test.** `Scatter.TheRecordsMayLieInACheckoutOfTheirTarget`, and `assignments_from_views` in tests/python/workers.py.
 
 **Cost.** One copy of a block, for a scatter from a read checkout.
+
+**Independent check.** In Python, a view was assigned to its own rows shifted, reversed, with steps, broadcast and as a
+memoryview. All agreed with NumPy.

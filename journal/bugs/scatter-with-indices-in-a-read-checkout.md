@@ -12,3 +12,6 @@ them by then.
 **Test.** `test_a_scatters_indices_may_lie_in_a_checkout_of_their_target` in tests/cluster/test_api.py.
 
 **Cost.** One copy of a block, for such a scatter.
+
+**Independent check.** In Python, one view served as both the indices and the values of a write of its own rows. The result agreed
+with NumPy.

@@ -10,3 +10,5 @@ JobFailed, and the job ended "out of step".
 **Test.** `Phases.ABusyWorkerHearsOfEachThatFailed` in tests/cluster/programs/phases.cc.
 
 **Cost.** None. The queue holds 1024 failures; a worker that falls further behind still ends the job as out of step.
+
+**Independent check.** The fix was read, and its test ran under ThreadSanitizer without a report.

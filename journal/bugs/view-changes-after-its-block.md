@@ -14,3 +14,6 @@ can't be told from the caller's, and sees the new rows.
 
 **Cost.** A write of rows of which a slice is still held after its block is refused. Writes of other rows cost a look at the views
 that are alive.
+
+**Independent check.** The rows were written by a negative index, a mask, a second handle and a discard, and the view kept its
+values. A swap of two views in one statement is refused.

@@ -28,6 +28,7 @@ Setup::Setup(Replay& replay, const Metadata& metadata, uint64_t run, Epoch epoch
     saved_.push_back(edit);
     outcome_.apply(edit);
   }
+  is_saved_ = !saved_.empty();
 }
 
 void Setup::catch_up(const Metadata& metadata, Epoch epoch) {
@@ -47,10 +48,10 @@ bool Setup::was_resized_by_a_step(ArrayId id, const Metadata& metadata) const {
 }
 
 void Setup::before_telling_size(ArrayId id, const Metadata& metadata, Epoch epoch) {
-  if (!is_behind() || !was_resized_by_a_step(id, metadata)) return;
+  if (!is_saved_ || !was_resized_by_a_step(id, metadata)) return;
   const wire::Array* shown = replay_.catalogue().find(id);
   // A resize that is still to come may be worked out from the old size.
-  if (shown == nullptr || shown->size() != outcome_.find(id)->size()) return;
+  if (is_behind() && (!shown || shown->size() != outcome_.find(id)->size())) return;
   catch_up(metadata, epoch);
   note_progress_seen();
 }
@@ -68,7 +69,13 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     if (saved_.empty()) catch_up(metadata, epoch);
     return true;
   }
-  if (saved_.empty() || edit.kind() == wire::Edit::CREATE) return false;
+  const ArrayId id{edit.array().id()};
+  const bool is_new = edit.kind() == wire::Edit::CREATE || !metadata.catalogue().find(id);
+  if (!is_saved_ || is_new) return false;
+  const bool was_created_by_a_step = outcome_.find(id) == nullptr;
+  // A program that has not even asked where it stands may only be clearing up after earlier runs.
+  const bool may_clear_up = was_created_by_a_step && !is_resize(edit) && !knows_progress_;
+  if (saved_.empty() && !may_clear_up) return false;
   // Having caught up, the program may take another path. It may now find, and so drop, an array
   // that its setup goes on to create, or that a step has created.
   const auto saved = std::ranges::find_if(saved_, [&](const wire::Edit& each) {
@@ -79,8 +86,7 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     return true;
   }
   const bool has_other_size = is_resize(edit) && saved->array().size() != edit.array().size();
-  const bool was_replaced_by_a_step = outcome_.find(ArrayId{edit.array().id()}) == nullptr;
-  if (knows_progress_ || has_other_size || was_replaced_by_a_step) in_doubt_ = edit;
+  if (knows_progress_ || has_other_size || was_created_by_a_step) in_doubt_ = edit;
   if (saved->kind() != wire::Edit::CREATE) saved_.erase(saved);
   return true;
 }

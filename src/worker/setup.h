@@ -25,8 +25,8 @@ class Setup {
  public:
   Setup(Replay& replay, const Metadata& metadata, uint64_t run, Epoch epoch);
 
-  /// Whether the run has saved edits that the program has not come to yet.
-  bool is_saved() const { return !saved_.empty(); }
+  /// Whether the run had saved a setup when this worker joined.
+  bool is_saved() const { return is_saved_; }
   /// The catalogue as the saved setup left it.
   const Catalogue& outcome() const { return outcome_; }
   /// Whether the program sees an earlier point of its setup, and not the last commit.
@@ -37,8 +37,8 @@ class Setup {
   /// Catches up if the array's size is out of date.
   void before_telling_size(ArrayId id, const Metadata& metadata, Epoch epoch);
 
-  /// Returns true if the edit must not be made. Either the run has saved it, or it is a drop or a
-  /// resize that comes before the end of the saved setup, where the run made none.
+  /// Returns true if the edit must not be made. Either the run has saved it, or the run's setup had
+  /// no such edit, and it could destroy what the steps have saved since.
   bool pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch epoch);
   /// If the saved setup creates this array, and the program has caught up, passes over that
   /// creation and returns it. The array may have been resized or dropped since.
@@ -64,6 +64,7 @@ class Setup {
   Catalogue outcome_;
   std::optional<wire::Edit> in_doubt_;  // It was passed over, but may have been meant for a step.
   std::optional<wire::Edit> may_follow_setup_;  // The same, unless a saved creation comes after it.
+  bool is_saved_ = false;
   bool has_caught_up_ = false;
   bool knows_progress_ = false;
   bool is_delimited_ = false;

@@ -112,6 +112,24 @@ def begins_by_dropping_everything():
     assert len(list(job)) == 1 + steps
 
 
+def ends_its_setup_by_dropping_snapshots():
+    x = job.array("x", 4)
+    for name in list(job):
+        if name != "x":
+            job[name].drop()
+    steps = take_steps(x, 0, after=lambda step: job.array(f"snapshot {step}", 4), recovers_first=True)
+    assert len(list(job)) == 1 + steps
+
+
+def drops_the_last_steps_snapshot():
+    def before(step):
+        if step > 0:
+            job[f"snapshot {step - 1}"].drop()
+    take_steps(job.array("x", 4), job.attrs.get("step", 0), before,
+               after=lambda step: job.array(f"snapshot {step}", 4))
+    assert len(list(job)) == 2
+
+
 def begins_each_step_with_a_new_array():
     for step in range(5):
         if "work" in job:

@@ -14,7 +14,8 @@ OWN_LOOPS = pathlib.Path(__file__).with_name("own_loops.py")
 PROGRAMS = ["edits_after_writing", "reads_its_step_first", "starts_afresh_if_its_array_is_new",
             "drops_its_last_array", "replaces_its_array", "drops_an_array_by_name",
             "extends_an_array_once", "looks_and_extends_an_array_once",
-            "counts_its_steps_by_a_size", "begins_by_dropping_everything"]
+            "counts_its_steps_by_a_size", "begins_by_dropping_everything",
+            "ends_its_setup_by_dropping_snapshots", "drops_the_last_steps_snapshot"]
 
 
 @pytest.fixture
@@ -106,6 +107,13 @@ def test_a_replay_sees_an_operators_drop_where_the_resumed_run_did(run, start, f
     (folder / "dropped").touch()
     for _ in range(2):
         run("program.py", options=["--resume"]).succeeds()
+
+
+def test_an_operator_may_drop_what_a_setup_or_a_step_has_created(run, start):
+    assert run(OWN_LOOPS, "edits_after_writing", "raise", 2).wait() == 1
+    for name in "snapshot 1", "log":
+        start("drop", name, "--dir", "store").succeeds()
+    run("-c", "import epocharray as ea; assert sorted(ea.join()) == ['snapshot 0', 'x']").succeeds()
 
 
 def test_another_thread_may_look_at_the_catalogue_during_syncs(run):

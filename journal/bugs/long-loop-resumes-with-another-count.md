@@ -12,3 +12,5 @@ outside a phase.
 **Test.** `test_a_loop_is_not_resumed_with_another_number_of_items` in tests/cluster/test_long_loops.py.
 
 **Cost.** A few bytes in each save. A loop that an older build saved is not checked.
+
+**Independent check.** A loop that had ended is indeed skipped with another count: tests/known_bugs/ended-loop-is-not-checked-on-resume.

@@ -12,3 +12,5 @@ they find no room. That commit also frees the copies that were rebuilt for the d
 **Test.** `tests/cluster/test_full_disks.py`: `drop_makes_room_on_full_disks_for_a_lost_hosts_copies`, on ext4 and XFS.
 
 **Cost.** As for that bug.
+
+**Independent check.** The tests of both bugs fail, at their `export`, if the skipping of repairs alone is turned off. For the rest, see that bug.

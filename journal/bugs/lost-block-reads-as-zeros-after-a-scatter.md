@@ -13,3 +13,5 @@ other replica, and the sync fails. If the committed block has come within reach 
 `Disks.ALostBlockCanBeWrittenWholeAfterAPartOfItWasMerged`, in tests/sim/directed.
 
 **Cost.** None.
+
+**Independent check.** 12,000 new seeds of the simulator, from 5000001 on, passed. No new case was aimed at this fix.

@@ -14,3 +14,5 @@ fails the disk unless it is as the worker left it.
 
 **Cost.** One more read of a page in each prepare, beside the others. A spare head that rots restarts its worker once. The format is the
 same.
+
+**Independent check.** 12,000 new seeds of the simulator, from 5000001 on, passed. No new case was aimed at this fix.

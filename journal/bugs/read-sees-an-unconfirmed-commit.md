@@ -11,3 +11,5 @@ that time.
 **Test.** `Reopening.AReadDuringASyncNeverShowsACommitThatIsThenUndone` in tests/sim/directed, which stands for those seeds.
 
 **Cost.** Items that overlap a save stand still during its last step, which takes one fsync or one round trip.
+
+**Independent check.** 12,000 new seeds of the simulator, from 5000001 on, passed. No new case was aimed at this fix.

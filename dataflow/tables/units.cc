@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -191,9 +192,11 @@ std::optional<double> conversion_factor(std::string_view from, std::string_view 
 }
 
 bool is_logarithmic(std::string_view unit) {
-  const std::string lower = absl::AsciiStrToLower(std::string(unit));
-  return std::ranges::any_of(std::array{"dex", "log", "ln(", "lg", "mag", "["},
-                             [&](const char* start) { return lower.starts_with(start); });
+  const std::string lower =
+      absl::StrReplaceAll(absl::AsciiStrToLower(std::string(unit)), {{"kilogram", "kg"}});
+  return lower.starts_with('[') ||
+         std::ranges::any_of(std::array{"dex", "log", "ln(", "lg", "mag"},
+                             [&](const char* word) { return lower.find(word) != lower.npos; });
 }
 
 std::string tidy_unit(std::string_view text) {

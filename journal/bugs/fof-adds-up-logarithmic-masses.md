@@ -13,4 +13,4 @@ column, and so does `--mass`. Logarithmic distances are refused too.
 
 **Independent check.** `log(Msun)`, `log10(Msun/h)` and `[solMass]` gave NaN, and so did astropy's `Dex` in ECSV, FITS,
 HDF5 and a saved tree. `nbody` refused the tree and an import. A unit that only ends in such a word, as `Msun (log)`
-does, is not recognized. Any unit in square brackets counts as a logarithm, as it does at the CDS.
+does, was not recognized, and now is (`Units.ALogarithmIsKnownWhereverItsWordStands`). Any unit in square brackets counts as a logarithm, as it does at the CDS.

@@ -23,5 +23,14 @@ TEST(Units, WhatIsUnknownOrAmbiguousConvertsToNothingElse) {
   }
 }
 
+TEST(Units, ALogarithmIsKnownWhereverItsWordStands) {
+  for (const char* text : {"dex(solMass)", "log10(Msun/h)", "Msun (log)", "[Msun]", "ABmag"}) {
+    EXPECT_TRUE(is_logarithmic(text)) << text;
+  }
+  for (const char* text : {"", "solMass", "1e10 Msun/h", "kilogram", "Mpc"}) {
+    EXPECT_FALSE(is_logarithmic(text)) << text;
+  }
+}
+
 }  // namespace
 }  // namespace epocharray::dataflow

@@ -111,6 +111,15 @@ def test_a_job_does_not_join_another_that_has_one_of_its_hosts(make_hosts, start
     passes(running)
 
 
+def test_a_lone_host_does_not_join_the_same_program_on_another_lone_host(make_hosts, start, folder):
+    hosts = make_hosts(2)
+    program = "--", "sh", "-c", "echo runs; sleep 600"
+    hosts.launch(0, *program, among=[0]).wait_for_output("runs")
+    other = launch_elsewhere(start, hosts, [0, 1], *IMPATIENT, *program, only=[1])[1]
+    assert other.wait(60) != 0 and f"{hosts.addresses[0]} runs another job" in other.cause
+    assert not list(folder.glob("*/other/*/ledger.json"))
+
+
 def test_a_host_is_added_with_a_longer_list(make_hosts, folder):
     hosts = make_hosts(3)
     running = wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))

@@ -17,7 +17,8 @@ namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, history, epoch, authors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_ending)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_ending,
+                                   has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, member, progress, has_data, saved_epochs, lineage,
                                    obstacle, has_failed, disks, busy, job_is_over, age_ms,
@@ -49,9 +50,8 @@ uint64_t history_of(uint64_t store, const wire::Incarnation& incarnation) {
   return store ^ incarnation.id();
 }
 
-Lineage lineage_of(const DiskSummary& disk) {
-  const wire::Incarnation& incarnation = disk.ledger().incarnation();
-  Lineage lineage{history_of(disk.store(), incarnation), disk.committed().commit().epoch()};
+Lineage lineage_of(uint64_t store, const wire::Incarnation& incarnation, uint64_t epoch) {
+  Lineage lineage{history_of(store, incarnation), epoch};
   for (const auto& author : incarnation.authors())
     lineage.authors[author.first_epoch()] = author.process();
   return lineage;
@@ -96,13 +96,11 @@ class RealLedgerEnv::Api final : public EtcdApi {
     for (const Json& entry : reply.at("kvs")) hosts.push_back(etcd::bytes_at(entry, "value"));
     co_return hosts;
   }
-  Task<SavedEpochs> last_commit() override {
+  Task<Lineage> last_commit() override {
     const std::string bytes = co_await read_etcd_record(client_, prefix_);
-    SavedEpochs commit;
-    if (bytes.empty()) co_return commit;
+    if (bytes.empty()) co_return Lineage();
     const wire::LedgerRecord record = parse_ledger_record(bytes);
-    commit[history_of(record.store(), record.incarnation())] = record.commit_epoch();
-    co_return commit;
+    co_return lineage_of(record.store(), record.incarnation(), record.commit_epoch());
   }
 
   Task<Probe> probe() override {
@@ -246,7 +244,8 @@ LedgerEnv::Found RealLedgerEnv::examine_disks() {
       const DiskSummary disk =
           summarize_manifest(StoreInspector(worker.data_folder).manifest(), worker.name);
       if (disk.store() == 0) continue;
-      const Lineage lineage = lineage_of(disk);
+      const Lineage lineage =
+          lineage_of(disk.store(), disk.ledger().incarnation(), disk.committed().commit().epoch());
       merge_into(found.saved_epochs, {{lineage.history, lineage.epoch}});
       if (lineage.epoch > found.lineage.epoch) found.lineage = lineage;
       found.hosts_with_blocks.insert(disk.machines().begin(), disk.machines().end());

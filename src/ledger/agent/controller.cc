@@ -112,7 +112,7 @@ Task<> Controller::refresh(std::vector<std::string> hosts) {
   for (const LauncherStatus& answer : answers) {
     const bool belongs =
         answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
-    if (belongs) merge_into(saved_epochs_, answer.saved_epochs);
+    if (belongs) reports_[answer.launcher] = {answer.lineage, answer.saved_epochs};
     const bool may_join = answer.binding.ledger == 0 && !is_foreign(setup_.self, answer);
     if (belongs || may_join) hosts_[answer.host] = answer;
   }
@@ -214,14 +214,18 @@ Task<bool> Controller::is_level_with_another_voter(std::vector<EtcdMember> membe
 /// members that have forgotten commits. The disks were read before the ledger, so a commit in
 /// between can't cause a false alarm.
 Task<bool> Controller::is_outdated() {
-  if (saved_epochs_ == checked_epochs_) co_return false;
-  SavedEpochs on_disks = saved_epochs_;
-  const SavedEpochs in_ledger = co_await etcd_.last_commit();
-  for (const auto& [history, epoch] : on_disks) {
-    const bool is_ahead = in_ledger.contains(history) && epoch > in_ledger.at(history);
-    if (is_ahead || (in_ledger.empty() && epoch > 0)) co_return true;
+  if (reports_ == checked_reports_) co_return false;
+  Reports reports = reports_;
+  const Lineage in_ledger = co_await etcd_.last_commit();
+  for (const auto& [launcher, report] : reports) {
+    const auto& [lineage, on_disks] = report;
+    if (have_parted(in_ledger, lineage)) continue;  // A copy of the store says nothing of this one.
+    for (const auto& [history, epoch] : on_disks) {
+      const bool is_comparable = history == in_ledger.history || in_ledger.history == 0;
+      if (is_comparable && epoch > in_ledger.epoch) co_return true;
+    }
   }
-  checked_epochs_ = std::move(on_disks);
+  checked_reports_ = std::move(reports);
   co_return false;
 }
 

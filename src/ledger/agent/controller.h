@@ -63,10 +63,10 @@ class Controller {
   /// By host, the id of the launcher that failed to start a member. Commits wait only briefly when
   /// that host is tried again.
   std::map<std::string, uint64_t> failed_launchers_;
-  /// The commits that the hosts' disks record, and those that the ledger has last been checked
-  /// against.
-  SavedEpochs saved_epochs_;
-  SavedEpochs checked_epochs_;
+  /// By launcher, what it has told of the disks. And what the ledger has last been checked against.
+  using Reports = std::map<uint64_t, std::pair<Lineage, SavedEpochs>>;
+  Reports reports_;
+  Reports checked_reports_;
   uint64_t compacted_at_ = 0;
   Scope scope_;
 };

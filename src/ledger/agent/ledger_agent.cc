@@ -259,7 +259,7 @@ Task<> LedgerAgent::create(bool tentative, std::string record) {
 Task<> LedgerAgent::help_ledger_back() {
   std::vector<std::string> asked = a_few_hosts();
   std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
-  std::ranges::copy(witnesses(), std::back_inserter(asked));
+  std::ranges::copy(witnesses_of_only_voter(), std::back_inserter(asked));
   // What a running job has committed matters only to a host whose member could disturb it.
   const LedgerEnv::PollOptions options{.with_disks = self_.state == State::waiting &&
                                                      self_.lineage.epoch != 0 &&
@@ -275,8 +275,11 @@ Task<> LedgerAgent::help_ledger_back() {
     compare_lineages(answers, std::set(asked.begin(), asked.end()).size());
   if (may_be_a_copy_) co_return;
   if (member_is_due_) start_member();
+  // A host at work compares no lineages, and must not pass on the epochs of a copy of the store.
+  const bool is_at_work =
+      self_.state == State::ready && env_.member_state() != MemberState::quarantined;
   for (const LauncherStatus& answer : answers) {
-    if (answer.binding.ledger == self_.binding.ledger)
+    if (answer.binding.ledger == self_.binding.ledger && !is_at_work)
       merge_into(self_.saved_epochs, answer.saved_epochs);
   }
   const bool is_held = self_.state == State::waiting && is_held_by_another_store(target().ledger);
@@ -286,11 +289,12 @@ Task<> LedgerAgent::help_ledger_back() {
   LedgerBinding newest = peers_.best_known_ledger(self_.binding.ledger);
   newest.member_id = self_.binding.member_id;
   if (newest.revision > self_.binding.revision) co_return take_newer_list(newest);
-  if (env_.member_state() != MemberState::quarantined ||
-      !may_start_without_quorum(self_, answers, /*is_slow=*/age() >= kGrace))
-    co_return;
-  if (!is_only_voter(self_)) co_return start_member();
-  if (without_witness(self_, answers, witnesses()).empty()) co_await start_only_voter();
+  if (env_.member_state() != MemberState::quarantined) co_return;
+  if (!is_only_voter(self_) && may_start_without_quorum(self_, answers, /*is_slow=*/false))
+    co_return start_member();
+  if (may_start_without_quorum(self_, answers, /*is_slow=*/age() >= kGrace) &&
+      without_witness(self_, answers, witnesses_of_only_voter()).empty())
+    co_await start_after_witnesses();
 }
 
 /// The members of two copies of a store have the same ids and different logs, which Raft would mix.
@@ -326,19 +330,24 @@ void LedgerAgent::take_newer_list(const LedgerBinding& newer) {
   bind(newer);
 }
 
-/// The hosts that a quarantined member must hear from if it is the only voter. Its disk may be old,
-/// so any listed host may have taken part in commits that it has forgotten.
+/// The hosts whose disks may record a commit that the members have forgotten. This host's disk may
+/// be old, so any listed host may be one of them.
 std::vector<std::string> LedgerAgent::witnesses() const {
-  if (env_.member_state() != MemberState::quarantined || !is_only_voter(self_)) return {};
   std::set<std::string> hosts = hosts_with_blocks_;
   if (!options_.may_be_new) hosts.insert(options_.hosts.begin(), options_.hosts.end());
   return {hosts.begin(), hosts.end()};
 }
 
-/// No other member remembers what the only voter has forgotten, but each commit is recorded on the
-/// disks of two hosts. So it first learns what the witnesses' disks record now. The controller
-/// holds that against the ledger before any worker starts.
-Task<> LedgerAgent::start_only_voter() {
+std::vector<std::string> LedgerAgent::witnesses_of_only_voter() const {
+  if (env_.member_state() != MemberState::quarantined || !is_only_voter(self_)) return {};
+  return witnesses();
+}
+
+/// For the only voter, and for a member beyond a bare quorum: either may let a leader be elected
+/// that lacks a commit. But each commit is recorded on the disks of two hosts. So it first learns
+/// what the witnesses' disks record now. The controller holds that against the ledger before any
+/// worker starts.
+Task<> LedgerAgent::start_after_witnesses() {
   const std::vector<std::string> hosts = witnesses();
   const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
   const std::vector<LauncherStatus> answers = co_await ask(hosts, options);
@@ -363,7 +372,8 @@ bool LedgerAgent::is_held_by_another_store(uint64_t ledger) {
 std::string LedgerAgent::silent_ledger_obstacle(const std::vector<LauncherStatus>& answers) const {
   std::vector<std::string> hosts = hosts_of(target().members);
   std::string text = fmt::format("most of its members must be up, on {}", fmt::join(hosts, ", "));
-  if (std::vector<std::string> more = witnesses(); !more.empty()) hosts = std::move(more);
+  if (std::vector<std::string> more = witnesses_of_only_voter(); !more.empty())
+    hosts = std::move(more);
   hosts = without_witness(self_, answers, std::move(hosts));
   if (env_.member_state() != MemberState::quarantined || hosts.empty()) return text;
   return fmt::format(
@@ -507,10 +517,10 @@ Task<> LedgerAgent::follow_ledger() {
   self_.obstacle = kFewHostsAnswer;
   if (!has_heard_enough() && !options_.rebuild) co_return;
   if (options_.rebuild) {
-    const SavedEpochs commit = co_await etcd.last_commit();
-    env_.log(LogLevel::info,
-             fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
-                         commit.empty() ? 0 : commit.begin()->second));
+    const Lineage commit = co_await etcd.last_commit();
+    env_.log(
+        LogLevel::info,
+        fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}", commit.epoch));
   }
   if (!self_.has_failed && !may_be_a_copy_) enter(State::ready);
 }

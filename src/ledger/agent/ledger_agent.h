@@ -68,7 +68,8 @@ class LedgerAgent {
   void compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked);
   void take_newer_list(const LedgerBinding& newer);
   std::vector<std::string> witnesses() const;
-  Task<> start_only_voter();
+  std::vector<std::string> witnesses_of_only_voter() const;
+  Task<> start_after_witnesses();
   bool is_held_by_another_store(uint64_t ledger);
 
   // Rebuilding.

@@ -48,13 +48,14 @@ struct LedgerBinding {
 /// records as committed.
 using SavedEpochs = std::map<uint64_t, uint64_t>;
 
-/// How a host's disks came to their last commit. Copies of a store share their ledger's id, so
-/// launchers can tell them apart only by this.
+/// How a host's disks, or a ledger, came to their last commit. Copies of a store share their
+/// ledger's id, so launchers can tell them apart only by this.
 struct Lineage {
   uint64_t history = 0;
   uint64_t epoch = 0;
   /// By the first epoch of each (ledger/record/incarnation.h). Only the latest are sent to others.
   std::map<uint64_t, uint64_t> authors;
+  bool operator==(const Lineage&) const = default;
 };
 
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
@@ -101,8 +102,8 @@ class EtcdApi {
   /// Adds this host's name to a list. A host that joins a running job is in nobody's --hosts.
   virtual Task<> register_host() = 0;
   virtual Task<std::vector<std::string>> registered_hosts() = 0;
-  /// The last commit in the ledger's record. Empty if there is no record yet.
-  virtual Task<SavedEpochs> last_commit() = 0;
+  /// The last commit in the ledger's record. Its history is 0 if there is no record yet.
+  virtual Task<Lineage> last_commit() = 0;
 
   struct Probe {
     uint64_t ledger = 0;

@@ -94,10 +94,10 @@ bool is_only_voter(const LauncherStatus& self);
 /// that is as good.
 ///
 /// One of that bare quorum may be unable to reach the others. So if the start `is_slow`, one more
-/// member starts for each host that could have been silent and is not. That is as safe, since a
-/// silent host's member may be running too.
+/// member may start for each host that could have been silent and is not.
 ///
-/// Neither rule helps a ledger's only voter. `LedgerAgent::start_only_voter` has a third for that.
+/// Such a member, and a ledger's only voter, need a third rule:
+/// `LedgerAgent::start_after_witnesses`.
 bool may_start_without_quorum(const LauncherStatus& self,
                               const std::vector<LauncherStatus>& answers, bool is_slow);
 

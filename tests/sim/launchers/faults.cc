@@ -294,6 +294,20 @@ class Faults {
     crash(taken);
   }
 
+  /// The copy has run for longer. Its epochs must not make the ledger pass for an old one.
+  void bring_a_voter_back_with_a_copy_of_the_store() {
+    const Names members = shuffled(voters());
+    hosts_.crash(members[0]);
+    const Folder own = folder(members[0]);
+    folder(members[0]).author = 1;
+    for (auto& [history, epoch] : folder(members[0]).commit) epoch += 1000;
+    hosts_.cut(members[0], members[1]);
+    hosts_.launch(members[0], options_);
+    wait(10s);
+    hosts_.crash(members[0]);
+    folder(members[0]) = own;
+  }
+
   /// Its hosts find this job's launcher on a host that they list, and must not join its ledger.
   void overlap_with_another_job() {
     const Names three = some(3), taken(three.begin() + 1, three.end());
@@ -418,8 +432,40 @@ class Faults {
     const std::string host = random_.pick(voters());
     crash(machines_);
     hosts_.at(host).is_cut_from_etcd = true;
+    options_.listed = machines_;  // A silent host might record a commit that the others lack.
     launch(machines_, 1s);
     goes_on();
+  }
+
+  /// The snapshot is too young for the members' saved progress to show it. The last commit is known
+  /// to two members, one of which is cut off, and to the disks of the restored host and a late one.
+  void reboot_with_a_young_snapshot_and_a_voter_cut_off() {
+    const Names members = sorted(voters());  // Of equal members, the last ones start first.
+    const std::string &cut = members[4], &forgetful = members[random_.between(1, 3)];
+    Names others = machines_;
+    std::erase_if(others, [&](const std::string& host) { return folder(host).has_member; });
+    const std::string late = random_.pick(others);
+    for (const std::string& host : machines_) {
+      const bool remembers = host == members[0] || host == cut || host == forgetful;
+      hosts_.at(host).is_cut_from_etcd = !remembers;
+    }
+    std::map<std::string, Folder> before;
+    for (const std::string& host : machines_) before[host] = folder(host);
+    goes_on();
+    crash(machines_);
+    for (const std::string& host : machines_) {
+      folder(host).progress = 1;
+      if (host != late) folder(host).commit = before[host].commit;
+    }
+    folder(forgetful).member = before[forgetful].member;
+    hosts_.heal_cuts();
+    hosts_.at(cut).is_cut_from_etcd = true;
+    Names early = machines_;
+    std::erase(early, late);
+    launch(early, 0s);
+    world_.run_for(40s);
+    hosts_.heal();
+    rebuild_after_a_blackout();
   }
 
   /// One host starts the next job, on the other store, before the others hear that this one is
@@ -622,35 +668,38 @@ class Faults {
       EA_FAULT(start_with_new_and_two_creators, 3),
       EA_FAULT(start_on_two_hosts_and_restore_the_voter, 3),
       EA_FAULT(start_on_two_hosts_grow_and_restore_the_first, 3)};
-  static constexpr std::array kKinds = {EA_FAULT(crash_some, 2),
-                                        EA_FAULT(crash_one_for_long, 3),
-                                        EA_FAULT(pause_some, 2),
-                                        EA_FAULT(pause_briefly, 2),
-                                        EA_FAULT(kill_a_follower, 3),
-                                        EA_FAULT(damage_a_running_member, 3),
-                                        EA_FAULT(damage_a_stopped_member, 3),
-                                        EA_FAULT(cut_one_off, 3),
-                                        EA_FAULT(storm, 2),
-                                        EA_FAULT(wipe_a_disk, 3),
-                                        EA_FAULT(wipe_a_disk_twice, 3),
-                                        EA_FAULT(restore_an_old_disk, 3),
-                                        EA_FAULT(lose_the_voters_that_remember, 3),
-                                        EA_FAULT(lose_machines_for_good, 4),
-                                        EA_FAULT(lose_three_leaders, 6),
-                                        EA_FAULT(pause_a_voter_and_lose_another, 4),
-                                        EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
-                                        EA_FAULT(pause_two_voters_as_a_host_returns, 5),
-                                        EA_FAULT(lose_a_voter_as_another_is_removed, 6),
-                                        EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
-                                        EA_FAULT(stop_and_start_again, 2),
-                                        EA_FAULT(start_again_without_a_voter, 3),
-                                        EA_FAULT(reboot_with_a_voter_cut_off, 4),
-                                        EA_FAULT(run_another_job, 2),
-                                        EA_FAULT(overlap_with_another_job, 4),
-                                        EA_FAULT(start_with_most_folders_empty, 3),
-                                        EA_FAULT(lose_every_member, 2),
-                                        EA_FAULT(restore_every_member, 2),
-                                        EA_FAULT(interrupt_a_rebuilding, 2)};
+  static constexpr std::array kKinds = {
+      EA_FAULT(crash_some, 2),
+      EA_FAULT(crash_one_for_long, 3),
+      EA_FAULT(pause_some, 2),
+      EA_FAULT(pause_briefly, 2),
+      EA_FAULT(kill_a_follower, 3),
+      EA_FAULT(damage_a_running_member, 3),
+      EA_FAULT(damage_a_stopped_member, 3),
+      EA_FAULT(cut_one_off, 3),
+      EA_FAULT(storm, 2),
+      EA_FAULT(wipe_a_disk, 3),
+      EA_FAULT(wipe_a_disk_twice, 3),
+      EA_FAULT(restore_an_old_disk, 3),
+      EA_FAULT(lose_the_voters_that_remember, 3),
+      EA_FAULT(lose_machines_for_good, 4),
+      EA_FAULT(lose_three_leaders, 6),
+      EA_FAULT(pause_a_voter_and_lose_another, 4),
+      EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
+      EA_FAULT(pause_two_voters_as_a_host_returns, 5),
+      EA_FAULT(lose_a_voter_as_another_is_removed, 6),
+      EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
+      EA_FAULT(stop_and_start_again, 2),
+      EA_FAULT(start_again_without_a_voter, 3),
+      EA_FAULT(reboot_with_a_voter_cut_off, 4),
+      EA_FAULT(reboot_with_a_young_snapshot_and_a_voter_cut_off, 6),
+      EA_FAULT(bring_a_voter_back_with_a_copy_of_the_store, 3),
+      EA_FAULT(run_another_job, 2),
+      EA_FAULT(overlap_with_another_job, 4),
+      EA_FAULT(start_with_most_folders_empty, 3),
+      EA_FAULT(lose_every_member, 2),
+      EA_FAULT(restore_every_member, 2),
+      EA_FAULT(interrupt_a_rebuilding, 2)};
 #undef EA_FAULT
 
   World& world_;

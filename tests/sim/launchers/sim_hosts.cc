@@ -77,10 +77,10 @@ class Api final : public EtcdApi {
     const auto [entry, term] = co_await read();
     co_return std::vector<std::string>(entry->hosts.begin(), entry->hosts.end());
   }
-  Task<SavedEpochs> last_commit() override {
+  Task<Lineage> last_commit() override {
     const auto [entry, term] = co_await read();
-    SavedEpochs commit;
-    if (entry->history != 0) commit[entry->history] = entry->epoch;
+    Lineage commit{entry->history, entry->epoch};
+    commit.authors[0] = 0;
     co_return commit;
   }
   Task<Probe> probe() override {
@@ -204,7 +204,8 @@ class Launcher final : public LedgerEnv {
   Found examine_folder() override {
     Found found{folder_.binding, !folder_.commit.empty(),  folder_.commit, folder_.progress,
                 is_intact_,      folder_.hosts_with_blocks};
-    for (const auto& [history, epoch] : folder_.commit) found.lineage = {history, epoch};
+    for (const auto& [history, epoch] : folder_.commit)
+      found.lineage = {history, epoch, {{0, folder_.author}}};
     return found;
   }
   Found examine_disks() override { return examine_folder(); }

@@ -17,6 +17,8 @@ struct Folder {
   uint64_t mark = 0;
   /// What its workers' disks record.
   SavedEpochs commit;
+  /// Of all its commits. It is 0 except in a copy of the store.
+  uint64_t author = 0;
   std::set<std::string> hosts_with_blocks;
 };
 

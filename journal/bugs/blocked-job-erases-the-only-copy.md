@@ -13,3 +13,6 @@ generation has no obstacle. A second round then waits for all of them. A disk th
 simulator now audits the other disks at every erasure.
 
 **Cost.** Protocol: one more round over the sync tree in each view change.
+
+**Independent check.** A restored disk is still erased if the other copy is there but corrupt
+(tests/known_bugs/old-disk-is-erased-though-the-other-copy-is-corrupt).

@@ -17,3 +17,6 @@ On several hosts, `test_a_host_with_a_copy_of_the_store_keeps_out_of_the_ledger`
 **Cost.** Format: the ledger's record has format 2. Format 1 is read, but its commits have no author, so copies that parted before can't be told apart
 until one commits again. The list takes 14 bytes a job, and has at most 1,024 entries. A disk that is older than all of them must be emptied by hand.
 A restart of the first worker costs each disk a checkpoint of its manifest.
+
+**Independent check.** Stores that the old version had written, on one to three hosts, finished, stopped or killed, were all read rightly, also with an old disk
+put back. The test on several hosts failed in 2 of 14 runs on two cores: see copy-of-a-store-condemns-the-ledger.md.

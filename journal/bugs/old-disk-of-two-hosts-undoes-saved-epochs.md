@@ -15,3 +15,6 @@ at that moment, since a launcher may have run all along. A ledger that is behind
 
 **Cost.** Availability: if the lone voter's host is rebooted while another of the job's hosts is gone, the job needs `--rebuild-ledger`, and says so.
 Every launcher reads its workers' manifests when it starts.
+
+**Independent check.** The simulator's fault fails once the wait for witnesses is taken out. With a mistyped `--dir` on the other host as well, the store
+still goes back (tests/known_bugs/wrong-dir-and-an-old-disk-undo-saved-epochs).

@@ -4,9 +4,13 @@
 
 **Cause.** Only a bare quorum of quarantined members starts, and the one that was cut off counted as one of them for ever.
 
-**Fix.** After ten seconds one more member starts for each host that could have been silent and is not. That is as safe as a silent host, whose member
-may be running too. The printed firewall command now also opens the ports for good.
+**Fix.** After ten seconds one more member starts for each host that could have been silent and is not. It first learns what the disks of all listed hosts
+record, as a lone voter does. The printed firewall command now also opens the ports for good.
 
-**Test.** The fault `reboot_with_a_voter_cut_off` of `simulate_launchers`.
+**Test.** The faults `reboot_with_a_voter_cut_off` and `reboot_with_a_young_snapshot_and_a_voter_cut_off` of `simulate_launchers`.
 
-**Cost.** None. Such a start takes ten seconds longer than a usual one.
+**Cost.** None. Such a start takes ten seconds longer than a usual one. If a listed host is silent too, it still fails
+(tests/known_bugs/cut-member-and-a-silent-host-block-a-start).
+
+**Independent check.** The first fix started that member without asking the other hosts. With a snapshot under 200 ms old, the simulator then committed
+a saved epoch again. Hence the wait for all disks, and the assumption on snapshots is as it was. Each fault fails with its part of the fix taken out.

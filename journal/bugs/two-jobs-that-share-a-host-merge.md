@@ -7,10 +7,14 @@ answer, with exit code 0.
 
 **Fix.** Launchers show their program, their set of hosts and their `--dir` (`JobIdentity`). One that differs in two of the three is of another job:
 it is no source of a ledger, no spare and no part of a rebuild, and the error names it. One difference alone does not tell, because a host may be
-added with a longer list, or have its disk elsewhere. A `--dir` differs if it lacks the ending that the job's other folders share.
+added with a longer list, or have its disk elsewhere. A `--dir` differs if it lacks the start or the ending that the job's other folders share.
 
 **Test.** `test_a_job_does_not_join_another_that_has_one_of_its_hosts` in `tests/cluster/test_other_stores.py`, and the fault
 `overlap_with_another_job` of `simulate_launchers`.
 
 **Cost.** Protocol: the launchers' status has new fields, so launchers of different versions take each other for silent. An empty host can't be added
 with both another `--hosts` and another `--dir` than the job's.
+
+**Independent check.** Jobs of one program still merged if their folders ended in the hosts' names, or if neither launcher had heard from another host of
+its own job. Both are mended: `test_jobs_whose_folders_end_in_the_hosts_names_stay_apart` and `test_a_lone_host_does_not_join_the_same_program_on_another_lone_host`.
+Jobs that differ only in their hosts and their environment still merge (tests/known_bugs/two-jobs-with-the-same-words-merge).

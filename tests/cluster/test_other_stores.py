@@ -120,6 +120,22 @@ def test_a_lone_host_does_not_join_the_same_program_on_another_lone_host(make_ho
     assert not list(folder.glob("*/other/*/ledger.json"))
 
 
+def test_jobs_whose_folders_end_in_the_hosts_names_stay_apart(make_hosts, start, folder):
+    hosts = make_hosts(3)
+    program = "--", "sh", "-c", "echo runs; sleep 600"
+
+    def launch_in(job, host, among):
+        return start("run", "--hosts", ",".join(hosts.addresses[each] for each in among),
+                     "--secret-file", hosts.secret_file, "--dir", folder / job / f"host-{host}",
+                     *(IMPATIENT if job == "second" else ()), *program, wrapper=hosts.wrapper(host))
+
+    for launcher in [launch_in("first", host, [0, 1]) for host in (0, 1)]:
+        launcher.wait_for_output("runs")
+    other = launch_in("second", 2, [1, 2])
+    assert other.wait(60) != 0 and f"{hosts.addresses[1]} runs another job" in other.cause
+    assert not list(folder.glob("second/*/*/ledger.json"))
+
+
 def test_a_host_is_added_with_a_longer_list(make_hosts, folder):
     hosts = make_hosts(3)
     running = wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))

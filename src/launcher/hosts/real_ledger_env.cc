@@ -17,7 +17,7 @@ namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, history, epoch, authors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_ending,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
                                    has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, member, progress, has_data, saved_epochs, lineage,

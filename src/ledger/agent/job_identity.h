@@ -13,12 +13,13 @@ struct JobIdentity {
   uint64_t hosts = 0;
   /// This host's --dir, as an absolute path.
   std::string folder;
-  /// The end of that path which the --dir of each other host of the job has too, as far as they
-  /// have answered. Usually all of it. Empty if they have nothing in common.
+  /// The start and the end of that path which the --dir of each other host of the job has too, as
+  /// far as they have answered. Usually all of it. Empty if they have nothing in common.
+  std::string common_start;
   std::string common_ending;
   bool has_compared_folders = false;
 
-  /// Shortens `common_ending` to fit another host, if that has the same command and hosts.
+  /// Shortens the common parts to fit another host, if that has the same command and hosts.
   void learn_from(const JobIdentity& other);
 };
 

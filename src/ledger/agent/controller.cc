@@ -112,7 +112,8 @@ Task<> Controller::refresh(std::vector<std::string> hosts) {
   for (const LauncherStatus& answer : answers) {
     const bool belongs =
         answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
-    if (belongs) reports_[answer.launcher] = {answer.lineage, answer.saved_epochs};
+    if (belongs && !answer.saved_epochs.empty())
+      reports_[answer.launcher] = {answer.lineage, answer.saved_epochs};
     const bool may_join = answer.binding.ledger == 0 && !is_foreign(setup_.self, answer);
     if (belongs || may_join) hosts_[answer.host] = answer;
   }

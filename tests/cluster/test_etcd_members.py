@@ -544,8 +544,9 @@ def test_a_damaged_leader_does_not_declare_the_ledger_older_than_the_disks(make_
 
     def launch(*hosts, **parameters):
         for host in hosts:
-            job.launchers[host] = job.hosts.launch(host, "--", *command_line("Driven.CheckAndWrite"),
-                                                   env=environment(words=1000, **parameters))
+            job.launchers[host] = job.hosts.launch(
+                host, "--start-over", "--", *command_line("Driven.CheckAndWrite"),
+                env=environment(words=1000, **parameters))
 
     launch(0, 1, 2, write=1)
     job.stop()

@@ -1,0 +1,56 @@
+# The check of the promises, before and after the fixes
+
+5 January 2027. An independent check ran jobs on pretend hosts while those hosts failed, recorded what each worker sent and got back, and held the record
+against [the promises](../tests/promises.md). Each host is a network namespace with its own launcher, member of etcd and ext4 disk. The check shares no code
+with the project's tests, and is not in this repository. Job n of a run has the run's seed plus n, which fixes its faults but not their timing.
+
+| Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|---|
+| ac2ff59, before the fixes | the usual ones | 7100 | 26 | 166 | 2,466 | 612,571 | 4 |
+| ac2ff59 | the added kinds | 8400 | 8 | 66 | 338 | 83,317 | 8 |
+| a43040c | the usual ones | 8100 | 26 | 121 | 1,110 | 235,095 | 0 |
+| a43040c | the added kinds | 8200 | 9 | 40 | 220 | 61,953 | 0 |
+| a43040c | the added kinds | 8300 | 24 | 212 | 911 | 261,356 | 0 |
+| f2fc950 | silent hosts, lasting faults, unconfirmed commits | 8500 | 12 | 107 | 589 | 47,163 | 0 |
+| f2fc950 | the added kinds among the usual faults | 8600 | 12 | 146 | 1,233 | 153,546 | 0 |
+| An unfinished build: the libraries of 8702b50, the command of f2fc950 | the added kinds; six usual jobs | 8700; 8800 | 14 | 106 | 586 | 128,450 | 0 |
+| 8702b50 | the added kinds | 8900 | 8 | 52 | 281 | 64,448 | 0 |
+
+No run was repeated, and the usual jobs, their limits and their judge were not changed. The 32 cores were shared with other work, at loads of up to 243,
+so the later jobs made fewer commits in their time than those of seed 7100.
+
+## Before the fixes
+
+The four breaches of seed 7100 were all of known bugs.
+
+| Seed | What the record showed | Bug |
+|---|---|---|
+| 7116 | 71 reads of a write that no lasting commit holds | [overlapping-read-sees-an-undone-commit](bugs/overlapping-read-sees-an-undone-commit.md) |
+| 7118 | Step 0 was saved where step 8 was due, and a live host was turned away | [restarts-beside-a-paused-host-repeat-the-run](bugs/restarts-beside-a-paused-host-repeat-the-run.md) |
+| 7119 | One of two hosts was turned away from its own job | That one, or [lone-host-takes-the-run-from-a-live-job](bugs/lone-host-takes-the-run-from-a-live-job.md) |
+| 7123 | A host that was cut off for 21 s never came back | `host-that-was-cut-off-long-never-rejoins` |
+
+The first three did not show again. **The fourth was still open at f2fc950:** the two jobs of seed 8100 that aim at it happened to pass, but its own script showed it.
+
+## The added kinds
+
+These are the requests and faults behind the bugs in [bugs/](bugs). The counts are of seeds 8200, 8300 and 8600.
+
+| Kind | What must hold | How often |
+|---|---|---|
+| A scatter from a read checkout of the rows that it writes | Every later read equals the model | in every job of syncs or phases |
+| Arrays created, resized and dropped before the first sync, and created after writes; kills, cuts and power losses in the first epoch | Each attempt sees the catalogue of its last commit | 31 faults |
+| Another job lists one of the hosts, or runs on it | It is refused, or commits on its own hosts alone | 15 |
+| A host comes back with another command, at times while other workers are paused | It commits nothing and fails, and the job goes on | 14 |
+| One of two hosts comes back with an old disk, beside a third, while the other is cut off | No commit is lost | 4 |
+| `blocks` or manifests are put back under a live worker, and another disk is wiped as the next sync returns | No commit is lost | 44 |
+| Another program fills disks | The job goes on, or ends for lack of room and resumes | 23, of which 22 needed `--resume` |
+| Rank 0 is killed, paused or powered off before it gives the answer | The others give the answer and exit with 0 | 40 |
+
+At ac2ff59 these jobs showed wrong reads, an answer that was lost with exit code 0, two jobs that merged, and a stray command that ended the job.
+The kinds about old disks, files put back and full disks showed no breach of their own in their four short jobs there, so their passing now says less.
+
+## Not checked
+
+Scatters whose *indices* lie in a checkout, Python, the science commands, file formats and strangers' traffic were no part of these runs. Nor were more than
+20 hosts or 96 workers, or any job of more than about five minutes.

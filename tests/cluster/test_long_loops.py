@@ -81,7 +81,8 @@ def test_items_read_on_through_saves_and_outlast_kills(make_store, interval):
 
 
 def test_workers_that_wait_for_a_core_let_saves_through(make_store):
-    one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
+    # Not the last core, which a test of test_hosts.py may be filling with 30 members of etcd.
+    one_core = ("taskset", "-c", str(min(os.sched_getaffinity(0))))
     job = make_store(workers=10, machines=2).run(
         "Driven.ItemsGoOnThroughSavesAndAborts", "--save-interval", "20ms", "--failure-timeout", 30,
         wrapper=one_core, cpu_bound=1).succeeds()

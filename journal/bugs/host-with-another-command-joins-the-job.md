@@ -13,3 +13,6 @@ asks through the ledger whether the job is alive. If a member answers, it ends w
 `tests/cluster/test_runs.py`.
 
 **Cost.** All hosts of a job must give the program the same arguments. A stray host is refused after about two failure timeouts.
+
+**Independent check.** A host was added to a running job with its command, and one was brought back without the job's `--start-over`: both joined. A
+host with the same words and another environment still joins, and gave 303 for 6. That is an open bug.

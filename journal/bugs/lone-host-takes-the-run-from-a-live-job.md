@@ -14,3 +14,8 @@ chosen.
 `ReopenPlan.TakesTheRunFromTheChosenCommitAndItsEndFromAnyDiskThatHasThat`.
 
 **Cost.** A host that wakes while a later job has yet to commit waits for that commit before it ends.
+
+**Independent check.** This fix had brought a bug of its own. A second run of a command lost its ledger before its first commit, and `--rebuild-ledger
+--resume` gave the first run's answer with exit code 0. The disks' copy of the ledger now has the present job's run and command, and a reopening notes
+that start as one that saved nothing (`test_a_rebuilt_ledger_knows_of_a_start_that_saved_nothing`). The oracle had also lost its rule that a job keeps
+its run id before its first commit. It has it again, for jobs of one command.

@@ -14,3 +14,8 @@ unasked, and to resume another command's.
 
 **Cost.** Each worker writes one checkpoint of its manifest when its job finishes. A launcher on several hosts reads its workers' manifests once more
 at its start. The disks don't record a program's own failure, so after a rebuild such a run counts as unfinished.
+
+**Independent check.** If the job had `--start-over`, a host with an empty disk printed that option again, which would have repeated the saved phases.
+On several hosts the printed command now has neither option in that case, and the rebuilt ledger asks
+(`test_the_rebuild_command_of_an_empty_host_does_not_start_over_again`). Disks that the older version wrote name no command, so their printed command
+gains no `--resume`.

@@ -15,3 +15,9 @@ of one command. `test_hosts_that_come_back_wait_for_a_paused_one` and `test_host
 
 **Cost.** On several hosts it takes the new option `--start-over` to begin the same command anew after a stop or a crash. The ledger's record, the
 registrations and the disks' metadata have new fields.
+
+**Independent check.** The bug still showed if the job's command had `--start-over`: six steps gave 9. If the unfinished run was begun with that
+option, it now counts again only once every listed host has given it (the case `start over` of the same test). So to start over twice without a dead
+host, leave that out of `--hosts`. SIGINT, SIGTERM and SIGHUP to every process left the run unfinished, as they should, and the command that is
+printed after a plain `--rebuild-ledger` worked. A run that the older version stopped is resumed rightly, but it has no command, so a start without
+`--resume` still begins it anew. Hosts that come back after the job's end are an open bug.

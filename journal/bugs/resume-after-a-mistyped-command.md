@@ -13,3 +13,6 @@ that begins anew says which unfinished run its first commit will abandon.
 `Runs.JobsThatCommitNothingLeaveTheRunResumable`.
 
 **Cost.** One more line in the log of such jobs.
+
+**Independent check.** `ls`, `verify --repair` and `drop` between a stop and its resume kept the run, and so did `ls` and `verify` on three hosts.
+After an `export` that committed, both `--resume` and `--resume-changed` ended with an error.

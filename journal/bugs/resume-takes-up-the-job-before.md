@@ -15,3 +15,6 @@ tells of it, and the resume is refused.
 
 **Cost.** A resume with other arguments, or another path to the program, needs `--resume-changed`. A launcher without `--resume` writes and syncs one
 small file at its start.
+
+**Independent check.** `nbody` on two hosts took `--resume` on a new store and went on to a later end, and it refused another input file. `env N=100
+PROGRAM` counts as `PROGRAM` with a wrapper, and so resumes its run: that is part of the open bug about the environment.

@@ -13,7 +13,7 @@ namespace epocharray {
 /// Which run a job asks for. The ledger stores these numbers.
 enum class Start : uint32_t {
   plain,           ///< A new one, unless this may be a host of an unfinished run that comes back.
-  over,            ///< A new one in any case.
+  over,            ///< A new one, unless only some hosts of a job that began so are back.
   resume,          ///< The last one, if it is of the same command.
   resume_changed,  ///< The last one, whatever its command.
   visit,           ///< None: the job looks after the store, and leaves its last run as it is.

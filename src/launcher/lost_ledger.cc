@@ -109,7 +109,9 @@ void replace_ledger_folder(const fs::path& folder, const std::string& record) {
 }  // namespace
 
 std::string rebuild_advice(const JobOptions& options, const std::vector<Settings>& workers) {
-  const Start start = hold_unfinished_run(workers) ? resuming(options) : options.worker.start;
+  Start start = hold_unfinished_run(workers) ? resuming(options) : options.worker.start;
+  // This host can't tell whether the job has started over by now. The new ledger will ask.
+  if (options.is_on_several_hosts && options.worker.start == Start::over) start = Start::plain;
   const char* const when =
       options.is_on_several_hosts
           ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
@@ -156,8 +158,8 @@ std::string with_advice(std::string cause, const JobOptions& options,
   if (is_named(kUnfinishedRun)) {
     return fmt::format(
         "{}. To start the program again, on the arrays as they are now, stop every launcher and "
-        "add "
-        "--start-over. To go on from the last saved phase, on each host run this: {}",
+        "give --start-over on every host of --hosts. To go on from the last saved phase, on each "
+        "host run this: {}",
         cause, own_command_with(Start::resume, "", options));
   }
   const bool lacks_machines = std::ranges::any_of(kMachineTroubles, is_named);

@@ -18,6 +18,7 @@ def wait_while(file):
         time.sleep(0.05)
 wait_while("import")
 job = epocharray.join()
+wait_while("joined")
 x = job.array("x", 10_000, "i8")
 def add(phase):
     for rows in phase.share(x):
@@ -111,15 +112,24 @@ def test_a_job_that_was_stopped_while_starting_does_not_resume_the_one_before(ru
     assert answers(run(*steps(increment))) == {6 + 6 * increment}
 
 
-def test_hosts_that_come_back_wait_for_a_paused_one(half_way, folder):
-    hosts, launchers = half_way(3)
+def test_a_rebuilt_ledger_knows_of_a_start_that_saved_nothing(run, stop_at, folder):
+    assert answers(run(*steps())) == {6}
+    stop_at("joined", *steps())
+    shutil.rmtree(folder / "store/ledger")
+    assert answers(run(REBUILD, "--resume", *steps())) == {12}
+
+
+@pytest.mark.parametrize("options", [(), ("--start-over",)], ids=["plain", "start over"])
+def test_hosts_that_come_back_wait_for_a_paused_one(half_way, folder, options):
+    hosts, launchers = half_way(3, *options)
     sleepers = launchers[2].workers().values()
     for pid in sleepers:
         send(pid, signal.SIGSTOP)
     hosts.crash(0, 1)
     (folder / "hold").unlink()
     for host in 0, 1:
-        launchers[host] = hosts.launch(host, *OPTIONS, "--start-timeout", 1, *steps(), env=ENV)
+        launchers[host] = hosts.launch(host, *OPTIONS, *options, "--start-timeout", 1, *steps(),
+                                       env=ENV)
     wait_until(lambda: any("Waiting for them" in each.stderr or "answer" in each.stdout
                            for each in launchers.values()), "the end of the start timeout")
     for pid in sleepers:
@@ -173,6 +183,17 @@ def test_the_printed_rebuild_command_resumes_an_unfinished_run(half_way, start, 
     assert all(words[:3] == ["run", REBUILD, "--resume"] for words in commands)
     assert answers(*[start(*words, wrapper=hosts.wrapper(host), env=ENV)
                      for host, words in enumerate(commands)]) == {6}
+
+
+def test_the_rebuild_command_of_an_empty_host_does_not_start_over_again(half_way, folder):
+    hosts, _ = half_way(2, "--start-over")
+    hosts.crash(1)
+    hosts.destroy(0)
+    (folder / "hold").unlink()
+    stuck = hosts.launch_all(*OPTIONS, "--start-over", "--unavailable-timeout", 1, *steps(), env=ENV)
+    for launcher in stuck.values():
+        words = printed_by(launcher)
+        assert REBUILD in words and not {"--start-over", "--resume"} & set(words)
 
 
 @pytest.mark.parametrize("increment", [1, 100])

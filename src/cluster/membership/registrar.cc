@@ -120,7 +120,7 @@ Task<> Registrar::try_finishing() {
     if (is_complete) co_return co_await turn_all_away(joining, std::move(why));
     if (view_change_.obstacle.empty()) {
       context_.log(LogLevel::warning,
-                   why + ". Waiting for them, since neither --resume nor --start-over was given");
+                   why + ". Waiting for them, since this may be a host that has been brought back");
     }
     view_change_.obstacle = std::move(why);
     co_return;

@@ -99,6 +99,8 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   copy.set_generation(record.generation());
   copy.set_copies(record.copies());
   *copy.mutable_identities() = record.identities();
+  copy.set_run(record.run());
+  *copy.mutable_command() = record.purpose().command();
   *copy.mutable_launches() = record.launches();
   copy.set_lease_ms(record.lease_ms());
   copy.set_own_machine(machine);

@@ -82,6 +82,23 @@ bool are_late_hosts(const Record& record, Registrations registrations,
   });
 }
 
+/// Whether these may be hosts of the unfinished run's job, brought back with its command line. If
+/// that has --start-over, the option counts again only once every listed host has given it.
+bool may_be_coming_back(const Record& record, Registrations registrations,
+                        const wire::Purpose& purpose, const Settings& finisher) {
+  const wire::Run& saved = record.saved_run();
+  if (!saved.has_command() || saved.state() != wire::Run::UNFINISHED ||
+      !is_same(saved.command(), purpose.command())) {
+    return false;
+  }
+  if (start_of(purpose) != Start::over) return start_of(purpose) == Start::plain;
+  std::set<std::string_view> machines;
+  for (const wire::Registration& each : registrations) machines.insert(each.identity().machine());
+  const bool is_on_several_hosts = finisher.ledger_folder.empty();
+  return is_on_several_hosts && machines.size() < finisher.expected_machines &&
+         runs_saved_run(record) && start_of(record.purpose()) == Start::over;
+}
+
 enum class Choice {
   go_on,    ///< With the present job, whose silent workers may rejoin.
   take_up,  ///< The saved run, as another job.
@@ -95,11 +112,8 @@ Choice choose(const Record& record, Registrations registrations, const Settings&
   const bool is_welcome = may_join(record, finisher.launch, purpose);
   if (wants_saved_run(record, purpose)) return is_welcome ? Choice::go_on : Choice::take_up;
   if (is_welcome && are_late_hosts(record, registrations, purpose)) return Choice::go_on;
-  const wire::Run& saved = record.saved_run();
-  const bool may_be_coming_back = start_of(purpose) == Start::plain && saved.has_command() &&
-                                  saved.state() == wire::Run::UNFINISHED &&
-                                  is_same(saved.command(), purpose.command());
-  return may_be_coming_back ? Choice::wait : Choice::begin;
+  return may_be_coming_back(record, registrations, purpose, finisher) ? Choice::wait
+                                                                      : Choice::begin;
 }
 
 // ---- Which job

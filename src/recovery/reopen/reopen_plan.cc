@@ -177,6 +177,10 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   record.set_copies(old.copies());
   *record.mutable_identities() = old.identities();
   if (record.commit_epoch() != 0) *record.mutable_saved_run() = run_of(disks, leader);
+  // Or a --resume of a job that had yet to commit would take the run before for its own.
+  if (old.has_command() && old.run() != record.saved_run().id()) {
+    *record.add_unsaved_commands() = old.command();
+  }
   // What is left of the old job must not join a new one, or start one.
   *record.mutable_earlier_launches() = old.launches();
 

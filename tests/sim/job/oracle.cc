@@ -87,6 +87,10 @@ void for_each_block(const wire::Array& array, Range range,
 
 bool Oracle::observe(const wire::LedgerRecord& record) {
   const wire::LedgerRecord before = std::exchange(ledger_, record);
+  if (before.run() != 0 && record.run() != before.run() &&
+      record.purpose().command().digest() == before.purpose().command().digest()) {
+    report_.fail("the job lost its run id");
+  }
   const Stamp stamp = wire::last_commit(record);
   if (stamp == last_commit().stamp) {
     check_saved_run();

@@ -197,6 +197,13 @@ TEST_F(Runs, OnlyLateHostsThatAreAlikeKeepARunBeforeItsFirstCommit) {
   }
 }
 
+TEST_F(Runs, AFirstCommandCannotGoOnWithARunThatAnotherHasResumed) {
+  const Hosts others = start({4, 5}, kOther, Start::resume_changed);
+  const uint64_t run = admit(others);
+  EXPECT_NE(admit(start({1, 2, 3}, kOurs)), run);
+  EXPECT_TRUE(is_retired(record_, others[0].launch()));
+}
+
 TEST_F(Runs, TheRunOfAnOlderVersionIsResumedByAnyCommand) {
   const uint64_t run = save();
   record_.clear_saved_run();

@@ -19,3 +19,7 @@ at its start. The disks don't record a program's own failure, so after a rebuild
 On several hosts the printed command now has neither option in that case, and the rebuilt ledger asks
 (`test_the_rebuild_command_of_an_empty_host_does_not_start_over_again`). Disks that the older version wrote name no command, so their printed command
 gains no `--resume`.
+
+`test_a_sites_etcd_that_lost_its_keys` also failed once under load: after a job that had succeeded, the printed command had `--resume`. A worker that
+learnt of its job's end from the ledger did not note that end on its disk. Now it does
+(`Reopening.ADiskKnowsOfAnEndThatItsWorkerLearntFromTheLedger`).

@@ -51,9 +51,17 @@ Task<> Worker::live() {
   end_generation();
   co_await durable_state_->store().quiesce();
   if (!durable_state_->store().prepared()) durable_state_->store().rollback();
-  if (ends_saved_run_) co_await durable_state_->finish_run();
+  if (ends_saved_run_ || has_read_end_of_run()) co_await durable_state_->finish_run();
   co_await durable_state_->store().close();
   throw_end_of_job();
+}
+
+/// A worker that has missed the job's last reply learns from the ledger that the run has finished.
+bool Worker::has_read_end_of_run() {
+  const wire::LedgerRecord& record = ledger_.record();
+  return context_.settings.start != Start::visit && !abort_state_.is_stopped() &&
+         admission_.own_job_has_ended() && record.saved_run().state() == wire::Run::FINISHED &&
+         durable_state_->has_last_commit(record) && !durable_state_->store().prepared();
 }
 
 Task<> Worker::open() {

@@ -215,6 +215,7 @@ class Worker {
 
   bool is_running() const;
   bool has_confirmed_epoch() const;
+  bool has_read_end_of_run();
   void announce_run();
   void on_change();
   Task<> wait_for_lease(bool only_to_read = false);

@@ -18,3 +18,5 @@ small file at its start.
 
 **Independent check.** `nbody` on two hosts took `--resume` on a new store and went on to a later end, and it refused another input file. `env N=100
 PROGRAM` counts as `PROGRAM` with a wrapper, and so resumes its run: that is part of the open bug about the environment.
+After `nbody` had been resumed to its end with another `-o`, a resume with the first options was refused for a stale note in `starts`. The notes now go
+by the words that a resume compares (`test_nbody_goes_on_with_its_first_options_after_a_resume_with_others`).

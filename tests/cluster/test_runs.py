@@ -112,6 +112,16 @@ def test_a_job_that_was_stopped_while_starting_does_not_resume_the_one_before(ru
     assert answers(run(*steps(increment))) == {6 + 6 * increment}
 
 
+def test_nbody_goes_on_with_its_first_options_after_a_resume_with_others(start):
+    def nbody(output, *options):
+        return start("nbody", "in.npy", "--steps", 2, "--dt", 1e-4, "--softening", 1e-3, "-o", output,
+                     "--dir", "store", "--workers", 1, "--threads", 1, *options)
+    assert nbody("a.npy").wait(60) != 0  # Its input is missing.
+    start("generate", "uniform", "-n", 500, "-o", "in.npy").succeeds()
+    nbody("b.npy", "--resume").succeeds()
+    nbody("a.npy", "--resume").succeeds()
+
+
 def test_a_rebuilt_ledger_knows_of_a_start_that_saved_nothing(run, stop_at, folder):
     assert answers(run(*steps())) == {6}
     stop_at("joined", *steps())

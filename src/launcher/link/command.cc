@@ -44,7 +44,7 @@ std::string state_of_file(const std::string& path) {
   return fmt::format("{} {}", size, fs::last_write_time(path, error).time_since_epoch().count());
 }
 
-/// Launches, by the digests of their commands.
+/// Launches, by the `resume_digest` of their commands.
 using Starts = std::map<uint64_t, uint64_t>;
 
 Starts read_starts(const fs::path& folder) {
@@ -111,16 +111,16 @@ void note_start(const fs::path& folder, const JobOptions& options, std::vector<S
   const Settings& launch = workers.front();
   Starts starts = read_starts(folder);
   if (!asks_to_resume(launch.start)) {
-    starts[launch.command.digest] = launch.launch;
+    starts[launch.command.resume_digest] = launch.launch;
     write_starts(folder, starts);
   } else if (launch.start == Start::resume) {
-    for (Settings& worker : workers) worker.launch_to_resume = starts[launch.command.digest];
+    for (Settings& worker : workers) worker.launch_to_resume = starts[launch.command.resume_digest];
   }
 }
 
 void forget_start(const fs::path& folder, const JobOptions& options) {
   Starts starts = read_starts(folder);
-  if (starts.erase(describe_command(options).digest) != 0) write_starts(folder, starts);
+  if (starts.erase(describe_command(options).resume_digest) != 0) write_starts(folder, starts);
 }
 
 }  // namespace epocharray

@@ -29,8 +29,8 @@ tests/unit/trees/gravity/accuracy_test.cc makes new ones of the same ingredients
 In 38 of the 2,600 a call ran again, and in 18 of those it was left to walks. The errors were taken on all points, or on 1,000 to 8,000 of them. Time ended these runs before
 all 3,300 seeds were done. The same seeds had served to find the faults above, so this is no independent check.
 
-An earlier form of the generator put two points 2e-16 of the box apart, on either side of a face, without softening. The shift to the other image rounds that
-distance, and their force was off by half. That is still so: tests/known_bugs/accuracy-missed-for-a-close-pair-across-a-face.
+An earlier form of the generator put two points 2e-16 of the box apart, on either side of a face, without softening. The shift to the other image rounded that
+distance, and their force was off by half. That is [mended](bugs/accuracy-missed-for-a-close-pair-across-a-face.md).
 
 ## What it costs
 

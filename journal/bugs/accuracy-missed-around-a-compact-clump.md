@@ -13,3 +13,7 @@ Points whose pulls nearly cancel get those walks too, in place of a single one. 
 
 **Cost.** The weight adds 1% to the main job's interactions. The measurement costs more: see [gravity-measured.md](../gravity-measured.md#what-it-costs).
 Forces differ from earlier versions' within the accuracy.
+
+**Independent check.** Some 30 other catalogues met their accuracy against direct or Ewald's sums: shells, lines, fractals, duplicates, massless bodies, and clumps on 1 and 3 workers.
+A zoom of 8,128 points at 1e-5 was right where it had missed by 1.2 times, but took 34 CPU seconds in place of 2. A perfect zoom lattice of 36,800 at 1e-4, and a perfect
+sheet of 22,500 in a box, took over a minute both before and after, and so went unchecked.

@@ -11,3 +11,6 @@ measure the error always use the highest.
 **Test.** `FarImagesOfAClumpOnACorner` in tests/unit/trees/gravity/accuracy_test.cc.
 
 **Cost.** Clustered boxes take longer: see [gravity-measured.md](../gravity-measured.md#what-it-costs).
+
+**Independent check.** Clumps on a corner, of 1e-12 of the box and wider, met the accuracy against Ewald's sums in NumPy. One of 1e-14 missed it 7 times over,
+for [another cause](accuracy-missed-for-a-close-pair-across-a-face.md).

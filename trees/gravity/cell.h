@@ -30,6 +30,12 @@ struct Units {
   double per_mass = 1 / mass;
 };
 
+/// From `target` to the image of `source`, along one axis. Of two points that are close across a
+/// face, it shifts the one at the far end, which is exact. The other would lose its last digits.
+[[gnu::always_inline]] inline double toward_image(double target, double source, double shift) {
+  return shift < 0 ? (source + shift) - target : source - (target - shift);
+}
+
 /// Points, relative to their cell's centre. Unused lanes are massless copies of the last.
 struct alignas(64) Group {
   float position[3][kLanes];

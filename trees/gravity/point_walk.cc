@@ -53,9 +53,12 @@ void PointWalk::add(const FarImages& far) {
 
 void PointWalk::switch_to(int image) {
   index_ = image == 0 ? own_index_ : ~std::uint64_t{0};
-  for (int axis = 0; axis < 3; ++axis) {
-    position_[axis] = own_position_[axis] - cells_.shifts()[image][axis];
-  }
+  shift_ = cells_.shifts()[image];
+}
+
+Position PointWalk::toward(const double* source) const {
+  const auto along = [&](int i) { return toward_image(own_position_[i], source[i], shift_[i]); };
+  return {along(0), along(1), along(2)};
 }
 
 void PointWalk::add(const Cell& source) {
@@ -96,8 +99,8 @@ void PointWalk::request_below(const Cell& source, Allowance& left) {
 
 bool PointWalk::is_far(const Cell& source) const {
   if (source.radius == 0) return true;
-  const Position centre{source.centre[0], source.centre[1], source.centre[2]};
-  const double squared = squared_distance(position_, centre), own = power<2>(softening_.own());
+  const double squared = squared_distance(toward(source.centre), {}),
+               own = power<2>(softening_.own());
   // The test of Viewpoints::far_enough.
   const double gap = std::sqrt(squared + own) - kRimMargin * source.radius;
   const double reach = squared + own * (1 - tuning::kSofteningDiscount);
@@ -106,8 +109,8 @@ bool PointWalk::is_far(const Cell& source) const {
 }
 
 void PointWalk::add_multipole(const Cell& source) {
-  const double separation[3] = {position_[0] - source.centre[0], position_[1] - source.centre[1],
-                                position_[2] - source.centre[2]};
+  const auto [x, y, z] = toward(source.centre);
+  const double separation[3] = {-x, -y, -z};
   const double squared = dot(separation, separation), length = softening_.with(source);
   if (squared + length == 0) return;  // Coincident points ignore each other.
   if (softening_.kernel == Kernel::plummer) {
@@ -129,12 +132,12 @@ void PointWalk::add_group(const Cell& source) {
     }
     Position other = points[place].where();
     for (double& coordinate : other) coordinate *= units.length;
+    const Position to_other = toward(other.data());
     const auto [potential, pull] =
-        pair_field(softening_.kernel, squared_distance(position_, other), softening_.with(source));
+        pair_field(softening_.kernel, squared_distance(to_other, {}), softening_.with(source));
     const double mass = points[place].mass * units.mass;
     field_[0] += mass * potential;
-    for (int axis = 0; axis < 3; ++axis)
-      field_[1 + axis] += mass * pull * (other[axis] - position_[axis]);
+    for (int axis = 0; axis < 3; ++axis) field_[1 + axis] += mass * pull * to_other[axis];
   }
 }
 

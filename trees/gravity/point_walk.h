@@ -50,6 +50,7 @@ class PointWalk {
   };
 
   void switch_to(int image);
+  Position toward(const double* source) const;
   void add(const Cell& source);
   void look_ahead();
   void request_below(const Cell& source, Allowance& left);
@@ -62,10 +63,10 @@ class PointWalk {
   const Softening& softening_;
   double strictness_;  // 1 / sqrt(tolerance)
   Position own_position_;
-  // The point relative to the present image. Only image 0 holds the point itself, so for the others
-  // `index_` matches no point.
+  // Of the present image. Only image 0 holds the point itself, so for the others `index_` matches
+  // no point.
   std::uint64_t index_ = 0;
-  Position position_{};
+  Position shift_{};
   std::vector<const Cell*> path_;  // The cells that are being opened, from the top down.
   Field field_{};
   bool met_itself_ = false;

@@ -179,7 +179,8 @@ MeshSolver::Field MeshSolver::sum_in_float64(const Point& target,
       Position toward;
       for (int axis = 0; axis < 3; ++axis) {
         toward[axis] =
-            (source.position[axis] - target.position[axis] + leaf.shift[axis]) / shape_.reach;
+            toward_image(target.position[axis], source.position[axis], leaf.shift[axis]) /
+            shape_.reach;
       }
       const double squared = squared_distance(toward, {}), s = 1 - law_.softening_squared - squared;
       if (s <= 0) continue;

@@ -29,7 +29,8 @@ struct Interaction {
     if (image == 0) [[likely]]
       return of(source, origin, lanes);
     const auto offset = [&](int axis) EA_INLINE {
-      return static_cast<float>(source.centre[axis] - origin.centre[axis] + shifts[image][axis]);
+      return static_cast<float>(
+          toward_image(origin.centre[axis], source.centre[axis], shifts[image][axis]));
     };
     return {&source, {offset(0), offset(1), offset(2)}, static_cast<std::uint16_t>(lanes), image};
   }

@@ -142,6 +142,30 @@ TEST(Accuracy, AMeshThatBeatsWithALatticeGivesWayToAFinerOne) {
   EXPECT_EQ(outcome.work.mesh_points, catalogue.points.size());
 }
 
+/// Alone they are left to multipoles, and among others to a mesh. Only their own pull counts.
+TEST(Accuracy, AClosePairAcrossAFace) {
+  constexpr double kSide = 3.7, kAbove = 3e-16, kBelow = 0x1p-50;
+  for (const int others : {0, 3000}) {
+    Dice dice(1);
+    Catalogue catalogue{.space = Space::cube(kSide)};
+    catalogue.add({kAbove, 1, 2}, 1);
+    catalogue.add({kSide - kBelow, 1, 2}, 1);
+    for (int i = 0; i < others; ++i)
+      catalogue.add({kSide * dice.uniform(), kSide * dice.uniform(), kSide * dice.uniform()}, 1);
+    const auto& [points, settings, space] = catalogue;
+    const MultipoleSummarizer summarizer(settings);
+    MemoryTree tree(points, summarizer.shape(), 1, space);
+    Solver solver(tree, settings);
+    const std::vector<Force> forces = solve_all(solver, tree.points(), false);
+    EXPECT_EQ(solver.work().mesh_points > 0, others > 0);
+    for (std::size_t i = 0; i < forces.size(); ++i) {
+      const std::uint64_t id = tree.points()[i].id;
+      if (id > 1) continue;
+      EXPECT_NEAR(forces[i].acceleration[0] * std::pow(kAbove + kBelow, 2), id ? 1 : -1, 1e-3);
+    }
+  }
+}
+
 /// One of ten shapes, about 1 across.
 std::vector<Position> random_shape(int count, Dice& dice) {
   const int shape = dice.below(10), side = std::cbrt(count), copies = dice.between(2, 300);

@@ -35,7 +35,9 @@ CLI::Validator not_negative() {
 
 CLI::Validator not_empty() {
   const auto complaint = [](const std::string& text) {
-    return text.empty() ? "it is empty; is a variable of your script unset?" : "";
+    // After `--dir=` or an unquoted `--dir $UNSET`, the parser takes the next word for the folder.
+    const bool is_missing = text.empty() || text.starts_with("--");
+    return is_missing ? "it is empty; is a variable of your script unset?" : "";
   };
   return {complaint, ""};
 }

@@ -10,3 +10,6 @@ with 0, and left no store.
 **Test.** `tests/cluster/test_folders.py`: `test_an_empty_dir_is_refused`.
 
 **Cost.** None.
+
+**Independent check.** `--dir=` with an unset variable took the next word for the folder, so that `run --dir= -- PROGRAM` made a store named `--`. A
+`--dir` that begins with `--` is now refused too (`test_the_next_option_is_not_taken_for_an_empty_dir`). Such a folder can be given as `./--NAME`.

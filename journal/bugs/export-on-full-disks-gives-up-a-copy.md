@@ -14,3 +14,6 @@ recorded or prepared one of them has the right blocks. It reports them, and catc
 `Repair.CommitsWithoutRepairsLeaveAnAbsentMachinesCopiesValid` in tests/sim/directed also cuts the power of the machine as it catches up.
 
 **Cost.** A new field in the records of such commits, in the snapshot and in a disk's summary: about 30 bytes for each such commit in a row.
+
+**Independent check.** On four hosts, one missed a commit without repairs and then a write, and another missed only a later commit without repairs.
+Then a third was lost. With the ledger, with a new one and with none, `export` gave only the new values.

@@ -12,3 +12,6 @@ lack of machines or of disk counts as unfinished, so hosts that come back to it 
 `Runs.JobsThatCommitNothingLeaveTheRunResumable`. The simulator's oracle checks at every swap that the ledger has the run of its last commit.
 
 **Cost.** The ledger's record has new fields. The run of an older record is taken as the saved one, of any command.
+
+**Independent check.** After a crash of both hosts, one alone tried `--start-over`, and then another command. `--resume` on both still gave the right
+answer.

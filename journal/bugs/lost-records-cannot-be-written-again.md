@@ -12,3 +12,6 @@ beside them, and the commit gains the extent. It gets no seal, so a rollback lea
 `Disks.ALostBlockCanBeWrittenAgainAfterTheLossOfAMachine` in tests/sim/directed.
 
 **Cost.** None. All of the lost blocks must still be written in one epoch.
+
+**Independent check.** Two neighbouring blocks were lost. Writing one of them failed, and so did a read. Once two workers had written both, the store
+had two sound copies, and outlasted the loss of a second machine.

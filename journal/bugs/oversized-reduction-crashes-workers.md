@@ -11,3 +11,6 @@ too large.
 **Test.** `test_a_mistake_neither_crashes_nor_hangs_a_worker` in tests/cluster/test_api.py.
 
 **Cost.** None.
+
+**Independent check.** An array, an attribute and a name of 300 MB from the last rank, and gathers that are too large only together, each failed the
+job with the limit named. No worker was restarted.

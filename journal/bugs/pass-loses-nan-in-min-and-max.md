@@ -10,3 +10,6 @@ bare. Its integer sum was signed, too.
 **Test.** `Passes.ANanInAnySaveIsTheMinimumAndTheMaximum`.
 
 **Cost.** None.
+
+**Independent check.** In plain phases, a NaN of either width from each of four ranks in turn won against infinities, in numbers and in arrays. A pass
+that saves was not run again.

@@ -12,3 +12,6 @@ folders that were moved aside as `.old` don't count.
 **Test.** `test_renamed_hosts_make_no_new_store_and_say_how_to_go_on` in `tests/cluster/test_other_stores.py`, which also runs the printed commands.
 
 **Cost.** A second store can't be made in a `--dir` that has one under other hosts' names.
+
+**Independent check.** One host was wiped and the other renamed; and two hosts swapped their folders. Each was refused, also with `--rebuild-ledger`,
+and no empty store was used.

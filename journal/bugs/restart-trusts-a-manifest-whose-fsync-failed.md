@@ -14,3 +14,6 @@ after a failed sync.
 on showing what a failed sync has lost.
 
 **Cost.** One write and one fsync at each start of a worker. No byte changes, but the manifest's time of modification does.
+
+**Independent check.** The first case was run again while another process kept the manifest mapped, so that the kernel could not drop its pages. No
+commit was lost.

@@ -14,3 +14,7 @@ really came late reports that, and exits with 75, so that a script around it doe
 
 **Cost.** A wrapper script sees 75 where it saw 0, for a worker that the job has finished without. The launcher's
 code stays 0 then.
+
+**Independent check.** Pipelines, and a loop that ignores exit codes, failed the job. But of two programs that a script started at once, one was still
+skipped with exit code 0. A worker that has both left the job and come too late for it now fails the job
+(`test_a_script_that_starts_two_programs_at_once_fails_the_job`).

@@ -14,3 +14,6 @@ all of these.
 
 **Cost.** If all members are silent before the first commit, and late hosts differ from them in something harmless, such as the time of a local copy
 of a file, those members end with `another has begun` and must be started again.
+
+**Independent check.** Two tasks of a job array still merged, since no variable of Slurm counted. `SLURM_ARRAY_TASK_ID` now does (the case `the task
+of an array`). A changed file in a named folder is [still open](../../tests/known_bugs/second-try-with-a-changed-folder-merges).

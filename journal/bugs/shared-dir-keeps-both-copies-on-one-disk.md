@@ -16,3 +16,5 @@ network file system.
 device that no host can tell is shared, as through FUSE or iSCSI, go unnoticed. The nodes of the Slurm test shared
 their `--dir`, and now each has its own. Four tests in `test_hosts.py`
 now pass the option.
+
+**Independent check.** Two hosts that reached one new folder through different symbolic links were refused.

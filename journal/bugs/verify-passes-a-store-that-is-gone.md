@@ -11,3 +11,6 @@ which would otherwise pass the empty store that the first try has left.
 **Test.** `a_store_that_was_only_just_made_is_not_passed` in tests/cluster/test_store_files.py.
 
 **Cost.** A store whose only job died before its first commit gets the same refusal. The launchers still leave their empty store behind.
+
+**Independent check.** `verify`, with `--repair` or `--json` too, and `export` refused two hosts' store that only an empty job had made. A ledger
+without disks was refused, and so was a rebuild from no disk.

@@ -13,3 +13,6 @@ device.
 
 **Cost.** `verify` and a lone host's `export` read one block at a time from each disk, without the kernel's read-ahead, and so are slower. A
 cache that is not the kernel's, such as that of ZFS, may still answer.
+
+**Independent check.** On ext4 one bit was flipped in the device's image while another process kept the `blocks` files mapped. `verify` found it, and
+`--repair` mended it.

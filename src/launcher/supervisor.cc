@@ -219,6 +219,8 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       heard.exit_code = number() & 0xff;
       break;
   }
+  // A script has started two programs at once, and one of them found the other's job ended.
+  if (heard.left && heard.retired) note_failure(kJoinedTwice);
 }
 
 void Supervisor::note_job_left() {

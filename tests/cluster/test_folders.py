@@ -27,6 +27,12 @@ def test_an_empty_dir_is_refused(start, command):
     assert job.wait(60) == 2 and "--dir: it is empty" in job.cause
 
 
+@pytest.mark.parametrize("option", ["--dir", "--dir="])
+def test_the_next_option_is_not_taken_for_an_empty_dir(start, option):
+    job = start("run", option, "--resume", "--", "true")
+    assert job.wait(60) == 2 and "--dir: it is empty" in job.cause
+
+
 @pytest.mark.parametrize("name", ["status.json", "shape.json", "ledger/2026.csv"])
 def test_a_new_store_takes_none_of_the_users_files_for_its_own(start, folder, name):
     write(folder, name)

@@ -77,16 +77,17 @@ while job.phase("more", lambda phase: (time.sleep(0.1), phase.sum("n", 1)))["n"]
 
 
 @pytest.mark.parametrize("difference", [None, "an argument", "the script", "a variable",
-                                        "the end of a file"])
+                                        "the end of a file", "the task of an array"])
 def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(make_hosts, folder,
                                                                               difference):
     hosts = make_hosts(4)
     is_same_job = difference is None
+    variable = {"a variable": "VALUE", "the task of an array": "SLURM_ARRAY_TASK_ID"}.get(difference)
 
     def launch(host, *arguments, value="1"):
         return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 1, "--start-timeout", 8,
                             "--", sys.executable, "gated.py", "--input=input", *arguments,
-                            env={"VALUE": value, "PYTHONPATH": str(BUILD / "python")})
+                            env={variable or "VALUE": value, "PYTHONPATH": str(BUILD / "python")})
 
     def open_gates(*which):
         for host in which:
@@ -104,7 +105,7 @@ def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(ma
     if difference == "the end of a file":
         (folder / "input").write_bytes(bytes(2 << 20) + b"2")
     late = [launch(host, *["other"] * (difference == "an argument"),
-                   value="2" if difference == "a variable" else "1") for host in (2, 3)]
+                   value="2" if variable else "1") for host in (2, 3)]
     for launcher in early:
         launcher.wait_for_output("admitted")
     sleepers = [pid for launcher in early for pid in launcher.workers().values()]

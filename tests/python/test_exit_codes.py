@@ -72,6 +72,10 @@ def test_a_script_joins_only_once(run, folder, script):
     assert not (folder / "went-on").exists()
 
 
+def test_a_script_that_starts_two_programs_at_once_fails_the_job(run):
+    assert run("", script='"$@" & "$@"; wait').wait(120) != 0
+
+
 @pytest.mark.parametrize("fault", ["SIGKILL", "SIGSTOP"])
 def test_another_worker_gives_the_answer_of_a_lost_rank_0(run, fault):
     job = run(f"""

@@ -91,9 +91,10 @@ uint64_t digest_of_inputs(const JobOptions& options, const std::string& host) {
   for (char** each = environ; *each != nullptr; ++each) {
     const std::string_view variable = *each;
     const auto begins_with = [&](const char* start) { return variable.starts_with(start); };
-    if (std::ranges::none_of(kVariablesOfHosts, begins_with) && !variable.ends_with("=" + host)) {
-      inputs.emplace_back(variable);
-    }
+    const bool is_of_host =
+        std::ranges::any_of(kVariablesOfHosts, begins_with) || variable.ends_with("=" + host);
+    // The tasks of a job array take their parameters from this one.
+    if (!is_of_host || begins_with("SLURM_ARRAY_TASK_ID=")) inputs.emplace_back(variable);
   }
   std::ranges::sort(inputs);
   std::error_code ignored;

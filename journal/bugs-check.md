@@ -15,6 +15,8 @@ with the project's tests, and is not in this repository. Job n of a run has the 
 | f2fc950 | the added kinds among the usual faults | 8600 | 12 | 146 | 1,233 | 153,546 | 0 |
 | An unfinished build: the libraries of 8702b50, the command of f2fc950 | the added kinds; six usual jobs | 8700; 8800 | 14 | 106 | 586 | 128,450 | 0 |
 | 8702b50 | the added kinds | 8900 | 8 | 52 | 281 | 64,448 | 0 |
+| 597d04c | the usual ones | 9300 | 26 | 155 | 2,176 | 499,770 | 1 |
+| 597d04c | the added kinds | 9700 | 8 | 96 | 770 | 140,669 | 0 |
 
 No run was repeated, and the usual jobs, their limits and their judge were not changed. The 32 cores were shared with other work, at loads of up to 243,
 so the later jobs made fewer commits in their time than those of seed 7100.
@@ -31,6 +33,16 @@ The four breaches of seed 7100 were all of known bugs.
 | 7123 | A host that was cut off for 21 s never came back | `host-that-was-cut-off-long-never-rejoins` |
 
 The first three did not show again. **The fourth was still open at f2fc950:** the two jobs of seed 8100 that aim at it happened to pass, but its own script showed it.
+
+## At 597d04c
+
+A second independent check made the two runs at 597d04c, side by side, at loads of 17 to 81. The judge caught all 21 falsified records.
+The one breach was of the bug that is still open, [host-that-was-cut-off-long-never-rejoins](../tests/known_bugs/host-that-was-cut-off-long-never-rejoins).
+In the job of seed 9324, one of five hosts was cut off for 21 s, with an `--unavailable-timeout` of 12 s. Its launcher exited with 1, and advised rebuilding a sound ledger.
+The other four went on, and the host rejoined once its command was run again. No record showed a lost commit or a wrong read.
+
+These jobs do not aim at the README's other known issues, so their passing says nothing of those. **426274f came later, and was not checked:**
+it changes `cli/options.cc`, `src/launcher/link/command.cc` and `src/launcher/supervisor.cc`.
 
 ## The added kinds
 

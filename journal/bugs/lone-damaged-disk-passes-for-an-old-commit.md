@@ -19,3 +19,6 @@ records an outcome, which had cut off those frames even in a job that could not 
 last frame still went back a commit in silence. Such a frame now counts as the prepare's outcome if its salt and stamp are whole
 (`rot_in_the_last_record_does_not_undo_its_commit`). Without those it can't be told from no frame:
 [still open](../../tests/known_bugs/lone-disk-without-its-last-record-goes-back-a-commit).
+
+**What the fuzzer found.** With this fix, `manifest_fuzzer` failed: an intact frame that prepared an earlier epoch was taken, and the store then
+counted as damaged for good, since its older frames named a later one. No worker writes such a frame. The replay now refuses a prepare that does not go forward.

@@ -122,7 +122,8 @@ class FileReplay {
   bool take_prepare(Stamp parent, record::Prepare& prepare) {
     const Stamp commit{Generation{prepare.generation()}, Epoch{prepare.epoch()}};
     Changes changes;
-    if (commit == parent || !decode_extents(prepare.staged(), changes.staged)) return false;
+    if (commit.epoch <= parent.epoch) return false;
+    if (!decode_extents(prepare.staged(), changes.staged)) return false;
     for (const uint64_t extent : prepare.dropped()) changes.dropped.push_back(ExtentId{extent});
     for (const uint64_t extent : prepare.gained()) changes.gained.push_back(ExtentId{extent});
     move_to(parent);

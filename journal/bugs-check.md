@@ -66,3 +66,9 @@ The kinds about old disks, files put back and full disks showed no breach of the
 
 Scatters whose *indices* lie in a checkout, Python, the science commands, file formats and strangers' traffic were no part of these runs. Nor were more than
 20 hosts or 96 workers, or any job of more than about five minutes.
+
+## At 097af8a
+
+The saved check ran once more, with seed 9900, beside the other tests: 26 jobs, 167 faults, 2,617 commits and 544,010 reads. No commit was lost, and no read was wrong.
+One job, `twelve` with seed 9907, made no commit for 100 s. One host had been cut off from etcd's ports for three commits when a second was cut off from everything.
+That is a new open bug, [host-cut-from-the-ledger-still-holds-copies](../tests/known_bugs/host-cut-from-the-ledger-still-holds-copies). The simulator passed 12,000 fresh seeds, from 7,000,001 on.

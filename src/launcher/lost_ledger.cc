@@ -11,7 +11,6 @@
 #include "ledger/backends/ledger_folder.h"
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
-#include "storage/store/files.h"
 
 namespace epocharray {
 namespace {
@@ -189,14 +188,6 @@ ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& sett
     throw UsageError(
         fmt::format("the ledger is not rebuilt, and nothing was changed: {}", error.what()));
   }
-}
-
-bool has_written_files(const fs::path& data_folder) {
-  return std::ranges::any_of(store::kFileNames, [&](const char* name) {
-    std::error_code error;
-    const uintmax_t bytes = fs::file_size(data_folder / name, error);
-    return error ? error != std::errc::no_such_file_or_directory : bytes > 0;
-  });
 }
 
 void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers) {

@@ -35,9 +35,6 @@ std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers)
 /// As `plan_reopening`, but every refusal is a UsageError that says that nothing was changed.
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings);
 
-/// Whether a worker has written anything in its folder, be it readable or not.
-bool has_written_files(const std::filesystem::path& data_folder);
-
 /// For a store on one host, before its workers start. With `options.rebuild_ledger` it replaces the
 /// ledger's folder. Otherwise it throws UsageError if the workers have data and the ledger is
 /// empty, because a worker with an empty disk would otherwise begin a new store there.

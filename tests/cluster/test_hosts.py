@@ -192,20 +192,24 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
     assert len(ledgers("second")) == 1
 
 
-@pytest.mark.parametrize("name", ["shape.json", "ledger.json"])
-def test_a_damaged_file_is_named_and_its_host_can_start_again_empty(make_hosts, name):
+@pytest.mark.parametrize("damage", ["cut short", "one bit"])
+@pytest.mark.parametrize("name, before_a_digit", [("shape.json", b"["), ("ledger.json", b'"host":"')])
+def test_a_damaged_file_is_named_and_its_host_goes_on(make_hosts, name, before_a_digit, damage):
     hosts = make_hosts(3)
     job = "--cache", "8MiB", "--", BUILD / "bin/example-drift"
     for launcher in hosts.launch_all(*job).values():
         launcher.succeeds(90)
     damaged = next(hosts.folder(2).glob(f"*/{name}"))
-    damaged.write_bytes(damaged.read_bytes()[:10])
-    refused = hosts.launch(2, *job)
-    assert refused.wait(60) == 2 and str(damaged) in refused.stderr
-
-    hosts.destroy(2)
-    for launcher in hosts.launch_all(*job).values():
-        launcher.succeeds(90)
+    data = bytearray(damaged.read_bytes())
+    data[data.index(before_a_digit) + len(before_a_digit)] ^= 1
+    damaged.write_bytes(data if damage == "one bit" else data[:10])
+    for host in range(3):
+        hosts.erase_marks(host)
+    for warns in True, False:
+        launchers = hosts.launch_all(*job)
+        for launcher in launchers.values():
+            launcher.succeeds(90)
+        assert (f"{damaged} is damaged" in launchers[2].stderr) == warns
 
 
 @pytest.mark.sanitize

@@ -144,3 +144,16 @@ def test_the_launcher_makes_its_own_files_again_and_keeps_other_jobs_out(make_st
     shell(folder, "touch 'step 3.flag' 'go on.flag'")
     job.succeeds()
     assert json.loads((store.path / "shape.json").read_text()) == json.loads(shape)
+
+
+@pytest.mark.parametrize("accident", ["rm store/shape.json", ": > store/shape.json",
+                                      "sed -i s/0,1,0,1/0,1,1,1/ store/shape.json",
+                                      "rm -r store/shape.json $W"])
+def test_a_store_that_has_grown_gets_its_shape_back_from_its_folders(make_store, folder, accident):
+    make_store(workers=2, machines=2).passes("Driven.CheckAndWrite", write=1, words=WORDS)
+    store = make_store(workers=4, machines=2)
+    store.passes("Driven.CheckAndWrite", expect=1, write=2, words=WORDS)
+    shape = (store.path / "shape.json").read_text()
+    shell(folder, accident)
+    store.passes("Driven.CheckAndWrite", "--unavailable-timeout", 5, expect=2, words=WORDS)
+    assert (store.path / "shape.json").read_text() == shape

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "base/malformed.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/checked_json.h"
 #include "launcher/link/secret.h"
+#include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
 #include "ledger/agent/peer_table.h"
 #include "ledger/backends/etcd_ledger.h"
@@ -55,6 +58,19 @@ Lineage lineage_of(uint64_t store, const wire::Incarnation& incarnation, uint64_
   for (const auto& author : incarnation.authors())
     lineage.authors[author.first_epoch()] = author.process();
   return lineage;
+}
+
+/// A damaged file counts as a missing one, with which a host asks the others for the ledger.
+LedgerBinding read_binding_file(const fs::path& file) {
+  try {
+    const std::optional<Json> json = read_checked_json(file);
+    return json ? json->get<LedgerBinding>() : LedgerBinding();
+  } catch (const Malformed&) {
+  } catch (const Json::exception&) {
+  }
+  monitoring::announce(LogLevel::warning,
+                       file.string() + " is damaged. Asking the other hosts for the ledger");
+  return {};
 }
 
 }  // namespace
@@ -221,15 +237,7 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
 }
 
 LedgerBinding RealLedgerEnv::read_binding() const {
-  LedgerBinding binding;
-  try {
-    if (const auto text = read_file(binding_file_))
-      binding = Json::parse(*text).get<LedgerBinding>();
-  } catch (const Json::exception& error) {
-    if (may_discard_binding_) return {};
-    throw UsageError(fmt::format("{0} is damaged ({1}). Run `rm {0}`, and start this host again",
-                                 binding_file_.string(), error.what()));
-  }
+  const LedgerBinding binding = read_binding_file(binding_file_);
   if (binding.ledger == 0 || binding.members.empty() == !member_ || may_discard_binding_)
     return binding;
   throw UsageError(fmt::format("the store in {} was made {} --etcd, and must be used so",
@@ -265,7 +273,7 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
 }
 
 void RealLedgerEnv::save(const LedgerBinding& binding) {
-  replace_file(binding_file_, Json(binding).dump() + "\n", Durability::synced);
+  replace_file(binding_file_, with_checksum(binding), Durability::synced);
 }
 
 void RealLedgerEnv::restore(const LedgerBinding& binding) {

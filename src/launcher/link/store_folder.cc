@@ -5,11 +5,14 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <charconv>
 #include <thread>
 
 #include "base/hash.h"
+#include "base/log.h"
+#include "base/malformed.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/checked_json.h"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/secret.h"
 #include "monitoring/status/status.h"
@@ -62,23 +65,68 @@ fs::path prepare_folder(const fs::path& path) {
   return fs::canonical(path);
 }
 
+/// `counts` are the machines' numbers of workers. Returns the machine that gets one more.
+int add_to_emptiest(std::vector<int>& counts) {
+  const auto emptiest = std::ranges::min_element(counts);
+  ++*emptiest;
+  return int(emptiest - counts.begin());
+}
+
+/// Empty if the file is missing or damaged.
 std::vector<int> read_shape(const fs::path& file) {
-  const std::optional<std::string> text = read_file(file);
-  if (!text) return {};
   try {
-    const auto json = nlohmann::json::parse(*text);
-    if (json.at("format") != kShapeFormat) {
+    const auto json = read_checked_json(file);
+    if (!json) return {};
+    if (json->at("format") != kShapeFormat) {
       throw UsageError(fmt::format("{} has format {}, and this version of epocharray knows only {}",
-                                   file.string(), json.at("format").dump(), kShapeFormat));
+                                   file.string(), json->at("format").dump(), kShapeFormat));
     }
-    const std::vector<uint16_t> shape = json.at(kShapeKey);
+    const std::vector<uint16_t> shape = json->at(kShapeKey);
     return {shape.begin(), shape.end()};
-  } catch (const nlohmann::json::exception& error) {
-    throw UsageError(
-        fmt::format("{0} is damaged ({1}). Run `rm {0}`, and start a job with the numbers of "
-                    "workers and machines that the store was made with",
-                    file.string(), error.what()));
+  } catch (const Malformed&) {
+  } catch (const nlohmann::json::exception&) {
   }
+  write_log_line(LogLevel::warning,
+                 file.string() + " is damaged. Going by the names of the workers' folders");
+  return {};
+}
+
+/// The folders in `folder` whose names are `prefix` and a number, by that number.
+std::map<int, fs::path> numbered_folders(const fs::path& folder, std::string_view prefix) {
+  std::map<int, fs::path> entries;
+  std::error_code not_there;
+  for (const fs::path& path : fs::directory_iterator(folder, not_there)) {
+    const std::string name = path.filename();
+    if (!name.starts_with(prefix) || !fs::is_directory(path, not_there)) continue;
+    uint16_t number = 0;
+    std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+    if (name == fmt::format("{}{}", prefix, number)) entries[number] = path;
+  }
+  return entries;
+}
+
+/// The shape that the names of the workers' folders tell. A worker whose folder is lost or empty
+/// goes to the machine that has the fewest.
+std::vector<int> shape_of_folders(const fs::path& store) {
+  constexpr int kUnknown = -1;
+  std::map<int, fs::path> machines = numbered_folders(store, "machine-");
+  machines.try_emplace(0, store);  // On several hosts, the workers' folders lie at the top.
+  std::vector<int> shape, counts;
+  for (const auto& [machine, folder] : machines) {
+    for (const auto& [worker, data] : numbered_folders(folder, "worker-")) {
+      if (!has_written_files(data)) continue;
+      shape.resize(std::max<size_t>(shape.size(), worker + 1), kUnknown);
+      shape[worker] = machine;
+      counts.resize(machine + 1);
+      ++counts[machine];
+    }
+  }
+  for (int& machine : shape) {
+    if (machine == kUnknown) machine = add_to_emptiest(counts);
+  }
+  // In a store that has grown, a lost machine's workers may all have come last.
+  while (std::ranges::count(counts, 0) > 0) shape.push_back(add_to_emptiest(counts));
+  return shape;
 }
 
 /// Adds workers to the machines that have the fewest. New workers of one machine get consecutive
@@ -87,11 +135,7 @@ void grow(std::vector<int>& shape, int workers, int machines) {
   std::vector<int> counts(machines);
   for (const int machine : shape) ++counts[machine];
   const auto old_workers = std::ssize(shape);
-  while (std::ssize(shape) < workers) {
-    const auto emptiest = std::ranges::min_element(counts);
-    ++*emptiest;
-    shape.push_back(int(emptiest - counts.begin()));
-  }
+  while (std::ssize(shape) < workers) shape.push_back(add_to_emptiest(counts));
   std::sort(shape.begin() + old_workers, shape.end());
   if (std::ranges::min(counts) == 0) {
     throw UsageError(fmt::format(
@@ -187,7 +231,8 @@ uint64_t StoreFolder::new_launch() const {
 }
 
 std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {
-  std::vector<int> shape = read_shape(path_ / kShapeFile);
+  const std::vector<int> stored = read_shape(path_ / kShapeFile);
+  std::vector<int> shape = stored.empty() ? shape_of_folders(path_) : stored;
   const bool is_new = shape.empty();
   const int old_workers = int(shape.size());
   const int old_machines = is_new ? 0 : std::ranges::max(shape) + 1;
@@ -202,9 +247,9 @@ std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {
         path_.string(), old_workers, old_machines, workers, machines));
   }
   grow(shape, workers, machines);
-  if (workers != old_workers) {
+  if (shape != stored) {
     const nlohmann::json json{{"format", kShapeFormat}, {kShapeKey, shape}};
-    replace_file(path_ / kShapeFile, json.dump() + "\n", Durability::synced);
+    replace_file(path_ / kShapeFile, with_checksum(json), Durability::synced);
   }
   shape_text_ = read_file(path_ / kShapeFile).value_or("");
   return shape;
@@ -242,7 +287,9 @@ bool is_a_stores_name(const std::string& name) {
   return std::ranges::any_of(beginnings, [&](const char* each) { return name.starts_with(each); });
 }
 
-bool holds_store(const fs::path& folder) { return fs::exists(folder / kShapeFile); }
+bool holds_store(const fs::path& folder) {
+  return fs::exists(folder / kShapeFile) || !shape_of_folders(folder).empty();
+}
 
 void check_is_for_one_host(const fs::path& folder) {
   if (folder.empty()) return;
@@ -254,6 +301,14 @@ void check_is_for_one_host(const fs::path& folder) {
                     "`epocharray run --hosts` as its program, or choose another --dir",
                     folder.string()));
   }
+}
+
+bool has_written_files(const fs::path& data_folder) {
+  return std::ranges::any_of(store::kFileNames, [&](const char* name) {
+    std::error_code error;
+    const uintmax_t bytes = fs::file_size(data_folder / name, error);
+    return error ? error != std::errc::no_such_file_or_directory : bytes > 0;
+  });
 }
 
 void check_has_no_blocks(const Settings& worker, std::string_view store) {

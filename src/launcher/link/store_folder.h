@@ -35,7 +35,8 @@ class StoreFolder {
   uint64_t new_launch() const;
 
   /// Returns each worker's machine. That is the shape stored in shape.json, grown to the numbers
-  /// that the options ask for, and then stored again. Throws UsageError if the options ask for
+  /// that the options ask for, and then stored again. If that file is missing or damaged, the
+  /// workers' folders tell the shape. Throws UsageError if the options ask for
   /// fewer workers or machines than the store has, since some data would be missing.
   std::vector<int> choose_shape(const JobOptions& options) const;
 
@@ -82,6 +83,9 @@ bool holds_store(const std::filesystem::path& folder);
 /// Throws UsageError if the folder is, or directly holds, one host's part of a store on several. A
 /// job on one host would make a second store there, and so keep the first one's jobs out.
 void check_is_for_one_host(const std::filesystem::path& folder);
+
+/// Whether a worker has written anything in its folder, be it readable or not.
+bool has_written_files(const std::filesystem::path& data_folder);
 
 /// For a store that has neither a ledger nor a manifest, and so looks new. Throws UsageError if the
 /// worker has blocks all the same. `store` is the store's folder, as the message should spell it.

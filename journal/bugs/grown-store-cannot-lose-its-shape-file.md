@@ -1,0 +1,14 @@
+# A store that had been given more workers did not open without its `shape.json`
+
+**How it showed.** A store on one host was made with 2 workers, and grown to 4. Its `shape.json` was damaged, and removed as the message said.
+Jobs of 2 and of 4 workers then ended with `no copy is within reach`, although every folder was sound.
+
+**Cause.** A worker's machine depends on the order in which the store grew. Without the file the launcher laid the workers out as for a new store,
+so it made empty folders and ignored the real ones.
+
+**Fix.** If the file is missing or damaged, the launcher makes it again from the names of the folders `machine-M/worker-W` that hold data.
+A worker whose folder is lost too goes to the machine that has the fewest. Such folders alone now show that `--dir` holds a store.
+
+**Test.** `a_store_that_has_grown_gets_its_shape_back_from_its_folders` in tests/cluster/test_live_folders.py.
+
+**Cost.** Removing `shape.json` no longer lets a job start with fewer workers than have data.

@@ -1,0 +1,13 @@
+# One flipped digit in one host's `ledger.json` or `shape.json` kept all three hosts from starting
+
+**How it showed.** After a reboot, one host had a flipped bit in a member's address, or in a machine's number. It waited for a host that did not
+exist, or asked for more machines. The two sound hosts waited for it, and gave up. No message named the file.
+
+**Cause.** Neither file had a checksum, so damage that left valid JSON was believed.
+
+**Fix.** Both files have a key `checksum`. A damaged file is named in a warning, and counts as missing. The host then asks the others for the ledger,
+and takes [its shape from its folders](grown-store-cannot-lose-its-shape-file.md). No operator is needed, unless that host had the ledger's only member.
+
+**Test.** `a_damaged_file_is_named_and_its_host_goes_on` in tests/cluster/test_hosts.py. It replaces a test that expected the host to refuse.
+
+**Cost.** Format: one more key, which older versions ignore. A file that an older version wrote has none, and is believed until it is next written.

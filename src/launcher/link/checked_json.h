@@ -1,0 +1,18 @@
+// The launcher's small JSON files, each with a checksum of its other keys.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+namespace epocharray {
+
+/// The file's text for a JSON object.
+std::string with_checksum(nlohmann::json object);
+
+/// The object, without its checksum. Older versions wrote none, and their files are believed.
+/// Nothing if there is no such file. Throws Malformed if it is damaged.
+std::optional<nlohmann::json> read_checked_json(const std::filesystem::path& file);
+
+}  // namespace epocharray

@@ -17,7 +17,9 @@ function(ea_fuzzer name)
   if(ARG_CORPUS)
     cmake_path(ABSOLUTE_PATH ARG_CORPUS)
   endif()
-  add_test(NAME ${name} COMMAND ${name} -seed=1 -max_total_time=10 ${found} ${ARG_CORPUS})
+  # Quietly, so that a failure is not buried under the lines of progress.
+  add_test(NAME ${name} COMMAND ${name} -seed=1 -max_total_time=10 -verbosity=0 -print_funcs=0
+                                ${found} ${ARG_CORPUS})
   set_tests_properties(${name} PROPERTIES LABELS fuzz)
 endfunction()
 

@@ -6,7 +6,9 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace epocharray::udp;
-  static Signer signer({.secret = "the job's secret"});
+  // Each input has its own secret. The fuzzer learns the bytes that are compared below, and would
+  // otherwise put in a datagram that was really signed, for an earlier input.
+  Signer signer({.secret = std::string(data, data + size) + "the job's secret"});
   FuzzedDataProvider input(data, size);
   const Datagram datagram{.call = input.ConsumeIntegral<uint64_t>(),
                           .head = input.ConsumeRandomLengthString(100),

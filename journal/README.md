@@ -82,6 +82,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [testing-the-array.md](testing-the-array.md), [running-the-tests.md](running-the-tests.md) | Tests on real processes, and keeping them quick |
 | [promise-check.md](promise-check.md), [outside-check.md](outside-check.md) | Holding records of real jobs against the promises; and the same from the documents alone |
 | [bugs/](bugs) | One file for each bug that was found by reading and by users' accidents: how it showed, its cause, its fix, its test and its cost |
+| [leads/](leads) | What was seen once, or only read, and turned out to be no bug |
 | [bugs-check.md](bugs-check.md), [bugs-cost.md](bugs-cost.md) | The check of the promises before and after those fixes, and what they cost together |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |

@@ -83,7 +83,7 @@ class TcpNetwork final : public Network {
       : address_(fmt::format("{}:{}", options.host, listener->local_port())),
         credentials_{.secret = options.secret, .tls = options.tls},
         client_(loop, credentials_, budget.outgoing, stripes_for(loop, options)),
-        server_(loop, listener, credentials_, budget.unproven, options.reply_hold) {
+        server_(loop, listener, options.host, credentials_, budget.unproven, options.reply_hold) {
     if (options.tls) return;  // Datagrams are signed, but not encrypted.
     try {
       const tcp::Endpoint local = tcp::listening_endpoint(options.host, listener->local_port());

@@ -31,7 +31,7 @@ void check(FuzzedDataProvider input) {
     EA_CHECK((result == HandshakeResult::accepted) == (received == sent));
     if (result == HandshakeResult::accepted) {
       if (std::exchange(is_bound, true)) continue;
-      for (Handshake* end : {&caller, &listener}) end->bind_to({}, {});
+      for (Handshake* end : {&caller, &listener}) end->bind_to({}, {}, "host");
       continue;
     }
     EA_CHECK(!hearer.explain(result).empty());

@@ -47,16 +47,17 @@ Task<ProvenSocket> Dialer::dial_once(const HostAndPort& peer, TrafficClass traff
   });
   const Addresses addresses = co_await resolve(peer.host);
   const auto socket = co_await connect_to_any(loop_, addresses, peer.port);
-  const ProvenSocket proven = co_await introduce(socket, traffic_class);
+  const ProvenSocket proven = co_await introduce(socket, peer.host, traffic_class);
   has_succeeded = true;
   co_return proven;
 }
 
-Task<ProvenSocket> Dialer::introduce(std::shared_ptr<Socket> socket, TrafficClass traffic_class) {
+Task<ProvenSocket> Dialer::introduce(std::shared_ptr<Socket> socket, std::string host,
+                                     TrafficClass traffic_class) {
   Handshake handshake(credentials_, traffic_class);
   Greeting greeting = handshake.say();
   co_await socket->write_all(greeting);
-  handshake.bind_to(socket->local_endpoint(), socket->remote_endpoint());
+  handshake.bind_to(socket->local_endpoint(), socket->remote_endpoint(), host);
   co_await socket->read_all(greeting);
   const HandshakeResult result = handshake.hear(greeting);
   if (result != HandshakeResult::accepted) throw DialError(handshake.explain(result));

@@ -32,7 +32,8 @@ class Dialer {
 
   Task<Addresses> resolve(std::string host);
   Task<ProvenSocket> dial_once(const HostAndPort& peer, TrafficClass traffic_class);
-  Task<ProvenSocket> introduce(std::shared_ptr<Socket> socket, TrafficClass traffic_class);
+  Task<ProvenSocket> introduce(std::shared_ptr<Socket> socket, std::string host,
+                               TrafficClass traffic_class);
 
   RealLoop& loop_;
   const Credentials& credentials_;

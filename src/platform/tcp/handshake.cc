@@ -73,10 +73,11 @@ HandshakeResult Handshake::hear(const Greeting& bytes) {
   return HandshakeResult::accepted;
 }
 
-void Handshake::bind_to(const Endpoint& caller, const Endpoint& listener) {
-  if (credentials_.tls) return;
+void Handshake::bind_to(const Endpoint& caller, const Endpoint& listener, std::string_view host) {
   const std::array endpoints{pack(caller), pack(listener)};
-  last_mac_ = sign(std::as_bytes(std::span(endpoints)));
+  const std::string address = fmt::format("{}:{}", host, listener.port());
+  last_mac_ = sign(credentials_.tls ? std::as_bytes(std::span(address))
+                                    : std::as_bytes(std::span(endpoints)));
   is_bound_ = true;
 }
 
@@ -96,8 +97,11 @@ std::string Handshake::explain(HandshakeResult result) const {
     case HandshakeResult::other_tls:
       return "only one of the two workers was started with --tls";
     case HandshakeResult::relayed:
-      return "its proof of the secret is not for this connection: another program has taken its "
-             "port, or a NAT changes addresses on the way; behind a NAT, use --tls";
+      return fmt::format(
+          "its proof of the secret is not for this connection: another program has taken its "
+          "port{}",
+          credentials_.tls ? ""
+                           : ", or a NAT changes addresses on the way; behind a NAT, use --tls");
     default:
       return "what listens there is not an epocharray worker";
   }

@@ -49,9 +49,10 @@ class Handshake {
   Greeting say();
   HandshakeResult hear(const Greeting& greeting);
   /// Both ends call this between the first greeting and the second, with the connection's endpoints
-  /// as they see them. With TLS it does nothing: whoever passes that on can neither read nor change
-  /// it, and so workers may be behind a NAT.
-  void bind_to(const Endpoint& caller, const Endpoint& listener);
+  /// as they see them, and the host in the listener's address. With TLS only that host and the
+  /// listener's port count, so workers may be behind a NAT: whoever stands between the right two
+  /// workers can neither read nor change what they say.
+  void bind_to(const Endpoint& caller, const Endpoint& listener, std::string_view host);
 
   /// What to say, in place of a greeting, to a caller that was not accepted.
   Greeting refusal(HandshakeResult result) const;

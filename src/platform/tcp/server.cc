@@ -13,10 +13,11 @@ constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
-Acceptor::Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
-                   Limits limits, OnPeer on_peer)
+Acceptor::Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, std::string host,
+                   const Credentials& credentials, Limits limits, OnPeer on_peer)
     : loop_(loop),
       listener_(std::move(listener)),
+      host_(std::move(host)),
       credentials_(credentials),
       limits_(limits),
       on_peer_(std::move(on_peer)),
@@ -55,7 +56,7 @@ Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
 
 Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
   const UnprovenSockets::Entry entry(challenged_, socket);
-  handshake.bind_to(socket.remote_endpoint(), socket.local_endpoint());
+  handshake.bind_to(socket.remote_endpoint(), socket.local_endpoint(), host_);
   Greeting greeting = handshake.say();
   co_await socket.write_all(greeting);
   co_await socket.read_all(greeting);
@@ -67,12 +68,13 @@ Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
   co_return true;
 }
 
-Server::Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
-               Acceptor::Limits limits, std::optional<Duration> reply_hold)
+Server::Server(RealLoop& loop, std::shared_ptr<Socket> listener, std::string host,
+               const Credentials& credentials, Acceptor::Limits limits,
+               std::optional<Duration> reply_hold)
     : loop_(loop),
       service_{.on_closed = [this](Incoming& connection) { connections_.erase(&connection); },
                .reply_hold = reply_hold},
-      acceptor_(loop, std::move(listener), credentials, limits,
+      acceptor_(loop, std::move(listener), std::move(host), credentials, limits,
                 std::bind_front(&Server::add, this)) {}
 
 void Server::add(ProvenSocket proven, TrafficClass traffic_class) {

@@ -27,9 +27,10 @@ class Acceptor {
   };
   using OnPeer = std::function<void(ProvenSocket, TrafficClass)>;
 
-  /// The credentials must outlive it. `on_peer` must not destroy it.
-  Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
-           Limits limits, OnPeer on_peer);
+  /// Peers know this worker by `host`. The credentials must outlive it. `on_peer` must not destroy
+  /// it.
+  Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, std::string host,
+           const Credentials& credentials, Limits limits, OnPeer on_peer);
 
  private:
   Task<> admit(std::shared_ptr<Socket> socket);
@@ -38,6 +39,7 @@ class Acceptor {
 
   RealLoop& loop_;
   const std::shared_ptr<Socket> listener_;
+  const std::string host_;
   const Credentials& credentials_;
   const Limits limits_;
   const OnPeer on_peer_;
@@ -51,8 +53,9 @@ class Acceptor {
 /// those of Network.
 class Server {
  public:
-  Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
-         Acceptor::Limits limits, std::optional<Duration> reply_hold);
+  Server(RealLoop& loop, std::shared_ptr<Socket> listener, std::string host,
+         const Credentials& credentials, Acceptor::Limits limits,
+         std::optional<Duration> reply_hold);
   ~Server() { reset(); }
 
   void serve(Network::Handler handler);

@@ -60,7 +60,7 @@ class RawSocket {
     return handshake.hear(receive_greeting()) == tcp::HandshakeResult::accepted;
   }
   void bind(tcp::Handshake& caller) {
-    caller.bind_to(socket_.local_endpoint(), socket_.remote_endpoint());
+    caller.bind_to(socket_.local_endpoint(), socket_.remote_endpoint(), "127.0.0.1");
   }
 
   tcp::FrameSigners signers;  ///< After `authenticate`.

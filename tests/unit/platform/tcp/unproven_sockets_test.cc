@@ -277,6 +277,19 @@ TEST_P(WiretapTest, TheSecretIsNeverOnTheWireAndWithTlsNothingIs) {
   EXPECT_EQ(server.loop.enter([&] { return server.served; }), 1);
 }
 
+TEST_P(WiretapTest, AHandshakeIsNotPassedOnToAnotherWorker) {
+  auto listener = RawSocket::listen();
+  const auto& call = client.start(RawSocket::address_of(listener), TrafficClass::control, "hello");
+  {
+    RawSocket caller(listener);
+    RawSocket callee(server.port());
+    callee.send(caller.receive_greeting());
+    caller.send(callee.receive_greeting());
+    ASSERT_TRUE(caller.is_hung_up_on());
+  }
+  EXPECT_THAT(client.result_of(call).error, HasSubstr("not for this connection"));
+}
+
 TEST_P(WiretapTest, ADamagedRequestIsNeverServed) {
   tap("my data", true);
   tap("my data", true, true);

@@ -1,0 +1,13 @@
+# With `--tls`, a stranger could pass a handshake on to another worker
+
+**How it showed.** By reading the fix of the relayed handshake, and then in a test. A user who held a dead worker's port passed a
+caller's greetings to a live worker, and both ends accepted them. The stranger could read and change nothing, and the live worker
+refused requests that were meant for another. But the caller blamed the wrong thing.
+
+**Cause.** With TLS the proof named no endpoint at all, so that workers could be behind a NAT.
+
+**Fix.** With TLS it names the listener's address, as the ledger lists it. A NAT does not change that.
+
+**Test.** `WiretapTest.AHandshakeIsNotPassedOnToAnotherWorker` in `tcp_test`.
+
+**Cost.** One more HMAC at each end of a new connection. It is part of protocol version 8.

@@ -108,6 +108,20 @@ void arm(const Pipe& lifeline, pid_t group) {
            fcntl(end, F_SETFL, O_ASYNC) == 0);
 }
 
+/// Whether `leader`, which has ended, has left a live process in its group.
+bool has_survivor_in_group(pid_t leader) {
+  std::error_code error, gone;
+  for (std::filesystem::directory_iterator each("/proc", error), end; !error && each != end;
+       each.increment(error)) {
+    const auto pid = pid_t(strtol(each->path().filename().c_str(), nullptr, 10));
+    // A zombie has no `exe`.
+    if (pid > 0 && pid != leader && getpgid(pid) == leader && exists(each->path() / "exe", gone)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 double seconds(const timeval& time) { return double(time.tv_sec) + double(time.tv_usec) / 1e6; }
 
 }  // namespace
@@ -127,6 +141,8 @@ class Process::LineReader {
     if (!partial_.empty()) on_line_(std::exchange(partial_, {}));
   }
 
+  bool has_read_nothing() const { return has_read_nothing_; }
+
   bool has_writer() {
     pollfd closed{.fd = stream_.native_handle()};
     return poll(&closed, 1, 0) == 0;
@@ -143,6 +159,7 @@ class Process::LineReader {
     std::array<char, kPipeBytes> bytes;
     const ssize_t count = read(stream_.native_handle(), bytes.data(), bytes.size());
     if (count <= 0) return count < 0 && (errno == EAGAIN || errno == EINTR);
+    has_read_nothing_ = false;
     partial_.append(bytes.data(), count);
     size_t start = 0;
     for (size_t end; (end = partial_.find('\n', start)) != std::string::npos; start = end + 1) {
@@ -156,6 +173,7 @@ class Process::LineReader {
   Stream stream_;
   OnLine on_line_;
   std::string partial_;
+  bool has_read_nothing_ = true;
   Scope scope_;
 };
 
@@ -190,7 +208,10 @@ Task<Exit> Process::wait() {
     co_await ready(loop_, ended, Stream::wait_read);
   }
   while (!has_ended()) co_await sleep(loop_, 100ms);  // Kernels before 5.3 have no pidfd.
-  const bool left_children = !readers_.empty() && readers_.back()->has_writer();
+  // Python's subprocess passes on only the standard outputs, and perhaps not even those.
+  const bool is_silent = !readers_.empty() && readers_.back()->has_read_nothing();
+  const bool left_children = std::ranges::any_of(readers_, &LineReader::has_writer) ||
+                             (is_silent && has_survivor_in_group(pid_));
   Exit exit = reap();
   exit.left_children = left_children;
   for (const auto& reader : readers_) reader->finish();

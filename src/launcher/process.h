@@ -15,7 +15,8 @@ namespace epocharray {
 struct Exit {
   int code = 0;
   int signal = 0;  ///< Not 0 if that is what ended it.
-  /// Whether a process that it had started was still running, with its last output open.
+  /// Whether a process that it had started was still running, with one of its outputs open. If it
+  /// wrote nothing to its last output, any process of its group counts.
   bool left_children = false;
   /// As the kernel counted them.
   uint64_t peak_rss_bytes = 0;

@@ -140,6 +140,16 @@ def test_a_script_that_does_not_wait_for_its_program_fails_the_job(run):
     assert job.wait(60) == 1 and "in the background" in job.cause
 
 
+@pytest.mark.parametrize("how", ["stdout=DEVNULL, stderr=DEVNULL", "start_new_session=True"])
+def test_so_does_a_python_script_that_does_not_wait(start, how):
+    # The child waits for the launcher, since one in another session is not killed.
+    job = start("run", "--workers", 1, "--", sys.executable, "-c", f"""
+import os
+from subprocess import DEVNULL, Popen
+Popen(["tail", f"--pid={{os.getppid()}}", "-f", "/dev/null"], {how})""")
+    assert job.wait(60) == 1 and "in the background" in job.cause
+
+
 @pytest.mark.parametrize("source, code", [
     ("job.fail('bad rows')", 1),
     ("job.leave(); job.fail('bad rows')", 1),

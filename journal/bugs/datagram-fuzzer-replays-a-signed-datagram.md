@@ -1,8 +1,8 @@
 # The fuzzer of datagrams failed now and then, on a datagram that was really signed
 
-**How it showed.** `datagram_fuzzer` failed in one run of CI. The report was cut before the reason, and several hundred more runs
-passed. But their dictionaries held whole signed datagrams, and seven inputs that were made of those by hand all failed its first
-check. No other way to fail it was found.
+**How it showed.** `datagram_fuzzer` failed in one run of CI, whose report was cut before the reason. Some 250 more runs of that
+length passed. One of two long runs then failed the first check, with an input that held a whole datagram under a good signature.
+Seven inputs that were made by hand from the fuzzer's dictionaries did the same.
 
 **Cause.** The test was wrong. libFuzzer learns the bytes that a program compares, and the test compares what was sent with what
 arrives. All inputs had one secret. So the fuzzer could put one input's datagram in the place of another's, and the signature was
@@ -11,6 +11,6 @@ rightly accepted. Replays are refused a layer higher, by cookies and the numbers
 **Fix.** The secret now includes the input, so no input can hold a signature that is good for itself. The checks, the seed and the
 time are unchanged. The fuzzers also print no progress, which had pushed the reason out of the report.
 
-**Test.** The fuzzer itself. The seven inputs now pass.
+**Test.** The fuzzer itself. Those eight inputs now pass.
 
 **Cost.** None.

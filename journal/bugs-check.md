@@ -37,7 +37,7 @@ The first three did not show again. **The fourth was still open at f2fc950:** th
 ## At 597d04c
 
 A second independent check made the two runs at 597d04c, side by side, at loads of 17 to 81. The judge caught all 21 falsified records.
-The one breach was of the bug that is still open, [host-that-was-cut-off-long-never-rejoins](../tests/known_bugs/host-that-was-cut-off-long-never-rejoins).
+The one breach was of the bug that is still open, [host-that-was-cut-off-long-never-rejoins](bugs/host-that-was-cut-off-long-never-rejoins.md).
 In the job of seed 9324, one of five hosts was cut off for 21 s, with an `--unavailable-timeout` of 12 s. Its launcher exited with 1, and advised rebuilding a sound ledger.
 The other four went on, and the host rejoined once its command was run again. No record showed a lost commit or a wrong read.
 
@@ -71,4 +71,4 @@ Scatters whose *indices* lie in a checkout, Python, the science commands, file f
 
 The saved check ran once more, with seed 9900, beside the other tests: 26 jobs, 167 faults, 2,617 commits and 544,010 reads. No commit was lost, and no read was wrong.
 One job, `twelve` with seed 9907, made no commit for 100 s. One host had been cut off from etcd's ports for three commits when a second was cut off from everything.
-That is a new open bug, [host-cut-from-the-ledger-still-holds-copies](../tests/known_bugs/host-cut-from-the-ledger-still-holds-copies). The simulator passed 12,000 fresh seeds, from 7,000,001 on.
+That is a new open bug, [host-cut-from-the-ledger-still-holds-copies](bugs/host-cut-from-the-ledger-still-holds-copies.md). The simulator passed 12,000 fresh seeds, from 7,000,001 on.

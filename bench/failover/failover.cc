@@ -117,6 +117,7 @@ ordered_json failover(JobOptions options) {
       std::filesystem::temp_directory_path() / fmt::format("epocharray-timeline-{}", getpid());
   const Finally remove_timeline([&] { std::filesystem::remove(timeline); });
   options.program.push_back(timeline);
+  options.prints_result = false;
 
   const ordered_json clean = result_of(LocalCluster(options));
   std::filesystem::remove(timeline);

@@ -21,4 +21,4 @@ printed twice. On several hosts, only the launcher of rank 0 knows of a loss aft
 **Independent check.** On several hosts, all launchers exited with 0 if rank 0 was killed between the job's end in the ledger and its own report of
 that. Workers now say at the last barrier whether rank 0 is on their host, and that launcher succeeds only if a rank 0 ends well there
 (`test_a_host_whose_rank_0_is_killed_before_it_tells_of_leaving_fails`). It may thus fail needlessly, if another host gave the answer before any of its
-own workers was back. A host that dies whole after the barrier has no exit code: see `tests/known_bugs/answer-lost-with-rank-0s-host`.
+own workers was back. A host that dies whole after the barrier has no exit code: see [answer-lost-with-rank-0s-host](answer-lost-with-rank-0s-host.md).

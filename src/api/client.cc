@@ -18,6 +18,11 @@ bool job_succeeded(Runtime& runtime) {
   return runtime.enter([](Worker& worker) { return worker.job_succeeded(); });
 }
 
+void report_end_of(Runtime& runtime) {
+  const Worker::Ending ending = runtime.enter([](Worker& worker) { return worker.ending(); });
+  report_job_end(raw(ending.generation), ending.rank_zero_machine);
+}
+
 Worker::RankInfo wait_until_running(Runtime& runtime) {
   return runtime.wait([](Worker& worker) { return worker.recover(); });
 }
@@ -28,6 +33,7 @@ Worker::RankInfo recover_or_retire(Runtime& runtime) try {
   return wait_until_running(runtime);
 } catch (const Fenced&) {
   if (!job_succeeded(runtime)) throw;
+  report_end_of(runtime);
   retire();
 }
 
@@ -350,7 +356,7 @@ void Client::leave() {
     // Programs give their answers on rank 0. This one has passed those lines with another rank.
     if (rank_info_.rank == 0 && told_rank_ != 0 && !has_reported_result())
       exit_to_run_as_rank_zero();
-    report_leaving(rank_info_.machine);
+    report_leaving();
     try {
       runtime_.wait([](Worker& worker) { return worker.leave(); });
       break;
@@ -360,6 +366,7 @@ void Client::leave() {
   }
   runtime_.record([](Recorder& recorder) { recorder.left(); });
   runtime_.send_update();
+  report_end_of(runtime_);
   report_left(rank_info_.rank);
 }
 

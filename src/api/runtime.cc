@@ -90,6 +90,10 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
   const Worker::Hooks hooks{
       .allow_hits_until = [this](Time until) { gate_.open_until(until, loop_); },
       .disk_failed = [](const DiskFailure& failure) { exit_for_broken_disk(failure.what()); },
+      .defer_to_launcher =
+          [&given](const std::string& trouble) {
+            return !given.etcd_endpoints.empty() && report_no_ledger(trouble);
+          },
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {

@@ -1,5 +1,7 @@
 #include "commit/commit_point.h"
 
+#include <fmt/format.h>
+
 #include "cluster/membership/lease.h"
 #include "ledger/record/transitions.h"
 
@@ -66,6 +68,13 @@ Task<> CommitPoint::wait_for_stale_leases() {
   const Time safe = view_change_started_by_ +
                     std::chrono::duration_cast<Duration>(old_lease * (1 + 2 * kClockDrift));
   if (old_lease > Duration::zero()) context_.counters.add(Counter::old_lease_waits);
+  if (const Duration left = safe - context_.loop.now(); left > 2 * kQuietWait) {
+    context_.log(
+        LogLevel::info,
+        fmt::format(
+            "the commit waits {:.0f} s, until the leases of workers that are gone have run out",
+            std::chrono::duration<double>(left).count()));
+  }
   while (context_.loop.now() < safe) co_await sleep(context_.loop, safe - context_.loop.now());
 }
 

@@ -17,14 +17,22 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Parts of the workers' messages about a ledger that is out of reach, empty or older than a disk.
-constexpr std::array kLedgerTroubles = {"can't reach the ledger", "the ledger is empty",
-                                        "than the ledger"};
+/// Parts of the workers' messages about a ledger that is empty or older than a disk.
+constexpr std::array kLedgerTroubles = {"the ledger is empty", "than the ledger"};
 
-/// The same for a job that has waited in vain for machines, and for one that has run out of disk.
-constexpr std::array kMachineTroubles = {"no copy is within reach", "but only machine",
-                                         "can neither work with"};
-constexpr std::array kDiskTroubles = {"out of disk"};
+/// The same for a job that can be resumed, each with what has to come first.
+constexpr const char* kMachinesAreBack = "Once the missing machines are back with their disks";
+constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
+    {"no copy is within reach", kMachinesAreBack},
+    {"but only machine", kMachinesAreBack},
+    {"can neither work with", kMachinesAreBack},
+    {"has the store's last commit", kMachinesAreBack},
+    {"out of disk", "Once there is room"},
+    {"nothing is committed", "Once three hosts are up that can reach each other's ports"},
+    {"has had no lease", "Once the ledger is faster, or with a higher --failure-timeout"},
+    {kLedgerOutOfReach,
+     "The other hosts' logs say whether the job has finished there. If it has not, then once the "
+     "ledger's hosts are up and in reach"}};
 /// And for hosts that have come back to a job that is gone.
 constexpr const char* kUnfinishedRun = "has an unfinished run of this command";
 
@@ -151,7 +159,9 @@ std::string with_advice(std::string cause, const JobOptions& options,
                         const std::vector<Settings>& workers) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
   if (options.folder.empty()) return cause;
-  if (std::ranges::any_of(kLedgerTroubles, is_named)) {
+  // A ledger of several hosts may be sound, though it is out of reach from here.
+  if (std::ranges::any_of(kLedgerTroubles, is_named) ||
+      (is_named(kLedgerOutOfReach) && !options.is_on_several_hosts)) {
     return fmt::format("{}. {}", cause, rebuild_advice(options, workers));
   }
   if (is_named(kUnfinishedRun)) {
@@ -161,14 +171,19 @@ std::string with_advice(std::string cause, const JobOptions& options,
         "host run this: {}",
         cause, own_command_with(Start::resume, "", options));
   }
-  const bool lacks_machines = std::ranges::any_of(kMachineTroubles, is_named);
-  if (!lacks_machines && std::ranges::none_of(kDiskTroubles, is_named)) return cause;
-  return fmt::format(
-      "{}. Once {}, {}run {}", cause,
-      lacks_machines ? "the missing machines are back with their disks" : "there is room",
-      options.is_on_several_hosts ? "on each host " : "",
-      own_run_command().empty() ? "the same command again, with --resume if it has that option"
-                                : "this: " + own_command_with(resuming(options), "", options));
+  const auto* trouble = std::ranges::find_if(
+      kPassingTroubles, [&](const auto& each) { return is_named(each.first); });
+  if (trouble == std::end(kPassingTroubles)) return cause;
+  const std::string advice = fmt::format("{}. {}, {}run", cause, trouble->second,
+                                         options.is_on_several_hosts ? "on each host " : "");
+  if (is_named(kSilentMembers)) {
+    return fmt::format("{} the same command with --resume. {}", advice,
+                       rebuild_advice(options, workers));
+  }
+  if (own_run_command().empty()) {
+    return advice + " the same command again, with --resume if it has that option";
+  }
+  return advice + " this: " + own_command_with(resuming(options), "", options);
 }
 
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {

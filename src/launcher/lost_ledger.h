@@ -9,6 +9,10 @@
 
 namespace epocharray {
 
+/// Parts of messages, by which `with_advice` knows them. The second comes before a list of hosts.
+constexpr const char* kLedgerOutOfReach = "can't reach the ledger";
+constexpr const char* kSilentMembers = "Too many of its members are silent, on";
+
 /// Tells the operator to run this launcher's own command line with --rebuild-ledger, and with
 /// --resume if the workers' disks hold an unfinished run of that command. It reads those disks, and
 /// blocks.

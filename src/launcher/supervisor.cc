@@ -69,7 +69,8 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
   }
 }
 
-Task<Outcome> Supervisor::run() {
+Task<Outcome> Supervisor::run(RestOfJob* rest) {
+  rest_ = rest;
   timers_.spawn(keep_checking_folder());
   TaskGroup running(loop_);
   for (Worker& worker : workers_) {
@@ -77,8 +78,12 @@ Task<Outcome> Supervisor::run() {
     co_await sleep(loop_, 0s);  // Starting a thousand takes seconds: keep listening meanwhile.
   }
   co_await running.wait();
+  while (awaits_rank_zero_ && relies_on_other_host() && !failure_) {
+    co_await verdict_is_nearer_.wait();
+  }
   timers_.clear();
 
+  if (!result_.empty() && options_.prints_result) pass_on(STDOUT_FILENO, "", result_);
   Outcome outcome{.result = result_, .workers = status()};
   if (const std::optional<Failure> failure = verdict()) {
     outcome.exit_code = failure->exit_code;
@@ -104,9 +109,8 @@ std::optional<Supervisor::Failure> Supervisor::verdict() const {
     return first_loss_.value_or(Failure{.exit_code = 1, .cause = "every worker was lost"});
 
   // Programs give their answers on rank 0, unless they hand the launcher a result.
-  const bool owes_rank_zero = any_joined_ && (!others_finish || hosts_rank_zero_);
-  const bool lacks_rank_zero = rank_zero_loss_ || (owes_rank_zero && !rank_zero_succeeded_);
-  if (lacks_rank_zero && result_.empty()) {
+  const bool has_rank_zero = rank_zero_succeeded_ || (relies_on_other_host() && !rank_zero_loss_);
+  if (any_joined_ && !has_rank_zero && result_.empty()) {
     Failure failure =
         rank_zero_loss_.value_or(Failure{.exit_code = 1, .cause = "a worker was lost"});
     failure.cause +=
@@ -199,9 +203,15 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       monitor_.hear(worker.index, report->text);
       break;
     case Report::Kind::leaving:
-      if (job_left_) break;
-      last_seen_running_ = loop_.now();
-      hosts_rank_zero_ = report->text == "0";
+      if (!job_left_) last_seen_running_ = loop_.now();
+      break;
+    case Report::Kind::job_end:
+      if (rest_ != nullptr && !job_end_) note_job_end(report->text);
+      break;
+    case Report::Kind::no_ledger:
+      if (rest_ != nullptr && !std::exchange(is_considering_, true)) {
+        timers_.spawn(consider_giving_up(std::move(report->text)));
+      }
       break;
     case Report::Kind::left:
       heard.left = true;
@@ -225,6 +235,49 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
 
 void Supervisor::note_job_left() {
   if (!std::exchange(job_left_, true)) timers_.spawn(stop_stragglers());
+}
+
+void Supervisor::note_job_end(const std::string& report) {
+  job_end_ = {strtoull(report.c_str(), nullptr, 10), report.substr(report.find(' ') + 1)};
+  // The ledger may be gone by the time that this host's own workers have ended.
+  if (relies_on_other_host()) timers_.spawn(hear_from_rank_zero());
+}
+
+std::optional<JobEnd> Supervisor::own_end() const {
+  const bool is_own = job_end_ && job_end_->rank_zero_host == workers_.front().settings.machine;
+  return is_own ? job_end_ : std::nullopt;
+}
+
+bool Supervisor::relies_on_other_host() const {
+  return job_end_ && !own_end() && !rank_zero_succeeded_ && result_.empty();
+}
+
+Task<> Supervisor::hear_from_rank_zero() {
+  awaits_rank_zero_ = true;
+  const std::optional<std::string> cause = co_await rest_->await_rank_zero(*job_end_);
+  if (cause) rank_zero_loss_ = {loop_.now(), 1, *cause};
+  awaits_rank_zero_ = false;
+  verdict_is_nearer_.notify_all();
+}
+
+Task<> Supervisor::consider_giving_up(std::string trouble) {
+  const std::optional<std::string> cause = co_await rest_->why_give_up(std::move(trouble));
+  if (cause && !job_left_) fail({loop_.now(), 1, *cause});
+  is_considering_ = false;
+}
+
+bool Supervisor::lacks_ledger() const {
+  return std::ranges::any_of(monitor_.status().workers, [](const monitoring::WorkerState& worker) {
+    return worker.stage <= monitoring::Stage::recovering &&
+           worker.trouble.starts_with(fmt::format("worker {} {}", worker.name, kLedgerOutOfReach));
+  });
+}
+
+bool Supervisor::is_at_work() const {
+  const auto has_joined = [](const Worker& worker) {
+    return worker.pid != 0 && worker.heard.program != 0;
+  };
+  return !job_is_over() && std::ranges::any_of(workers_, has_joined) && !lacks_ledger();
 }
 
 Exit Supervisor::exit_of_program(const Heard& heard, Exit exit) {
@@ -319,6 +372,7 @@ Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exi
 
 void Supervisor::fail(Failure failure) {
   if (!failure_) timers_.spawn(stop_all_after(kTimeToNotice));
+  verdict_is_nearer_.notify_all();
   // The job's cause should be that of the first worker to fail, which need not be the first to
   // exit. So failures are ordered by the time of their reports, with kUnreadException last.
   const auto precedence = [](const Failure& of) {
@@ -349,6 +403,7 @@ void Supervisor::stop(int signal) {
   const Outcome stopped = stopped_by(signal, options_);
   if (!failure_) failure_ = {loop_.now(), stopped.exit_code, stopped.cause};
   timers_.spawn(stop_all_after(0s));
+  verdict_is_nearer_.notify_all();
 }
 
 void Supervisor::abandon(const std::string& machine) {
@@ -395,7 +450,6 @@ Outcome stopped_by(int signal, const JobOptions& options) {
 
 int conclude(const Outcome& outcome) {
   if (outcome.exit_code != 0) monitoring::print_line(STDERR_FILENO, "epocharray: " + outcome.cause);
-  if (!outcome.result.empty()) pass_on(STDOUT_FILENO, "", outcome.result);
   return outcome.exit_code;
 }
 

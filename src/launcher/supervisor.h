@@ -16,6 +16,12 @@ struct WorkerStatus {
   std::vector<Exit> exits;
 };
 
+/// The generation that has passed the job's last barrier.
+struct JobEnd {
+  uint64_t generation = 0;
+  std::string rank_zero_host;
+};
+
 struct Outcome {
   /// 0 only if the job succeeded. Otherwise the first failed worker's code, or 128 plus a signal.
   int exit_code = 0;
@@ -40,6 +46,16 @@ class Supervisor {
   /// Called before each start of a process, for settings that change while a job runs.
   using Refresh = std::function<void(Settings&)>;
 
+  /// For a job on several hosts. Each call returns a cause of failure, or nothing.
+  class RestOfJob {
+   public:
+    virtual ~RestOfJob() = default;
+    /// Waits until the program has ended on the host of rank 0.
+    virtual Task<std::optional<std::string>> await_rank_zero(JobEnd end) = 0;
+    /// Called again and again while a worker has been without the ledger for too long.
+    virtual Task<std::optional<std::string>> why_give_up(std::string trouble) = 0;
+  };
+
   /// `folder` is this host's. Throws UsageError if the host can't support so many workers.
   Supervisor(RealLoop& loop, const JobOptions& options, const std::filesystem::path& folder,
              std::vector<Settings> workers, Refresh refresh = nullptr);
@@ -48,8 +64,9 @@ class Supervisor {
   /// throws fails the job.
   void watch_folder(std::function<void()> check) { check_folder_ = std::move(check); }
 
-  /// Returns when no worker is left. Await it once.
-  Task<Outcome> run();
+  /// Returns when no worker is left and the verdict is known, and has printed the result by then.
+  /// Await it once.
+  Task<Outcome> run(RestOfJob* rest = nullptr);
 
   /// Ends the job because the launcher got this signal. A second call ends it at once.
   void stop(int signal);
@@ -59,6 +76,10 @@ class Supervisor {
   const monitoring::Monitor& monitor() const { return monitor_; }
   /// Whether the whole job is known to have ended, on other hosts too, in success or failure.
   bool job_is_over() const { return job_left_ || failure_; }
+  /// Whether the job is under way here, and no worker here finds the ledger out of reach.
+  bool is_at_work() const;
+  /// Nothing unless the job has passed its last barrier with rank 0 on this host.
+  std::optional<JobEnd> own_end() const;
   /// When the last worker of this host reached the last barrier. No host can have finished the job
   /// much earlier.
   std::optional<Time> last_seen_running() const { return last_seen_running_; }
@@ -104,6 +125,12 @@ class Supervisor {
   bool handle_exit(Worker& worker, const Exit& exit);
   bool may_restart(Worker& worker, const Exit& exit);
   void note_job_left();
+  void note_job_end(const std::string& report);
+  Task<> hear_from_rank_zero();
+  /// Whether only another host can tell if the program's end has run on rank 0.
+  bool relies_on_other_host() const;
+  Task<> consider_giving_up(std::string trouble);
+  bool lacks_ledger() const;
   /// How the program ended, given how the worker's process did, which may be a script around it.
   static Exit exit_of_program(const Heard& heard, Exit exit);
   /// Why the job has failed, or nothing if it has succeeded. For when no worker is left.
@@ -125,14 +152,18 @@ class Supervisor {
   bool job_left_ = false;
   std::optional<Time> last_seen_running_;
   bool any_succeeded_ = false;
-  /// Whether rank 0 was on this host when its workers last entered the last barrier.
-  bool hosts_rank_zero_ = false;
+  RestOfJob* rest_ = nullptr;
+  bool is_considering_ = false;
+  std::optional<JobEnd> job_end_;
+  /// Whether rank 0's host has yet to tell how the program has ended there.
+  bool awaits_rank_zero_ = false;
+  Signal verdict_is_nearer_{loop_};
   bool rank_zero_succeeded_ = false;
   bool signalled_ = false;
   std::optional<Failure> failure_;
   /// The first worker that was lost. It becomes the job's cause of failure if no worker finishes.
   std::optional<Failure> first_loss_;
-  /// Rank 0, if it was lost after the last barrier.
+  /// Rank 0, if it was lost after the last barrier, on whatever host.
   std::optional<Failure> rank_zero_loss_;
   std::string result_;
   Scope timers_;
@@ -140,7 +171,7 @@ class Supervisor {
 
 Outcome stopped_by(int signal, const JobOptions& options);
 
-/// Prints the cause and the result, if any, and returns the exit code.
+/// Prints the cause, if any, and returns the exit code.
 int conclude(const Outcome& outcome);
 
 }  // namespace epocharray

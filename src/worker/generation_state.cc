@@ -251,7 +251,10 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
     job_ended_ = true;
     co_return observer_.changed();
   }
+  TaskGroup checking(context_.loop);
+  checking.spawn(lease_.check_reach_of_ledger());
   const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
+  co_await checking.wait();
   end_step(Counter::sync_prepare_us);
   co_await steps_.commit(map_digest);
   end_step(Counter::sync_commit_us);

@@ -10,6 +10,7 @@ namespace {
 
 /// A disk gets longer than a peer does, since nothing else can do its work.
 constexpr int kTimeoutsForDisk = 6;
+constexpr Duration kQuietWait = std::chrono::seconds(5);
 
 /// How often the store checks its files between syncs; zero means never. A lone worker has no other
 /// copy to go on with, so it gains nothing by finding damage before its sync.
@@ -44,7 +45,7 @@ Worker::~Worker() {
 Task<> Worker::live() {
   const Finally fall_silent([this] { end_generation(); });
   co_await open();
-  while (!admission_.job_is_over() && !job_succeeded_ && !abort_state_.is_stopped()) {
+  while (!admission_.job_is_over() && !job_succeeded() && !abort_state_.is_stopped()) {
     const bool admitted = co_await admission_.join();
     if (admitted) co_await serve_generation();
   }
@@ -121,7 +122,8 @@ Task<> Worker::serve_generation() {
   if (abort_state_.is_stopped()) co_return;
   if (generation_state_->job_ended()) {
     co_await flush_replies();
-    job_succeeded_ = true;
+    const Roster& roster = generation_state_->roster();
+    ending_ = {served_, roster.machine_name(roster.members().front().id)};
     const wire::Run& saved = metadata().run();
     ends_saved_run_ = context_.settings.start != Start::visit && saved.id() == run.id() &&
                       is_same(saved.command(), run.command());
@@ -246,12 +248,14 @@ void Worker::throw_end_of_job() {
   const wire::LedgerRecord& record = ledger_.record();
   const bool has_ended = admission_.own_job_has_ended();
   if (const std::optional<Cause> failure = last_cause(record);
-      has_ended && failure && !job_succeeded_) {
+      has_ended && failure && !job_succeeded()) {
     throw_error(failure->worth_retrying() ? ErrorKind::job_failed : failure->kind,
                 failure->message);
   }
-  job_succeeded_ = job_succeeded_ || has_ended;
-  throw Fenced(job_succeeded_ ? "the job is over" : "the job is over, and another has begun");
+  if (has_ended && !ending_) {
+    ending_ = {Generation{record.generation() - 1}, record.last_rank_zero_machine()};
+  }
+  throw Fenced(job_succeeded() ? "the job is over" : "the job is over, and another has begun");
 }
 
 void Worker::stop_for(const std::exception_ptr& error) {
@@ -373,16 +377,27 @@ Task<Worker::RankInfo> Worker::recover() {
   const Settings& settings = context_.settings;
   Time stuck_since{};
   std::optional<Time> last_stuck;
+  bool has_explained = false;
+  bool has_deferred = false;
   for (;;) {
     abort_state_.throw_unless_recoverable();
     if (has_confirmed_epoch() && operations_ == 0) break;
     if (const std::optional<Cause> cause = obstacle()) {
       const Time now = context_.loop.now();
-      // A new list that is stuck like the last one does not restart the wait.
-      if (!last_stuck || now - *last_stuck > 2 * settings.failure_timeout) stuck_since = now;
+      const bool lacks_ledger = cause->kind == ErrorKind::fenced;
+      // A new list that is stuck like the last one does not restart the wait. But after a long cut
+      // the other hosts need time to come back too.
+      const bool is_cut_over = std::exchange(has_deferred, false) && !lacks_ledger;
+      if (!last_stuck || now - *last_stuck > 2 * settings.failure_timeout || is_cut_over) {
+        stuck_since = now;
+      }
       last_stuck = now;
       if (now - stuck_since >= settings.unavailable_timeout) {
-        throw_error(cause->kind, cause->message);
+        has_deferred = lacks_ledger && hooks_.defer_to_launcher(cause->message);
+        if (!has_deferred) throw_error(cause->kind, cause->message);
+      }
+      if (lacks_ledger && now - stuck_since >= kQuietWait && !std::exchange(has_explained, true)) {
+        context_.log(LogLevel::warning, cause->message + ". Waiting for it");
       }
     }
     co_await changed_.wait_for(Duration(settings.failure_timeout) / 10);
@@ -476,7 +491,7 @@ Task<> Worker::leave() {
     begin_sync(std::move(farewell), Reads::stop);
     co_await wait_for_abort_cause();
   } catch (const Fenced&) {
-    if (!job_succeeded_) throw;
+    if (!job_succeeded()) throw;
   }
 }
 

@@ -123,6 +123,9 @@ class Worker {
     std::function<void(Time)> allow_hits_until;
     /// The process should exit now. If it doesn't, the worker stays silent.
     std::function<void(const DiskFailure&)> disk_failed;
+    /// The ledger has been out of reach for too long, but perhaps only from this host. Returns true
+    /// if the worker should keep trying, since somebody who can ask other hosts will stop it.
+    std::function<bool(const std::string&)> defer_to_launcher = [](auto&) { return false; };
     std::shared_ptr<SyncObserver> sync_observer = std::make_shared<SyncObserver>();
   };
 
@@ -135,6 +138,12 @@ class Worker {
     uint64_t run = 0;
     int machine = 0;
     std::vector<int> machine_starts;  ///< As in Roster.
+  };
+
+  /// The generation that has passed the job's last barrier.
+  struct Ending {
+    Generation generation{};
+    std::string rank_zero_machine;
   };
 
   Worker(Context& context, Seams seams, Hooks hooks);
@@ -183,7 +192,8 @@ class Worker {
   /// Whether the program has yet to recover from an abort that is not worth a retry.
   bool has_failure() const { return abort_state_.has_failure(); }
   /// Whether the job has passed its last barrier, with or without this worker.
-  bool job_succeeded() const { return job_succeeded_; }
+  bool job_succeeded() const { return ending_.has_value(); }
+  const Ending& ending() const { return ending_.value(); }
 
   /// What keeps the job from running, if that is more than a recovery under way.
   std::optional<Cause> obstacle() const;
@@ -242,7 +252,7 @@ class Worker {
   int operations_ = 0;
   int reads_through_syncs_ = 0;  // Those among the operations.
   AbortState abort_state_;
-  bool job_succeeded_ = false;
+  std::optional<Ending> ending_;
   bool ends_saved_run_ = false;  // The job has run the last commit's program to its end.
   bool has_run_ = false;
   Scope scope_;

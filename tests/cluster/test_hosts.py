@@ -110,10 +110,11 @@ def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, 
     hosts = make_hosts(6)
 
     def run(host):
-        """Where there is a member, the program goes on after it has left the job."""
+        """Where there is a member, the program goes on after it has left the job. But not on rank 0,
+        for which every host would wait."""
         return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 600, "--", "sh", "-c",
                             f"{BUILD}/bin/example-drift && until [ -e stop ] || "
-                            "[ ! -e $FOLDER/*/etcd ]; do sleep 0.1; done",
+                            "[ $EPOCHARRAY_WORKER = 0 ] || [ ! -e $FOLDER/*/etcd ]; do sleep 0.1; done",
                             env={"FOLDER": str(hosts.folder(host))})
 
     first = [run(host) for host in range(6)]
@@ -174,9 +175,9 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
     if not second_store_is_new:
         for launcher in [run(host, "second") for host in hosts]:
             launcher.succeeds(90)
-    # The three members' launchers stay for as long as the first host's worker does.
-    first = [run(hosts[0], "first", "until [ -e stop ]; do sleep 0.1; done")]
-    first += [run(host, "first") for host in hosts[1:]]
+    # The members' launchers stay for the second host's worker. For rank 0 every launcher would.
+    first = [run(host, "first", "until [ -e stop ]; do sleep 0.1; done" if host == hosts[1] else ":")
+             for host in hosts]
     early = wait_until(lambda: [index for index, launcher in enumerate(first)
                                 if launcher.process.poll() == 0], "the host with no member to end", 90)[0]
     second = [run(hosts[early], "second")]

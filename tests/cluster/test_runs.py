@@ -183,6 +183,34 @@ def test_a_host_with_another_command_is_refused(half_way, folder, other):
     assert stray.wait(60) != 0 and "steps.py 1`" in stray.cause
 
 
+@pytest.mark.parametrize("cut", ["from all", "from the ledger", "all from each other"])
+def test_a_host_rejoins_after_a_cut_that_outlasts_the_unavailable_timeout(half_way, folder, cut):
+    hosts, launchers = half_way(3, "--unavailable-timeout", 15)
+    victims = range(3) if cut == "all from each other" else [2]
+    for host in victims:
+        if cut == "from the ledger":
+            hosts.block_port(host, "{ 14701, 14702 }")
+        else:
+            hosts.isolate(host)
+    for host in victims:
+        launchers[host].wait_for_output("keeps trying to rejoin", timeout_s=120)
+    before = launchers[2].stdout.count("workers 3")
+    hosts.heal()
+    launchers[2].wait_for_output("workers 3", times=before + 1, timeout_s=120)
+    (folder / "hold").unlink()
+    assert answers(*launchers.values()) == {6}
+
+
+def test_a_host_that_has_missed_the_end_is_not_told_to_rebuild_the_ledger(half_way, folder):
+    hosts, launchers = half_way(3, "--unavailable-timeout", 15)
+    hosts.isolate(2)
+    (folder / "hold").unlink()
+    assert answers(launchers[0], launchers[1]) == {6}
+    hosts.heal()
+    words = printed_by(launchers[2])
+    assert "--resume" in words and REBUILD not in launchers[2].stderr
+
+
 def test_the_printed_rebuild_command_resumes_an_unfinished_run(half_way, start, folder):
     hosts, _ = half_way(2)
     hosts.crash(0, 1)

@@ -275,6 +275,14 @@ def test_a_job_that_cannot_run_keeps_the_disks_that_were_restored_from_a_backup(
     assert [contents_of(machine) for machine in sorted(store.path.glob("machine-*"))] == before
 
 
+def test_a_job_whose_disks_all_lack_the_last_commit_says_what_to_run(store, folder):
+    for machine in store.path.glob("machine-*"):
+        machine.rename(folder / machine.name)
+    job = store.run(PROGRAM, "--unavailable-timeout", 1, expect=1, words=WORDS)
+    assert job.wait() == 1 and "has the store's last commit" in job.cause
+    assert "back with their disks, run this: " in job.cause and " run --resume " in job.cause
+
+
 @pytest.mark.parametrize("options", [(), ("--rebuild-ledger",)])
 def test_a_folder_from_a_copy_of_the_store_is_refused_and_kept(store, make_store, options):
     other = make_store("other", workers=6, machines=3)

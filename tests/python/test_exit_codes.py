@@ -1,4 +1,5 @@
 """Exit code 0 means that the program ran to its end, on rank 0 too, and that its output was written."""
+import json
 import os
 import re
 import signal
@@ -178,8 +179,34 @@ if job.rank == 0:
     hosts = make_hosts(2)
     launchers = hosts.launch_all("--workers-per-host", workers, "--cache", "16MiB", "--", sys.executable,
                                  "program.py", env=ENVIRONMENT).values()
-    assert sorted(launcher.wait(120) for launcher in launchers) == [0, 1]
-    assert any("--resume runs that part again" in launcher.stderr for launcher in launchers)
+    for launcher in launchers:
+        assert launcher.wait(120) == 1 and "--resume runs that part again" in launcher.cause
+
+
+@pytest.mark.parametrize("fate", ["ends well", "crashes", "falls silent"])
+def test_the_other_hosts_succeed_only_once_the_program_has_on_rank_0(make_hosts, folder, fate):
+    (folder / "program.py").write_text(PREAMBLE + """
+job.phase("work", lambda _: None)
+rank = job.rank
+job.leave()
+while rank == 0 and not os.path.exists("go on"):
+    time.sleep(0.05)
+""")
+    hosts = make_hosts(3)
+    patience = 20 if fate == "falls silent" else 600
+    launchers = hosts.launch_all("--cache", "16MiB", "--unavailable-timeout", patience, "--", sys.executable,
+                                 "program.py", env=ENVIRONMENT)
+    for host in 1, 2:
+        launchers[host].wait_for_output(f"waiting for the program to end on {hosts.addresses[0]}")
+    if fate == "ends well":
+        (folder / "go on").touch()
+        for launcher in launchers.values():
+            launcher.succeeds(90)
+        return
+    hosts.crash(0) if fate == "crashes" else hosts.isolate(0)
+    for host in 1, 2:
+        assert launchers[host].wait(90) == 1
+        assert hosts.addresses[0] in launchers[host].cause and "may be missing" in launchers[host].cause
 
 
 @pytest.mark.parametrize("command, text", [
@@ -199,3 +226,16 @@ def test_a_report_that_is_lost_fails_the_command(start, folder):
     (folder / "run.html").symlink_to("/dev/full")
     job = start("run", "--report", "run.html", "--", "true")
     assert job.wait(60) == 1 and "run.html: No space left" in job.cause
+
+
+@pytest.mark.parametrize("options, output", [([], "/dev/full"), (["--report", "run.html"], "/dev/null")])
+def test_status_shows_a_failure_if_the_result_or_the_report_was_lost(start, folder, options, output):
+    (folder / "run.html").symlink_to("/dev/full")
+    generate = [EPOCHARRAY, "generate", "uniform", "-n", "99", "--array", "points"]
+    with open(output, "w") as file:
+        done = subprocess.run([EPOCHARRAY, "run", "--dir", "store", "--workers", "2", *options, "--", *generate],
+                              cwd=folder, stdout=file, timeout=60)
+    assert done.returncode == 1
+    status = start("status", "--dir", "store", "--json")
+    status.wait(60)
+    assert json.loads(status.stdout)["state"] == "failed"

@@ -137,7 +137,12 @@ bool Admission::job_is_over() const {
 /// others hear from their neighbours in the tree that it has finished.
 Duration Admission::longest_pause() const {
   const Duration window = shortest_window(ledger_.record(), context_.settings);
-  if (ledger_.record().state() == Record::RUNNING) return window / 8;
+  if (ledger_.record().state() == Record::RUNNING) {
+    // The generation may be blocked, and waiting for this worker to ask.
+    return std::min<Duration>(window,
+                              std::max<Duration>(context_.settings.unavailable_timeout, 1s)) /
+           8;
+  }
   return std::min<Duration>(10ms * (2 + registrar_.finishing_order()), window / 3);
 }
 

@@ -36,8 +36,7 @@ void Joiner::back_off_if_excluded() {
   const Generation generation{ledger_.record().generation()};
   const uint32_t backoffs = backoffs_of(ledger_.record(), context_.settings.name);
   if (backoffs == 0 || std::exchange(excluded_from_, generation) == generation) return;
-  const Duration back_off =
-      context_.settings.failure_timeout * (1 << std::min(backoffs, kMaxBackOffDoublings));
+  const Duration back_off = back_off_after(backoffs, context_.settings);
   back_off_until_ = context_.loop.now() + back_off;
   context_.counters.add(Counter::exclusions);
   context_.log(LogLevel::warning,

@@ -1,9 +1,17 @@
 #include "cluster/membership/lease.h"
 
+#include <fmt/format.h>
+
+#include "cluster/membership/timeouts.h"
+
 namespace epocharray {
 namespace {
 constexpr int kRenewalsPerLease = 10;
 constexpr int kOtherMachinesAsked = 2;
+constexpr int kMachinesToSpareOne = 3;
+constexpr Duration kQuietWait = std::chrono::seconds(5);
+
+double seconds_in(Duration time) { return std::chrono::duration<double>(time).count(); }
 }  // namespace
 
 Lease::Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
@@ -29,6 +37,7 @@ void Lease::start(Time confirmed) {
   const std::optional<WorkerId> parent = peers_.roster().parent(peers_.self());
   if (parent) scope_.spawn(renew_from_parent(*parent));
   scope_.spawn(renew_from_ledger(!parent));
+  scope_.spawn(limit_lapses());
 }
 
 /// A grant may lie in the socket of a stopped process, so it counts from when it was asked for.
@@ -37,6 +46,7 @@ void Lease::extend(Time asked, Duration granted) {
   EA_CHECK(until <= context_.loop.now() + length_);  // A commit waits no longer for it to end.
   if (until <= until_) return;
   until_ = until;
+  if (until > context_.loop.now()) lapse_ = {};
   renewed_();
 }
 
@@ -59,6 +69,33 @@ Task<> Lease::ping_other_machine(size_t index) {
   other_machines_[index].is_asked = false;
   other_machine_asked_at_ = std::max(other_machine_asked_at_.value_or(asked), asked);
   extend_from_ledger();
+}
+
+Task<> Lease::check_reach_of_ledger() {
+  const Roster& roster = peers_.roster();
+  // The root writes to the ledger anyway, and one that is a folder can't be cut off.
+  if (roster.place_on_machine(peers_.self()) != 0 || !roster.parent(peers_.self()) ||
+      roster.machines() < kMachinesToSpareOne || !context_.settings.ledger_folder.empty()) {
+    co_return;
+  }
+  std::optional<Time> failing_since;
+  for (;;) {
+    const Time asked = context_.loop.now();
+    const bool reached = co_await ledger_.try_refresh();
+    if (reached) co_return;
+    if (has_failed_for_long(asked, failing_since)) throw EpochAborted(describe_trouble());
+    co_await sleep(context_.loop, length_ / kRenewalsPerLease);
+  }
+}
+
+/// The ledger's own cluster may be holding an election, which is no reason to abort at once.
+bool Lease::has_failed_for_long(Time asked, std::optional<Time>& failing_since) const {
+  if (!failing_since) failing_since = context_.loop.now();
+  return asked - *failing_since >= context_.settings.failure_timeout;
+}
+
+std::string Lease::describe_trouble() const {
+  return context_.settings.name + " can't reach the ledger: " + ledger_.trouble();
 }
 
 void Lease::answer_ping(Incoming ping) const {
@@ -108,22 +145,48 @@ Task<> Lease::renew_from_ledger(bool is_root) {
     }
     const bool reached = co_await ledger_.try_refresh();
     if (!reached) {
-      // The ledger's own cluster may be holding an election, which is no reason to abort at once.
-      if (!failing_since) failing_since = context_.loop.now();
-      if (asked - *failing_since < context_.settings.failure_timeout || asked < until_) continue;
-      abort_({ErrorKind::epoch_aborted,
-              context_.settings.name + " can't reach the ledger: " + ledger_.trouble()});
+      if (!has_failed_for_long(asked, failing_since) || asked < until_) continue;
+      abort_({ErrorKind::epoch_aborted, describe_trouble()});
     } else if (!is_running(ledger_.record(), peers_.stamp().generation)) {
       abort_({ErrorKind::epoch_aborted, kGenerationEnded});
     } else {
       failing_since.reset();
       ledger_asked_at_ = asked;
+      ledger_delay_ = context_.loop.now() - asked;
       extend_from_ledger();
       if (ledger_.record().liveness_probe() != 0 && !is_answering_)
         scope_.spawn(answer_liveness_probe());
       ledger_read_();
     }
   }
+}
+
+/// Renewals that never fail may still all come too late, and nothing else would end the generation
+/// then. It counts in steps, so that a pause of this process is not held against the ledger.
+Task<> Lease::limit_lapses() {
+  // Silence would have ended the generation within the first of these.
+  const Duration limit =
+      silence_timeout(ledger_.record(), context_.settings) + context_.settings.unavailable_timeout;
+  const bool speaks_for_machine = peers_.roster().place_on_machine(peers_.self()) == 0;
+  const Duration step = length_ / 2;
+  while (lapse_ < limit) {
+    co_await sleep(context_.loop, step);
+    if (context_.loop.now() < until_) continue;
+    const Duration before = std::exchange(lapse_, lapse_ + step);
+    if (speaks_for_machine && before <= kQuietWait && kQuietWait < lapse_) {
+      context_.log(LogLevel::warning, describe_lapse() + ". Waiting for one");
+    }
+  }
+  abort_({ErrorKind::data_unavailable, describe_lapse()});
+}
+
+std::string Lease::describe_lapse() const {
+  const std::string why =
+      2 * ledger_delay_ > length_
+          ? fmt::format("the ledger takes {:.1f} s to answer", seconds_in(ledger_delay_))
+          : "the ledger, or the workers that pass its answer on, are too slow";
+  return fmt::format("worker {} has had no lease for {:.0f} s: one lasts {:.1f} s, and {}",
+                     context_.settings.name, seconds_in(lapse_), seconds_in(length_), why);
 }
 
 Task<> Lease::answer_liveness_probe() {

@@ -31,6 +31,11 @@ class Lease {
   /// members valid, since they came from the ledger alone.
   Task<> hear_from_another_machine();
 
+  /// Every machine needs the ledger in a view change. One that went on without it would be lost at
+  /// the same moment as the next machine that fails. So in each sync one worker of each machine
+  /// reads the ledger. If it can't, this aborts, and the job goes on without that machine.
+  Task<> check_reach_of_ledger();
+
   Time until() const { return until_; }
   void answer_ping(Incoming ping) const;
 
@@ -40,6 +45,10 @@ class Lease {
   Task<> renew_from_ledger(bool is_root);
   Task<> ping_other_machine(size_t index);
   void extend_from_ledger();
+  bool has_failed_for_long(Time asked, std::optional<Time>& failing_since) const;
+  std::string describe_trouble() const;
+  Task<> limit_lapses();
+  std::string describe_lapse() const;
   Task<> answer_liveness_probe();
   void extend(Time asked, Duration granted);
 
@@ -60,6 +69,8 @@ class Lease {
   Time ledger_asked_at_{};
   std::optional<Time> other_machine_asked_at_;
   Time until_{};
+  Duration lapse_{};                     // For how long there has been no valid lease.
+  Duration ledger_delay_{};              // Of this worker's latest read.
   std::optional<Time> parent_asked_at_;  // While the answer is outstanding.
   bool is_answering_ = false;
   Scope scope_;

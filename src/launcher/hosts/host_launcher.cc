@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
 #include "launcher/hosts/job_status.h"
+#include "launcher/hosts/other_hosts.h"
 #include "launcher/hosts/real_ledger_env.h"
 #include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
@@ -126,7 +127,8 @@ class HostLauncher {
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
                 [this](std::string_view path) { return answer(path); }),
-        agent_(loop, env_, agent_options(hosts, options, folder, workers)) {
+        agent_(loop, env_, agent_options(hosts, options, folder, workers)),
+        other_hosts_(loop, env_, agent_, workers.front()) {
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
       env_.restore(agent_.binding());
@@ -135,14 +137,18 @@ class HostLauncher {
   }
 
  private:
-  enum class Stage { finding_ledger, working, lingering, done };
+  enum class Stage { finding_ledger, working, concluding, lingering, done };
 
   Task<> run() {
     if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
     co_await agent_.wait_until_ready();
     stage_ = Stage::working;
     workers_started_ = loop_.now();
-    outcome_ = co_await supervisor_.run();
+    outcome_ = co_await supervisor_.run(&other_hosts_);
+    stage_ = Stage::concluding;
+    if (const std::optional<JobEnd> end = supervisor_.own_end(); end && outcome_.exit_code == 0) {
+      co_await other_hosts_.record_success(*end);
+    }
     stage_ = Stage::lingering;
     if (!stopping_) co_await linger();
     finish();
@@ -222,7 +228,8 @@ class HostLauncher {
       return {Json(settings.etcd_endpoints).dump()};
     }
     LauncherStatus status = agent_.status(path == kLauncherWithDisksPath);
-    status.busy = stage_ <= Stage::working;
+    status.busy = stage_ < Stage::lingering;
+    status.is_at_work = stage_ == Stage::working && supervisor_.is_at_work();
     status.job_is_over = supervisor_.job_is_over();
     if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
     return {encode_status(status)};
@@ -241,6 +248,7 @@ class HostLauncher {
   StopSignals signals_;
   HttpServer server_;
   LedgerAgent agent_;
+  OtherHosts other_hosts_;
   Scope scope_{[this](std::exception_ptr error) {
     stage_ = Stage::done;
     promise_.set_exception(std::move(error));

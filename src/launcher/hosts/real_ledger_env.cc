@@ -24,8 +24,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_s
                                    has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, member, progress, has_data, saved_epochs, lineage,
-                                   obstacle, has_failed, disks, busy, job_is_over, age_ms,
-                                   workers_age_ms)
+                                   obstacle, has_failed, disks, busy, is_at_work, job_is_over,
+                                   age_ms, workers_age_ms)
 
 namespace {
 
@@ -93,6 +93,14 @@ class RealLedgerEnv::Api final : public EtcdApi {
   std::string endpoint_in_use() const { return client_.current_endpoint(); }
   Task<Json> create(const ClusterStatus& status, std::string_view record) {
     return client_.call("kv/txn", create_ledger_request(prefix_, status, record, random_id()));
+  }
+
+  Task<> write_key(std::string key, std::string value) {
+    co_await client_.call("kv/put", etcd::put(prefix_ + key, value));
+  }
+  Task<std::string> read_key(std::string key) {
+    const Json reply = co_await client_.call("kv/range", etcd::get(prefix_ + key));
+    co_return reply.contains("kvs") ? etcd::bytes_at(reply["kvs"].at(0), "value") : "";
   }
 
   Task<StatusReading> read_status() override { return read_cluster_status(client_, prefix_); }
@@ -221,7 +229,7 @@ Task<std::vector<LauncherStatus>> RealLedgerEnv::poll(std::vector<std::string> h
 
 Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
                           std::optional<LauncherStatus>& answer) {
-  refusing_.erase(host);
+  bool is_refused = false;
   try {
     const Url url = hosts_.launcher_url(host);
     const std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
@@ -232,8 +240,10 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
     if (status.host == host) answer = std::move(status);
   } catch (const std::exception& error) {
     // Down, cut off, not started yet or with another secret: all the same to the agent.
-    if (std::string_view(error.what()).ends_with(strerror(ECONNREFUSED))) refusing_.insert(host);
+    is_refused = std::string_view(error.what()).ends_with(strerror(ECONNREFUSED));
   }
+  refusing_.erase(host);
+  if (is_refused) refusing_.insert(host);
 }
 
 LedgerBinding RealLedgerEnv::read_binding() const {
@@ -322,6 +332,15 @@ EtcdApi& RealLedgerEnv::etcd(const LedgerBinding& binding) {
   if (has_grown && !std::exchange(has_chosen_voter_, true) && binding.member_id == 0)
     any_voter_->use_endpoint(hosts_.order());
   return *any_voter_;
+}
+
+Task<> RealLedgerEnv::write_key(const LedgerBinding& binding, std::string key, std::string value) {
+  return any_voter_->aim(binding.ledger, endpoints_of(binding))
+      .write_key(std::move(key), std::move(value));
+}
+
+Task<std::string> RealLedgerEnv::read_key(const LedgerBinding& binding, std::string key) {
+  return any_voter_->aim(binding.ledger, endpoints_of(binding)).read_key(std::move(key));
 }
 
 EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {

@@ -28,6 +28,10 @@ class RealLedgerEnv final : public LedgerEnv {
   void restore(const LedgerBinding& binding);
   /// Whether the host has refused the last poll's connection, and so is up but has no launcher.
   bool has_refused(const std::string& host) const { return refusing_.contains(host); }
+  /// A key of the launchers' own, beside the ledger's record. One that is missing reads as empty.
+  /// Both throw std::runtime_error.
+  Task<> write_key(const LedgerBinding& binding, std::string key, std::string value);
+  Task<std::string> read_key(const LedgerBinding& binding, std::string key);
 
   void log(LogLevel level, std::string_view message) override;
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,

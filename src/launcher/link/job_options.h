@@ -46,6 +46,8 @@ struct JobOptions {
   bool is_on_several_hosts = false;
   /// Pass the workers' output on without their names, and show only progress while all goes well.
   bool quiet = false;
+  /// If not, the caller takes the result from the job's outcome.
+  bool prints_result = true;
   /// Say how many workers, threads and bytes of cache there are, even if quiet.
   bool announces_resources = false;
   monitoring::MonitorOptions monitor;

@@ -49,8 +49,8 @@ constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"joining", "failure", "result", "leaving", "left",
-                                  "retired", "rerun",   "exit",   "update"};
+constexpr std::array kReportKinds{"joining", "failure", "result", "no_ledger", "leaving", "job_end",
+                                  "left",    "retired", "rerun",  "exit",      "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 std::atomic<bool> g_has_left = false;
@@ -159,7 +159,16 @@ void report_joining() {
   std::call_once(once, die_when_unheard);
 }
 
-void report_leaving(int machine) { send({Report::Kind::leaving, std::to_string(machine)}); }
+bool report_no_ledger(const std::string& trouble) {
+  if (launcher_has_caught_up()) send({Report::Kind::no_ledger, trouble});
+  return has_launcher();
+}
+
+void report_leaving() { send({Report::Kind::leaving}); }
+
+void report_job_end(uint64_t generation, const std::string& rank_zero_host) {
+  send({Report::Kind::job_end, fmt::format("{} {}", generation, rank_zero_host)});
+}
 
 void report_left(int rank) {
   g_has_left = getenv(kSettingsVariable) != nullptr;

@@ -46,13 +46,18 @@ bool has_reported_result();
 /// when the launcher no longer listens to it, even if a script has put it in another process group.
 /// Throws UsageError if the process has left the launcher's job already.
 void report_joining();
-/// Tells the launcher that this worker is about to enter the job's last barrier, as part of the
-/// machine with this index. Rank 0 is on machine 0.
-void report_leaving(int machine);
+/// Tells the launcher that this worker is about to enter the job's last barrier.
+void report_leaving();
+/// Tells the launcher which generation has passed the last barrier, and where its rank 0 was. It
+/// comes before `report_left` or `retire`.
+void report_job_end(uint64_t generation, const std::string& rank_zero_host);
 /// Tells the launcher that this worker has passed the job's last barrier, with this rank. From then
 /// on no worker is restarted. A worker that does not pass the barrier soon is a straggler: it is
 /// stopped, and its exit does not fail the job.
 void report_left(int rank);
+/// Tells the launcher that the ledger has been out of reach for --unavailable-timeout. The launcher
+/// then decides whether to give up. False if there is none.
+bool report_no_ledger(const std::string& trouble);
 /// Tells the launcher the code that exit() was given, which a wrapper script may lose.
 void report_exit(int code);
 
@@ -86,7 +91,19 @@ std::vector<std::string> worker_environment(const Settings& settings);
 constexpr int kReportDescriptor = 3;
 
 struct Report {
-  enum class Kind { joining, failure, result, leaving, left, retired, rerun, exit, update };
+  enum class Kind {
+    joining,
+    failure,
+    result,
+    no_ledger,
+    leaving,
+    job_end,
+    left,
+    retired,
+    rerun,
+    exit,
+    update
+  };
   Kind kind{};
   std::string text;
 };

@@ -138,6 +138,11 @@ void add_backoff(wire::LedgerRecord& record, uint32_t worker, bool is_for_cut) {
 
 }  // namespace
 
+std::chrono::milliseconds back_off_after(uint32_t backoffs, const Settings& settings) {
+  const auto doubled = settings.failure_timeout * (1 << std::min(backoffs, kMaxBackOffDoublings));
+  return std::clamp(settings.unavailable_timeout / 2, std::chrono::milliseconds(1), doubled);
+}
+
 void exclude_failing_workers(wire::LedgerRecord& record, std::vector<wire::Member>& members) {
   Workers excluded = machines_with_errors(record, members);
   if (excluded.empty()) excluded = failing_worker(record, members);

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "base/settings.h"
 #include "rpc/wire/records.pb.h"
 
 namespace epocharray {
@@ -12,6 +13,8 @@ namespace epocharray {
 /// An excluded worker stays away for the failure timeout, doubled for each back-off up to this
 /// many.
 constexpr uint32_t kMaxBackOffDoublings = 3;
+/// The job may be unable to go on without that worker, so this ends well before the job gives up.
+std::chrono::milliseconds back_off_after(uint32_t backoffs, const Settings& settings);
 
 /// Looks at the failures since the last commit, and removes from `members` the first of these that
 /// it finds: the machines on which errors repeat, a worker in a crash loop, or one side of a

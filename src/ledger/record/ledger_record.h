@@ -12,6 +12,8 @@ namespace epocharray {
 
 /// Format 1 has no authors of commits. It is read, and written back in this format.
 constexpr uint32_t kLedgerFormat = 2;
+/// Whatever the failure timeout, since the next job's first commit may have to wait this long.
+constexpr std::chrono::milliseconds kLongestLease = std::chrono::seconds(10);
 
 wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes);
 /// The long lists come first, since a ledger may send only what follows the first change.

@@ -13,7 +13,7 @@ constexpr uint32_t kLeastCutsToGiveUp = 8;
 /// How many exclusions in one epoch make the job give up. Their back-offs then add up to more than
 /// the unavailable timeout.
 uint32_t cuts_to_give_up(const Settings& settings) {
-  const auto longest_back_off = settings.failure_timeout * (1 << kMaxBackOffDoublings);
+  const auto longest_back_off = back_off_after(kMaxBackOffDoublings, settings);
   return kLeastCutsToGiveUp + settings.unavailable_timeout / longest_back_off;
 }
 

@@ -82,6 +82,8 @@ void close_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) 
   if (failure) {
     set_cause(record, *failure);
     note_old_leases(record, {});
+  } else if (!record.members().empty()) {
+    record.set_last_rank_zero_machine(member_identity(record, record.members(0)).machine());
   }
   record.clear_members();
   adopt_waiting_launches(record);
@@ -150,7 +152,8 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   }
   forget_joiners(record);
   record.clear_liveness_probe();
-  record.set_lease_ms(std::max<uint32_t>(1, settings.failure_timeout.count() / kLeasesPerTimeout));
+  record.set_lease_ms(std::clamp<int64_t>(settings.failure_timeout.count() / kLeasesPerTimeout, 1,
+                                          kLongestLease.count()));
   record.set_state(wire::LedgerRecord::RUNNING);
 }
 

@@ -117,7 +117,17 @@ void Monitor::finish(int exit_code, std::string outcome) {
       (job_.workers.size() < job_.workers_in_job && !has_rank_zero(last))) {
     return;
   }
-  write_report(options_.report, last);
+  try {
+    write_report(options_.report, last);
+  } catch (const UsageError& error) {
+    if (exit_code == 0) {
+      const std::lock_guard lock(mutex_);
+      status_.exit_code = 1;
+      status_.outcome = error.what();
+    }
+    save(status());
+    throw;
+  }
 }
 
 void Monitor::show() {

@@ -184,8 +184,8 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   // What is left of the old job must not join a new one, or start one.
   *record.mutable_earlier_launches() = old.launches();
 
-  auto lease_ms =
-      static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(lease).count());
+  auto lease_ms = static_cast<uint32_t>(
+      std::min(std::chrono::ceil<std::chrono::milliseconds>(lease), kLongestLease).count());
   uint64_t generation = 0;
   for (const DiskSummary* disk : disks) {
     lease_ms = std::max(lease_ms, disk->ledger().lease_ms());

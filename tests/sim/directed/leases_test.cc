@@ -75,6 +75,38 @@ TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasSuspectedOfSilence) {
   EXPECT_GT(counts["old_lease_waits"], 0);
 }
 
+TEST(Leases, ALongFailureTimeoutDoesNotHoldUpTheJobThatComesNext) {
+  with_many_seeds({1, 1}, [](Scenario scenario) {
+    scenario.failure_timeout = 1h;
+    Script script(scenario, {create_and_fill, computing_for(5s), read_all});
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(1s);
+    script.faults.cut_all_power(1s);
+    script.run_until([&] { return script.attempts[{"m0/0", 1}] == 2; });
+    script.cluster.world.run_for(30s);
+    EXPECT_EQ(script.cluster.oracle.ledger().commit_epoch(), 2);
+    return script.finish();
+  });
+}
+
+// With the shorter delay the root's lease is valid for a moment, which its children mostly miss.
+TEST(Leases, ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError) {
+  with_many_seeds({2, 2}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(2s), read_all, read_all});
+    script.run_to_epoch(1);
+    script.cluster.links.set_extra_delay(kLedgerMachine, scenario.seed % 2 == 0 ? 550ms : 480ms);
+    const auto names_the_cause = [](const Error& error) {
+      return error.kind() == ErrorKind::data_unavailable &&
+             testing::Value(error.what(), testing::ContainsRegex("has had no lease.*the ledger"));
+    };
+    script.run_until([&] {
+      return script.cluster.is_finished() || std::ranges::any_of(script.errors, names_the_cause);
+    });
+    script.cluster.links.set_extra_delay(kLedgerMachine, {});
+    return script.finish();
+  });
+}
+
 TEST(Leases, StarvedCpusAreNotTakenForFailures) {
   auto counts = with_many_seeds({3, 3, 3}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, rewrite, computing_for(30s), read_all});

@@ -209,6 +209,39 @@ TEST(Membership, CrashesDoNotLengthenTheFailureTimeout) {
   });
 }
 
+TEST(Membership, NoCommitCountsOnAMachineThatCannotReachTheLedger) {
+  with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    Machine& cut = script.machine(1 + scenario.seed % 3);
+    cut.is_crippled = true;
+    script.faults.cut({cut.id}, {kLedgerMachine}, kForEver);
+    script.run_to_epoch(2);
+    EXPECT_EQ(script.cluster.oracle.ledger().members_size(), 3);
+    script.faults.destroy(script.machine(1 + (scenario.seed + 1) % 3));
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return counts;
+  });
+}
+
+TEST(Membership, AWorkerThatTheJobNeedsEndsItsBackOffBeforeTheJobGivesUp) {
+  with_many_seeds({1, 1}, [](Scenario scenario) {
+    scenario.failure_timeout = 60s;
+    scenario.timeouts_of_patience = 2;
+    Script script(scenario, {create_and_fill, computing_for(10s), read_all});
+    script.run_to_epoch(1);
+    for (int attempt = 1; attempt <= 3; ++attempt) {
+      script.run_until([&] { return script.attempts[{"m1/0", 1}] == attempt; });
+      script.faults.crash(*script.machine(1).nodes[0], 100ms);
+    }
+    auto counts = script.finish();
+    EXPECT_EQ(counts["exclusions"], 1);
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return counts;
+  });
+}
+
 TEST(Membership, APermanentOneWayCutExcludesOneSide) {
   with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, rewrite, do_nothing});

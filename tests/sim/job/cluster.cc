@@ -115,7 +115,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .failure_timeout = timeout,
           .start_timeout = std::chrono::duration_cast<std::chrono::milliseconds>(
               node.machine.start_timeout.value_or(scenario.start_timeout())),
-          .unavailable_timeout = 24 * timeout};
+          .unavailable_timeout = scenario.timeouts_of_patience * timeout};
 }
 
 void Cluster::start(Node& node) {

@@ -39,6 +39,8 @@ struct Scenario {
   /// Scrubbing would mend the damage that a directed test has aimed at some other path.
   uint64_t scrub_bytes_per_s = 0;
   Duration failure_timeout = std::chrono::seconds(1);
+  /// --unavailable-timeout, in failure timeouts.
+  int timeouts_of_patience = 24;
   Duration network_latency = std::chrono::microseconds(500);
   Fabric::Options fabric;
   /// Whether a restarted worker listens where its predecessor did.

@@ -1,0 +1,14 @@
+# A ledger that answered a little slower than a lease lasts hung the job in silence
+
+**How it showed.** A site's etcd answered every request after more than half the failure timeout. The job made no step, and logged nothing.
+
+**Cause.** A lease counts from when it was asked for. So every read succeeded, and granted a lease that had expired. Nothing limited the wait.
+
+**Fix.** Each worker counts for how long it has had no lease, whatever the reason (`Lease::limit_lapses`). That also covers a lease that
+is valid at the root for a moment, and expires on its way down the tree. After 5 s each machine logs it. After the failure timeout and
+`--unavailable-timeout` the job ends with `DataUnavailable`, which gives the lease's length and the ledger's delay, and advises `--resume`.
+A worker that waits for a ledger which is out of reach now says so after 5 s too.
+
+**Test.** `Leases.ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError` in `tests/sim/directed`.
+
+**Cost.** None.

@@ -1,0 +1,133 @@
+#include "launcher/hosts/other_hosts.h"
+
+#include <fmt/format.h>
+
+#include "launcher/lost_ledger.h"
+#include "monitoring/display/console.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// It holds the last generation of the latest job that has succeeded on the host of its rank 0.
+constexpr const char* kSuccessKey = "/succeeded";
+constexpr int kTriesToRecord = 3;
+constexpr Duration kFirstPause = 25ms;
+constexpr Duration kLongestPause = 1s;
+constexpr Duration kQuietWait = 5s;
+constexpr Duration kAnswerLimit = 2s;
+constexpr size_t kSampledHosts = 16;
+
+}  // namespace
+
+Task<> OtherHosts::record_success(JobEnd end) {
+  for (int tries = 1;; ++tries) {
+    try {
+      co_await env_.write_key(agent_.binding(), kSuccessKey, std::to_string(end.generation));
+      co_return;
+    } catch (const std::exception& error) {
+      if (tries < kTriesToRecord) continue;
+      monitoring::announce(
+          LogLevel::warning,
+          fmt::format("the job has succeeded, but other hosts may not learn that: {}",
+                      error.what()));
+      co_return;
+    }
+  }
+}
+
+Task<std::optional<bool>> OtherHosts::has_succeeded(JobEnd end) {
+  try {
+    const std::string value = co_await env_.read_key(agent_.binding(), kSuccessKey);
+    co_return value == std::to_string(end.generation);
+  } catch (const std::exception&) {
+    co_return std::nullopt;
+  }
+}
+
+/// The program may work on for hours after the job, so this waits for as long as that host's
+/// launcher says that it does.
+Task<std::optional<std::string>> OtherHosts::await_rank_zero(JobEnd end) {
+  const std::vector<std::string> hosts{end.rank_zero_host};
+  const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
+  const Time began = loop_.now();
+  Time heard_at = began;
+  bool has_explained = false;
+  for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+    bool has_ended = false;
+    if (pause == kLongestPause) {
+      const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+      has_ended = answers.empty() ? env_.has_refused(hosts[0])
+                                  : !answers[0].busy || !shares_ledger(answers[0]);
+      if (!has_ended && !answers.empty() && answers[0].job_is_over) heard_at = loop_.now();
+    }
+    // That launcher records its success before it ends, so the ledger is asked last.
+    const std::optional<bool> succeeded = co_await has_succeeded(end);
+    if (succeeded.value_or(false)) co_return std::nullopt;
+    if (has_ended && succeeded.has_value()) {
+      co_return fmt::format("the launcher on {} has failed or was lost", hosts[0]);
+    }
+    if (loop_.now() - heard_at >= settings_.unavailable_timeout && pause == kLongestPause) {
+      co_return fmt::format("there is no word of how the program has ended on {}", hosts[0]);
+    }
+    if (loop_.now() - began >= kQuietWait && !std::exchange(has_explained, true)) {
+      monitoring::announce(
+          LogLevel::info,
+          fmt::format("waiting for the program to end on {}, which has rank 0", hosts[0]));
+    }
+    co_await sleep(loop_, pause);
+  }
+}
+
+/// The hosts of the ledger's members, and an even sample of all hosts.
+std::vector<std::string> OtherHosts::witnesses() const {
+  std::vector<std::string> hosts = hosts_of(agent_.binding().members);
+  const std::vector<std::string>& known = agent_.known_hosts();
+  const size_t step = (known.size() + kSampledHosts - 1) / kSampledHosts;
+  for (size_t index = 0; index < known.size(); index += step) hosts.push_back(known[index]);
+  hosts.push_back(settings_.host);
+  std::ranges::sort(hosts);
+  hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
+  return hosts;
+}
+
+/// The job may be going on if another host says so, or if most hosts are silent: it is then
+/// likelier that this one is cut off. Once that ends, the ledger gets the whole timeout again.
+Task<std::optional<std::string>> OtherHosts::why_give_up(std::string trouble) {
+  std::vector<std::string> silent = witnesses();
+  const size_t asked = silent.size();
+  std::erase(silent, settings_.host);
+  const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
+  const std::vector<LauncherStatus> answers = co_await env_.poll(silent, options);
+  std::erase_if(silent, [&](const std::string& host) {
+    return find_host(answers, host) != nullptr || env_.has_refused(host);
+  });
+  const auto at_work = std::ranges::find_if(answers, [this](const LauncherStatus& other) {
+    return shares_ledger(other) && other.is_at_work;
+  });
+  if (at_work != answers.end() || 2 * silent.size() > asked) {
+    if (loop_.now() >= patient_until_) {
+      const std::string where =
+          at_work != answers.end()
+              ? fmt::format("The job goes on, on {} among others", at_work->host)
+              : fmt::format("No answer comes from {}, where the job may be going on",
+                            fmt::join(silent, ", "));
+      monitoring::announce(
+          LogLevel::warning,
+          fmt::format("{}. {}. This host keeps trying to rejoin, until you stop it", trouble,
+                      where));
+    }
+    patient_until_ = loop_.now() + settings_.unavailable_timeout + 2 * kAnswerLimit;
+  }
+  if (loop_.now() < patient_until_) {
+    co_await sleep(loop_, kLongestPause);
+    co_return std::nullopt;
+  }
+  const std::vector<std::string> members = hosts_of(agent_.binding().members);
+  std::erase_if(silent, [&](const auto& host) { return std::ranges::count(members, host) == 0; });
+  if (silent.empty() || 2 * silent.size() < members.size()) co_return trouble;
+  co_return fmt::format("{}. {} {}", trouble, kSilentMembers, fmt::join(silent, ", "));
+}
+
+}  // namespace epocharray

@@ -1,0 +1,39 @@
+// What a launcher can't tell from its own workers: whether the program's end has run on rank 0, and
+// whether the job may be going on while this host can't reach the ledger.
+#pragma once
+
+#include "launcher/hosts/real_ledger_env.h"
+#include "launcher/supervisor.h"
+#include "ledger/agent/ledger_agent.h"
+
+namespace epocharray {
+
+/// All arguments must outlive it. Use it on the loop.
+class OtherHosts final : public Supervisor::RestOfJob {
+ public:
+  OtherHosts(RealLoop& loop, RealLedgerEnv& env, const LedgerAgent& agent, const Settings& settings)
+      : loop_(loop), env_(env), agent_(agent), settings_(settings) {}
+
+  Task<std::optional<std::string>> await_rank_zero(JobEnd end) override;
+  Task<std::optional<std::string>> why_give_up(std::string trouble) override;
+
+  /// Lets `await_rank_zero` succeed on the other hosts. This goes through the ledger, so that a
+  /// host which learns of the job's end from there learns of this too.
+  Task<> record_success(JobEnd end);
+
+ private:
+  /// Nothing if the ledger is out of reach.
+  Task<std::optional<bool>> has_succeeded(JobEnd end);
+  std::vector<std::string> witnesses() const;
+  bool shares_ledger(const LauncherStatus& other) const {
+    return other.binding.ledger == agent_.binding().ledger;
+  }
+
+  RealLoop& loop_;
+  RealLedgerEnv& env_;
+  const LedgerAgent& agent_;
+  const Settings& settings_;
+  Time patient_until_{};
+};
+
+}  // namespace epocharray

@@ -5,7 +5,8 @@ ea_library(ledger_record
 
 # The launchers' decisions about etcd's members. They do no I/O, and also run in the simulator.
 ea_library(ledger_agent
-  SOURCES agent/controller.cc agent/job_identity.cc agent/ledger_agent.cc agent/peer_table.cc agent/reconfiguration.cc
+  SOURCES agent/comparison.cc agent/controller.cc agent/job_identity.cc agent/ledger_agent.cc
+          agent/peer_table.cc agent/reconfiguration.cc
   DEPENDS ea_io)
 
 ea_library(ledger

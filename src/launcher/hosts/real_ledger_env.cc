@@ -102,11 +102,20 @@ class RealLedgerEnv::Api final : public EtcdApi {
     const Json reply = co_await client_.call("kv/range", etcd::get(prefix_ + key));
     co_return reply.contains("kvs") ? etcd::bytes_at(reply["kvs"].at(0), "value") : "";
   }
+  Task<LedgerKeys> read_keys(uint64_t revision) {
+    return read_ledger_keys(client_, prefix_, revision);
+  }
 
-  Task<StatusReading> read_status() override { return read_cluster_status(client_, prefix_); }
+  Task<StatusReading> read_status() override {
+    const StatusReading reading = co_await read_cluster_status(client_, prefix_);
+    if (reading.revision != 0 || !env_.member_) co_return reading;
+    // Nobody deletes keys in the launchers' own etcd, so this member is damaged.
+    client_.distrust_answers();
+    throw std::runtime_error("its list of members is missing");
+  }
   Task<> write_status(uint64_t revision, ClusterStatus status) override {
     const Json request =
-        etcd::put_if_unchanged(prefix_ + kStatusKey, revision, Json(status).dump());
+        etcd::put_if_unchanged(prefix_ + kStatusKey, revision, status_value(status));
     const Json reply = co_await client_.call_once("kv/txn", request);
     if (!reply.value("succeeded", false)) throw std::runtime_error("the status has changed");
   }
@@ -161,6 +170,11 @@ class RealLedgerEnv::Api final : public EtcdApi {
   Task<> compact(uint64_t revision) override {
     return change("kv/compaction", {{"revision", std::to_string(revision)}});
   }
+  Task<> hand_leadership_to(uint64_t member_id) override {
+    const Json request{{"targetID", std::to_string(member_id)}};
+    return change("maintenance/transfer-leadership", request);
+  }
+  void move_on() override { client_.move_past(client_.current_endpoint()); }
 
  private:
   Task<> change(std::string method, Json request) { co_await client_.call_once(method, request); }
@@ -347,15 +361,18 @@ EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {
   return own_member_->aim(ledger, {hosts_.etcd_client_url(hosts_.self).text()});
 }
 
-Task<uint64_t> RealLedgerEnv::revision_on(std::string host, uint64_t ledger) {
+Task<std::optional<LedgerEnv::Sample>> RealLedgerEnv::sample(std::string host, uint64_t ledger, uint64_t revision) {
   std::unique_ptr<Api>& member = single_members_[host];
   if (!member) member = std::make_unique<Api>(*this);
   member->aim(ledger, {hosts_.etcd_client_url(host).text()});
   try {
-    const StatusReading reading = co_await within(loop_, kProbeLimit, member->read_status());
-    co_return reading.latest_revision;
+    const LedgerKeys keys = co_await within(loop_, kProbeLimit, member->read_keys(revision));
+    Sample sample{keys.revision, keys.digest, keys.record.has_value()};
+    if (keys.record && !keys.record->empty())
+      sample.epoch = parse_ledger_record(*keys.record).commit_epoch();
+    co_return sample;
   } catch (const std::exception&) {
-    co_return 0;
+    co_return std::nullopt;
   }
 }
 

@@ -49,7 +49,7 @@ class RealLedgerEnv final : public LedgerEnv {
   Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override;
   EtcdApi& etcd(const LedgerBinding& binding) override;
   EtcdApi& local_etcd(uint64_t ledger) override;
-  Task<uint64_t> revision_on(std::string host, uint64_t ledger) override;
+  Task<std::optional<Sample>> sample(std::string host, uint64_t ledger, uint64_t revision) override;
   std::vector<std::string> summarize_disks() override;
   Rebuilt plan_rebuild(const std::vector<std::string>& disks) override;
 

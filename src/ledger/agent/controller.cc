@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/agent/comparison.h"
 #include "ledger/agent/peer_table.h"
 
 namespace epocharray {
@@ -30,12 +31,19 @@ Controller::Controller(Loop& loop, LedgerEnv& env, const Setup& setup)
 }
 
 Task<> Controller::reconcile_forever() {
-  while (true) {
+  for (Time explain_at = began_ + kTimeToStart;;) {
     bool is_changing = true;
     try {
       is_changing = co_await reconcile();
-    } catch (const std::exception&) {
-      // An election, or a learner that has not caught up. The next round looks again.
+      explain_at = loop_.now() + kTimeToStart;
+    } catch (const std::exception& error) {
+      // Mostly an election, or a learner that has not caught up. The next round looks again.
+      if (loop_.now() >= explain_at) {
+        env_.log(LogLevel::warning,
+                 fmt::format("this host leads the ledger, but can't look after it so far: {}",
+                             error.what()));
+        explain_at = Time::max();
+      }
     }
     co_await sleep(loop_, is_changing ? kBusyRoundPeriod : kIdleRoundPeriod);
   }
@@ -53,12 +61,9 @@ Task<bool> Controller::reconcile() {
            hosts_.at(member.host).member == MemberState::started;
   };
   if (is_early && std::ranges::any_of(members, has_yet_to_follow)) co_return true;
+  if (!has_checked_own_member_) co_await check_own_member(members);
   const bool outdated = co_await is_outdated();
-  if (outdated) {
-    // That verdict is final, so it must not rest on a damaged member. Such a one is soon erased.
-    const bool is_sound = co_await is_level_with_another_voter(members);
-    if (!is_sound) co_return true;
-  }
+  if (outdated) co_await check_own_member(members);  // That verdict is final.
 
   status_.members = members;
   status_.tentative = last.status.tentative && !most_hosts_have_joined();
@@ -198,17 +203,23 @@ bool Controller::most_hosts_have_joined() const {
   return 2 * joined > setup_.listed_hosts.size();
 }
 
-/// The reads are linearizable and this member is read last, so a sound one is behind no other.
-Task<bool> Controller::is_level_with_another_voter(std::vector<EtcdMember> members) {
-  std::erase_if(members, [](const EtcdMember& member) { return member.learner; });
-  if (members.size() == 1) co_return true;
-  for (const EtcdMember& member : members) {
-    if (member.host == setup_.self.host) continue;
-    const uint64_t other = co_await env_.revision_on(member.host, setup_.ledger);
-    const uint64_t own = co_await env_.revision_on(setup_.self.host, setup_.ledger);
-    if (other != 0 && other <= own) co_return true;
+/// Throws unless another voter bears this member out. A damaged leader must do nothing: its writes
+/// of the status would hide that it has lost revisions, and a new member would get its database.
+/// Its launcher soon erases it, or lets another lead.
+Task<> Controller::check_own_member(std::vector<EtcdMember> members) {
+  const std::vector<EtcdMember> others = other_voters(std::move(members), setup_.self.host);
+  bool is_sound = others.empty();
+  for (const EtcdMember& other : others) {
+    if (!hosts_.contains(other.host) || hosts_.at(other.host).member != MemberState::healthy)
+      continue;
+    const Comparison own =
+        co_await compare_members(env_, setup_.ledger, setup_.self.host, other.host);
+    if (own == Comparison::unknown || own == Comparison::different) continue;
+    is_sound = own != Comparison::worse;
+    if (own != Comparison::better) break;
   }
-  co_return false;
+  has_checked_own_member_ = is_sound;
+  if (!is_sound) throw std::runtime_error("no other member agrees with this host's");
 }
 
 /// Whether some disk records a later commit than the ledger does. This is the last defence against
@@ -232,6 +243,7 @@ Task<bool> Controller::is_outdated() {
 
 Task<> Controller::carry_out(Reconfiguration change) {
   if (change.step == Step::none || change.step == Step::wait) co_return;
+  if (change.step != Step::remove) co_await check_own_member(status_.members);
   // The answers behind `change` may be old, if this round waited for a silent host or the launcher
   // was paused. If a member has been lost since, the change could cost the quorum. So ask the hosts
   // that answered once more, and make the change only if the plan is still the same.

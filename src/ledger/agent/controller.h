@@ -41,7 +41,7 @@ class Controller {
   bool has_failed_before(const std::string& name) const;
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;
-  Task<bool> is_level_with_another_voter(std::vector<EtcdMember> members);
+  Task<> check_own_member(std::vector<EtcdMember> members);
   Task<bool> is_outdated();
   Task<> carry_out(Reconfiguration change);
 
@@ -55,6 +55,7 @@ class Controller {
   /// no store yet.
   std::map<std::string, LauncherStatus> hosts_;
   bool has_polled_hosts_ = false;
+  bool has_checked_own_member_ = false;
   /// True from when a voter is down and a spare host is known, until no change is left to make.
   bool is_replacing_ = false;
   ClusterStatus status_{.tentative = true};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "epocharray/errors.hpp"
+#include "ledger/agent/comparison.h"
 
 namespace epocharray {
 namespace {
@@ -15,7 +16,7 @@ constexpr Duration kFastPoll = 50ms;
 constexpr Duration kIdlePoll = 1s;
 /// This is also how far a member's saved progress can lag behind its log.
 constexpr Duration kProbePeriod = 200ms;
-/// How often a member's revision is compared with the other voters'.
+/// How often a member's database is compared with another voter's.
 constexpr Duration kComparePeriod = 2s;
 /// Well within the time that the controller gives a learner to appear.
 constexpr Duration kSlowestPoll = 4s;
@@ -498,6 +499,10 @@ Task<> LedgerAgent::follow_ledger() {
   reading_ = reading;
   apply_status(reading);
   if (is_quarantined && member_starts_ == starts) end_quarantine();
+  // A host that has lost its member waits for a new status, which a damaged member may never show.
+  if (self_.binding.member_id == 0 &&
+      std::ranges::count(reading.status.members, options_.self, &EtcdMember::host) != 0)
+    etcd.move_on();
   if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
   if (self_.state == State::ready || is_held_by_another_store(ledger)) co_return;
 
@@ -609,44 +614,56 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   start_member();
 }
 
-/// Each member applies the Raft log to a database of its own. A member that has lost part of its
-/// database still votes correctly, but it answers reads from a wrong state, and etcd does not
-/// notice. So the launcher compares its member with the others.
 Task<> LedgerAgent::compare_member_forever() {
   while (true) {
     while (!member_is_healthy_) co_await sleep(loop_, kProbePeriod);
     try {
-      const bool has_diverged = co_await has_member_diverged();
-      if (has_diverged) {
-        env_.log(LogLevel::warning,
-                 "this host's member of the ledger has lost revisions; replacing it");
-        env_.erase_member();
-      }
+      co_await compare_member();
     } catch (const std::exception&) {
-      // The disk has failed.
+      // The disk has failed, or the member no longer leads.
     }
     co_await sleep(loop_, kComparePeriod);
   }
 }
 
-/// The reads are linearizable and this member is read last, so a sound member is never behind
-/// another. This member counts as diverged only if it is behind a quorum of the voters. That way
-/// one damaged member can't get the sound ones erased, and the ledger keeps its quorum without this
-/// member.
-Task<bool> LedgerAgent::has_member_diverged() {
+/// A damaged member is erased only on the word of a quorum that agrees. So one damaged member can't
+/// get a sound one erased, and the ledger keeps its quorum. Failing that, it must at least not
+/// lead, so that a sound member's controller can add the members that make such a quorum.
+Task<> LedgerAgent::compare_member() {
   const LedgerBinding binding = self_.binding;
-  int voters = 0;
-  std::vector<uint64_t> revisions;
-  for (const EtcdMember& member : binding.members) {
-    voters += !member.learner;
-    if (member.learner || member.host == options_.self) continue;
-    const uint64_t revision = co_await env_.revision_on(member.host, binding.ledger);
-    revisions.push_back(revision);
+  const std::vector<EtcdMember> others = other_voters(binding.members, options_.self);
+  const size_t first = loop_.random() >> 1;
+  for (size_t i = 0; i < others.size(); ++i) {
+    const EtcdMember& other = others[(first + i) % others.size()];
+    const Comparison own =
+        co_await compare_members(env_, binding.ledger, options_.self, other.host);
+    if (own == Comparison::same) co_return;
+    if (own == Comparison::unknown || own == Comparison::better) continue;
+    const bool is_outvoted = co_await speaks_for_a_quorum(other.host, binding);
+    if (self_.binding != binding) co_return;
+    const std::string finding =
+        "this host's member of the ledger has lost revisions, or has a changed value; ";
+    if (is_outvoted) {
+      env_.log(LogLevel::warning, finding + "replacing it");
+      co_return env_.erase_member();
+    }
+    if (own == Comparison::worse && controller_) {
+      env_.log(LogLevel::warning, finding + "letting " + other.host + " lead");
+      co_return co_await env_.local_etcd(binding.ledger).hand_leadership_to(other.id);
+    }
   }
-  const uint64_t own = co_await env_.revision_on(options_.self, binding.ledger);
-  const auto ahead =
-      std::ranges::count_if(revisions, [own](uint64_t other) { return other > own; });
-  co_return own != 0 && 2 * ahead > voters&& self_.binding == binding;
+}
+
+/// Whether a quorum of the voters, without this host's, have the same database as that on `host`.
+Task<bool> LedgerAgent::speaks_for_a_quorum(std::string host, LedgerBinding binding) {
+  int agreeing = 1;
+  const std::vector<EtcdMember> voters = other_voters(binding.members, host);
+  for (const EtcdMember& voter : voters) {
+    if (voter.host == options_.self) continue;
+    const Comparison found = co_await compare_members(env_, binding.ledger, host, voter.host);
+    agreeing += found == Comparison::same;
+  }
+  co_return 2 * agreeing > std::ssize(voters) + 1;
 }
 
 // ---- Shared steps

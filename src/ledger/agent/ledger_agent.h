@@ -89,7 +89,8 @@ class LedgerAgent {
   Task<> watch_member_forever();
   void note_probe(const std::optional<EtcdApi::Probe>& probe);
   Task<> compare_member_forever();
-  Task<bool> has_member_diverged();
+  Task<> compare_member();
+  Task<bool> speaks_for_a_quorum(std::string host, LedgerBinding binding);
 
   void start_member();
   void bind(const LedgerBinding& binding);

@@ -123,6 +123,10 @@ class EtcdApi {
   virtual Task<> promote(uint64_t member_id) = 0;
   virtual Task<> remove(uint64_t member_id) = 0;
   virtual Task<> compact(uint64_t revision) = 0;
+  /// Only the leader does this.
+  virtual Task<> hand_leadership_to(uint64_t member_id) = 0;
+  /// The next call begins with another member.
+  virtual void move_on() = 0;
 };
 
 /// Use it on the loop. Calls that return no task may block on the disk, and throw if that fails.
@@ -182,9 +186,20 @@ class LedgerEnv {
   /// Clients of a ledger. The first uses any of its voters, and the second only this host's member.
   virtual EtcdApi& etcd(const LedgerBinding& binding) = 0;
   virtual EtcdApi& local_etcd(uint64_t ledger) = 0;
-  /// etcd's revision, by a linearizable read through the member on that host. 0 if there is no
-  /// answer within a second.
-  virtual Task<uint64_t> revision_on(std::string host, uint64_t ledger) = 0;
+
+  /// What one member holds of the status and the record.
+  struct Sample {
+    uint64_t revision = 0;
+    uint64_t digest = 0;
+    /// The status is there, and all checksums hold.
+    bool is_intact = false;
+    /// Of the record's last commit.
+    uint64_t epoch = 0;
+  };
+  /// A linearizable read through the member on that host, of its latest state unless a `revision`
+  /// is given. Nothing if there is no answer within a second.
+  virtual Task<std::optional<Sample>> sample(std::string host, uint64_t ledger,
+                                             uint64_t revision) = 0;
 
   /// As in recovery/reopen/reopen.h. Both throw UsageError for a refusal.
   struct Rebuilt {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/hash.h"
 #include "ledger/backends/calls.h"
 #include "ledger/backends/confirmed_reads.h"
 #include "ledger/backends/record_split.h"
@@ -63,6 +64,27 @@ Json swap_request(const std::string& prefix, Ledger::Version expected,
   Json request = etcd::put_if_unchanged(prefix + kDeltaKey, expected, parts.delta);
   if (parts.base) request["success"][1]["request_put"] = etcd::put(prefix + kBaseKey, *parts.base);
   return request;
+}
+
+std::string record_in(const ConfirmedReads::Found& found) {
+  if (version_in(found) == 0) return "";
+  return RecordSplit().join(version_in(found), parts_in(found)).value();
+}
+
+uint32_t digest_of(const Json& json) {
+  const std::string text = json.dump();
+  return checksum(std::as_bytes(std::span(text)));
+}
+
+/// A status that an older version wrote has no checksum.
+ClusterStatus status_in(const Json& entry, uint64_t latest_revision) {
+  Json status = Json::parse(etcd::bytes_at(entry, "value"));
+  const Json expected = status["checksum"];
+  status.erase("checksum");
+  if ((!expected.is_null() && expected != digest_of(status)) ||
+      etcd::number_at(entry, "mod_revision") > latest_revision)
+    throw std::runtime_error("its list of members is damaged");
+  return status.get<ClusterStatus>();
 }
 
 class EtcdLedger final : public Ledger {
@@ -268,27 +290,52 @@ std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& setting
   return std::make_unique<EtcdLedger>(loop, settings);
 }
 
+std::string status_value(const ClusterStatus& status) {
+  Json value = status;
+  const uint32_t digest = digest_of(value);
+  value["checksum"] = digest;
+  return value.dump();
+}
+
 Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix) {
   const Json reply = co_await client.call("kv/range", etcd::get(prefix + kStatusKey));
   StatusReading reading{.latest_revision = etcd::number_at(reply.at("header"), "revision"),
                         .term = etcd::number_at(reply.at("header"), "raft_term")};
-  if (reply.contains("kvs")) {
+  if (!reply.contains("kvs")) co_return reading;
+  try {
     const Json& entry = reply["kvs"].at(0);
-    reading.status = Json::parse(etcd::bytes_at(entry, "value")).get<ClusterStatus>();
+    reading.status = status_in(entry, reading.latest_revision);
     reading.revision = etcd::number_at(entry, "mod_revision");
+  } catch (const std::exception&) {
+    client.distrust_answers();
+    throw;
   }
   co_return reading;
 }
 
 Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix) {
   const ConfirmedReads::Found found = co_await read_ranges(client, record_ranges(prefix, true));
-  if (version_in(found) == 0) co_return "";
-  co_return RecordSplit().join(version_in(found), parts_in(found)).value();
+  co_return record_in(found);
+}
+
+Task<LedgerKeys> read_ledger_keys(EtcdClient& client, std::string prefix, uint64_t revision) {
+  std::vector<Json> ranges = record_ranges(prefix, true);
+  ranges.push_back(etcd::get(prefix + kStatusKey));
+  for (Json& range : ranges) range["revision"] = std::to_string(revision);
+  const ConfirmedReads::Found found = co_await read_ranges(client, ranges);
+  LedgerKeys keys{.revision = found.revision, .digest = digest_of(found.ranges)};
+  try {
+    status_in(found.ranges.back().at(0), found.revision);
+    keys.record = record_in(found);
+  } catch (const std::exception&) {
+    // It is damaged.
+  }
+  co_return keys;
 }
 
 Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,
                            std::string_view record, uint64_t random) {
-  Json request = etcd::put_if_unchanged(prefix + kStatusKey, 0, Json(status).dump());
+  Json request = etcd::put_if_unchanged(prefix + kStatusKey, 0, status_value(status));
   if (record.empty()) return request;
   const Json swap = swap_request(prefix, 0, RecordSplit().split(0, record, random));
   for (const Json& put : swap.at("success")) request["success"].push_back(put);

@@ -21,9 +21,21 @@ constexpr const char* kStatusKey = "/status";
 /// Where a worker asks its launcher for the client URLs of etcd's voters.
 constexpr const char* kEndpointsPath = "/endpoints";
 
+/// The value of the status key, with a checksum.
+std::string status_value(const ClusterStatus& status);
+/// Throws if the status is damaged, and the client then moves on to another member.
 Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix);
 /// Empty if there is none.
 Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix);
+/// What one member holds, at its latest revision unless another is given.
+struct LedgerKeys {
+  uint64_t revision = 0;
+  /// Of the status and the record.
+  uint64_t digest = 0;
+  /// Nothing if either is damaged. Empty if there is no record yet.
+  std::optional<std::string> record;
+};
+Task<LedgerKeys> read_ledger_keys(EtcdClient& client, std::string prefix, uint64_t revision);
 /// The request for "kv/txn" that gives a new prefix its status, and its record unless that is
 /// empty. It is harmless to repeat.
 Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,

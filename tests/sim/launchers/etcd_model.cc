@@ -121,6 +121,16 @@ const Entry* EtcdModel::propose(Member& leader, const std::function<bool(Entry&)
   return appended;
 }
 
+void EtcdModel::hand_leadership(Member& leader, const std::string& to) {
+  Member* next = serving(leader.host, to, leader.files->cluster);
+  if (next == nullptr) return;
+  replicate(leader, *next);
+  for (auto& [host, member] : members_) {
+    if (member.leader_id == leader.files->id && reaches_(to, host)) member.leader_id = 0;
+  }
+  campaign(*next);
+}
+
 bool EtcdModel::has_applied(const Member& member, const Entry* entry) {
   return log_contains(member.files->applied, entry);
 }
@@ -197,6 +207,10 @@ void EtcdModel::replicate(Member& leader, Member& follower) {
   // etcd panics if it lacks what it has acknowledged, or is told to drop what it has applied.
   if (leader.acknowledged[to.id] > index_of(to.last) || !log_contains(from.last, to.applied)) {
     return exit(follower);
+  }
+  if (to.last == nullptr) {  // A new member gets the leader's database.
+    to.is_damaged |= from.is_damaged;
+    to.has_changed_record |= from.has_changed_record;
   }
   to.last = from.last;
   if (index_of(from.applied) > index_of(to.applied)) to.applied = from.applied;

@@ -37,8 +37,9 @@ struct MemberFiles {
   uint64_t term = 0;
   const Entry* last = nullptr;
   const Entry* applied = nullptr;
-  /// Its database has lost revisions. Its log is sound.
+  /// Its database has lost revisions, or else `has_changed_record`. Its log is sound.
   bool is_damaged = false;
+  bool has_changed_record = false;
 };
 
 class EtcdModel {
@@ -84,6 +85,7 @@ class EtcdModel {
   Member* leader_for(const Member& member);
   /// Appends what `change` makes of the last entry, unless that returns false. Null if refused.
   const Entry* propose(Member& leader, const std::function<bool(Entry&)>& change);
+  void hand_leadership(Member& leader, const std::string& to);
   static bool has_applied(const Member& member, const Entry* entry);
 
  private:

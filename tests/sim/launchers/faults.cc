@@ -204,6 +204,32 @@ class Faults {
       hosts_.report("a member that has lost revisions is not replaced");
   }
 
+  /// With three voters only one is left that is sound. It must keep its files.
+  void damage_the_leader_and_wipe_a_disk() {
+    const Names before = voters();
+    const uint64_t sound = folder(before[1]).member.id;
+    MemberFiles& damaged = folder(before[0]).member;
+    damaged.is_damaged = true;
+    damaged.has_changed_record = random_.percent(50);
+    wipe(before[2]);
+    launch(machines_, 1s);
+    const auto is_sound = [this](const std::string& host) {
+      return !folder(host).member.is_damaged;
+    };
+    if (!world_.run_until([&] { return std::ranges::all_of(machines_, is_sound); }, kTimeout))
+      hosts_.report("a damaged member is not replaced");
+    if (folder(before[1]).member.id != sound) hosts_.report("a sound member was erased");
+  }
+
+  void change_a_record_during_a_blackout() {
+    MemberFiles& damaged = folder(random_.pick(voters())).member;
+    crash(machines_);
+    damaged.is_damaged = damaged.has_changed_record = true;
+    launch(machines_, 1s);
+    if (!world_.run_until([&] { return !damaged.is_damaged; }, 30s))
+      hosts_.report("a member with a changed record is not replaced");
+  }
+
   void cut_one_off() {
     const std::string host = random_.pick(voters());
     random_.percent(50) ? isolate(host) : void(hosts_.at(host).is_cut_from_etcd = true);
@@ -676,6 +702,8 @@ class Faults {
       EA_FAULT(kill_a_follower, 3),
       EA_FAULT(damage_a_running_member, 3),
       EA_FAULT(damage_a_stopped_member, 3),
+      EA_FAULT(damage_the_leader_and_wipe_a_disk, 3),
+      EA_FAULT(change_a_record_during_a_blackout, 3),
       EA_FAULT(cut_one_off, 3),
       EA_FAULT(storm, 2),
       EA_FAULT(wipe_a_disk, 3),

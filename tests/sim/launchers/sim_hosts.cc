@@ -79,6 +79,10 @@ class Api final : public EtcdApi {
   }
   Task<Lineage> last_commit() override {
     const auto [entry, term] = co_await read();
+    const Member* asked = hosts_.etcd().member_on(endpoints_[turn_ % endpoints_.size()]);
+    if (asked != nullptr && asked->files->has_changed_record) {
+      throw std::runtime_error("its record is damaged");
+    }
     Lineage commit{entry->history, entry->epoch};
     commit.authors[0] = 0;
     co_return commit;
@@ -121,6 +125,13 @@ class Api final : public EtcdApi {
     });
   }
   Task<> compact(uint64_t) override { return delay(); }
+  Task<> hand_leadership_to(uint64_t id) override {
+    Member* leader = co_await find(true, kCallLimit);
+    for (const EtcdMember& member : leader->files->applied->members) {
+      if (member.id == id) hosts_.etcd().hand_leadership(*leader, member.host);
+    }
+  }
+  void move_on() override { ++turn_; }
 
  private:
   Task<> delay() { return sleep(loop_, hosts_.world().random().latency(kLatency)); }
@@ -281,14 +292,19 @@ class Launcher final : public LedgerEnv {
     return any_voter_.aim(binding.ledger, hosts_of(voters));
   }
   EtcdApi& local_etcd(uint64_t ledger) override { return aim_at_own_member(ledger); }
-  Task<uint64_t> revision_on(std::string host, uint64_t ledger) override {
+  Task<std::optional<Sample>> sample(std::string host, uint64_t ledger, uint64_t) override {
     co_await sleep(loop_, hosts_.world().random().latency(kLatency));
     const Member* member = hosts_.etcd().serving(host_.name, host, ledger);
     const Member* leader = member == nullptr ? nullptr : hosts_.etcd().leader_for(*member);
-    if (leader != nullptr)
-      co_return 1 + leader->files->applied->revision - member->files->is_damaged;
-    co_await sleep(loop_, 1s);
-    co_return 0;
+    if (leader == nullptr) {
+      co_await sleep(loop_, 1s);
+      co_return std::nullopt;
+    }
+    const MemberFiles& files = *member->files;
+    const Entry& state = *leader->files->applied;
+    const Sample sample{1 + state.revision - (files.is_damaged && !files.has_changed_record),
+                        files.is_damaged, !files.has_changed_record, state.epoch};
+    co_return sample;
   }
 
   std::vector<std::string> summarize_disks() override {

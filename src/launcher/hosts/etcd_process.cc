@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
 #include <csignal>
 #include <set>
@@ -22,9 +23,12 @@ using namespace std::chrono_literals;
 
 /// Our own files in the member's folder. etcd takes the name of a Unix socket only in the form of
 /// HOST:PORT, and makes it in its working folder.
-constexpr const char* kClientSocket = "client:0";
-constexpr const char* kPeerSocket = "peer:0";
+constexpr const char* kClientSocket = "client.socket:0";
+constexpr const char* kPeerSocket = "peer.socket:0";
+constexpr const char* kWayOutSocket = "out.socket:0";
 constexpr const char* kProgressFile = "progress";
+/// With this scheme etcd takes its web proxy for a Unix socket too.
+constexpr std::string_view kMemberScheme = "unixs://";
 /// etcd sets aside 64 MB for its next log, in 0.tmp and 1.tmp by turns, and always starts with
 /// 0.tmp. On a full disk it needs the space of the other one for that.
 constexpr const char* kSpareLogFile = "member/wal/1.tmp";
@@ -49,13 +53,11 @@ fs::path find_etcd() {
 
 /// etcd takes options from variables too, which the user may have set for another etcd.
 Process::Plan plan_for(std::vector<std::string> command) {
-  // By default Go lets its heap grow to twice what is live, and keeps a cache for every core. It
-  // would also dial the other members through a web proxy that the user has set.
-  Process::Plan plan{
-      .command = std::move(command),
-      .environment = {"NO_PROXY=*", "GOGC=25",
-                      fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostCores))},
-      .withheld_prefix = "ETCD_"};
+  // By default Go lets its heap grow to twice what is live, and keeps a cache for every core.
+  Process::Plan plan{.command = std::move(command),
+                     .environment = {"GOGC=25", fmt::format("GOMAXPROCS={}",
+                                                            std::min(usable_cores(), kMostCores))},
+                     .withheld_prefix = "ETCD_"};
   if (const char* processor = getenv("ETCD_UNSUPPORTED_ARCH")) {
     plan.environment.push_back(fmt::format("ETCD_UNSUPPORTED_ARCH={}", processor));
   }
@@ -77,7 +79,8 @@ void check_version(const fs::path& program) {
 /// etcd can't listen where a killed one has left its socket.
 void remove_sockets(const fs::path& folder) {
   std::error_code ignored;
-  for (const char* socket : {kClientSocket, kPeerSocket}) fs::remove(folder / socket, ignored);
+  for (const char* socket : {kClientSocket, kPeerSocket, kWayOutSocket})
+    fs::remove(folder / socket, ignored);
 }
 
 /// The lines in which etcd says why it stops.
@@ -86,7 +89,22 @@ bool is_fatal_line(std::string_view line) {
          boost::contains(line, "permanently removed");
 }
 
+/// From the part of a `member_url` after its scheme.
+std::string host_of_member_name(const std::string& name) {
+  return boost::algorithm::unhex(name.substr(0, name.find('.')));
+}
+
 }  // namespace
+
+/// In hexadecimal, any name or address is a single label.
+std::string member_url(const std::string& host) {
+  return fmt::format("{}{}{}:0", kMemberScheme, boost::algorithm::hex_lower(host), kPeerDomain);
+}
+
+std::string host_of_member_url(const std::string& url) {
+  if (!url.starts_with(kMemberScheme)) return Url::parse(url).host;
+  return host_of_member_name(url.substr(kMemberScheme.size()));
+}
 
 EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::string& secret,
                          fs::path folder)
@@ -140,6 +158,12 @@ void EtcdProcess::start(const std::vector<EtcdMember>& cluster) {
   run_with(flags_to_join(cluster));
 }
 
+void EtcdProcess::note_members(const std::vector<EtcdMember>& members) {
+  direct_peers_ = {hosts_.etcd_peer_url(hosts_.self).authority()};
+  for (const EtcdMember& member : members)
+    direct_peers_.insert(hosts_.etcd_peer_url(member.host).authority());
+}
+
 void EtcdProcess::start_new_cluster(uint64_t token) {
   erase();
   std::vector<std::string> flags = flags_to_join({});
@@ -184,12 +208,18 @@ Task<> EtcdProcess::run_once() {
   write_file(folder_ / "cert.pem", credentials_.certificate, Durability::cached);
   write_file(folder_ / "key.pem", credentials_.key, Durability::cached);
   remove_sockets(folder_);
+  proxy_.open_way_out(folder_ / kWayOutSocket, [&hosts = hosts_](const std::string& target) {
+    return hosts.etcd_peer_url(host_of_member_name(target));
+  });
   fs::remove(folder_ / kSpareLogFile);
   std::string fatal_line;
   const Process::OnLine keep_fatal_line = [&](std::string_view line) {
     if (is_fatal_line(line)) fatal_line = fmt::format(": {}", line);
   };
   Process::Plan plan = plan_for(command());
+  // These also replace a web proxy that the user has set. etcd dials its own client socket too.
+  plan.environment.push_back(fmt::format("HTTPS_PROXY=http://{}", kWayOutSocket));
+  plan.environment.push_back(fmt::format("NO_PROXY=.socket,{}", fmt::join(direct_peers_, ",")));
   plan.outputs = {keep_fatal_line, keep_fatal_line};
   plan.folder = folder_;
   Process process(loop_, std::move(plan));
@@ -235,20 +265,19 @@ std::vector<std::string> EtcdProcess::flags_to_join(const std::vector<EtcdMember
   for (const EtcdMember& member : members) hosts.insert(member.host);
   std::vector<std::string> peers;
   peers.reserve(hosts.size());
-  for (const std::string& host : hosts)
-    peers.push_back(host + "=" + hosts_.etcd_peer_url(host).text());
+  for (const std::string& host : hosts) peers.push_back(host + "=" + member_url(host));
   return {fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
           "--initial-cluster-state=existing"};
 }
 
 std::vector<std::string> EtcdProcess::command() const {
   const Url client = hosts_.etcd_client_url(hosts_.self);
-  const Url peer = hosts_.etcd_peer_url(hosts_.self);
   std::vector<std::string> command{
       program_, "--name=" + hosts_.self, "--data-dir=" + folder_.string(),
       fmt::format("--listen-client-urls=unix://{}", kClientSocket),
       fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),
-      "--advertise-client-urls=" + client.text(), "--initial-advertise-peer-urls=" + peer.text(),
+      "--advertise-client-urls=" + client.text(),
+      "--initial-advertise-peer-urls=" + member_url(hosts_.self),
       // A member that was cut off must not force an election when it is back.
       "--pre-vote",
       // etcd's strict check would delay each new member by five seconds, and so a new store by

@@ -10,6 +10,13 @@
 
 namespace epocharray {
 
+/// The URL by which etcd knows the member on `host`. It has no port and needs no lookup, because
+/// etcd keeps it for good, and a new member would not start if a lost host's name were unknown.
+/// etcd dials it through the launcher, which finds the host and knows the job's port.
+std::string member_url(const std::string& host);
+/// Also takes https://HOST:PORT, as older versions listed a member. Throws for anything else.
+std::string host_of_member_url(const std::string& url);
+
 /// Restarts the member when it dies, unless it has crashed, and stops it when destroyed. Use it on
 /// the loop. Functions that have a counterpart in LedgerEnv are documented there.
 class EtcdProcess {
@@ -30,6 +37,8 @@ class EtcdProcess {
   bool healthy_process_runs() const { return healthy_process_runs_; }
   bool has_crashed() const { return has_crashed_; }
   void start(const std::vector<EtcdMember>& cluster);
+  /// These may still have the URLs of an older version, which etcd must dial by itself.
+  void note_members(const std::vector<EtcdMember>& members);
   /// Erases the member that is here, and starts the only member of a new cluster.
   void start_new_cluster(uint64_t token);
   void erase();
@@ -58,6 +67,7 @@ class EtcdProcess {
   bool is_folder_lost_ = false;
   /// The flags that tell etcd which cluster to join or create. It ignores them once it has data.
   std::vector<std::string> cluster_flags_;
+  std::set<std::string> direct_peers_;
   Scope running_;
 };
 

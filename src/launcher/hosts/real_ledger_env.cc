@@ -150,15 +150,18 @@ class RealLedgerEnv::Api final : public EtcdApi {
     const Json list = co_await client_.call("cluster/member/list", Json::object());
     std::vector<EtcdMember> members;
     for (const Json& entry : list.at("members")) {
-      members.push_back({.id = etcd::number_at(entry, "ID"),
-                         .host = Url::parse(entry.at("peerURLs").at(0)).host,
-                         .learner = entry.value("isLearner", false)});
+      const std::string url = entry.at("peerURLs").at(0);
+      const EtcdMember member{.id = etcd::number_at(entry, "ID"),
+                              .host = host_of_member_url(url),
+                              .learner = entry.value("isLearner", false)};
+      if (url != member_url(member.host)) co_await renew_url(member);
+      members.push_back(member);
     }
     co_return members;
   }
 
   Task<> add_learner(std::string host) override {
-    const Json urls = Json::array({env_.hosts_.etcd_peer_url(host).text()});
+    const Json urls = Json::array({member_url(host)});
     return change("cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}});
   }
   Task<> promote(uint64_t member_id) override {
@@ -177,6 +180,11 @@ class RealLedgerEnv::Api final : public EtcdApi {
   void move_on() override { client_.move_past(client_.current_endpoint()); }
 
  private:
+  /// For a member that an older version has added.
+  Task<> renew_url(const EtcdMember& member) {
+    const Json urls = Json::array({member_url(member.host)});
+    return change("cluster/member/update", {{"ID", std::to_string(member.id)}, {"peerURLs", urls}});
+  }
   Task<> change(std::string method, Json request) { co_await client_.call_once(method, request); }
 
   RealLedgerEnv& env_;
@@ -291,6 +299,7 @@ LedgerEnv::Found RealLedgerEnv::examine_disks() {
 LedgerEnv::Found RealLedgerEnv::examine_folder() {
   Found found = examine_disks();
   found.binding = read_binding();
+  if (member_) member_->note_members(found.binding.members);
   if (member_) found.progress = member_->read_progress();
   found.member_is_intact = member_ && member_->is_intact();
   return found;
@@ -298,6 +307,7 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
 
 void RealLedgerEnv::save(const LedgerBinding& binding) {
   replace_file(binding_file_, with_checksum(binding), Durability::synced);
+  if (member_) member_->note_members(binding.members);
 }
 
 void RealLedgerEnv::restore(const LedgerBinding& binding) {
@@ -361,7 +371,8 @@ EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {
   return own_member_->aim(ledger, {hosts_.etcd_client_url(hosts_.self).text()});
 }
 
-Task<std::optional<LedgerEnv::Sample>> RealLedgerEnv::sample(std::string host, uint64_t ledger, uint64_t revision) {
+Task<std::optional<LedgerEnv::Sample>> RealLedgerEnv::sample(std::string host, uint64_t ledger,
+                                                             uint64_t revision) {
   std::unique_ptr<Api>& member = single_members_[host];
   if (!member) member = std::make_unique<Api>(*this);
   member->aim(ledger, {hosts_.etcd_client_url(host).text()});

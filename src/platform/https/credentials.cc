@@ -73,7 +73,8 @@ struct Identity {
     const bool is_address = host != "localhost" && tcp::literal_address(host);
     certificate = unsigned_certificate(key, "epocharray", checksum(std::as_bytes(std::span(host))));
     add_extension(certificate, NID_ext_key_usage, "serverAuth,clientAuth");
-    add_extension(certificate, NID_subject_alt_name, (is_address ? "IP:" : "DNS:") + host);
+    add_extension(certificate, NID_subject_alt_name,
+                  fmt::format("{}:{},DNS:*{}", is_address ? "IP" : "DNS", host, kPeerDomain));
     sign(certificate, authority, authority_key);
   }
 

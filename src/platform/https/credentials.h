@@ -9,6 +9,10 @@ struct ssl_ctx_st;
 
 namespace epocharray {
 
+/// A certificate that is derived from the secret is also good for any name in this domain, in which
+/// the members of etcd know each other (launcher/hosts/etcd_process.h).
+constexpr std::string_view kPeerDomain = ".peer.invalid";
+
 /// In PEM. The certificate is good for a server and for a client.
 struct Credentials {
   std::string authority;

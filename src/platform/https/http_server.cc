@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "epocharray/errors.hpp"
+#include "platform/loop/awaitable.h"
 #include "platform/tcp/address.h"
 #include "platform/tcp/tls_session.h"
 
@@ -24,6 +25,9 @@ constexpr size_t kMaxUnproven = 2048;
 /// clients can hold at most half of its descriptors.
 constexpr size_t kSharesOfDescriptors = 16;
 constexpr size_t kCopyBytes = 16 << 10;
+/// The limits that etcd has for its own TCP connections, but not for those of a Unix socket.
+constexpr Duration kDialLimit = std::chrono::seconds(2);
+constexpr Duration kTunnelIdleLimit = std::chrono::seconds(5);
 
 size_t unproven_limit() {
   rlimit limit{};
@@ -45,24 +49,43 @@ std::shared_ptr<Socket> listen_at(RealLoop& loop, const Url& url) {
 }
 
 /// A socket's address holds only 108 bytes, so the path goes through a descriptor of its folder.
-std::shared_ptr<Socket> connect_to_unix_socket(RealLoop& loop, const fs::path& path) {
+/// `attach` is `connect`, or `bind_and_listen`.
+std::shared_ptr<Socket> open_unix_socket(RealLoop& loop, const fs::path& path,
+                                         int (*attach)(int, const sockaddr*, socklen_t)) {
   const Descriptor folder(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
   Descriptor handle(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   sockaddr_un address{.sun_family = AF_UNIX};
   fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "/proc/self/fd/{}/{}",
                    folder.get(), path.filename().string());
-  if (connect(handle.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    throw_errno("connect to", path);
+  if (attach(handle.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    throw_errno("open the socket", path);
   }
   return std::make_shared<Socket>(loop, handle.release());
 }
 
-/// Ends by throwing, when either side has closed.
-Task<> copy_bytes(Socket& from, Socket& to) {
+int bind_and_listen(int handle, const sockaddr* address, socklen_t size) {
+  return bind(handle, address, size) == 0 ? listen(handle, SOMAXCONN) : -1;
+}
+
+/// Ends by throwing, when either side has closed. It sets `has_moved` whenever bytes have.
+Task<> copy_bytes(Socket& from, Socket& to, bool& has_moved) {
   while (true) {
     const std::string bytes = co_await from.read_some(kCopyBytes);
     co_await to.write_all(std::as_bytes(std::span(bytes)));
+    has_moved = true;
   }
+}
+
+/// Copies both ways, until either side closes, or nothing has moved for `idle_limit`.
+Task<> splice(RealLoop& loop, Socket& one, Socket& other, std::optional<Duration> idle_limit) {
+  constexpr int kLooks = 5;
+  bool has_moved = false;
+  TaskGroup copying(loop);
+  copying.spawn(copy_bytes(one, other, has_moved));
+  copying.spawn(copy_bytes(other, one, has_moved));
+  if (!idle_limit) co_return co_await copying.wait();
+  for (int idle = 0; idle < kLooks; idle = std::exchange(has_moved, false) ? 0 : idle + 1)
+    co_await copying.wait_for(*idle_limit / kLooks);
 }
 
 /// An exception is how every connection ends: it was closed, idle, garbled or not authenticated.
@@ -70,12 +93,30 @@ Task<> copy_bytes(Socket& from, Socket& to) {
 void ignore(const std::exception_ptr& /*error*/) {}
 
 Task<> forward(RealLoop& loop, Socket& client, fs::path unix_socket) {
-  const std::shared_ptr<Socket> server = connect_to_unix_socket(loop, unix_socket);
+  const std::shared_ptr<Socket> server = open_unix_socket(loop, unix_socket, connect);
   client.keep_alive();
-  TaskGroup copying(loop);
-  copying.spawn(copy_bytes(client, *server));
-  copying.spawn(copy_bytes(*server, client));
-  co_await copying.wait();
+  co_await splice(loop, client, *server, std::nullopt);
+}
+
+Task<> tunnel(RealLoop& loop, std::shared_ptr<Socket> client, GuardingProxy::Locate locate) {
+  const std::string target = co_await read_request_path(*client);
+  const Url url = locate(target);
+  const std::vector<tcp::Address> addresses =
+      co_await within(loop, kTunnelIdleLimit, tcp::resolve(loop, url.host));
+  if (addresses.empty()) co_return;
+  const std::shared_ptr<Socket> server =
+      co_await within(loop, kDialLimit, tcp::connect_to_any(loop, addresses, url.port));
+  co_await write_response(*client, "", kJsonType);
+  co_await splice(loop, *client, *server, kTunnelIdleLimit);
+}
+
+Task<> serve_tunnels(RealLoop& loop, std::shared_ptr<Socket> listener,
+                     GuardingProxy::Locate locate) {
+  Scope tunnels(ignore);
+  const std::function<void(std::shared_ptr<Socket>)> start = [&](std::shared_ptr<Socket> client) {
+    tunnels.spawn(tunnel(loop, std::move(client), locate));
+  };
+  co_await tcp::accept_forever(loop, *listener, start);
 }
 
 }  // namespace
@@ -160,7 +201,18 @@ GuardingProxy::GuardingProxy(const std::vector<Route>& routes, const Tls& tls) {
 }
 
 GuardingProxy::~GuardingProxy() {
-  loop_.enter([this] { ports_.clear(); });
+  loop_.enter([this] {
+    way_out_.clear();
+    ports_.clear();
+  });
+}
+
+void GuardingProxy::open_way_out(const fs::path& unix_socket, Locate locate) {
+  loop_.enter([&] {
+    way_out_.clear();
+    auto listener = open_unix_socket(loop_, unix_socket, bind_and_listen);
+    way_out_.spawn(serve_tunnels(loop_, std::move(listener), std::move(locate)));
+  });
 }
 
 namespace {

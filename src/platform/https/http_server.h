@@ -62,9 +62,16 @@ class GuardingProxy {
   GuardingProxy(const std::vector<Route>& routes, const Tls& tls);
   ~GuardingProxy();
 
+  /// From the target of an HTTP CONNECT to the place that it stands for. It may throw.
+  using Locate = std::function<Url(const std::string& target)>;
+  /// Lets the server dial out, through a web proxy on a new Unix socket. That replaces the one of
+  /// an earlier call. Whoever can reach the socket may use it. Throws std::system_error.
+  void open_way_out(const std::filesystem::path& unix_socket, Locate locate);
+
  private:
   RealLoop loop_;
   std::vector<std::unique_ptr<GuardedPort>> ports_;
+  Scope way_out_;
 };
 
 /// Serves pages to the clients that TLS admits, or to all if the URL is not secure. A request can

@@ -1,5 +1,7 @@
 """The etcd that launchers keep, under faults, in network namespaces, with ledger_probe for load."""
+import base64
 import contextlib
+import json
 import os
 import re
 import resource
@@ -505,16 +507,21 @@ def test_a_member_whose_database_has_lost_revisions_is_replaced(make_job, victim
     job.stop()
 
 
+def crash_with_the_leader_ahead(job):
+    """Returns the leader, which alone can be elected again, and then the other two."""
+    job.wait_for_voters([0, 1, 2])
+    leader = job.leader()
+    others = {0, 1, 2} - {leader}
+    time.sleep(0.5)  # etcd writes its database every 100 ms.
+    job.hosts.crash(*others)
+    job.hosts.etcdctl(leader, "--command-timeout=300ms", "put", "any", "value")
+    job.hosts.crash(leader)
+    return leader, *others
+
+
 def restart_with_a_damaged_leader(job, old_databases, launch):
     """At first only one other host returns, so no quorum is ahead of the leader to have it erased."""
-    job.wait_for_voters([0, 1, 2])
-    victim = job.leader()
-    sound, late = {0, 1, 2} - {victim}
-    time.sleep(0.5)  # etcd writes its database every 100 ms.
-    job.hosts.crash(sound, late)
-    # With the longer log, it alone can be elected.
-    job.hosts.etcdctl(victim, "--command-timeout=300ms", "put", "any", "value")
-    job.hosts.crash(victim)
+    victim, sound, late = crash_with_the_leader_ahead(job)
     roll_back_the_database(job, victim, old_databases[victim])
     launch(victim, sound)
     job.leader()
@@ -555,3 +562,132 @@ def test_a_damaged_leader_does_not_declare_the_ledger_older_than_the_disks(make_
     wait_until(lambda: any("done" in each.stdout for each in job.launchers.values()), "a commit", 90)
     restart_with_a_damaged_leader(job, old_databases, lambda *hosts: launch(*hosts, expect=2))
     job.stop()
+
+
+def test_a_damaged_leader_gives_its_database_to_no_new_member(make_job):
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.stop()
+    old_databases = databases_of(job.hosts)
+    job.launch(0, 1, 2, pause_ms=1)
+    # After 1,000 writes a new member gets a database, and not the whole log.
+    wait_until(lambda: job.highest_count() > 1100, "many writes", timeout_s=180)
+    victim, sound, wiped = crash_with_the_leader_ahead(job)
+    roll_back_the_database(job, victim, old_databases[victim])
+    job.destroy(wiped)
+    markers = {host: job.hosts.member_folder(host) / "marker" for host in (victim, sound)}
+    for marker in markers.values():
+        marker.touch()
+    job.launch(0, 1, 2)
+    wait_until(lambda: not all(map(os.path.exists, markers.values())), "a member to be erased", 90)
+    assert markers[sound].exists()
+    job.goes_on()
+    job.stop()
+
+
+@pytest.mark.parametrize("key", ["record", "status"])
+def test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member(make_job, key):
+    """In the status, the bit makes the list of members seem empty."""
+    job = make_job(3)
+
+    def launch(*hosts, **parameters):
+        for host in hosts:
+            job.launchers[host] = job.hosts.launch(
+                host, "--start-over", "--", *command_line("Driven.CheckAndWrite"),
+                env=environment(words=1000, **parameters))
+
+    launch(0, 1, 2, write=1, linger=1)
+    wait_until(lambda: any("done" in each.stdout for each in job.launchers.values()), "a commit", 90)
+    job.wait_for_voters([0, 1, 2])
+    for launcher in job.launchers.values():
+        for worker in launcher.workers().values():
+            os.kill(worker, signal.SIGSTOP)
+    entries = wait_until(lambda: job.hosts.etcdctl(0, "get", "--prefix", "epocharray/"), "the keys")["kvs"]
+    record, = [base64.b64decode(entry["value"]) for entry in entries
+               if base64.b64decode(entry["key"]).endswith(b"/record")]
+    victim, sound, late = crash_with_the_leader_ahead(job)
+    database = job.hosts.member_folder(victim) / "member/snap/db"
+    flips = {"record": (record, record[:-1] + bytes([record[-1] ^ 1])), "status": (b'"members"', b'"lembers"')}
+    database.write_bytes(database.read_bytes().replace(*flips[key]))
+    markers = [job.hosts.member_folder(host) / "marker" for host in (sound, late)]
+    for marker in markers:
+        marker.touch()
+    launch(victim, sound, expect=1)
+    job.leader()
+    launch(late, expect=1)
+    job.stop()
+    assert all(marker.exists() for marker in markers)
+
+
+def test_a_store_goes_on_with_another_port(make_job):
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.stop()
+    job.launch(0, 1, 2, options=("--port", 15000))
+    job.goes_on()
+    job.stop()
+
+
+def test_a_member_that_an_older_version_listed_by_its_address_is_listed_anew(make_job):
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.wait_for_voters([0, 1, 2])
+
+    def members():
+        return wait_until(lambda: job.hosts.etcdctl(0, "member", "list"), "the members")["members"]
+
+    before = {member["name"]: member["peerURLs"] for member in members()}
+    member = members()[1]
+    wait_until(lambda: job.hosts.etcdctl(0, "member", "update", f"{member['ID']:x}",
+                                         f"--peer-urls=https://{member['name']}:14702"), "the old URL")
+    wait_until(lambda: {member["name"]: member["peerURLs"] for member in members()} == before, "the new URL")
+    job.goes_on()
+    job.stop()
+
+
+class Named:
+    """A job whose first three hosts are listed by name, in an /etc/hosts of their own."""
+
+    def __init__(self, hosts, folder, start):
+        self.hosts, self._names, self._start = hosts, folder / "names", start
+
+    def publish(self, known, first_addresses=()):
+        self._names.write_text("".join(f"{address} n{host}\n" for host in known
+                                       for address in [*first_addresses, self.hosts.addresses[host]]))
+
+    def launch(self, host):
+        wrapper = [*self.hosts.wrapper(host), "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', self._names]
+        self._start("run", "--hosts", "n0,n1,n2", "--host", f"n{host}", "--dir", self.hosts.folder(host),
+                    "--secret-file", self.hosts.secret_file, "--", "sleep", 600, wrapper=wrapper)
+
+    def wait_for_voters(self, *hosts):
+        def voters():
+            with contextlib.suppress(FileNotFoundError):
+                members = json.loads((self.hosts.folder(0) / "n0/ledger.json").read_text())["members"]
+                return {member["host"] for member in members if not member["learner"]}
+        wait_until(lambda: voters() == {f"n{host}" for host in hosts}, f"voters on {hosts}", timeout_s=90)
+
+
+def test_a_lost_host_whose_name_is_gone_is_replaced(make_hosts, folder, start):
+    job = Named(make_hosts(4), folder, start)
+    job.publish([0, 1, 2])
+    for host in 0, 1, 2:
+        job.launch(host)
+    job.wait_for_voters(0, 1, 2)
+    job.hosts.destroy(2)
+    job.publish([0, 1, 3])
+    job.launch(3)
+    job.wait_for_voters(0, 1, 3)
+
+
+def test_a_host_whose_first_address_is_silent_gets_a_member(make_hosts, folder, start):
+    job, silent = Named(make_hosts(3), folder, start), "10.42.0.4"
+    job.publish([0, 1, 2], [silent])
+    for host in 0, 1, 2:
+        subprocess.run([*job.hosts.wrapper(host), "ip", "neigh", "add", silent, "lladdr", "02:00:00:00:00:99",
+                        "dev", "eth0"], check=True)
+        job.launch(host)
+    job.wait_for_voters(0, 1, 2)

@@ -379,8 +379,8 @@ Task<std::optional<LedgerEnv::Sample>> RealLedgerEnv::sample(std::string host, u
   try {
     const LedgerKeys keys = co_await within(loop_, kProbeLimit, member->read_keys(revision));
     Sample sample{keys.revision, keys.digest, keys.record.has_value()};
-    if (keys.record && !keys.record->empty())
-      sample.epoch = parse_ledger_record(*keys.record).commit_epoch();
+    wire::LedgerRecord record;
+    if (keys.record && record.ParseFromString(*keys.record)) sample.epoch = record.commit_epoch();
     co_return sample;
   } catch (const std::exception&) {
     co_return std::nullopt;

@@ -10,7 +10,7 @@ describes the present one.
 | The first design had | Because | Now |
 |---|---|---|
 | Drafts, adoption, and ledgers that had "vanished" | A store was made when *most* hosts were empty, so a host had to remember every ledger that it had heard of | All hosts must answer. Hearsay is never written down: a host belongs to a ledger only once that ledger has answered it. |
-| A parser for etcd's log | To rank members, and to notice a restored disk | The launcher notes the index that etcd's API reports, and keeps a counter of its own in the folder and in memory. |
+| A parser for etcd's log | To rank members, and to notice a restored disk | The launcher notes the index that etcd's API reports, and keeps a counter of its own in the folder and in memory. That index lagged, so a small reader of the log's end [is back](bugs/cut-member-and-a-silent-host-block-a-start.md). |
 | A watch for members that had gone deaf | A stranger could run etcd out of descriptors | etcd listens on Unix sockets, behind ports that check the secret. |
 | Barred hosts and learners on trial | A member that was only cut off was replaced on its own host | It keeps its vote, and has it the moment that the cut heals. |
 | A second resolver and TLS pump, for IPv4 only | It was written apart from the workers' | Both use `tcp::Socket`, `TlsSession` and `tcp/address.h`. |
@@ -111,6 +111,7 @@ The rule that a spare must have reached the ledger lately went, since a learner 
 away, which kills its member and its worker. The launcher reported the member healthy until its probe timed out, up to 1.2 s later. The job recovered in one
 lease, of 1 s there, and committed twice; then a second host was wiped. Three voters had the same gap. A launcher now reports a member down as soon as its process
 exits. This still rests on time: the controller, which polls every 200 ms, must report a loss within a lease.
+For a host that has left the job it [no longer does](bugs/commit-does-not-wait-for-the-ledgers-tolerance.md).
 
 ## A member with a damaged database
 
@@ -194,16 +195,10 @@ member, and stayed with it. Percent of a core, for launcher and etcd together, i
 
 ## What remains
 
-- A damaged member is believed where there is no second to ask, or if it has handed its database to another as the leader. One with a changed value and
-  sound revisions is passed over, but not replaced. Registrations have no checksum, and `ClusterStatus` is taken on one member's word.
-- A controller whose own member has a changed record can't compare it with the disks, and writes no status while that member leads. Workers then
-  wait, and may give up. This follows from the code, and was not tested.
+- A damaged member is believed where there is no second to ask, or if as the leader it has handed its database to a voter that was far behind.
+  Registrations have no checksum, and members' copies of them are not compared.
 - With three voters and one host away, a member that crashes waits for that host, as after a reboot.
 - A paused launcher now takes its member out of reach, since it keeps the member's ports.
-- After a reboot, members are ranked by an index that lags by up to 200 ms. A snapshot that young, together with lagging
-  members, can take the ledger back. If every member's host has answered, the comparison with their disks then stops the
-  start. With four or five voters and one host silent it may not; the first design did not go on there at all. Without a reboot
-  the counter notices any snapshot of over 20 ms, as before.
 - The flood that we tested holds idle and half-open connections. One that fills the link, or that makes the launcher
   sign handshakes as fast as it can, was not tried.
 - etcd 3.5 and 3.6 are accepted, but only 3.4.23 was run.

@@ -9,8 +9,8 @@ record, as a lone voter does. The printed firewall command now also opens the po
 
 **Test.** The faults `reboot_with_a_voter_cut_off` and `reboot_with_a_young_snapshot_and_a_voter_cut_off` of `simulate_launchers`.
 
-**Cost.** None. Such a start takes ten seconds longer than a usual one. If a listed host is silent too, it still fails
-(tests/known_bugs/cut-member-and-a-silent-host-block-a-start).
+**Cost.** None. Such a start takes ten seconds longer than a usual one. If a listed host is silent too, it still failed,
+until [the members were ranked by their logs](cut-member-and-a-silent-host-block-a-start.md). That also made the wait for all disks needless.
 
 **Independent check.** The first fix started that member without asking the other hosts. With a snapshot under 200 ms old, the simulator then committed
 a saved epoch again. Hence the wait for all disks, and the assumption on snapshots is as it was. Each fault fails with its part of the fix taken out.

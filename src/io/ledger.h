@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,10 @@ class Ledger {
   /// A hint that `machine` has fallen silent, so that calls should prefer the ledger's other
   /// servers.
   virtual void avoid(const std::string& /*machine*/) {}
+
+  /// Names the machines of a new generation. `fault_tolerance` then relies on no other machine that
+  /// has not been heard from since.
+  virtual void note_machines(const std::set<std::string>& /*machines*/) {}
 
   /// `machines` is the number of machines that the job runs on. The call is cheap, because it may
   /// answer from a check that is a second or two old.

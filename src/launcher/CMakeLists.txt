@@ -10,5 +10,6 @@ ea_library(launch
 
 ea_library(hosts
   SOURCES hosts/etcd_process.cc hosts/host_launcher.cc hosts/host_list.cc hosts/job_status.cc
-          hosts/other_hosts.cc hosts/real_ledger_env.cc hosts/rollback_mark.cc
+          hosts/other_hosts.cc hosts/raft_log.cc hosts/real_ledger_env.cc hosts/rollback_mark.cc
   DEPENDS ea_launch ${CMAKE_DL_LIBS})
+ea_protobuf(ea_hosts hosts/raft_log.proto)

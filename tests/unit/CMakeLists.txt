@@ -13,7 +13,8 @@ ea_test(hosts_test SOURCES launcher/hosts/host_list_test.cc launcher/hosts/ports
         DEPENDS ea_hosts)
 ea_test(ledger_test SOURCES ledger/backends/contract_test.cc
         ledger/backends/damaged_member_test.cc ledger/backends/etcd_ledger_test.cc
-        ledger/backends/ledger_folder_test.cc ledger/backends/record_split_test.cc DEPENDS ea_hosts)
+        ledger/backends/ledger_folder_test.cc ledger/backends/raft_log_test.cc
+        ledger/backends/record_split_test.cc DEPENDS ea_hosts)
 ea_test(store_test SOURCES storage/store/faults_test.cc storage/store/real_files_test.cc
         storage/store/space_test.cc storage/store/workload.cc DEPENDS ea_store ea_sim ea_platform)
 if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thread.

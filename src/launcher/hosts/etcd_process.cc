@@ -12,6 +12,7 @@
 
 #include "base/free_space.h"
 #include "epocharray/errors.hpp"
+#include "launcher/hosts/raft_log.h"
 #include "launcher/link/job_options.h"
 #include "monitoring/display/console.h"
 
@@ -26,12 +27,12 @@ using namespace std::chrono_literals;
 constexpr const char* kClientSocket = "client.socket:0";
 constexpr const char* kPeerSocket = "peer.socket:0";
 constexpr const char* kWayOutSocket = "out.socket:0";
-constexpr const char* kProgressFile = "progress";
 /// With this scheme etcd takes its web proxy for a Unix socket too.
 constexpr std::string_view kMemberScheme = "unixs://";
 /// etcd sets aside 64 MB for its next log, in 0.tmp and 1.tmp by turns, and always starts with
 /// 0.tmp. On a full disk it needs the space of the other one for that.
 constexpr const char* kSpareLogFile = "member/wal/1.tmp";
+constexpr const char* kLogFolder = "member/wal";
 
 constexpr Duration kRestartDelay = 1s;
 /// The rollback mark is advanced this often, so a rollback by less than this goes unnoticed.
@@ -129,14 +130,13 @@ EtcdProcess::~EtcdProcess() {
   if (is_intact_) mark_.advance();
 }
 
-uint64_t EtcdProcess::read_progress() const try {
-  return strtoull(read_file(folder_ / kProgressFile).value_or("").c_str(), nullptr, 10);
-} catch (const std::system_error&) {
-  return 0;
-}
-
-void EtcdProcess::save_progress(uint64_t index) const {
-  replace_file(folder_ / kProgressFile, std::to_string(index), Durability::cached);
+LogEnd EtcdProcess::log_end() {
+  try {
+    if (!log_end_) log_end_ = read_log_end(folder_ / kLogFolder);
+  } catch (const std::system_error&) {
+    log_end_.emplace();
+  }
+  return *log_end_;
 }
 
 MemberState EtcdProcess::state() const {
@@ -182,6 +182,7 @@ void EtcdProcess::run_with(std::vector<std::string> cluster_flags) {
   running_.clear();
   has_member_ = true;
   has_crashed_ = false;
+  log_end_.reset();
   cluster_flags_ = std::move(cluster_flags);
   running_.spawn(keep_running());
 }

@@ -1,5 +1,5 @@
 // This host's member of the launchers' own etcd, if it has one. The launcher uses etcd's command
-// line and API alone: it never reads or writes the files that etcd keeps in the member's folder.
+// line and API, and reads the end of its log (raft_log.h). It never writes to etcd's files.
 #pragma once
 
 #include "launcher/hosts/host_list.h"
@@ -29,8 +29,7 @@ class EtcdProcess {
 
   /// Whether the member's folder is known to be as the last launcher left it.
   bool is_intact() const { return is_intact_; }
-  uint64_t read_progress() const;
-  void save_progress(uint64_t index) const;
+  LogEnd log_end();
 
   MemberState state() const;
   void note_healthy();
@@ -68,6 +67,8 @@ class EtcdProcess {
   /// The flags that tell etcd which cluster to join or create. It ignores them once it has data.
   std::vector<std::string> cluster_flags_;
   std::set<std::string> direct_peers_;
+  /// Kept from the first call of `log_end` until the member starts.
+  std::optional<LogEnd> log_end_;
   Scope running_;
 };
 

@@ -19,11 +19,12 @@
 namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEnd, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, history, epoch, authors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
                                    has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
-                                   binding, member, progress, has_data, saved_epochs, lineage,
+                                   binding, member, log_end, has_data, saved_epochs, lineage,
                                    obstacle, has_failed, disks, busy, is_at_work, job_is_over,
                                    age_ms, workers_age_ms)
 
@@ -114,10 +115,7 @@ class RealLedgerEnv::Api final : public EtcdApi {
     throw std::runtime_error("its list of members is missing");
   }
   Task<> write_status(uint64_t revision, ClusterStatus status) override {
-    const Json request =
-        etcd::put_if_unchanged(prefix_ + kStatusKey, revision, status_value(status));
-    const Json reply = co_await client_.call_once("kv/txn", request);
-    if (!reply.value("succeeded", false)) throw std::runtime_error("the status has changed");
+    return write_cluster_status(client_, prefix_, revision, std::move(status));
   }
   Task<> register_host() override {
     const std::string& self = env_.hosts_.self;
@@ -142,8 +140,7 @@ class RealLedgerEnv::Api final : public EtcdApi {
     const Probe probe{.ledger = etcd::number_at(reply.at("header"), "cluster_id"),
                       .member_id = etcd::number_at(reply.at("header"), "member_id"),
                       .leader_id = etcd::number_at(reply, "leader"),
-                      .term = etcd::number_at(reply, "raftTerm"),
-                      .committed_index = etcd::number_at(reply, "raftIndex")};
+                      .term = etcd::number_at(reply, "raftTerm")};
     co_return probe;
   }
   Task<std::vector<EtcdMember>> list_members() override {
@@ -300,7 +297,6 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
   Found found = examine_disks();
   found.binding = read_binding();
   if (member_) member_->note_members(found.binding.members);
-  if (member_) found.progress = member_->read_progress();
   found.member_is_intact = member_ && member_->is_intact();
   return found;
 }

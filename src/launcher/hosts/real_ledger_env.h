@@ -39,10 +39,10 @@ class RealLedgerEnv final : public LedgerEnv {
   Found examine_folder() override;
   Found examine_disks() override;
   void save(const LedgerBinding& binding) override;
-  void save_progress(uint64_t index) override { member_->save_progress(index); }
   MemberState member_state() const override;
   void note_healthy() override { member_->note_healthy(); }
   bool healthy_process_runs() const override { return member_->healthy_process_runs(); }
+  LogEnd log_end() override { return member_->log_end(); }
   bool member_has_crashed() const override { return member_->has_crashed(); }
   void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
   void erase_member() override;

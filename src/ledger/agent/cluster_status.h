@@ -4,6 +4,8 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <set>
 
 #include "io/ledger.h"
 
@@ -27,6 +29,8 @@ struct ClusterStatus {
   /// How many more voters could be lost without losing the quorum.
   int tolerance = 0;
   int healthy_voters = 0;
+  /// The hosts of the other voters.
+  std::set<std::string> hosts_down;
   /// A voter is down or was removed, and a spare host is to take its place.
   bool replacing = false;
   /// The controller is changing the members, or is about to, and expects that to succeed.
@@ -63,6 +67,22 @@ struct StatusReading {
     // A voter that is being replaced counts as healthy here, so that no commit waits after a first
     // loss.
     return status.healthy_voters + status.replacing < wanted_voters(machines) ? growing : enough;
+  }
+
+  /// The controller may take seconds to notice a loss, and the job may recover sooner. So if a
+  /// generation's first commit would rely on voters outside its `machines`, the root swaps in the
+  /// status that this returns, which makes commits wait. The controller can replace that only with
+  /// what it has found out since.
+  std::optional<ClusterStatus> doubt(const std::set<std::string>& machines) const {
+    const auto outside = std::ranges::count_if(status.members, [&](const EtcdMember& member) {
+      return !member.learner && !machines.contains(member.host) &&
+             !status.hosts_down.contains(member.host);
+    });
+    if (outside < status.tolerance || wanted_voters(int(machines.size())) == 1) return std::nullopt;
+    ClusterStatus doubted = status;
+    doubted.tolerance = 0;
+    doubted.reconfiguring = true;
+    return doubted;
   }
 };
 

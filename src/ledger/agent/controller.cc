@@ -88,6 +88,10 @@ void Controller::note_in_status(const Reconfiguration& change) {
       change.step != Step::none && (is_replacing_ || (is_voter_down && !find_spares().empty()));
   status_.tolerance = change.tolerance();
   status_.healthy_voters = change.healthy_voters;
+  status_.hosts_down.clear();
+  for (const EtcdMember& member : status_.members) {
+    if (!member.learner && down_since_.contains(member.id)) status_.hosts_down.insert(member.host);
+  }
   status_.replacing = is_replacing_ || (is_voter_down && !has_polled_hosts_);
   status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_likely_to_succeed);
   status_.term = setup_.term;
@@ -112,9 +116,15 @@ Task<> Controller::poll_hosts_forever() {
 
 Task<> Controller::refresh(std::vector<std::string> hosts) {
   const LedgerEnv::PollOptions options;
+  const uint64_t poll = ++polls_;
   const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
-  for (const std::string& host : hosts) hosts_.erase(host);
+  for (const std::string& host : hosts) {
+    if (latest_poll_[host] > poll) continue;
+    latest_poll_[host] = poll;
+    hosts_.erase(host);
+  }
   for (const LauncherStatus& answer : answers) {
+    if (latest_poll_[answer.host] != poll) continue;
     const bool belongs =
         answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
     if (belongs && !answer.saved_epochs.empty())

@@ -54,6 +54,9 @@ class Controller {
   /// The answers to the latest poll, of the hosts that belong to this store, or to this job and to
   /// no store yet.
   std::map<std::string, LauncherStatus> hosts_;
+  /// Polls overlap, and one that began earlier must not undo what a later one has found.
+  uint64_t polls_ = 0;
+  std::map<std::string, uint64_t> latest_poll_;
   bool has_polled_hosts_ = false;
   bool has_checked_own_member_ = false;
   /// True from when a voter is down and a spare host is known, until no change is left to make.

@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFastPoll = 50ms;
 constexpr Duration kIdlePoll = 1s;
-/// This is also how far a member's saved progress can lag behind its log.
 constexpr Duration kProbePeriod = 200ms;
 /// How often a member's database is compared with another voter's.
 constexpr Duration kComparePeriod = 2s;
@@ -49,7 +48,6 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
            .is_listed_first = order_ == 0,
            .state = found.binding.ledger != 0 ? State::waiting : State::searching,
            .binding = std::move(found.binding),
-           .progress = found.progress,
            .has_data = found.has_data || !options_.renaming_advice.empty(),
            .saved_epochs = std::move(found.saved_epochs),
            .lineage = std::move(found.lineage),
@@ -99,6 +97,7 @@ LauncherStatus LedgerAgent::status(bool with_disks) const {
   status.member = env_.member_state();
   if (status.member == MemberState::started && member_is_healthy_ && env_.healthy_process_runs())
     status.member = MemberState::healthy;
+  if (status.member == MemberState::quarantined && !member_is_due_) status.log_end = env_.log_end();
   status.age_ms = age() / 1ms;
   if (!with_disks) status.disks.clear();
   if (member_is_due_) status.member = MemberState::started;
@@ -251,7 +250,6 @@ Task<> LedgerAgent::create(bool tentative, std::string record) {
   self_.obstacle = "a new one is being made";
   const ClusterStatus status{.reconfiguring = true, .tentative = tentative};
   const LedgerBinding binding = co_await env_.create_ledger(status, std::move(record));
-  self_.progress = 0;
   bind(binding);
 }
 
@@ -291,11 +289,9 @@ Task<> LedgerAgent::help_ledger_back() {
   newest.member_id = self_.binding.member_id;
   if (newest.revision > self_.binding.revision) co_return take_newer_list(newest);
   if (env_.member_state() != MemberState::quarantined) co_return;
-  if (!is_only_voter(self_) && may_start_without_quorum(self_, answers, /*is_slow=*/false))
-    co_return start_member();
-  if (may_start_without_quorum(self_, answers, /*is_slow=*/age() >= kGrace) &&
-      without_witness(self_, answers, witnesses_of_only_voter()).empty())
-    co_await start_after_witnesses();
+  if (!may_start_without_quorum(status(), answers, /*is_slow=*/age() >= kGrace)) co_return;
+  if (!is_only_voter(self_)) co_return start_member();
+  if (without_witness(self_, answers, witnesses()).empty()) co_await start_after_witnesses();
 }
 
 /// The members of two copies of a store have the same ids and different logs, which Raft would mix.
@@ -344,10 +340,9 @@ std::vector<std::string> LedgerAgent::witnesses_of_only_voter() const {
   return witnesses();
 }
 
-/// For the only voter, and for a member beyond a bare quorum: either may let a leader be elected
-/// that lacks a commit. But each commit is recorded on the disks of two hosts. So it first learns
-/// what the witnesses' disks record now. The controller holds that against the ledger before any
-/// worker starts.
+/// The only voter elects itself, though it may lack a commit. But each commit is recorded on the
+/// disks of two hosts. So it first learns what the witnesses' disks record now. The controller
+/// holds that against the ledger before any worker starts.
 Task<> LedgerAgent::start_after_witnesses() {
   const std::vector<std::string> hosts = witnesses();
   const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
@@ -538,7 +533,7 @@ void LedgerAgent::apply_status(const StatusReading& reading) {
   const auto own = std::ranges::find(members, options_.self, &EtcdMember::host);
   if (own == members.end() || own->id != binding.member_id) {
     if (env_.member_state() != MemberState::none) env_.erase_member();
-    binding.member_id = self_.progress = 0;
+    binding.member_id = 0;
   }
   // A voter whose files are lost stays down, and the controller replaces it.
   const bool is_new_learner = own != members.end() && own->learner && binding.member_id == 0;
@@ -601,10 +596,6 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
                           options_.hosts, known_hosts_, options_.open_ports_command, self_});
   }
   if (member_is_healthy_) env_.note_healthy();
-  if (member_is_healthy_ &&
-      std::exchange(self_.progress, probe->committed_index) != probe->committed_index) {
-    env_.save_progress(self_.progress);
-  }
   // A member may be silent because it is waiting for a quorum. But if the ledger answers, there is
   // a quorum, and so a member that stays silent has hung.
   if (probe || !reading_ || env_.member_state() != MemberState::started)

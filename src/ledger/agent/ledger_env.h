@@ -58,6 +58,13 @@ struct Lineage {
   bool operator==(const Lineage&) const = default;
 };
 
+/// The last entry of a member's Raft log. Raft takes the greater one for the better log.
+struct LogEnd {
+  uint64_t term = 0;
+  uint64_t index = 0;
+  auto operator<=>(const LogEnd&) const = default;
+};
+
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
 struct LauncherStatus {
   std::string host;
@@ -69,8 +76,8 @@ struct LauncherStatus {
   LauncherState state = LauncherState::searching;
   LedgerBinding binding;
   MemberState member = MemberState::none;
-  /// The Raft index that its member was last seen to have committed.
-  uint64_t progress = 0;
+  /// Only while its member is quarantined.
+  LogEnd log_end;
   bool has_data = false;
   /// What its own disks recorded when it started, or now if it was asked `with_disks`. That is
   /// merged with what the hosts that it has polled report.
@@ -112,7 +119,6 @@ class EtcdApi {
     uint64_t member_id = 0;
     uint64_t leader_id = 0;
     uint64_t term = 0;
-    uint64_t committed_index = 0;
   };
   /// These two tell what the member that answers believes, and need no quorum.
   virtual Task<Probe> probe() = 0;
@@ -149,7 +155,6 @@ class LedgerEnv {
     LedgerBinding binding;
     bool has_data = false;
     SavedEpochs saved_epochs;
-    uint64_t progress = 0;
     /// The member's files are known to be exactly as its last launcher left them.
     bool member_is_intact = false;
     /// The hosts that hold the store's blocks, as of the last commit that its disks record.
@@ -161,9 +166,6 @@ class LedgerEnv {
   virtual Found examine_disks() = 0;
   /// Writes ledger.json durably.
   virtual void save(const LedgerBinding& binding) = 0;
-  /// Saves the member's Raft index, not durably. It goes in the member's folder, so that a rollback
-  /// of that folder rolls it back too.
-  virtual void save_progress(uint64_t index) = 0;
 
   /// Never `healthy`: it is the caller who probes. `note_healthy` ends the state `failing`.
   virtual MemberState member_state() const = 0;
@@ -172,6 +174,8 @@ class LedgerEnv {
   /// notice its death, and by then the job may have recovered and committed, counting on that
   /// member.
   virtual bool healthy_process_runs() const = 0;
+  /// Of a quarantined member. Zeros if its files can't be read.
+  virtual LogEnd log_end() = 0;
   /// Whether the member is quarantined because a healthy process has exited with an error.
   virtual bool member_has_crashed() const = 0;
   /// Starts the member with the files that it has, or restarts it. It is restarted when it dies,

@@ -217,8 +217,7 @@ bool may_start_without_quorum(const LauncherStatus& self,
     silent_voters += peer == nullptr;
     if (peer == nullptr || peer->binding.member_id != member.id || member.id == own->id) continue;
     const bool runs = peer->member == MemberState::started || peer->member == MemberState::healthy;
-    const bool is_further =
-        std::tie(peer->progress, peer->host) > std::tie(self.progress, self.host);
+    const bool is_further = std::tie(peer->log_end, peer->host) > std::tie(self.log_end, self.host);
     ahead += runs || (peer->member == MemberState::quarantined && is_further);
   }
   if (is_slow && voters == std::ssize(members))

@@ -94,10 +94,10 @@ bool is_only_voter(const LauncherStatus& self);
 /// that is as good.
 ///
 /// One of that bare quorum may be unable to reach the others. So if the start `is_slow`, one more
-/// member may start for each host that could have been silent and is not.
+/// member may start for each host that could have been silent and is not. Each such host brings one
+/// more member that has every commit, so any quorum of those that have started still includes one.
 ///
-/// Such a member, and a ledger's only voter, need a third rule:
-/// `LedgerAgent::start_after_witnesses`.
+/// A ledger's only voter needs a third rule: `LedgerAgent::start_after_witnesses`.
 bool may_start_without_quorum(const LauncherStatus& self,
                               const std::vector<LauncherStatus>& answers, bool is_slow);
 

@@ -76,6 +76,13 @@ uint32_t digest_of(const Json& json) {
   return checksum(std::as_bytes(std::span(text)));
 }
 
+Json status_request(const std::string& prefix, uint64_t revision, const ClusterStatus& status) {
+  Json value = status;
+  const uint32_t digest = digest_of(value);
+  value["checksum"] = digest;
+  return etcd::put_if_unchanged(prefix + kStatusKey, revision, value.dump());
+}
+
 /// A status that an older version wrote has no checksum.
 ClusterStatus status_in(const Json& entry, uint64_t latest_revision) {
   Json status = Json::parse(etcd::bytes_at(entry, "value"));
@@ -132,6 +139,10 @@ class EtcdLedger final : public Ledger {
     etcd_.avoid(machine);
     second_.move_past(etcd_.current_endpoint());
     second_.avoid(machine);
+  }
+  void note_machines(const std::set<std::string>& machines) override {
+    new_machines_ = machines;
+    status_expires_ = {};
   }
   void fault_tolerance(int machines, std::function<void(Tolerance)> done) override {
     calls_.start(fault_tolerance(machines), std::move(done));
@@ -216,9 +227,21 @@ class EtcdLedger final : public Ledger {
     if (asked < status_expires_ && status_.fault_tolerance(machines) == Tolerance::enough)
       co_return Tolerance::enough;
     try {
-      status_ = co_await read_cluster_status(etcd_, prefix_);
+      const std::optional<std::set<std::string>> checked = new_machines_;
+      const StatusReading reading = co_await read_cluster_status(etcd_, prefix_);
+      const Tolerance tolerance = reading.fault_tolerance(machines);
+      if (new_machines_ != checked) co_return Tolerance::not_yet;
+      if (checked && tolerance >= Tolerance::growing) {
+        if (const std::optional<ClusterStatus> doubted = reading.doubt(*checked)) {
+          co_await write_cluster_status(etcd_, prefix_, reading.revision, *doubted);
+          if (new_machines_ == checked) new_machines_.reset();
+          co_return Tolerance::not_yet;
+        }
+        new_machines_.reset();
+      }
+      status_ = reading;
       status_expires_ = asked + status_lifetime_;
-      co_return status_.fault_tolerance(machines);
+      co_return tolerance;
     } catch (const std::exception&) {
       co_return Tolerance::not_yet;
     }
@@ -276,6 +299,8 @@ class EtcdLedger final : public Ledger {
   ConfirmedReads confirmed_;
   StatusReading status_;
   Time status_expires_;
+  /// Until the status has been held against them.
+  std::optional<std::set<std::string>> new_machines_;
   RecordSplit split_;
   /// The registrations as of a revision, by key, so that only newer ones have to travel.
   std::map<std::string, std::string> registry_;
@@ -290,11 +315,10 @@ std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& setting
   return std::make_unique<EtcdLedger>(loop, settings);
 }
 
-std::string status_value(const ClusterStatus& status) {
-  Json value = status;
-  const uint32_t digest = digest_of(value);
-  value["checksum"] = digest;
-  return value.dump();
+Task<> write_cluster_status(EtcdClient& client, std::string prefix, uint64_t revision,
+                            ClusterStatus status) {
+  const Json reply = co_await client.call_once("kv/txn", status_request(prefix, revision, status));
+  if (!reply.value("succeeded", false)) throw std::runtime_error("the status has changed");
 }
 
 Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix) {
@@ -335,7 +359,7 @@ Task<LedgerKeys> read_ledger_keys(EtcdClient& client, std::string prefix, uint64
 
 Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,
                            std::string_view record, uint64_t random) {
-  Json request = etcd::put_if_unchanged(prefix + kStatusKey, 0, status_value(status));
+  Json request = status_request(prefix, 0, status);
   if (record.empty()) return request;
   const Json swap = swap_request(prefix, 0, RecordSplit().split(0, record, random));
   for (const Json& put : swap.at("success")) request["success"].push_back(put);

@@ -16,13 +16,15 @@ std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& setting
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, host, learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, members, tolerance, healthy_voters,
-                                                replacing, reconfiguring, tentative, outdated, term)
+                                                hosts_down, replacing, reconfiguring, tentative,
+                                                outdated, term)
 constexpr const char* kStatusKey = "/status";
 /// Where a worker asks its launcher for the client URLs of etcd's voters.
 constexpr const char* kEndpointsPath = "/endpoints";
 
-/// The value of the status key, with a checksum.
-std::string status_value(const ClusterStatus& status);
+/// Throws unless the key is still at `revision`.
+Task<> write_cluster_status(EtcdClient& client, std::string prefix, uint64_t revision,
+                            ClusterStatus status);
 /// Throws if the status is damaged, and the client then moves on to another member.
 Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix);
 /// Empty if there is none.

@@ -142,6 +142,12 @@ Task<std::vector<wire::Registration>> LedgerClient::registrations(uint64_t gener
 }
 
 Task<Ledger::Tolerance> LedgerClient::fault_tolerance(int machines) {
+  if (std::exchange(generation_of_machines_, record_.generation()) != record_.generation()) {
+    std::set<std::string> names;
+    for (const wire::Member& member : record_.members())
+      names.insert(member_identity(record_, member).machine());
+    ledger_.note_machines(names);
+  }
   Future<Ledger::Tolerance> future(context_.loop);
   ledger_.fault_tolerance(machines, future.callback());
   co_return co_await future.get();

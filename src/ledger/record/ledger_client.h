@@ -53,7 +53,8 @@ class LedgerClient {
   Ledger::Version version_ = 0;
   wire::LedgerRecord record_;
   Time generation_seen_at_{};
-  std::string trouble_;  // The error of the last read.
+  uint64_t generation_of_machines_ = 0;  // The ledger was last told the machines of this one.
+  std::string trouble_;                  // The error of the last read.
   // The error of the last swap or use of the registrations. It is kept until the record changes.
   std::string write_trouble_;
 };

@@ -404,6 +404,18 @@ class Faults {
     lose(five[2]);
   }
 
+  /// The job recovers before the controller, whose launcher is slow, has noticed the losses.
+  void lose_two_voters_unnoticed_and_then_another() {
+    const Names victims = voters();
+    hosts_.at(victims[0]).extra_poll_time = 3s;
+    world_.run_for(5s);
+    lose(victims[1]);
+    lose(victims[2]);
+    goes_on();
+    lose(victims[3]);
+    hosts_.at(victims[0]).extra_poll_time = {};
+  }
+
   /// The host that returns has lost its vote. It must have one again before it takes part in a
   /// commit.
   void pause_two_voters_as_a_host_returns() {
@@ -458,12 +470,19 @@ class Faults {
     const std::string host = random_.pick(voters());
     crash(machines_);
     hosts_.at(host).is_cut_from_etcd = true;
-    options_.listed = machines_;  // A silent host might record a commit that the others lack.
     launch(machines_, 1s);
     goes_on();
   }
 
-  /// The snapshot is too young for the members' saved progress to show it. The last commit is known
+  void reboot_with_a_voter_cut_off_and_a_spare_down() {
+    Names back = voters();
+    crash(machines_);
+    hosts_.at(random_.pick(back)).is_cut_from_etcd = true;
+    launch(back, 1s);
+    goes_on();
+  }
+
+  /// The snapshot lacks little more than the last commit. That is known
   /// to two members, one of which is cut off, and to the disks of the restored host and a late one.
   void reboot_with_a_young_snapshot_and_a_voter_cut_off() {
     const Names members = sorted(voters());  // Of equal members, the last ones start first.
@@ -480,7 +499,6 @@ class Faults {
     goes_on();
     crash(machines_);
     for (const std::string& host : machines_) {
-      folder(host).progress = 1;
       if (host != late) folder(host).commit = before[host].commit;
     }
     folder(forgetful).member = before[forgetful].member;
@@ -716,10 +734,12 @@ class Faults {
       EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
       EA_FAULT(pause_two_voters_as_a_host_returns, 5),
       EA_FAULT(lose_a_voter_as_another_is_removed, 6),
+      EA_FAULT(lose_two_voters_unnoticed_and_then_another, 6),
       EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
       EA_FAULT(stop_and_start_again, 2),
       EA_FAULT(start_again_without_a_voter, 3),
       EA_FAULT(reboot_with_a_voter_cut_off, 4),
+      EA_FAULT(reboot_with_a_voter_cut_off_and_a_spare_down, 6),
       EA_FAULT(reboot_with_a_young_snapshot_and_a_voter_cut_off, 6),
       EA_FAULT(bring_a_voter_back_with_a_copy_of_the_store, 3),
       EA_FAULT(run_another_job, 2),

@@ -90,7 +90,7 @@ class Api final : public EtcdApi {
   Task<Probe> probe() override {
     const Member* member = co_await find(false, 1s);
     const MemberFiles& files = *member->files;
-    const Probe probe{files.cluster, files.id, member->leader_id, files.term, files.applied->index};
+    const Probe probe{files.cluster, files.id, member->leader_id, files.term};
     co_await delay();
     co_return probe;
   }
@@ -208,13 +208,13 @@ class Launcher final : public LedgerEnv {
     }
     const bool times_out = answers.size() < names.size() && random.percent(50);
     const Duration wait = times_out ? options.timeout : random.latency(kLatency);
-    co_await sleep(loop_, wait);
+    co_await sleep(loop_, wait + host_.extra_poll_time);
     co_return answers;
   }
 
   Found examine_folder() override {
-    Found found{folder_.binding, !folder_.commit.empty(),  folder_.commit, folder_.progress,
-                is_intact_,      folder_.hosts_with_blocks};
+    Found found{folder_.binding, !folder_.commit.empty(), folder_.commit, is_intact_,
+                folder_.hosts_with_blocks};
     for (const auto& [history, epoch] : folder_.commit)
       found.lineage = {history, epoch, {{0, folder_.author}}};
     return found;
@@ -229,7 +229,6 @@ class Launcher final : public LedgerEnv {
           fmt::format("{:04x} has members {}", uint16_t(binding.ledger), describe(binding)));
     folder_.binding = binding;
   }
-  void save_progress(uint64_t index) override { folder_.progress = index; }
 
   MemberState member_state() const override {
     if (!folder_.has_member) return MemberState::none;
@@ -249,6 +248,10 @@ class Launcher final : public LedgerEnv {
     const Member* member = hosts_.etcd().member_on(host_.name);
     return member != nullptr && member->was_noted_healthy;
   }
+  LogEnd log_end() override {
+    const Entry* last = folder_.member.last;
+    return last != nullptr ? LogEnd{last->term, last->index} : LogEnd();
+  }
   bool member_has_crashed() const override {
     const Member* member = hosts_.etcd().member_on(host_.name);
     return member != nullptr && member->has_crashed;
@@ -263,7 +266,6 @@ class Launcher final : public LedgerEnv {
     hosts_.etcd().stop(host_.name);
     folder_.has_member = is_intact_ = false;
     folder_.member = {};
-    folder_.progress = 0;
   }
 
   Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override {
@@ -378,7 +380,7 @@ class Launcher final : public LedgerEnv {
     const std::vector<Launcher*> job = fellows();
     const Generation generation(hosts_.recovering_until_, job.size());
     if (std::exchange(generation_, generation) != generation) {
-      is_first_commit_ = true;
+      is_first_commit_ = has_new_machines_ = true;
       lacks_voter_since_.reset();
     }
     const Ledger::Tolerance tolerance = reading.fault_tolerance(int(job.size()));
@@ -391,6 +393,19 @@ class Launcher final : public LedgerEnv {
     return job.size() < 3 || loop_.now() - *lacks_voter_since_ >= kVoterTimeout;
   }
 
+  /// As EtcdLedger does it.
+  Task<bool> doubt(Api& api, StatusReading reading) {
+    std::set<std::string> machines;
+    for (const Launcher* other : fellows()) machines.insert(other->host_.name);
+    if (!has_new_machines_ ||
+        reading.fault_tolerance(int(machines.size())) < Ledger::Tolerance::growing)
+      co_return false;
+    const std::optional<ClusterStatus> doubted = reading.doubt(machines);
+    if (doubted) co_await api.write_status(reading.revision, *doubted);
+    has_new_machines_ = false;
+    co_return doubted.has_value();
+  }
+
   /// Unlike real workers, it does not compare the ledger with its own disk first.
   Task<> commit() {
     Hosts::Store& store = hosts_.stores_.at(store_);
@@ -398,8 +413,11 @@ class Launcher final : public LedgerEnv {
     const Duration began = hosts_.world().now();
     Api& api = etcd(agent_->binding());
     const auto [state, term] = co_await api.read();
-    const StatusReading reading{.status = state->status, .term = term};
-    if (!may_commit(reading)) {
+    const StatusReading reading{
+        .status = state->status, .revision = state->status_revision, .term = term};
+    const bool is_allowed = may_commit(reading);
+    const bool is_doubted = co_await doubt(api, reading);
+    if (!is_allowed || is_doubted) {
       ++store.waits;
       log(LogLevel::warning, fmt::format("a commit waits in term {}: tolerance {} in term {}", term,
                                          state->status.tolerance, state->status.term));
@@ -447,6 +465,7 @@ class Launcher final : public LedgerEnv {
   using Generation = std::pair<Duration, size_t>;
   Generation generation_;
   bool is_first_commit_ = true;
+  bool has_new_machines_ = true;
   std::optional<Time> lacks_voter_since_;
   std::optional<LedgerAgent> agent_;
   Scope scope_;

@@ -13,7 +13,6 @@ struct Folder {
   LedgerBinding binding;
   bool has_member = false;
   MemberFiles member;
-  uint64_t progress = 0;
   uint64_t mark = 0;
   /// What its workers' disks record.
   SavedEpochs commit;
@@ -34,6 +33,8 @@ struct Host {
   bool is_paused = false;
   /// Only its launcher's port and its workers' are open.
   bool is_cut_from_etcd = false;
+  /// Its launcher is starved, and takes so much longer to read the answers to a poll.
+  Duration extra_poll_time{};
   /// Why its last launcher gave up, if it did.
   std::string error;
 };

@@ -3,6 +3,7 @@
 
 #include "fake_etcd.h"
 #include "launcher/link/secret.h"
+#include "ledger/backends/etcd_ledger.h"
 #include "ledger_harness.h"
 
 namespace epocharray {
@@ -81,6 +82,36 @@ TEST_P(DamagedMember, IsCaughtByTheChecksumIfItIsTheOnlyEndpoint) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachOfThree, DamagedMember, testing::Values(0, 1, 2));
+
+TEST(FaultTolerance, RestsOnNoVoterOutsideTheJobThatWasNotSeenSinceItsViewChange) {
+  FakeEtcd etcd;
+  const Settings settings{.etcd_endpoints = {etcd.url(0)},
+                          .launcher_url = "http://127.0.0.1:1",
+                          .secret = generate_secret()};
+  const auto report = [&](const ClusterStatus& status) {
+    etcd.damage(0, [&](Database& database) {
+      database.push_back(database.back());
+      database.back()[settings.etcd_prefix + kStatusKey] = {
+          {"value", etcd::encode(Json(status).dump())},
+          {"mod_revision", std::to_string(database.size())}};
+    });
+  };
+  BlockingLedger ledger(settings);
+  const auto allows_commits_on = [&](const std::set<std::string>& machines) {
+    ledger.enter([&](auto& opened) { opened->note_machines(machines); });
+    return ledger.allows_commits();
+  };
+  const ClusterStatus one_down{.members = {{1, "a"}, {2, "b"}, {3, "c"}, {4, "d"}, {5, "e"}},
+                               .tolerance = 1,
+                               .healthy_voters = 4,
+                               .hosts_down = {"e"}};
+  report(one_down);
+  EXPECT_TRUE(allows_commits_on({"a", "b", "c", "d"}));
+  EXPECT_FALSE(allows_commits_on({"a", "b", "c"}));
+  EXPECT_FALSE(ledger.allows_commits());
+  report(one_down);  // The controller has looked again, and d's member is well.
+  EXPECT_TRUE(ledger.allows_commits());
+}
 
 TEST(ConfirmedReads, AreNotStarvedByWrites) {
   FakeEtcd etcd;

@@ -11,11 +11,11 @@ class Probed:
         self.hosts, self._stop_file = hosts, folder / "stop"
         self.launchers, self._all_launchers = {}, []
 
-    def launch(self, *which, among=None, options=(), failure_timeout_s=1, pause_ms=50):
+    def launch(self, *which, among=None, options=(), failure_timeout_s=1):
         for host in which:
             self.launchers[host] = self.hosts.launch(
                 host, "--failure-timeout", failure_timeout_s, *options, "--",
-                TEST_PROGRAMS / "ledger_probe", self._stop_file, 100, pause_ms, among=among)
+                TEST_PROGRAMS / "ledger_probe", self._stop_file, among=among)
             self._all_launchers.append(self.launchers[host])
 
     def destroy(self, host):
@@ -25,12 +25,9 @@ class Probed:
     def _counts(self, launchers):
         return [int(count) for each in launchers for count in re.findall(r"won (\d+) ", each.stdout)]
 
-    def highest_count(self):
-        return max(self._counts(self._all_launchers), default=0)
-
     def goes_on(self, *which):
         """Waits until each of these hosts has won a count above all so far."""
-        highest = self.highest_count()
+        highest = max(self._counts(self._all_launchers), default=0)
         for host in which or self.launchers:
             wait_until(lambda: max(self._counts([self.launchers[host]]), default=0) > highest,
                        f"host {host} to swap", timeout_s=90)

@@ -564,15 +564,27 @@ def test_a_damaged_leader_does_not_declare_the_ledger_older_than_the_disks(make_
     job.stop()
 
 
+MANY_WRITES = """import concurrent.futures, http.client, ssl, sys
+tls = ssl._create_unverified_context(certfile=sys.argv[1] + "/cert.pem", keyfile=sys.argv[1] + "/key.pem")
+def write(count):
+    etcd = http.client.HTTPSConnection(sys.argv[2], 14701, context=tls)
+    while count:
+        etcd.request("POST", "/v3/kv/put", '{"key": "YQ==", "value": "YQ=="}')
+        count -= b"header" in etcd.getresponse().read()
+list(concurrent.futures.ThreadPoolExecutor(11).map(write, [100] * 11))"""
+
+
 def test_a_damaged_leader_gives_its_database_to_no_new_member(make_job):
     job = make_job(3)
     job.launch(0, 1, 2)
     job.goes_on()
     job.stop()
     old_databases = databases_of(job.hosts)
-    job.launch(0, 1, 2, pause_ms=1)
+    job.launch(0, 1, 2)
+    job.goes_on()
     # After 1,000 writes a new member gets a database, and not the whole log.
-    wait_until(lambda: job.highest_count() > 1100, "many writes", timeout_s=180)
+    subprocess.run([*job.hosts.wrapper(0), sys.executable, "-c", MANY_WRITES, job.hosts.member_folder(0),
+                    job.hosts.addresses[0]], check=True, timeout=180)
     victim, sound, wiped = crash_with_the_leader_ahead(job)
     roll_back_the_database(job, victim, old_databases[victim])
     job.destroy(wiped)

@@ -7,6 +7,6 @@
 **Fix.** Launchers compare the contents of the record and the status too, as in [the fix of a damaged leader](damaged-etcd-leader-spreads-its-database.md). A member that fails a checksum is erased
 once a quorum agrees against it, and until then it hands the leadership on. A controller that gets nowhere for ten seconds says why.
 
-**Test.** `test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member[record]` in tests/cluster/test_etcd_members.py, and the fault `change_a_record_during_a_blackout` of `simulate_launchers`.
+**Test.** `test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member` in tests/cluster/test_etcd_members.py, and the fault `change_a_record_during_a_blackout` of `simulate_launchers`.
 
 **Cost.** None beyond that fix's.

@@ -1,12 +1,12 @@
 # One flipped bit in one member's copy of the list of members could have sound members erased
 
 **How it showed.** It was found by reading, beside [the flipped bit in the record](one-bit-in-the-etcd-leader-stops-the-job.md). A launcher that read a changed status from a damaged member
-found its own member missing from the list, and erased it.
+could find its own member missing from the list, and would then erase it.
 
 **Cause.** The status key had no checksum, and launchers take it on one member's word. A status key that one member had lost likewise ended a launcher, with the advice to rebuild.
 
 **Fix.** The status has a checksum. A status that fails it, or that is missing in the launchers' own etcd, is an error of that member, and the client moves on to the next.
 
-**Test.** `test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member[status]` in tests/cluster/test_etcd_members.py.
+**Test.** `DamagedMember.DoesNotPassOffAChangedStatus` in tests/unit/ledger/backends/damaged_member_test.cc.
 
 **Cost.** The status has one more field. One that an older version wrote has none, and is read as before.

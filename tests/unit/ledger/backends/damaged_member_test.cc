@@ -21,6 +21,14 @@ void change_every_value(Database& database) {
   }
 }
 
+void set_status(FakeEtcd& etcd, size_t member, const std::string& value) {
+  etcd.damage(member, [&](Database& database) {
+    database.push_back(database.back());
+    database.back()[Settings().etcd_prefix + kStatusKey] = {
+        {"value", etcd::encode(value)}, {"mod_revision", std::to_string(database.size())}};
+  });
+}
+
 /// The parameter is the damaged member. Clients begin with member 0.
 class DamagedMember : public testing::TestWithParam<size_t> {
  protected:
@@ -81,6 +89,17 @@ TEST_P(DamagedMember, IsCaughtByTheChecksumIfItIsTheOnlyEndpoint) {
   EXPECT_THAT(ledger.read().error, testing::HasSubstr("damaged"));
 }
 
+TEST_P(DamagedMember, DoesNotPassOffAChangedStatus) {
+  const Json request = create_ledger_request("", {.reconfiguring = true}, "", 0);
+  const std::string sound = etcd::bytes_at(request["success"][0]["request_put"], "value");
+  for (size_t member = 0; member < 3; ++member) {
+    std::string value = sound;
+    if (member == GetParam()) value[value.find("reconfiguring")] ^= 1;
+    set_status(etcd_, member, value);
+  }
+  EXPECT_FALSE(root_.allows_commits());
+}
+
 INSTANTIATE_TEST_SUITE_P(EachOfThree, DamagedMember, testing::Values(0, 1, 2));
 
 TEST(FaultTolerance, RestsOnNoVoterOutsideTheJobThatWasNotSeenSinceItsViewChange) {
@@ -88,14 +107,6 @@ TEST(FaultTolerance, RestsOnNoVoterOutsideTheJobThatWasNotSeenSinceItsViewChange
   const Settings settings{.etcd_endpoints = {etcd.url(0)},
                           .launcher_url = "http://127.0.0.1:1",
                           .secret = generate_secret()};
-  const auto report = [&](const ClusterStatus& status) {
-    etcd.damage(0, [&](Database& database) {
-      database.push_back(database.back());
-      database.back()[settings.etcd_prefix + kStatusKey] = {
-          {"value", etcd::encode(Json(status).dump())},
-          {"mod_revision", std::to_string(database.size())}};
-    });
-  };
   BlockingLedger ledger(settings);
   const auto allows_commits_on = [&](const std::set<std::string>& machines) {
     ledger.enter([&](auto& opened) { opened->note_machines(machines); });
@@ -105,11 +116,12 @@ TEST(FaultTolerance, RestsOnNoVoterOutsideTheJobThatWasNotSeenSinceItsViewChange
                                .tolerance = 1,
                                .healthy_voters = 4,
                                .hosts_down = {"e"}};
-  report(one_down);
+  set_status(etcd, 0, Json(one_down).dump());
   EXPECT_TRUE(allows_commits_on({"a", "b", "c", "d"}));
   EXPECT_FALSE(allows_commits_on({"a", "b", "c"}));
   EXPECT_FALSE(ledger.allows_commits());
-  report(one_down);  // The controller has looked again, and d's member is well.
+  set_status(etcd, 0,
+             Json(one_down).dump());  // The controller has looked again, and d's member is well.
   EXPECT_TRUE(ledger.allows_commits());
 }
 

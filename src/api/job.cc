@@ -42,7 +42,12 @@ Job::~Job() {
     if (std::uncaught_exceptions() == exceptions_at_join_) {
       client_->leave();
     } else if (!client_->rules().has_left()) {
-      client_->fail_job(kUnreadException);
+      // The others may hear of the job's end before they hear of the abort that has led to it.
+      const auto failure =
+          client_->runtime().enter([](Worker& worker) { return worker.failure(); });
+      const bool is_news = failure && failure->kind != ErrorKind::job_failed;
+      client_->fail_job(is_news ? failure->message + "; then " + kUnreadException
+                                : kUnreadException);
     }
   } catch (const std::exception& error) {
     // A destructor can't throw, and the exit code must not claim success.

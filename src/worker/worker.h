@@ -55,6 +55,7 @@ class AbortState {
  public:
   bool has_abort_cause() const { return abort_cause_.has_value(); }
   bool has_failure() const { return abort_cause_ && !abort_cause_->worth_retrying(); }
+  std::optional<Cause> failure() const { return has_failure() ? abort_cause_ : std::nullopt; }
   bool is_stopped() const { return stopped_by_ != nullptr; }
   std::string why_stopped() const { return cause_of(stopped_by_).message; }
 
@@ -191,6 +192,7 @@ class Worker {
   Task<> give_up(Cause cause);
   /// Whether the program has yet to recover from an abort that is not worth a retry.
   bool has_failure() const { return abort_state_.has_failure(); }
+  std::optional<Cause> failure() const { return abort_state_.failure(); }
   /// Whether the job has passed its last barrier, with or without this worker.
   bool job_succeeded() const { return ending_.has_value(); }
   const Ending& ending() const { return ending_.value(); }

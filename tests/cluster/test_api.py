@@ -201,6 +201,12 @@ def test_a_full_quota_loses_nothing_and_can_be_emptied(make_store, name):
         assert allocated_bytes(folder.iterdir()) <= 4 * MIB
 
 
+def test_all_workers_hear_that_a_full_quota_has_ended_a_program_of_syncs(make_store):
+    job = make_store().run("Driven.OutOfDiskIsNamedAsTheCauseOfTheJobsEnd", "--disk", 4 * MIB)
+    job.wait()
+    assert "[  PASSED  ] 1 test" in job.stdout and "FAILED" not in job.stdout, job.stdout
+
+
 @pytest.mark.parametrize("name", ["AResultTooLargeToSendIsRefused",
                                   "AForkedChildCannotUseTheJobButMayEnd"])
 def test_a_mistake_neither_crashes_nor_hangs_a_worker(make_store, name):

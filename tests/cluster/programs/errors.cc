@@ -198,6 +198,27 @@ TEST(Driven, OutOfDisk) {
   EXPECT_TRUE(holds(fresh, all_of(fresh), 2));
 }
 
+/// Only rank 0 lets the exception end its job.
+TEST(Driven, OutOfDiskIsNamedAsTheCauseOfTheJobsEnd) {
+  const auto program = [] {
+    Job job = Job::join();
+    const Words array = array_of_extents(job, "a", 1000);
+    const int rank = job.rank();
+    for (;;) {
+      try {
+        job.recover();
+        if (rank == 0) fill(array, all_of(array), 1);
+        job.sync();
+      } catch (const OutOfDisk&) {
+        if (rank == 0) throw;
+      } catch (const EpochAborted&) {
+      } catch (const Fenced&) {
+      }
+    }
+  };
+  EXPECT_THAT(program, throws<Error>("out of disk"));
+}
+
 TEST(Driven, OutOfDiskInAPhase) {
   Job job = Job::join();
   const Words array = array_of_extents(job, "a", 1000);

@@ -50,10 +50,6 @@ _KINDS = (Overlap, EpochAborted, Fenced, CacheExhausted, OutOfDisk, DataUnavaila
           JobFailed)
 
 
-def _class_of(kind: int) -> type[Error]:
-    return _KINDS[kind - 1]
-
-
 def _describe(error: BaseException) -> str:
     """One line for the other workers and the launcher, which don't see the traceback."""
     text = type(error).__name__ + (f": {error}" if str(error) else "")

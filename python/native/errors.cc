@@ -19,6 +19,8 @@ class Raised : public Error {
 
 }  // namespace
 
+/// It calls no function that is written in Python. That could give up the GIL, and a daemon thread
+/// that asks for it again at the interpreter's exit is ended in the middle of this C++ code.
 void translate_error(std::exception_ptr thrown) {
   try {
     std::rethrow_exception(thrown);
@@ -29,7 +31,8 @@ void translate_error(std::exception_ptr thrown) {
   } catch (const Error& error) {
     // A message may quote a file's bytes.
     const py::object text = py::bytes(error.what()).attr("decode")("utf-8", "replace");
-    PyErr_SetObject(errors().attr("_class_of")(static_cast<int>(error.kind())).ptr(), text.ptr());
+    const py::tuple kinds = errors().attr("_KINDS");
+    PyErr_SetObject(kinds[static_cast<int>(error.kind()) - 1].ptr(), text.ptr());
   }
 }
 

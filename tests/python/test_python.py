@@ -78,8 +78,9 @@ def test_one_workers_exit_code_after_the_last_phase_is_the_jobs(run):
     assert "restarting" not in job.stderr
 
 
-def test_a_daemon_thread_that_is_in_the_library_does_not_spoil_the_end(run):
-    assert "signal" not in run("monitored").succeeds().stderr
+@pytest.mark.parametrize("program", ["monitored", "monitored_stubbornly"])
+def test_a_daemon_thread_that_is_in_the_library_does_not_spoil_the_end(run, program):
+    assert "signal" not in run(program).succeeds().stderr
 
 
 def test_a_sync_lets_other_threads_run_and_ends_at_ctrl_c(run):

@@ -504,6 +504,18 @@ def monitored(job):
     job.phase("only", lambda _: None)
 
 
+def monitored_stubbornly(job):
+    def monitor():
+        while True:
+            try:
+                job.counters()
+            except ea.UsageError:
+                pass
+    for _ in range(4):
+        threading.Thread(target=monitor, daemon=True).start()
+    job.phase("only", lambda _: None)
+
+
 def waiting(job):
     def tick():
         for count in range(1, 1000):

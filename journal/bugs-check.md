@@ -72,3 +72,30 @@ Scatters whose *indices* lie in a checkout, Python, the science commands, file f
 The saved check ran once more, with seed 9900, beside the other tests: 26 jobs, 167 faults, 2,617 commits and 544,010 reads. No commit was lost, and no read was wrong.
 One job, `twelve` with seed 9907, made no commit for 100 s. One host had been cut off from etcd's ports for three commits when a second was cut off from everything.
 That is a new open bug, [host-cut-from-the-ledger-still-holds-copies](bugs/host-cut-from-the-ledger-still-holds-copies.md). The simulator passed 12,000 fresh seeds, from 7,000,001 on.
+
+## At b18f87d
+
+A third independent check ran the saved check and its added kinds, unchanged, at loads of 3 to 106. The judge caught all 21 falsified records.
+
+| Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|
+| the usual ones | 11000 | 26 | 156 | 1,687 | 411,598 | 0 |
+| the added kinds | 11100 | 11 | 224 | 2,424 | 482,503 | 1 |
+| silent hosts, unconfirmed commits | 11200 | 9 | 24 | 577 | 35,468 | 0 |
+
+No commit was lost, and no read was wrong. In the job of seed 11108 a full disk ended the job, and four of five hosts did not say why:
+[full-disk-is-named-on-one-host-only](bugs/full-disk-is-named-on-one-host-only.md). The two open bugs of hosts that are cut off happened not to show.
+
+## Changes of tests, read by someone who did not make them
+
+| Change | Verdict |
+|---|---|
+| `sim/launchers`, `--fault` | As strict. Without the option it draws the same random numbers, and an unknown name fails. |
+| `sim/launchers`, the new faults | Each is a gain, but they thinned out the old ones: 31 kinds for 26, and 7 starts for 5. And `lose_the_voters_that_remember` keeps its old form in only 70% of its turns. **Restored:** the test runs 340 seeds for 200, so each old fault comes as often as before. |
+| `sim/launchers/sim_hosts.cc` | As strict. It gives the launchers what they now ask for, and no rule of the oracle has changed. |
+| `sim/job/cluster.cc` | Stricter: each erasure of a disk is audited. Commits may skip repairs only in the one directed test that asks for that. |
+| `unit/ledger/record/records.h` | As strict. The worker that closes a list now has the command of its own registration, as a real one has. |
+| `sim/directed/CMakeLists.txt` | It adds two files and drops none. Every test file of the folder is listed. |
+| 5f4cf09, `test_members_that_sleep_before_the_first_commit…` | Stricter. Both old cases remain, with their timeouts and assertions, and an edited script is a third. |
+| 5f4cf09, `ANewcomerThatCannotRunAlone…` | Stricter. The old case keeps its seeds and times, and a newcomer with another command is added. |
+| 5f4cf09, `client_overlap.cc` and `transitions_test.cc` | Stricter. They only add: a held checkout must not change during a sync, and one new test. |

@@ -12,3 +12,6 @@ A position outside the box is still rounded when it is wrapped into it, and the 
 **Test.** `AClosePairAcrossAFace` in tests/unit/trees/gravity/accuracy_test.cc, with multipoles and with a mesh.
 
 **Cost.** Forces in a box may differ from earlier versions' in their last bits. A few more operations for each cell of a walk, which were not timed.
+
+**Independent check.** `nbody --forces` ran on about 70 pairs across faces, edges and a corner, 1e-15 to 1e-8 of the side apart, in three boxes, alone
+and among 3,000 bodies. No pair's error was above 6e-8.

@@ -12,3 +12,6 @@ of the same job still counts, as the one lost disk that the promises allow.
 `lose_the_voters_that_remember` now sometimes run another job.
 
 **Cost.** Availability: after a reboot, a ledger of three waits for a host that another job has, just as for one that is down.
+
+**Independent check.** 600 new seeds of `simulate_launchers --fault lose_the_voters_that_remember`, and as many of `overlap_with_another_job`, found
+nothing. Nor did real jobs beside another job that listed or took one of their hosts.

@@ -12,3 +12,6 @@ gone.
 **Test.** `Phases.AContributionBeforeTheFirstIsRefusedAndNotDropped` in tests/cluster/programs/phases.cc.
 
 **Cost.** Such a program now gets an error, and must move the call into a phase.
+
+**Independent check.** An attribute, a sum, a gather, one worker's maximum and an accumulator each came before a phase, a creation, a loop and an
+export, in Python. All 20 programs got an error.

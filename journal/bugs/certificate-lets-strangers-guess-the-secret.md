@@ -13,3 +13,6 @@ can be guessed is still a bad secret.
 
 **Cost.** A job or a `status` with such a file no longer starts. The README's command has always made a good one. A store does not depend on its
 secret, so the secret can be replaced between two jobs.
+
+**Independent check.** An empty file, a short word padded with blanks, a link to a file that its group may read, a folder and /dev/zero were refused.
+A link to a good file and a pipe were taken.

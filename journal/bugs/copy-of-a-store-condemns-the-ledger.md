@@ -13,3 +13,5 @@ that is at work, and whose member runs, no longer gathers the others' epochs.
 **Test.** The fault `bring_a_voter_back_with_a_copy_of_the_store` of `simulate_launchers`, and the test above.
 
 **Cost.** The controller reads the ledger's record once for each launcher that it hears for the first time.
+
+**Independent check.** 600 new seeds of `simulate_launchers --fault bring_a_voter_back_with_a_copy_of_the_store` found nothing.

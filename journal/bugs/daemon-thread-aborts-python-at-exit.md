@@ -12,3 +12,7 @@ It does not wait in `leave` or `fail`, which a callback may call while another t
 **Test.** `test_a_daemon_thread_that_is_in_the_library_does_not_spoil_the_end` in tests/python/test_python.py.
 
 **Cost.** The exit waits up to ten seconds for a daemon thread that is inside a phase's body.
+
+**Independent check.** A daemon thread that caught the error and called again still crashed the worker, mostly with SIGSEGV. Raising the error ran a
+function written in Python, where the thread could give up the GIL and be ended. It now runs none. The test's program `monitored_stubbornly` shows it.
+Six kinds of call and three ways to end then passed.

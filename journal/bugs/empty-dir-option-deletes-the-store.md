@@ -13,3 +13,6 @@ with 0, and left no store.
 
 **Independent check.** `--dir=` with an unset variable took the next word for the folder, so that `run --dir= -- PROGRAM` made a store named `--`. A
 `--dir` that begins with `--` is now refused too (`test_the_next_option_is_not_taken_for_an_empty_dir`). Such a folder can be given as `./--NAME`.
+
+**A second check.** `--dir -- true` and `--dir=--x` are refused, and `--dir ./--x` works. A short option is still taken for the folder. Its value is
+then left over, which gave an error.

@@ -15,3 +15,6 @@ the launcher, which gives up only half of it. A ledger that has no room is repor
 
 **Cost.** `OutOfDisk` comes while 256 MiB are still free (a 32nd of a file system below 8 GiB). A store's folder has a file `launcher.reserve`
 of up to 8 MiB. A restarted worker frees its unused space and allocates it again, which delays that recovery a little.
+
+**Independent check.** Eight workers were killed three times as they filled ext4. `export`, `drop` and `verify` then worked. If other files have taken
+the last inode, `export` and `drop` fail with `the ledger is out of disk` until one is free. Nothing was lost.

@@ -9,3 +9,6 @@
 **Test.** `test_large_gathers_keep_to_the_memory_bound` in tests/cluster/test_api.py.
 
 **Cost.** With T threads, a gather of more than 2 million / T indices may read a block several times. That was not timed.
+
+**Independent check.** Sixteen threads that each gathered a million random records got the right ones. They ran in Python, whose own copies hid what
+the library took.

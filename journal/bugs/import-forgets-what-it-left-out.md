@@ -16,3 +16,6 @@ records them in the same way.
 **Cost.** One more key in that attribute, which older versions ignore. Arrays that they imported have no such record, and
 neither has an exported file. A table in memory with a column of objects, other than ids and names, needs `mass` and
 `velocity` as a file does, if it has no such columns. Without them `fof` gives NaN for its groups' masses and velocities.
+
+**Independent check.** `nbody` refused an import of long doubles, as datasets and as members of a compound, and a tree that was built from that
+import. It asked for the masses once it had `--velocity 0`. It runs on an export of that array, which has only positions.

@@ -12,3 +12,6 @@ get them all.
 **Test.** `tests/cluster/test_etcd_members.py`: `test_variables_that_are_meant_for_another_etcd_do_no_harm`.
 
 **Cost.** The launchers' etcd can't be tuned through variables.
+
+**Independent check.** Three hosts ran with `ETCD_CONFIG_FILE`, `ETCD_WAL_DIR`, `ETCD_FORCE_NEW_CLUSTER`, and six variables that named a dead proxy.
+The job gave its answer.

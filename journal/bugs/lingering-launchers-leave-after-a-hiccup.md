@@ -12,3 +12,6 @@ ledger. In a cut of 3 s both exited, and the job lost its quorum.
 
 **Cost.** A launcher that has lost all its workers may exit up to `--unavailable-timeout` later, if another host is
 down.
+
+**Independent check.** Two of four hosts lost their workers. The other two were paused for 12 s, and later the lingering ones were cut off for 10 s.
+The job gave its answer.

@@ -22,3 +22,6 @@ last frame still went back a commit in silence. Such a frame now counts as the p
 
 **What the fuzzer found.** With this fix, `manifest_fuzzer` failed: an intact frame that prepared an earlier epoch was taken, and the store then
 counted as damaged for good, since its older frames named a later one. No worker writes such a frame. The replay now refuses a prepare that does not go forward.
+
+**A second check.** With an assertion that every prepare goes forward, 1,500 new seeds of the simulator, the directed tests of reopenings, histories,
+disks and repairs, and the store's tests passed. So the replay's new rule refuses no frame that they write.

@@ -21,3 +21,5 @@ that start as one that saved nothing (`test_a_rebuilt_ledger_knows_of_a_start_th
 its run id before its first commit. It has it again, for jobs of one command.
 If that start had not joined, or another job came after it, the old answer is
 [still given](../../tests/known_bugs/rebuilt-ledger-forgets-a-start-that-saved-nothing).
+
+**A second check.** Each of its four tests fails once its part of the fix is taken out.

@@ -11,3 +11,6 @@ Sorting the ranges of one batch of checkouts still takes one turn.
 **Test.** `test_a_long_read_silences_nobody` in tests/cluster/test_api.py.
 
 **Cost.** One pass through the loop every 20 ms.
+
+**Independent check.** Three workers each read 3 million random rows and a long stride of an unwritten array of 512 GiB, and prefetched all of it. One
+discarded it. With a failure timeout of 2 s, no epoch was aborted.

@@ -12,3 +12,6 @@ Results that the program gets no longer hold the list.
 
 **Cost.** Each save still keeps the program's own results and some tens of bytes. An older build can't resume a loop that this one
 has saved.
+
+**Independent check.** A `knn` that saved every 20 ms was killed five times, with a `drop` before its last `--resume`. Its output was that of a run
+without faults, also when the last release had begun it.

@@ -10,3 +10,5 @@ the system's error.
 **Test.** `test_a_thread_that_cannot_start_is_an_error` in tests/cluster/test_long_loops.py.
 
 **Cost.** None.
+
+**Independent check.** With the saver started first again, the test hangs until its limit, and fails.

@@ -11,3 +11,6 @@ anything from the launcher's loop. `Socket::read_some` always gives other socket
 **Test.** `GuardedPortTest.AReaderWithoutTheSecretTakesNothingOfTheLoop` in `https_test`.
 
 **Cost.** One more thread in a launcher with `--metrics`.
+
+**Independent check.** Twelve threads sent endless requests, headers and TLS records to the metrics of two hosts for 20 s. The job kept committing,
+and SIGTERM ended a launcher in 0.2 s.

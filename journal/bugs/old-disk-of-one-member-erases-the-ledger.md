@@ -13,3 +13,6 @@ whose revision is below that of its own list.
 **Test.** The fault `start_on_two_hosts_grow_and_restore_the_first` of `simulate_launchers`.
 
 **Cost.** As in old-disk-of-two-hosts-undoes-saved-epochs.md.
+
+**Independent check.** 600 new seeds of `simulate_launchers --fault restore_an_old_disk`, some of which begin with this bug's fault, found nothing.
+Nor did a real job in which one of two hosts came back with an old disk.

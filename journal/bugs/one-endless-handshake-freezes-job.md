@@ -11,3 +11,6 @@ and OpenSSL's 100 KiB for a site's etcd. `Socket::read_some` now always gives th
 **Test.** `ACallersEndlessHandshakeIsCutShort` and `AListenersEndlessHandshakeIsCutShort` in `https_test`.
 
 **Cost.** One more turn of the loop for each read from etcd or a launcher.
+
+**Independent check.** All four TCP ports of two hosts got endless hellos, empty records, warnings and changes of cipher for 20 s. The job kept
+committing, and SIGTERM ended a launcher at once.

@@ -14,3 +14,6 @@ several first hosts, only the one with the lowest name makes a ledger.
 
 **Cost.** Availability: a job with a stray store on one host does not start while many listed hosts are silent. Two halves that hear nothing of each
 other for the whole job can still each run.
+
+**Independent check.** Hosts with stores of 3 + 2, 2 + 1, 2 + 2 beside an empty host, and 1 + 1 + 1 were started, each with its list in a random
+order. The first two ran on the larger store alone, and the others on none.

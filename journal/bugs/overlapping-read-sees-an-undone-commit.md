@@ -13,3 +13,5 @@ confirming it.
 moment.
 
 **Cost.** None beyond that of the other fix.
+
+**Independent check.** Four more recorded jobs lost unconfirmed commits while items read on through saves. No read showed a write that was undone.

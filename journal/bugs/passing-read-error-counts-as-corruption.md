@@ -11,3 +11,6 @@ can come from the other replica, or be made again.
 **Test.** `AReadThatFailsOnceIsTriedAgain` in tests/unit/storage/store/faults_test.cc.
 
 **Cost.** A sector that is bad for good is tried three times before the other copy replaces it.
+
+**Independent check.** All reads of blocks failed 30 times, for 0.2 to 10 ms, in a job of three workers. One worker was restarted, no block counted as
+corrupt, and the answer and `verify` were right.

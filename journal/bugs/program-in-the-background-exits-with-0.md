@@ -13,3 +13,8 @@ to the launcher open. The message says to use `wait`, or `setsid --wait`.
 
 **Cost.** A script that never joins the job, and leaves something running, now fails. The launcher has always killed
 what was left in the worker's process group.
+
+**Independent check.** A Python script that started the program with `subprocess.Popen`, and did not wait, still gave exit code 0: `Popen` closes the
+pipe to the launcher. Now a live process in the worker's group counts too, as does one that has the worker's standard output or error open
+(`test_so_does_a_python_script_that_does_not_wait`). One that has left the group and closed all three can't be seen. A dozen ways of the shell were
+caught, or ran rightly.

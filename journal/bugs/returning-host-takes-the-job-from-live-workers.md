@@ -12,3 +12,6 @@ machines skip a machine on which a worker has crashed, as they did a silent one.
 **Test.** `Runs.TheDeadWorkersOfALargeFirstHostDoNotHoldUpTheOthers` and `Runs.HostsThatComeBackBesidePausedOnesGoOnWithThem` in the simulator.
 
 **Cost.** After a crash, the workers of two machines may read the registrations at the same time.
+
+**Independent check.** The first of three hosts, of eight workers each, crashed three times, and came back at once with a start timeout of 1 s. The
+job gave its answer on all three.

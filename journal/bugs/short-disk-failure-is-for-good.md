@@ -13,3 +13,6 @@ worker saw no commit.
 **Test.** `tests/cluster/test_live_folders.py`: `test_a_worker_whose_disk_refuses_writes_for_a_while_comes_back`.
 
 **Cost.** A job whose disks have all failed for good ends after `--unavailable-timeout`, and no longer at once.
+
+**Independent check.** All files of one machine were made immutable twice for 6 s, with `--max-restarts 2`. Its worker came back both times, and the
+answer and `verify` were right.

@@ -19,3 +19,5 @@ so is `/tmp` itself. Another user can still keep a job from starting, by taking 
 **Independent check.** A store below a lab's shared folder, which had worked, was refused, and the only remedy in place was to take the lab's write
 permission away. `EPOCHARRAY_TRUST_PARENTS=1` now vouches for the folders above a store, and the message says so. The store's own folder is still checked
 (`test_a_store_may_lie_below_a_shared_folder_if_that_is_meant`).
+
+**A second check.** `Files.NothingIsWrittenThroughALink` fails once `write_file` truncates again.

@@ -12,3 +12,6 @@ Damage that is done between the repair and that commit is found only by the sync
 **Test.** `Disks.AFileIsNoLongerSuspectOnceItsLostBlocksHaveBeenWrittenAgain` in tests/sim/directed.
 
 **Cost.** None.
+
+**Independent check.** Holes were punched in both copies, and a job wrote all again. One file then got a hole before each of two syncs. After the
+other machine was lost, every record was right.

@@ -11,3 +11,6 @@ yield.
 **Test.** `test_a_wide_scatter_silences_no_arbiter` in tests/cluster/test_api.py.
 
 **Cost.** None.
+
+**Independent check.** Three workers at once scattered neighbouring records into the same 8,000 extents, with a failure timeout of 2 s. No epoch was
+aborted, and every record was right.

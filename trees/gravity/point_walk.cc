@@ -26,11 +26,12 @@ std::pair<double, double> pair_field(Kernel kernel, double squared, double lengt
 }
 
 PointWalk::PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
-                     const Softening& softening, double tolerance)
+                     const Softening& softening, double tolerance, double most_pull)
     : cells_(cells),
       own_index_(index),
       softening_(softening),
       strictness_(1 / std::sqrt(tolerance + 1e-30)),
+      most_pull_(most_pull),
       own_position_(position) {
   for (double& coordinate : own_position_) coordinate *= cells.units().length;
 }
@@ -69,7 +70,8 @@ void PointWalk::add(const Cell& source) {
     return;
   }
   if (is_far(source)) return add_multipole(source);
-  if (source.group != nullptr) return add_group(source);
+  if (source.group != nullptr || (source.is_leaf() && source.radius == 0))
+    return add_points(source);
   path_.push_back(&source);
   if (!cells_.is_resident(source)) look_ahead();
   cells_.for_each_child(source, [this](const Cell& child) { add(child); });
@@ -98,9 +100,12 @@ void PointWalk::request_below(const Cell& source, Allowance& left) {
 }
 
 bool PointWalk::is_far(const Cell& source) const {
-  if (source.radius == 0) return true;
   const double squared = squared_distance(toward(source.centre), {}),
                own = power<2>(softening_.own());
+  if (squared > 0 &&
+      source.mass * std::sqrt(squared) > most_pull_ * power<3>(std::sqrt(squared + own)))
+    return false;
+  if (source.radius == 0) return true;
   // The test of Viewpoints::far_enough.
   const double gap = std::sqrt(squared + own) - kRimMargin * source.radius;
   const double reach = squared + own * (1 - tuning::kSofteningDiscount);
@@ -121,10 +126,11 @@ void PointWalk::add_multipole(const Cell& source) {
   }
 }
 
-void PointWalk::add_group(const Cell& source) {
+/// Of a group, or of a whole leaf.
+void PointWalk::add_points(const Cell& source) {
   const std::span<const SourcePoint> points = cells_.leaf_points(source);
   const Units& units = cells_.units();
-  const int first = source.group->first_place;
+  const int first = source.group != nullptr ? source.group->first_place : 0;
   for (int place = first; place < first + source.leaf_points; ++place) {
     if (source.node->points.begin + (softening_.has_kinds ? points[place].id : place) == index_) {
       met_itself_ = true;

@@ -1,6 +1,8 @@
 // The slow and careful way, for the few points that the vector kernels can't be trusted with.
 #pragma once
 
+#include <cmath>
+
 #include "trees/gravity/cell_cache.h"
 
 namespace epocharray::trees::gravity {
@@ -29,9 +31,10 @@ std::pair<double, double> pair_field(Kernel kernel, double squared, double lengt
 class PointWalk {
  public:
   /// The point is the one of that `index` in the tree. `tolerance` is the
-  /// error in acceleration that one interaction may have, in the solver's units.
+  /// error in acceleration that one interaction may have, in the solver's units. A cell that pulls
+  /// harder than `most_pull` is opened too, since its mass and its moments are only float32.
   PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
-            const Softening& softening, double tolerance);
+            const Softening& softening, double tolerance, double most_pull = INFINITY);
 
   /// `image` is an index of CellCache::shifts.
   void add(const Cell& source, int image);
@@ -56,12 +59,13 @@ class PointWalk {
   void request_below(const Cell& source, Allowance& left);
   bool is_far(const Cell& source) const;
   void add_multipole(const Cell& source);
-  void add_group(const Cell& source);
+  void add_points(const Cell& source);
 
   CellCache& cells_;
   std::uint64_t own_index_;
   const Softening& softening_;
   double strictness_;  // 1 / sqrt(tolerance)
+  double most_pull_;
   Position own_position_;
   // Of the present image. Only image 0 holds the point itself, so for the others `index_` matches
   // no point.

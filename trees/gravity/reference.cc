@@ -29,7 +29,7 @@ Reference::Reference(CellCache& cells, std::span<const Cell> roots, double accur
   per_acceleration_ = units.length * units.length * units.per_mass;
   least_strength_ = cells.images()
                         ? cells.images()->least_acceleration()
-                        : tuning::kDeepestCancellation *
+                        : tuning::kRoundingOfPulls / accuracy *
                               least_pull(roots, std::ranges::max(cells.softening_for(0).with_kind));
 }
 
@@ -50,7 +50,8 @@ Force Reference::force_on(const Body& body, Force found) {
   for (const double share : tuning::kWalkShares) {
     cells_.pin_briefly();
     PointWalk walk(cells_, body.index, body.position, softening,
-                   share * tolerance_ * strength_of(found));
+                   share * tolerance_ * strength_of(found),
+                   share * accuracy_ * strength_of(found) / tuning::kRoundingOfCells);
     walk.add_tree(roots_);
     if (Images* images = cells_.images()) walk.add(images->finest(softening));
     const float own_mass = walk.met_itself() ? 0 : body.mass * cells_.units().mass;

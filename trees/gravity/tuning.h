@@ -9,8 +9,11 @@
 namespace epocharray::trees::gravity::tuning {
 
 /// A lower tolerance makes for more interactions, so the total error falls more slowly than the
-/// tolerance does.
-inline double tolerance_for(double accuracy) { return 1e-3 * std::pow(accuracy / 1e-3, 1.75); }
+/// tolerance does. Beyond an accuracy of 0.02, one point's error could be as large as its
+/// neighbours' forces, and would then hide that its own pulls cancel.
+inline double tolerance_for(double accuracy) {
+  return 1e-3 * std::pow(std::min(accuracy, 0.02) / 1e-3, 1.75);
+}
 /// A factor on the tolerance. Among few points, a point's neighbours contribute more of its force,
 /// and errors are larger.
 inline double share_among(double points) {
@@ -82,8 +85,10 @@ inline constexpr float kOpeningRatio = 0.7f;
 inline constexpr float kRoundingShare = 0.2f;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 5.0f;
-/// Float32 moments can't resolve an acceleration below this share of the pulls that make it up.
-inline constexpr float kDeepestCancellation = 1e-4f;
+/// The error that float32 leaves in the pull of a cell, with a margin.
+inline constexpr double kRoundingOfCells = 0x1p-22;
+/// Even float64 leaves an error of this share of the pulls that make up an acceleration.
+inline constexpr double kRoundingOfPulls = 1e-14;
 /// A whole call is repeated if its accelerations were overestimated by this factor, as an rms.
 inline constexpr float kOverestimate = 1.4f;
 /// In that rms, no point's factor counts as more than this.

@@ -21,6 +21,9 @@ POINTS = {
     "half equal": np.vstack([CUBE[:N // 2], np.full((N // 2, 3), 0.5)]),
     "far needle": CUBE[:, :1] * SPHERE[0] * 3e-7 + [2000, -900, 400],
 }
+# Mirrored pairs, an equilateral triangle, and one body whose pulls cancel to about a part in 10^10. It is in the first row that is checked.
+POINTS["balanced"] = np.roll(np.vstack([[[1e-11, 0, 0]], CUBE[:N // 2 - 2], -CUBE[:N // 2 - 2], np.eye(3) - 1 / 3]),
+                             np.random.default_rng(1).permutation(N)[0], axis=0)
 MASSES = {"equal": 1, "decades": 10 ** random.uniform(-10, 10, N), "tracers": np.arange(N) < 10}
 
 
@@ -59,7 +62,7 @@ def test_few_points(n, k, code):
     *((name, "equal", 0, 1e-3) for name in POINTS if name not in ("equal", "duplicates", "ring")),
     *(("uniform", masses, 0, 1e-3) for masses in ("decades", "tracers")),
     ("uniform", "equal", 0.05, 1e-5), ("uniform", "equal", 0, 0.1), ("ring", "equal", 0, 1e-4),
-    ("line", "equal", 0, 1e-5), ("half equal", "equal", 0, 0.1),
+    ("balanced", "equal", 0, 0.1), ("line", "equal", 0, 1e-5), ("half equal", "equal", 0, 0.1),
     ("duplicates", "equal", 1e-3, 1e-3)])
 def test_forces_are_as_accurate_as_asked_or_refused(name, masses, softening, accuracy):
     """One step from rest, too short to move anything, leaves acceleration x dt as the velocity."""

@@ -56,7 +56,7 @@ double floor_for(const Point& probe, const Catalogue& catalogue) {
     const double r = std::sqrt(squared_distance(point.position, probe.position));
     if (r > 0) pulls += point.mass * r / std::pow(std::max(r, settings.softening), 3);
   }
-  if (!space.periodic()) return 1e-4 * pulls;
+  if (!space.periodic()) return 1e-14 / settings.accuracy * pulls;
   return mass * std::max(0.02 / std::cbrt(points.size()), 2e-7 / settings.accuracy);
 }
 
@@ -79,9 +79,16 @@ Outcome solve(const Catalogue& catalogue, bool scattered = false) {
   double squares = 0;
   for (std::size_t i = 0; i < probes.size(); ++i) {
     const auto [x, y, z] = forces[i * stride].acceleration;
-    const Position right{exact[4 * i], exact[4 * i + 1], exact[4 * i + 2]};
+    Position right{exact[4 * i], exact[4 * i + 1], exact[4 * i + 2]};
+    // DirectSum has only 38 bits, which are too few where pulls cancel.
+    if (is_plain && squared_distance({x, y, z}, right) >
+                        squared_distance(right, {}) * std::pow(settings.accuracy, 2)) {
+      std::ranges::copy_n(exact_forces({&probes[i], 1}, input, settings, space).begin(), 3,
+                          right.begin());
+    }
     const double miss = squared_distance({x, y, z}, right);
     double size = squared_distance(right, {});
+    if (std::sqrt(size) > std::numeric_limits<float>::max()) continue;  // A run refuses that.
     // The floor takes long to find, so in open space only a point that needs it gets it.
     if (space.periodic() || miss > size * std::pow(settings.accuracy, 2))
       size = std::max(size, std::pow(floor_for(probes[i], catalogue), 2));
@@ -227,6 +234,54 @@ Catalogue mixture(int seed) {
   }
   return catalogue;
 }
+
+/// Bodies whose pulls cancel, exactly or all but: at the centre of a symmetric shape, in a lattice,
+/// on a line, inside a shell, or between two clumps. They are few, so a sample would miss them.
+Catalogue balanced(int seed) {
+  Dice dice(seed);
+  Catalogue catalogue;
+  Settings& settings = catalogue.settings;
+  settings.accuracy = std::array{1e-1, 1e-2, 1e-3, 1e-3, 1e-4, 1e-5}[dice.below(6)];
+  settings.kernel = dice.below(4) ? Kernel::plummer : Kernel::spline;
+  settings.softening = dice.below(2) ? dice.between(1e-6, 0.1) : 0;
+  const int count = dice.between(30, settings.kernel == Kernel::plummer ? 3500 : 450);
+  const Position centre = dice.below(2) ? dice.in_cube() : Position{};
+  const auto add = [&](const Position& at, double sign, double mass) {
+    catalogue.add({centre[0] + sign * at[0], centre[1] + sign * at[1], centre[2] + sign * at[2]},
+                  mass);
+  };
+  const bool is_uneven = dice.below(2);
+  const double scale = dice.below(2) ? 1 : dice.between(1e-4, 1);
+  const Position apart = dice.on_sphere(dice.below(2));
+  const int side = int(std::cbrt(2 * count)) | 1;
+  if (seed % 4 == 0) {
+    for (int i = 0; i < side * side * side; ++i) {
+      const auto site = [&](int place) { return (place % side - side / 2) * 1.0 / side; };
+      if (i != side * side * side / 2) add({site(i), site(i / side), site(i / side / side)}, 1, 1);
+    }
+  } else if (seed % 4 == 1) {
+    const Position step = dice.on_sphere(1.0 / count);
+    for (int i = -count; i <= count; ++i) {
+      if (i != 0) add(step, i, 1);
+    }
+  } else {
+    for (Position at : random_shape(count, dice)) {
+      for (int axis = 0; axis < 3; ++axis) at[axis] = apart[axis] + scale * at[axis];
+      const double mass = is_uneven ? std::exp(2 * dice.normal()) : 1;
+      for (const double sign : {-1, 1}) add(at, sign, mass);
+    }
+  }
+  add(dice.on_sphere(dice.below(5) ? dice.between(1e-12, 1e-4) : 0), 1, dice.below(2));
+  return catalogue;
+}
+
+using Balanced = testing::TestWithParam<int>;
+TEST_P(Balanced, MeetsItsAccuracy) {
+  EXPECT_LT(solve(balanced(GetParam()), GetParam() % 5 == 0).error, 1);
+}
+INSTANTIATE_TEST_SUITE_P(Some, Balanced, testing::Range(0, 40));
+INSTANTIATE_TEST_SUITE_P(AnErrorThatHidesTheCancellation, Balanced, testing::Values(506));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Balanced, testing::Range(40, 3000));
 
 using Mixture = testing::TestWithParam<int>;
 TEST_P(Mixture, MeetsItsAccuracy) {

@@ -19,6 +19,12 @@ def test_the_demo_is_right_and_keeps_its_bounds(start):
     assert figures["neighbour_digest"] == "b817d0e3d213de5f" and figures["neighbour_digest_compared"]
 
 
+def test_the_solvers_of_two_threads_keep_the_bound_of_a_small_cache(start):
+    figures = start("bench", "job", "--json", "--workers", 2, "--cache", "32MiB", "--threads", 2,
+                    "-n", 2_000_000, "--steps", 1).succeeds().result()
+    assert figures["ok"] and (SANITIZED or figures["rss_over_cache_mib"] <= 32 + 16)
+
+
 def test_unkind_points_have_the_same_neighbours_and_another_digest_fails_the_job(start):
     options = (*JOB, "--points", 200_000, "--steps", 2)
     kind = start(*options).succeeds().result()

@@ -19,6 +19,10 @@ constexpr double kSmallestRadius = 0x1p-30;
 /// Forces are stored as float32, which loses digits below 1e-38.
 constexpr double kWeakestPull = 1e-36;
 
+std::size_t bytes_for_nodes(std::span<std::byte> memory) {
+  return std::min(kNodeBytes, memory.size() * kNodeBytes / (kNodeBytes + kLeafBytes));
+}
+
 /// A power of two, so that scaling rounds nothing.
 double scale_to(int log2, double value) {
   return value > 0 ? std::ldexp(1.0, std::min(log2 - std::ilogb(value), 500)) : 1.0;
@@ -94,9 +98,8 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, LeafExpander 
       kinds_(settings),
       kernel_(settings.kernel),
       expander_(expander),
-      nodes_(memory.first(kNodeBytes)),
-      leaves_(memory.subspan(kNodeBytes)) {
-  EA_CHECK(memory.size() >= memory_bytes());
+      nodes_(memory.first(bytes_for_nodes(memory))),
+      leaves_(memory.subspan(bytes_for_nodes(memory))) {
   if (reader.summary_bytes() != MultipoleSummarizer(settings).summary_bytes()) {
     throw UsageError("the tree was not built for gravity with these softening lengths");
   }

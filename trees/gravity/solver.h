@@ -26,7 +26,8 @@ class Reference;
 class Solver {
  public:
   /// The size of the solver's main buffer, which the caller may provide. With a larger one, the
-  /// solver opens leaves less often.
+  /// solver opens leaves less often. With a smaller one, it takes from the heap whatever more it
+  /// needs at once. The forces are the same.
   static std::size_t memory_bytes();
 
   /// `tree` and any `memory` must outlive the solver. The tree must not change. This and `evaluate`

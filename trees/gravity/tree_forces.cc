@@ -13,9 +13,11 @@ namespace {
 /// fits in the memory that a worker may use beside its cache.
 constexpr double kMostCacheShareOfOne = 0.125;
 constexpr double kMostCacheShareOfSeveral = 0.5;
-/// A cache that is too small to hold the solvers still gives up kMostCacheShareOfOne of its memory,
-/// unless it is smaller than this.
+/// A cache that is too small to hold the solvers still gives up that share, up to
+/// kMostReservedShare, unless it is smaller than this. The solvers then share kSolverBytesBeside.
 constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
+constexpr double kMostReservedShare = 0.375;
+constexpr std::uint64_t kSolverBytesBeside = 5 << 20, kLeastSolverBytes = 1 << 20;
 /// Where the cache can spare it, a solver gets enough to keep the leaves of the last few batches
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
@@ -31,9 +33,13 @@ Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, ba
 }  // namespace
 
 struct TreeForces::PerThread {
-  PerThread(const Tree& tree, const Settings& settings, std::span<std::byte> memory)
-      : reader(tree), solver(reader, settings, instruction_sets().back(), memory) {}
+  /// Without `lent` memory, it takes as much from the heap.
+  PerThread(const Tree& tree, const Settings& settings, std::byte* lent, std::size_t bytes)
+      : own(lent ? nullptr : std::make_unique_for_overwrite<std::byte[]>(bytes)),
+        reader(tree),
+        solver(reader, settings, instruction_sets().back(), {lent ? lent : own.get(), bytes}) {}
 
+  std::unique_ptr<std::byte[]> own;
   StoredTreeReader reader;
   Solver solver;
   std::vector<Force> forces;
@@ -55,9 +61,12 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     scratch_.emplace(job, bytes);
     const std::uint64_t for_peers = kBytesPerPeer * (job.size() - 1) / job.threads();
     solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
-  } else if (job.pinnable_bytes() >= kLeastCacheToReserveFrom) {
-    reservation_.emplace(job, kMostCacheShareOfOne * job.pinnable_bytes() / job.threads());
+    return;
   }
+  if (job.pinnable_bytes() >= kLeastCacheToReserveFrom)
+    reservation_.emplace(
+        job, std::min(most_share, kMostReservedShare) * job.pinnable_bytes() / job.threads());
+  solver_bytes_ = std::max(kLeastSolverBytes, kSolverBytesBeside / job.threads());
 }
 
 /// Holes that the solvers leave in the heap would count against the worker's bound from now on.
@@ -77,8 +86,8 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
   if (!mine) {
     if (reservation_) reservation_->get<std::byte>(0);
-    const auto memory = scratch_ ? scratch_->get<std::byte>(solver_bytes_) : std::span<std::byte>();
-    auto made = std::make_unique<PerThread>(tree_, settings_, memory);
+    std::byte* lent = scratch_ ? scratch_->get<std::byte>(solver_bytes_).data() : nullptr;
+    auto made = std::make_unique<PerThread>(tree_, settings_, lent, solver_bytes_);
     if (shares_mesh_) made->solver.set_mesh(mesh_.get());
     mine = std::move(made);
   }

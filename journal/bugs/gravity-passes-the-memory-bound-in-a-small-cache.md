@@ -1,0 +1,16 @@
+# With a small cache, gravity passed the bound on memory
+
+**How it showed.** `bench job` on 32 workers took 51 MiB beyond a cache of 16 MiB, where 48 are allowed. With a cache of
+32 MiB, two threads took 62 MiB more and four took 90. They now take 39 and 47.
+
+**Cause.** If the cache could not lend 11.5 MiB for each thread's solver, they lay beside it in full.
+
+**Fix.** Such solvers now share 5 MiB, and the cache gives up three eighths for several of them. Their pools are only
+caches of opened cells: one takes more from the heap while more cells are pinned, and the forces are the same bit for
+bit. Each thread still needs some MiB, so many threads with under 8 MiB of cache each pass the bound:
+tests/known_bugs/many-threads-in-a-small-cache-pass-the-memory-bound.
+
+**Test.** `test_the_solvers_of_two_threads_keep_the_bound_of_a_small_cache` in tests/cluster/test_bench_job.py.
+
+**Cost.** Below about 100 MiB of cache for one thread, or 25 MiB for each of several, leaves are opened more often.
+Gravity then took up to a fifth longer.

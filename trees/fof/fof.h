@@ -15,6 +15,9 @@ struct Settings {
   /// Two points are friends if their Space::squared_distance is at most `link * link`.
   double link = 0;
   std::uint64_t min_members = 1;
+  /// The room for links between the tree's parts, for each point of an item. Clustered points use
+  /// about 0.01. If an item needs more, a second sweep finds the links again.
+  double links_per_point = 32;
 };
 
 /// A row of the catalogue. The means are weighted by mass, unless the group has no mass. It is

@@ -8,9 +8,12 @@ namespace {
 
 /// Larger parts have less surface, but take more memory beside the cache: 200 bytes a point.
 constexpr std::uint64_t kPartPoints = 1 << 15;
-/// A bound on the mean number of links for each point of an item. Clustered points have about one
-/// link to another part for every hundred points, but room that is not used costs nothing.
-constexpr std::uint64_t kMostLinksPerPoint = 32;
+constexpr char kNeededLinks[] = "fof.needed_links";
+
+std::uint64_t room_for_links(const Tree& tree, const Settings& settings) {
+  return static_cast<std::uint64_t>(
+      std::max(1.0, settings.links_per_point * tree.layout.item_points));
+}
 
 }  // namespace
 
@@ -21,14 +24,12 @@ class Fragments::Finder {
       : fragments_(fragments), tree_(tree), local_(link), linker_(tree.space, link) {}
 
   /// A fragment that is certain to be a whole group goes to `entries`, and any other to
-  /// `subtotals`.
-  void run(const Batch& batch, Shuffle::Writer& links, Shuffle::Writer& subtotals,
-           EntryWriter& entries) {
-    const std::span<const std::uint16_t> labels = local_.find(batch.nodes, batch.points);
+  /// `subtotals`. Returns the links, as `link` does.
+  std::span<const Components::Edge> run(const Batch& batch, Shuffle::Writer& subtotals,
+                                        EntryWriter& entries) {
+    const PartLinks& found = link(batch);
+    const std::span<const std::uint16_t> labels = local_.labels();
     store(batch, labels);
-    StoredTreeReader sources(tree_, /*with_summaries=*/false);
-    const PartLinks& found = linker_.run(batch.first, batch.nodes, local_, sources);
-    links.add(std::as_bytes(std::span(found.links)));
 
     Sums::of_labels(batch.points, labels, sums_);
     boxes_.assign(tree_.space.periodic() ? sums_.size() : 0, {});
@@ -44,6 +45,14 @@ class Fragments::Finder {
         entries.add(batch.first + label, sums_[label]);
       }
     }
+    return found.links;
+  }
+
+  /// The result is valid until the next call.
+  const PartLinks& link(const Batch& batch) {
+    local_.find(batch.nodes, batch.points);
+    StoredTreeReader sources(tree_, /*with_summaries=*/false);
+    return linker_.run(batch.first, batch.nodes, local_, sources);
   }
 
  private:
@@ -70,9 +79,10 @@ Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const 
     : part_points_(std::min(kPartPoints, tree.layout.item_points)),
       labels_(fresh_array<std::uint16_t>(job, name + ".labels", tree.points.size())),
       ids_(fresh_array<std::uint64_t>(job, name + ".ids", tree.points.size())),
-      components_(job, name, tree.layout, kMostLinksPerPoint * tree.layout.item_points) {
+      components_(job, name, tree.layout, room_for_links(tree, settings)) {
   Shuffle subtotals = shuffle_for_subtotals(job, name + ".subtotals", tree.layout);
   std::vector<std::optional<Finder>> finders(job.threads());
+  const std::uint64_t room = room_for_links(tree, settings);
   const auto find = [&](const SweepItem& item) {
     std::optional<Finder>& finder = finders[Phase::thread_index()];
     if (!finder) finder.emplace(*this, tree, settings.link);
@@ -81,8 +91,12 @@ Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const 
     Shuffle::Writer to_links = components_.writer(item.phase, item.index);
     Shuffle::Writer to_subtotals(subtotals, item.phase, item.index);
     EntryWriter to_entries(entries.writer(item.phase, item.index), tree.space, settings);
-    item.for_each_batch(
-        [&](const Batch& batch) { finder->run(batch, to_links, to_subtotals, to_entries); });
+    std::uint64_t count = 0;
+    item.for_each_batch([&](const Batch& batch) {
+      const auto links = finder->run(batch, to_subtotals, to_entries);
+      if ((count += links.size()) <= room) to_links.add(std::as_bytes(links));
+    });
+    if (count > room) item.phase.max(kNeededLinks, count);
     to_links.close();
     to_subtotals.close();
     to_entries.close();
@@ -91,6 +105,8 @@ Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const 
   finders.clear();
   subtotals.finish(job, results);
   components_.finish(job, results, std::bind_front(&Fragments::name_the_fragments, this));
+  if (const std::uint64_t needed = results.integer(kNeededLinks, Reduce::max); needed > 0)
+    link_again(job, name, tree, settings.link, needed);
 
   const auto writer = [&](Phase& phase, std::uint64_t item) {
     return EntryWriter(entries.writer(phase, tree.layout.items() + item), tree.space, settings);
@@ -98,6 +114,23 @@ Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const 
   const PassResults joined = join_subtotals(job, name, tree, subtotals, components_, writer);
   results.phases.insert(results.phases.end(), joined.phases.begin(), joined.phases.end());
   entries.finish(results);
+}
+
+/// No room is enough for all points: a sparse sheet may touch ever more parts of a dense slab.
+void Fragments::link_again(Job& job, const std::string& name, const Tree& tree, double link,
+                           std::uint64_t item_links) {
+  components_ = Components(job, name, tree.layout, item_links);
+  const auto find = [&](const SweepItem& item) {
+    Finder finder(*this, tree, link);
+    Shuffle::Writer to_links = components_.writer(item.phase, item.index);
+    item.for_each_batch([&](const Batch& batch) {
+      to_links.add(std::as_bytes(std::span(finder.link(batch).links)));
+    });
+    to_links.close();
+  };
+  components_.finish(job,
+                     sweep_items(job, "link the fragments of " + name, tree, find, part_points_),
+                     std::bind_front(&Fragments::name_the_fragments, this));
 }
 
 /// The sweep could not know the labels of other parts, so its links end at the index of a point.

@@ -45,6 +45,8 @@ class Fragments {
   class Finder;
 
   std::uint64_t start_of_part(std::uint64_t point) const { return point & ~(part_points_ - 1); }
+  void link_again(Job& job, const std::string& name, const Tree& tree, double link,
+                  std::uint64_t item_links);
   void name_the_fragments(std::span<Components::Edge> links) const;
 
   std::uint64_t part_points_;

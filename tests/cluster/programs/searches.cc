@@ -108,5 +108,24 @@ TEST(Searches, GroupsForAProgramOfOnesOwn) {
       /*batch_points=*/1000);
 }
 
+// Lines that run side by side, so that each cut between two parts of the tree crosses many of them.
+TEST(Searches, GroupsWithMoreLinksThanThereIsRoomFor) {
+  constexpr uint64_t kLines = 100, kLength = 400;
+  const auto source = [&](uint64_t id, std::span<Point> points) {
+    for (Point& point : points) {
+      const uint64_t line = id / kLength;
+      point = {id, {1.0 * (id % kLength), 2.0 * line, 0}}, ++id;
+    }
+  };
+  Job job = Job::join();
+  const Tree tree = build_tree(job, load_points(job, "lines", kLines * kLength, source));
+  fof::Groups groups(job, "groups", tree, {.link = 1, .links_per_point = 0.001});
+  ASSERT_EQ(groups.store_catalogue("catalogue").size(), kLines);
+  sweep(job, "look", tree, [&](const Batch& batch) {
+    for (auto point = batch.points.begin(); const int64_t number : groups.numbers_of(batch.range()))
+      ASSERT_EQ(number, point++->id / kLength);
+  });
+}
+
 }  // namespace
 }  // namespace epocharray::test

@@ -1,0 +1,15 @@
+# `fof` had room for only 32 links for each point
+
+**How it showed.** It was found by reading. Each point of a sparse sheet may touch more than 32 parts of a far denser
+slab. If a whole item of the sweep is such a sheet, the job ends with an error, in every attempt. That takes thousands
+of items, so it was shown only with less room.
+
+**Cause.** The shuffle of the links is sized before they are found.
+
+**Fix.** An item that has too many links reports their number, and sends no more. A second sweep then finds all links
+again, with room for the largest item.
+
+**Test.** `Searches.GroupsWithMoreLinksThanThereIsRoomFor` in tests/cluster/programs/searches.cc, which lowers the room
+with the new `Settings::links_per_point`.
+
+**Cost.** One more sweep in that case, and nothing otherwise.

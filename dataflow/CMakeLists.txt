@@ -21,8 +21,9 @@ ea_numeric_library(formats
   SOURCES formats/csv_head.cc formats/csv_input.cc formats/csv_output.cc formats/csv_text.cc
           formats/file_writer.cc formats/fits_compressed.cc formats/fits_input.cc
           formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
-          formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc formats/npy.cc
-          formats/open_file.cc formats/partial_file.cc formats/snapshot.cc formats/snapshot_kinds.cc
+          formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc
+          formats/hdf5_windows.cc formats/npy.cc formats/open_file.cc
+          formats/partial_file.cc formats/snapshot.cc formats/snapshot_kinds.cc
           formats/snapshot_output.cc
   DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY})
 

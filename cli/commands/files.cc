@@ -97,10 +97,10 @@ int to_file(Job& job, const TableReader& table, const std::string& path) {
 int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Options& options) {
   import_table(job, options.array, table, !options.unchecked);
   std::string result = fmt::format("stored {} rows as '{}'", table->rows, options.array);
-  if (!table->left_out.empty()) {
+  if (!table->header.left_out.empty()) {
     result += fmt::format("; left out, having no rows of fixed size{}: {}",
                           table->header.kinds.size() > 1 ? " in all kinds" : "",
-                          fmt::join(table->left_out, ", "));
+                          fmt::join(table->header.left_out, ", "));
   }
   if (const std::string others = describe_other_particles(*table); !others.empty())
     result += "; " + others;

@@ -88,9 +88,7 @@ void add_force_options(CLI::App& app, NbodyTask& task) {
          "The spline is Newtonian from 2.8 lengths; it is the default for a header's lengths")
       ->type_name("plummer|spline");
   app.add_option("--accuracy", task.accuracy,
-                 "The rms relative error that forces may have, from 1e-5 to 0.1. It is measured on "
-                 "a sample, and does not hold "
-                 "for a point whose pulls cancel almost exactly, as at the centre of a lattice")
+                 "The rms relative error that forces may have, from 1e-5 to 0.1")
       ->capture_default_str();
 }
 
@@ -108,6 +106,11 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
       ->capture_default_str();
   app.add_flag("--static", task.is_static,
                "Space does not expand, although the header has a cosmology");
+  app.add_option("--cosmology", task.cosmology,
+                 "Of flat LCDM, for initial conditions whose header has a redshift but no Omega_m")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("OMEGA_M,h");
 }
 
 }  // namespace

@@ -196,7 +196,7 @@ class FitsReader : public TableReader {
     check(status, fmt::format("{}: column {}", origin, number));
     Column column{*name != '\0' ? name : fmt::format("col{}", number)};
     if (stored < 0 || repeat == 0 || width == 0 || unread.contains(name))
-      return left_out.push_back(column.name);
+      return header.left_out.push_back(column.name);
 
     // A number in text may have more digits than its format's letter suggests.
     Range digits;

@@ -11,8 +11,7 @@ namespace epocharray::dataflow::hdf5 {
 namespace {
 
 /// Chunks smaller than kLeastWindowBytes are left to the library's cache.
-constexpr std::uint64_t kLeastWindowBytes = 64 << 10, kMostWindowBytes = 64 << 20;
-constexpr std::uint64_t kMostBytesInWindows = 256 << 20;
+constexpr std::uint64_t kLeastWindowBytes = 64 << 10;
 
 void read_unit_and_null(hid_t dataset, Column& column) {
   for (const char* name : {"unit", "units", "Unit", "Units", "UNIT", "UNITS"}) {
@@ -39,15 +38,13 @@ Dataset::Dataset(hid_t file, const std::string& path, const std::string& name, i
   } else if (H5Tget_class(*type) == H5T_COMPOUND && shape.size() == 1) {
     describe_members(*type);
   }
-  if (!columns_.empty()) plan_windows(threads);
+  if (storage_.compressed_chunk_rows() * row_bytes(columns_) >= kLeastWindowBytes)
+    chunk_rows_ = storage_.compressed_chunk_rows();
 }
 
-void Dataset::plan_windows(int threads) {
-  const std::uint64_t bytes = row_bytes(columns_);
-  window_rows_ = std::min(storage_.compressed_chunk_rows(), kMostWindowBytes / bytes);
-  if (window_rows_ * bytes < kLeastWindowBytes) return;
-  windows_ = std::make_unique<Recent<std::vector<std::byte>>>(
-      std::min<std::uint64_t>(threads, kMostBytesInWindows / (window_rows_ * bytes)));
+void Dataset::add_need(Windows::Need& need) const {
+  need.chunk_bytes += std::min(chunk_rows_, rows()) * row_bytes(columns_);
+  need.inflate_bytes = std::max(need.inflate_bytes, storage_.inflate_bytes());
 }
 
 void Dataset::describe_members(hid_t compound) {
@@ -70,21 +67,27 @@ void Dataset::describe_members(hid_t compound) {
   }
 }
 
-void Dataset::read(std::uint64_t first_row, std::span<std::byte> into) const {
-  if (!windows_) return read_from_file(first_row, into);
-  for (const std::uint64_t bytes = row_bytes(columns_); !into.empty();) {
-    const std::uint64_t index = first_row / window_rows_, start = index * window_rows_;
-    const auto window = windows_->get(index, [&] {
-      auto made =
-          std::make_shared<std::vector<std::byte>>(std::min(window_rows_, rows() - start) * bytes);
-      read_from_file(start, *made);
-      return made;
-    });
-    const std::uint64_t offset = (first_row - start) * bytes,
-                        count = std::min(into.size(), window->size() - offset);
-    std::memcpy(into.data(), &window->at(offset), count);
-    into = into.subspan(count);
-    first_row += count / bytes;
+void Dataset::read(std::uint64_t first_row, std::span<std::byte> into,
+                   const Windows::Grant& windows) const {
+  if (chunk_rows_ == 0 || !windows.pool) return read_from_file(first_row, into);
+  const std::uint64_t bytes = row_bytes(columns_);
+  const auto most_rows = static_cast<std::uint64_t>(
+      windows.share_of_chunk * static_cast<double>(std::min(chunk_rows_, rows())));
+  while (!into.empty()) {
+    const Windows::Pool::Window* window = windows.pool->find(origin_, first_row);
+    if (window == nullptr) {
+      if (into.size() / bytes >= most_rows) return read_from_file(first_row, into);
+      const std::uint64_t start = first_row / chunk_rows_ * chunk_rows_;
+      Range held{start, std::min(start + chunk_rows_, rows())};
+      if (held.size() > most_rows) held = {first_row, std::min(first_row + most_rows, held.end)};
+      window = &windows.pool->add(origin_, held, held.size() * bytes, windows.room_bytes,
+                                  std::bind_front(&Dataset::read_from_file, this, held.begin));
+    }
+    const std::uint64_t count = std::min(into.size() / bytes, window->rows.end - first_row);
+    std::memcpy(into.data(), &window->bytes[(first_row - window->rows.begin) * bytes],
+                count * bytes);
+    into = into.subspan(count * bytes);
+    first_row += count;
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dataflow/formats/hdf5_storage.h"
+#include "dataflow/formats/hdf5_windows.h"
 
 namespace epocharray::dataflow::hdf5 {
 
@@ -17,13 +18,16 @@ class Dataset {
   /// can't be read as rows.
   const Columns& columns() const { return columns_; }
   const std::vector<std::string>& left_out() const { return left_out_; }
+  bool has_open_end() const { return storage_.has_open_end(); }
   const std::set<std::string>& files() const { return storage_.files(); }
 
-  void read(std::uint64_t first_row, std::span<std::byte> into) const;
+  /// Adds what a read of this dataset needs. It needs no lock.
+  void add_need(Windows::Need& need) const;
+  void read(std::uint64_t first_row, std::span<std::byte> into,
+            const Windows::Grant& windows = {}) const;
 
  private:
   void describe_members(hid_t compound);
-  void plan_windows(int threads);
   void read_from_file(std::uint64_t first_row, std::span<std::byte> into) const;
 
   std::string origin_;
@@ -31,11 +35,7 @@ class Dataset {
   Columns columns_;
   std::vector<std::string> left_out_;
   std::optional<Handle> memory_type_;
-  /// Large compressed chunks are inflated once and kept, as a window of rows for each thread. The
-  /// library's own cache would do for one file, but a virtual dataset has a separate cache for each
-  /// source.
-  std::uint64_t window_rows_ = 0;
-  std::unique_ptr<Recent<std::vector<std::byte>>> windows_;
+  std::uint64_t chunk_rows_ = 0;  // Of chunks that go through windows.
 };
 
 }  // namespace epocharray::dataflow::hdf5

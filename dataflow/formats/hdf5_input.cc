@@ -24,14 +24,14 @@ constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
 class Hdf5Reader : public TableReader {
  public:
   Hdf5Reader(Handle file, const std::string& path, const std::string& part,
-             const Snapshot& snapshot, int threads)
-      : file_(std::move(file)), path_(path), threads_(threads) {
+             const Snapshot& snapshot, std::shared_ptr<Windows> windows)
+      : file_(std::move(file)), path_(path), windows_(std::move(windows)) {
     origin = part.empty() ? path : path + ":" + part;
     const Handle object = open_object(part);
     if (H5Iget_type(*object) == H5I_GROUP) {
       add_group(*object, part);
     } else {
-      add(Dataset(*file_, path, part, threads), part, "");
+      add(Dataset(*file_, path, part, windows_->threads()), part, "");
       if (columns.empty()) {
         throw UsageError(origin + ": it is a scalar, or its values have no fixed size");
       }
@@ -43,6 +43,7 @@ class Hdf5Reader : public TableReader {
       common_mass_ = mass;
       columns.push_back({kMasses, "<f8"});
     }
+    if (std::ranges::any_of(datasets_, &Dataset::has_open_end)) snapshot.check_has_all(part, *this);
     snapshot.annotate(part, *this);
     if (type_of(part) != SIZE_MAX) snapshot_file = path;
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
@@ -51,15 +52,26 @@ class Hdf5Reader : public TableReader {
   void read(const Wanted& wanted, std::uint64_t first_row,
             std::span<std::byte> into) const override {
     const std::uint64_t bytes = row_bytes(columns), count = into.size() / bytes;
+    std::vector<bool> is_needed;
+    Windows::Need need;
+    for (auto flags = wanted.begin(); const Dataset& dataset : datasets_) {
+      const auto first_flag = std::exchange(flags, flags + std::ssize(dataset.columns()));
+      is_needed.push_back(std::find(first_flag, flags, true) != flags);
+      if (is_needed.back()) dataset.add_need(need);
+    }
+    const Windows::Grant windows = windows_->grant(need, origin);
+    const auto read_locked = [&](const Dataset& dataset, std::span<std::byte> values) {
+      const auto held = lock();
+      dataset.read(first_row, values, windows);
+    };
     std::vector<std::byte> values;
     std::uint64_t offset = 0;
-    for (auto flags = wanted.begin(); const Dataset& dataset : datasets_) {
+    for (auto needed = is_needed.begin(); const Dataset& dataset : datasets_) {
       const std::uint64_t value_bytes = row_bytes(dataset.columns());
-      const auto first_flag = std::exchange(flags, flags + std::ssize(dataset.columns()));
-      if (value_bytes == bytes) return read_locked(dataset, first_row, into);
-      if (std::find(first_flag, flags, true) != flags) {
+      if (*needed++) {
+        if (value_bytes == bytes) return read_locked(dataset, into);
         values.resize(count * value_bytes);
-        read_locked(dataset, first_row, values);
+        read_locked(dataset, values);
         interleave(values, value_bytes, offset, into);
       }
       offset += value_bytes;
@@ -71,11 +83,6 @@ class Hdf5Reader : public TableReader {
   }
 
  private:
-  static void read_locked(const Dataset& dataset, std::uint64_t first, std::span<std::byte> into) {
-    const auto held = lock();
-    dataset.read(first, into);
-  }
-
   Handle open_object(const std::string& name) const {
     const hid_t object = H5Oopen(*file_, ("/" + name).c_str(), H5P_DEFAULT);
     if (object >= 0) return Handle(object);
@@ -94,10 +101,10 @@ class Hdf5Reader : public TableReader {
       if (const Handle object = open_object(full_name); H5Iget_type(*object) != H5I_DATASET) {
         // A group that has only attributes, such as a run's settings, is no part of the table.
         if (H5Iget_type(*object) == H5I_GROUP && !names_in(*object).empty())
-          left_out.push_back(name);
+          header.left_out.push_back(name);
         continue;
       }
-      Dataset dataset(*file_, path_, full_name, threads_);
+      Dataset dataset(*file_, path_, full_name, windows_->threads());
       // That is how a plain array is exported, and how other programs store a table of records.
       const bool stands_alone = names.size() == 1 && !dataset.columns().empty() &&
                                 (name == "data" || !dataset.columns()[0].name.empty());
@@ -130,7 +137,7 @@ class Hdf5Reader : public TableReader {
     const auto qualified = [&](const std::string& member) {
       return prefix + (prefix.empty() || member.empty() ? "" : ".") + member;
     };
-    if (dataset.columns().empty()) return left_out.push_back(prefix);
+    if (dataset.columns().empty()) return header.left_out.push_back(prefix);
     if (!columns.empty() && dataset.rows() != rows) {
       throw UsageError(
           fmt::format("{}: '{}' has {} rows, but '{}' has {}; choose one, as in {}:NAME", origin,
@@ -140,25 +147,27 @@ class Hdf5Reader : public TableReader {
     Columns added = dataset.columns();
     read_astropy_units(astropy_description(name), added);
     for (const Column& column : added) columns.emplace_back(column).name = qualified(column.name);
-    for (const std::string& member : dataset.left_out()) left_out.push_back(qualified(member));
+    for (const std::string& member : dataset.left_out())
+      header.left_out.push_back(qualified(member));
     files.insert(dataset.files().begin(), dataset.files().end());
     datasets_.push_back(std::move(dataset));
   }
 
   Handle file_;
   std::string path_;
-  int threads_;
+  std::shared_ptr<Windows> windows_;
   std::vector<Dataset> datasets_;
   double common_mass_ = 0;  // If above 0, it is the last column.
 };
 
-std::shared_ptr<const TableReader> open_one(const std::string& part, int threads,
+std::shared_ptr<const TableReader> open_one(const std::string& part,
+                                            const std::shared_ptr<Windows>& windows, bool is_alone,
                                             const std::string& path) {
   const auto held = lock();
   Handle file = open_for_reading(path);
   const Snapshot snapshot(*file);
-  if (snapshot.is_elsewhere(part)) return nullptr;
-  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot, threads);
+  if (!is_alone && snapshot.is_elsewhere(part)) return nullptr;
+  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot, windows);
 }
 
 /// "PartType1,PartType4" names several kinds. An empty part stands for the collisionless kinds, or
@@ -190,13 +199,8 @@ ParticleKind kind_of(const std::string& part, const TableReader& table, const Sn
   return kind;
 }
 
-}  // namespace
-
-std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location) {
-  return open_hdf5_alone(location, job.threads());
-}
-
-std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads) {
+std::shared_ptr<const TableReader> open_parts(const Location& location,
+                                              const std::shared_ptr<Windows>& windows) {
   const auto held = lock();
   const std::string& first = location.paths[0];
   const Handle file = open_for_reading(first);
@@ -206,27 +210,60 @@ std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int
   const std::vector<std::string> parts = parts_named(location.part, snapshot);
   std::vector<std::shared_ptr<const TableReader>> tables;
   std::vector<ParticleKind> kinds;
-  std::vector<std::string> taken, others = snapshot.groups();
+  std::vector<std::string> taken;
   for (const std::string& part : parts) {
-    auto table = concatenate(threads, paths, std::bind_front(open_one, part, threads));
+    auto table = concatenate(windows->threads(), paths,
+                             std::bind_front(open_one, part, windows, paths.size() == 1));
     snapshot.check_is_whole(part, *table);
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without coordinates.
     if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;
     kinds.push_back(kind_of(part, *table, snapshot));
-    std::erase(others, taken.emplace_back(group_of(kinds.back().type)));
+    taken.push_back(group_of(kinds.back().type));
     tables.push_back(std::move(table));
   }
   if (tables.empty()) throw UsageError(first + ": none of its kinds of particle has Coordinates");
   TableHeader header = tables[0]->header;
   header.kinds = std::move(kinds);
-  header.other_particles = std::move(others);
+  // An output of ours records the kinds that its own input had, and it has not.
+  add_new_names(snapshot.groups(), header.other_particles);
+  for (const std::string& name : taken) std::erase(header.other_particles, name);
   std::string origin = tables[0]->origin;
   if (tables.size() > 1) {
     origin = fmt::format("{}:{}", paths[0], fmt::join(taken, ","));
     if (paths.size() > 1) origin += fmt::format(" and {} more files", paths.size() - 1);
   }
   return stack_kinds(std::move(origin), std::move(header), std::move(tables));
+}
+
+/// Gives the windows' memory back after the last read of each phase.
+class WindowedTable : public TableReader {
+ public:
+  WindowedTable(Job& job, const Location& location)
+      : windows_(std::make_shared<Windows>(&job, job.threads())),
+        table_(open_parts(location, windows_)) {
+    TableReader::operator=(*table_);
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    table_->read(wanted, first_row, into);
+  }
+  void check_unchanged() const override { windows_->release(); }
+
+ private:
+  std::shared_ptr<Windows> windows_;
+  std::shared_ptr<const TableReader> table_;
+};
+
+}  // namespace
+
+std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location) {
+  return std::make_shared<WindowedTable>(job, location);
+}
+
+std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads) {
+  return open_parts(location, std::make_shared<Windows>(nullptr, threads));
 }
 
 }  // namespace epocharray::dataflow

@@ -105,9 +105,24 @@ Storage::Storage(hid_t file, const std::string& name, std::string origin, int th
     return;
   }
   check_raw_files(*creation);
+  if (H5Pget_nfilters(*creation) > 0) measure_chunks(*creation);
+}
+
+/// Each filter holds its input and its output at once. Only the first one's input is compressed.
+void Storage::measure_chunks(hid_t creation) {
   Lengths chunk{};
-  if (H5Pget_nfilters(*creation) > 0) H5Pget_chunk(*creation, chunk.size(), chunk.data());
+  H5Pget_chunk(creation, chunk.size(), chunk.data());
   compressed_chunk_rows_ = chunk[0];
+  std::uint64_t bytes = H5Tget_size(*Handle(H5Dget_type(*dataset_), origin_));
+  std::uint64_t count = 1;
+  for (std::size_t axis = 0; axis < shape_.size() && chunk[axis] > 0; ++axis) {
+    bytes *= chunk[axis];
+    count *= std::max<std::uint64_t>(1, shape_[axis] / chunk[axis]);
+  }
+  const bool has_one_filter = H5Pget_nfilters(creation) == 1;
+  inflate_bytes_ =
+      bytes +
+      (has_one_filter ? H5Dget_storage_size(*dataset_) / std::max<std::uint64_t>(1, count) : bytes);
 }
 
 void Storage::check_raw_files(hid_t creation) {
@@ -143,7 +158,8 @@ void Storage::add_mapping(hid_t creation, std::size_t index) {
 }
 
 /// The library ends the dataset before the first source that it can't open. So no further one may
-/// exist: it would be damaged, or would follow a missing one.
+/// exist: it would be damaged, or would follow a missing one. Nor may the dataset be shorter than
+/// its author made it, which `here` still tells.
 void Storage::add_pattern(const std::string& file, const std::string& name, hid_t here,
                           hid_t there) {
   Lengths start{}, stride{}, count{}, block{};
@@ -158,6 +174,11 @@ void Storage::add_pattern(const std::string& file, const std::string& name, hid_
                         block.data());
     add_source(with_number(file, number), with_number(name, number), std::move(part), there);
   }
+  has_open_end_ = true;
+  const std::string missing =
+      fmt::format("{}: a part of it is in {}:{}, which is missing or can't be read", origin_,
+                  with_number(file, number), with_number(name, number));
+  if (start[axis] < shape_of(here).at(axis)) throw UsageError(missing);
   for (std::uint64_t later = number; later < number + kNumbersAhead; ++later) {
     const std::optional<std::string> path = find_file(with_number(file, later));
     if (!path) continue;
@@ -165,8 +186,7 @@ void Storage::add_pattern(const std::string& file, const std::string& name, hid_
         H5Lexists(*open_for_reading(*path), with_number(name, later).c_str(), H5P_DEFAULT) <= 0) {
       continue;
     }
-    throw UsageError(fmt::format("{}: a part of it is in {}:{}, which is missing or can't be read",
-                                 origin_, with_number(file, number), with_number(name, number)));
+    throw UsageError(missing);
   }
 }
 
@@ -183,6 +203,7 @@ void Storage::add_source(const std::string& file, const std::string& name, Handl
   check_has_members(source->dataset(), *dataset_, source->origin_);
   files_.insert(source->files_.begin(), source->files_.end());
   compressed_chunk_rows_ = std::max(compressed_chunk_rows_, source->compressed_chunk_rows_);
+  inflate_bytes_ = std::max(inflate_bytes_, source->inflate_bytes_);
   if (H5Sget_select_npoints(*here) == 0) return;
   const Range rows = rows_of(*here);
   sources_.push_back({*path, name, std::move(here), std::move(part), rows});

@@ -21,8 +21,12 @@ class Storage {
   const std::vector<hsize_t>& shape() const { return shape_; }
   /// The file that holds the dataset, to which a link may have led, and all that hold its values.
   const std::set<std::string>& files() const { return files_; }
+  /// Whether a pattern names its sources, so that it ends wherever they do.
+  bool has_open_end() const { return has_open_end_; }
   /// The rows of a compressed chunk, or 0. Among several sources, the most.
   std::uint64_t compressed_chunk_rows() const { return compressed_chunk_rows_; }
+  /// The memory that the library takes to inflate such a chunk.
+  std::uint64_t inflate_bytes() const { return inflate_bytes_; }
 
   /// As H5Dread. Throws UsageError, which begins with `failure`.
   void read(hid_t type, hid_t in_memory, hid_t in_file, void* into,
@@ -36,6 +40,7 @@ class Storage {
     Range rows;  ///< Which `here` lies within.
   };
 
+  void measure_chunks(hid_t creation);
   void check_raw_files(hid_t creation);
   void add_mapping(hid_t creation, std::size_t index);
   void add_pattern(const std::string& file, const std::string& name, hid_t here, hid_t there);
@@ -50,8 +55,8 @@ class Storage {
   std::string path_;
   std::vector<hsize_t> shape_;
   std::set<std::string> files_;
-  std::uint64_t compressed_chunk_rows_ = 0;
-  bool is_virtual_ = false, has_gaps_ = false;
+  std::uint64_t compressed_chunk_rows_ = 0, inflate_bytes_ = 0;
+  bool is_virtual_ = false, has_gaps_ = false, has_open_end_ = false;
   std::vector<Source> sources_;
   std::unique_ptr<Recent<Storage>> open_sources_;
 };

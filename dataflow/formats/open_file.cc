@@ -141,7 +141,10 @@ class StampedTable : public TableReader {
             std::span<std::byte> into) const override {
     table_->read(wanted, first_row, into);
   }
-  void check_unchanged() const override { std::ranges::for_each(stamps_, &InputStamp::check); }
+  void check_unchanged() const override {
+    table_->check_unchanged();
+    std::ranges::for_each(stamps_, &InputStamp::check);
+  }
 
  private:
   std::vector<InputStamp> stamps_;

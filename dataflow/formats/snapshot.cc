@@ -58,14 +58,34 @@ hssize_t values_in(hid_t file, const std::string& name) {
 
 bool has_rows(hid_t file, const std::string& name) { return values_in(file, name) > 0; }
 
-/// Whether the file has some of a kind of particle, but fewer than its header's total.
-bool is_a_piece(hid_t file) {
-  const std::vector<double> totals = header_numbers(file, "NumPart_Total");
-  for (std::size_t type = 0; type < totals.size(); ++type) {
-    const hssize_t rows = values_in(file, group_of(int(type)) + "/" + kCoordinates) / 3;
-    if (rows > 0 && static_cast<double>(rows) < totals[type]) return true;
+double particles_in(hid_t file, std::size_t type) {
+  const hssize_t rows = values_in(file, group_of(int(type)) + "/" + kCoordinates) / 3;
+  return static_cast<double>(rows);
+}
+
+/// Some codes give the whole total, and others only its low 32 bits, perhaps as a signed number.
+double total_of(hid_t file, std::size_t type) {
+  const double low = value_at(header_numbers(file, "NumPart_Total"), type);
+  if (low >= 0x1p32) return low;
+  return low +
+         0x1p32 * ((low < 0) + value_at(header_numbers(file, "NumPart_Total_HighWord"), type));
+}
+
+/// A kind of which the file has some particles, but fewer than its header's total.
+std::optional<std::size_t> partial_kind(hid_t file) {
+  for (std::size_t type = 0; type < header_numbers(file, "NumPart_Total").size(); ++type) {
+    const double rows = particles_in(file, type);
+    if (rows > 0 && rows < total_of(file, type)) return type;
   }
-  return false;
+  return std::nullopt;
+}
+
+/// The name of another file of a snapshot, or nothing if `path` is not named NAME.NUMBER.EXTENSION.
+std::string sibling_of(const std::string& path, int number) {
+  const std::string extension = std::filesystem::path(path).extension();
+  const std::size_t dot = path.find_last_not_of("0123456789", path.size() - extension.size() - 1);
+  if (dot == std::string::npos || path[dot] != '.') return "";
+  return fmt::format("{}.{}{}", path.substr(0, dot), number, extension);
 }
 
 /// Whoever splits or merges a snapshot leaves the run's parameters as they were. So the header
@@ -73,9 +93,10 @@ bool is_a_piece(hid_t file) {
 double file_count_of(hid_t file) {
   for (const char* name : {"NumFilesPerSnapshot", "NumFiles"}) {
     const std::vector<double> values = header_numbers(file, name);
-    if (!values.empty() && (values[0] > 1 || !is_a_piece(file))) return values[0];
+    if (!values.empty() && (values[0] > 1 || !partial_kind(file))) return std::max(1.0, values[0]);
   }
-  return parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1);
+  const double count = parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(0);
+  return count >= 1 ? count : partial_kind(file) ? 0 : 1;
 }
 
 /// The codes give a box to an isolated system too.
@@ -88,17 +109,15 @@ bool is_said_to_be_open(hid_t file) {
           !has_attribute(file, "Config", "PERIODIC"));
 }
 
-/// AREPO and GADGET-4 keep one length in `BoxSize`, and the box's shape among their options.
+/// AREPO and GADGET-4 keep one length in `BoxSize`, and the box's shape among their options. It is
+/// NaN if such an option is no number.
 double stretch_of(hid_t file, char axis) {
   const auto option = [&](const std::string& name, double otherwise) {
     if (!has_attribute(file, "Config", name.c_str())) return otherwise;
     const std::vector<double> values = numbers_attribute(file, "Config", name.c_str());
-    double value = values.empty() ? NAN : values[0];
-    if (values.empty() && !absl::SimpleAtod(text_attribute(file, "Config", name.c_str()), &value)) {
-      throw UsageError(fmt::format(
-          "the snapshot's Config/{} shapes its box, but is no number; set it to its value", name));
-    }
-    return value;
+    if (!values.empty()) return values[0];
+    double value = 0;
+    return absl::SimpleAtod(text_attribute(file, "Config", name.c_str()), &value) ? value : NAN;
   };
   return option(fmt::format("LONG_{}", axis), 1) /
          std::exp2(option(fmt::format("LONG_{}_BITS", axis), 0));
@@ -301,9 +320,15 @@ Snapshot::Snapshot(hid_t file)
       .is_snapshot = !total_.empty() || !here_.empty() || !masses_.empty() || units.length > 0,
       .box = box_of(file),
       .cosmology = cosmology_of(file)};
+  for (int axis = 0; header_.box && axis < 3; ++axis) {
+    if (!std::isnan((*header_.box)[axis])) continue;
+    header_.box.reset();
+    header_.box_doubt = fmt::format(
+        "its Config/LONG_{0} or LONG_{0}_BITS shapes its box, but is no number", "XYZ"[axis]);
+  }
   double total_mass = 0;
   for (std::size_t type = 0; type < total_.size(); ++type) {
-    total_mass += value_at(masses_, type) * (total_[type] + 0x1p32 * value_at(total_high_, type));
+    total_mass += value_at(masses_, type) * total_of(file, type);
   }
   if (!has_units_) infer_units(header_, total_mass, units);
   header_.gravitational_constant = gravitational_constant_of(file, units);
@@ -322,7 +347,9 @@ Snapshot::Snapshot(hid_t file)
 }
 
 void Snapshot::annotate(std::string_view part, TableReader& table) const {
+  const std::vector<std::string> left_out = table.header.left_out;
   table.header = header_;
+  table.header.left_out = left_out;
   if (type_of(part) == SIZE_MAX) return;
   table.header.is_snapshot = true;
   for (Column& column : table.columns) {
@@ -337,29 +364,56 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
 
 void Snapshot::check_is_whole(std::string_view part, const TableReader& table) const {
   const std::size_t type = type_of(part);
-  if (!(file_count_ > 1) || type >= total_.size()) return;
-  // Some codes give the whole total, and others only its low 32 bits, perhaps as a signed number.
+  if (file_count_ == 1 || type >= total_.size()) return;
+  // Not every code that gives only the low 32 bits of the total gives the others too.
   if (std::fmod(total_[type] - static_cast<double>(table.rows), 0x1p32) == 0) return;
   throw UsageError(fmt::format(
-      "{}: these files have {} such particles, but the header says {:.0f} in {} files. Name one "
-      "file, without wildcards, to read the whole snapshot",
-      table.origin, table.rows, total_[type], file_count_));
+      "{}: these files have {} such particles, but the header says {:.0f}{}", table.origin,
+      table.rows, total_of(file_, type),
+      file_count_ > 1
+          ? fmt::format(
+                " in {} files. Name one file, without wildcards, to read the whole snapshot",
+                file_count_)
+          : ". Name all of the snapshot's files, with a wildcard. If this is a cut-out, set "
+            "NumFilesPerSnapshot in its Header to 1"));
+}
+
+void Snapshot::check_has_all(std::string_view part, const TableReader& table) const {
+  const double expected = value_at(here_, type_of(part));
+  if (static_cast<double>(table.rows) >= expected) return;
+  throw UsageError(fmt::format(
+      "{}: it has {} rows, but the header says {:.0f}: its last parts are missing or can't be read",
+      table.origin, table.rows, expected));
 }
 
 std::vector<std::string> Snapshot::files(const std::string& path) const {
   const double count = file_count_;
-  if (!(count > 1)) return {path};
-  const std::string extension = std::filesystem::path(path).extension();
-  const std::size_t dot = path.find_last_not_of("0123456789", path.size() - extension.size() - 1);
-  if (dot == std::string::npos || path[dot] != '.' || count > kMaxFiles) {
+  if (!(count > 1)) return uncounted_files(path);
+  if (sibling_of(path, 0).empty() || count > kMaxFiles) {
     throw UsageError(fmt::format("{}: it is one of {} files, but is not named NAME.NUMBER{}", path,
-                                 count, extension));
+                                 count, std::filesystem::path(path).extension().string()));
   }
   std::vector<std::string> paths;
-  for (int index = 0; index < count; ++index) {
-    paths.push_back(fmt::format("{}.{}{}", path.substr(0, dot), index, extension));
-  }
+  for (int index = 0; index < count; ++index) paths.push_back(sibling_of(path, index));
   return paths;
+}
+
+/// The files that are numbered like `path` are its snapshot if they have its header, and their
+/// particles add up to its total. Otherwise it stands alone.
+std::vector<std::string> Snapshot::uncounted_files(const std::string& path) const {
+  const std::optional<std::size_t> type = partial_kind(file_);
+  if (!type) return {path};
+  std::vector<std::string> paths;
+  double lacking = total_of(file_, *type);
+  for (std::error_code ignored; lacking >= 0;) {
+    const std::string next = sibling_of(path, int(paths.size()));
+    if (!std::filesystem::exists(next, ignored)) break;
+    const Handle file = open_for_reading(next);
+    if (Snapshot(*file).header_ != header_) break;
+    lacking -= particles_in(*file, *type);
+    paths.push_back(next);
+  }
+  return lacking == 0 && std::ranges::count(paths, path) > 0 ? paths : std::vector{path};
 }
 
 std::vector<std::string> Snapshot::groups() const {
@@ -396,7 +450,7 @@ ParticleKind Snapshot::kind(int type) const {
 }
 
 bool Snapshot::is_elsewhere(std::string_view part) const {
-  if (!(file_count_ > 1) || part.empty()) return false;
+  if (part.empty()) return false;
   if (const std::size_t type = type_of(part); type != SIZE_MAX) {
     return type < here_.size() && here_[type] == 0 &&
            !has_rows(file_, group_of(int(type)) + "/" + kCoordinates);

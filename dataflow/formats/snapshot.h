@@ -26,7 +26,7 @@ class Snapshot {
  public:
   explicit Snapshot(hid_t file);
 
-  /// The files of the snapshot that `path` belongs to.
+  /// The files of the snapshot that `path` belongs to. The file must still be open.
   std::vector<std::string> files(const std::string& path) const;
   /// The groups that have particles in any of those files. The file must still be open.
   std::vector<std::string> groups() const;
@@ -39,8 +39,8 @@ class Snapshot {
   bool has_units() const { return has_units_; }
   /// Leaves `first_row` and `rows` at 0. The file must still be open.
   ParticleKind kind(int type) const;
-  /// Whether `part` is, or is in, a group that has rows only in the other files. The file must
-  /// still be open.
+  /// Whether `part` is, or is in, a group that has no rows in this one of several files. The file
+  /// must still be open.
   bool is_elsewhere(std::string_view part) const;
   /// The mass that all particles of the group share, or 0.
   double common_mass(std::string_view group) const;
@@ -49,11 +49,15 @@ class Snapshot {
   /// Throws UsageError if the snapshot has several files, and the table has fewer or more particles
   /// than the header says.
   void check_is_whole(std::string_view part, const TableReader& table) const;
+  /// Throws UsageError if the table has fewer particles than the header says that this file has.
+  void check_has_all(std::string_view part, const TableReader& table) const;
 
  private:
+  std::vector<std::string> uncounted_files(const std::string& path) const;
+
   hid_t file_;
   bool is_from_swift_, has_units_ = false;
-  double file_count_;
+  double file_count_;  // 0 for a piece that does not say how many others there are.
   std::vector<double> total_, total_high_, here_, masses_;
   TableHeader header_;
   std::string length_unit_, velocity_unit_, mass_unit_;  // Empty if the header doesn't say.

@@ -76,7 +76,6 @@ class Stack : public TableReader {
       choose_columns();
     } else {
       columns = kind_tables[0]->columns;
-      left_out = kind_tables[0]->left_out;
     }
   }
 
@@ -97,14 +96,15 @@ class Stack : public TableReader {
 
  private:
   void choose_columns() {
+    header.left_out.clear();
     for (const Column& column : kind_tables[0]->columns) add_if_shared(column);
     for (std::size_t kind = 0; kind < kind_tables.size(); ++kind) {
-      std::vector<std::string> names = kind_tables[kind]->left_out;
+      std::vector<std::string> names = kind_tables[kind]->header.left_out;
       for (const Column& column : kind_tables[kind]->columns) {
         if (!find_like(columns, column)) names.push_back(column.name);
       }
       for (const std::string& name : names) {
-        left_out.push_back(fmt::format("{}/{}", group_of(header.kinds[kind].type), name));
+        header.left_out.push_back(fmt::format("{}/{}", group_of(header.kinds[kind].type), name));
       }
     }
     if (!find_column(columns, kTypeColumn)) columns.push_back({kTypeColumn, "|u1"});

@@ -283,7 +283,6 @@ class SnapshotMaker {
       read.first_row = kind.first_row;
       read.rows = kind.rows;
     }
-    known.other_particles = header_.other_particles;
     if (known.gravitational_constant == header_.gravitational_constant)
       known.units_of_constant = header_.units_of_constant;
     add_text_attribute(*file_, kHeaderAttribute, encode_difference(header_, known), failure_);

@@ -51,18 +51,18 @@ std::string yaml_value(const std::string& mapping, const std::string& key) {
 
 }  // namespace
 
-std::string encode_annotations(const TableHeader& header, const Columns& columns,
-                               const std::vector<std::string>& left_out) {
+std::string encode_annotations(const TableHeader& header, const Columns& columns) {
   Json json;
   if (header.is_snapshot) json["snapshot"] = true;
   put(json, "box", header.box);
+  if (!header.box_doubt.empty()) json["box_doubt"] = header.box_doubt;
   put(json, "G", header.gravitational_constant);
   put(json, "G_units", header.units_of_constant);
   put(json, "cosmology", header.cosmology);
   put(json, "time", header.time);
   if (!header.kinds.empty()) json["kinds"] = header.kinds;
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
-  if (!left_out.empty()) json["left_out"] = left_out;
+  if (!header.left_out.empty()) json["left_out"] = header.left_out;
   const std::vector<std::string> names = spelled_names(columns);
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (!columns[i].unit.empty()) json["units"][names[i]] = columns[i].unit;
@@ -91,13 +91,14 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   TableHeader& header = table.header;
   header.is_snapshot = json.value("snapshot", header.is_snapshot);
   get(json, "box", header.box);
+  header.box_doubt = json.value("box_doubt", header.box_doubt);
   get(json, "G", header.gravitational_constant);
   get(json, "G_units", header.units_of_constant);
   get(json, "cosmology", header.cosmology);
   get(json, "time", header.time);
   header.kinds = json.value("kinds", header.kinds);
   header.other_particles = json.value("other_particles", header.other_particles);
-  table.left_out = json.value("left_out", table.left_out);
+  add_new_names(json.value("left_out", std::vector<std::string>()), header.left_out);
   const Json units = json.value("units", Json::object()),
              nulls = json.value("nulls", Json::object());
   const std::vector<std::string> names = spelled_names(table.columns);

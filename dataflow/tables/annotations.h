@@ -6,11 +6,10 @@
 namespace epocharray::dataflow {
 
 /// One line of JSON, or an empty string if there is nothing to record.
-std::string encode_annotations(const TableHeader& header, const Columns& columns = {},
-                               const std::vector<std::string>& left_out = {});
+std::string encode_annotations(const TableHeader& header, const Columns& columns = {});
 /// Encodes only the fields in which `header` differs from `known`.
 std::string encode_difference(const TableHeader& header, const TableHeader& known);
-/// Sets the table's header, what it has left out, and the units and null values of its columns.
+/// Sets the table's header, and the units and null values of its columns.
 /// Throws UsageError.
 void decode_annotations(const std::string& text, TableReader& table);
 

@@ -53,9 +53,6 @@ class Concatenation : public TableReader {
                                    record_type_of(file.columns), origin, record_type_of(columns)));
     }
     merge_annotations(file, *this);
-    for (const std::string& name : file.left_out) {
-      if (std::ranges::count(left_out, name) == 0) left_out.push_back(name);
-    }
   }
 
   std::shared_ptr<const TableReader> reopen(std::size_t range) const {
@@ -80,6 +77,7 @@ class Selection : public TableReader {
     origin = whole_->origin;
     rows = whole_->rows;
     header = whole_->header;
+    header.left_out.clear();  // Like the other columns that the user has not named.
     first_text = whole_->first_text;
     snapshot_file = whole_->snapshot_file;
     for (const std::string& name : names) {
@@ -140,7 +138,10 @@ void RowRanges::read(std::uint64_t first_row, std::uint64_t row_bytes, std::span
 }
 
 void merge_annotations(const TableReader& file, TableReader& whole) {
-  if (file.header != whole.header) {
+  add_new_names(file.header.left_out, whole.header.left_out);
+  TableHeader header = file.header;
+  header.left_out = whole.header.left_out;
+  if (header != whole.header) {
     throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",
                                  file.origin, whole.origin));
   }

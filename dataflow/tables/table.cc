@@ -56,6 +56,12 @@ void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, st
   }
 }
 
+void add_new_names(const std::vector<std::string>& more, std::vector<std::string>& names) {
+  for (const std::string& name : more) {
+    if (std::ranges::count(names, name) == 0) names.push_back(name);
+  }
+}
+
 std::string describe_other_particles(const TableReader& table) {
   if (table.header.other_particles.empty()) return "";
   return fmt::format("without {}{}", fmt::join(table.header.other_particles, ", "),

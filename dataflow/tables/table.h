@@ -80,6 +80,8 @@ struct TableHeader {
   /// The rows come from a simulation, and so are in its units, even if the file names none.
   bool is_snapshot = false;
   std::optional<std::array<double, 3>> box;  ///< The lengths of a box, which may be periodic.
+  /// Why the lengths are not known, if the file has a box. It means nothing beside a `box`.
+  std::string box_doubt;
   std::optional<double> gravitational_constant;
   /// The units of length, velocity and mass that it is in. Each is empty if it is not known. Older
   /// outputs have no such record.
@@ -94,6 +96,8 @@ struct TableHeader {
   std::vector<ParticleKind> kinds;
   /// The snapshot's kinds of particle that are not among these rows.
   std::vector<std::string> other_particles;
+  /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.
+  std::vector<std::string> left_out;
 
   friend bool operator==(const TableHeader&, const TableHeader&) = default;
 };
@@ -124,14 +128,13 @@ class TableReader {
 
   /// Throws UsageError if its files have changed since the run first opened them. Every worker
   /// calls it after its last read of a phase, so that no commit holds rows of another version.
+  /// It also gives back any memory that those reads took from the cache.
   virtual void check_unchanged() const {}
 
   std::string origin;  ///< For messages.
   std::uint64_t rows = 0;
   Columns columns;
   TableHeader header;
-  /// What the file has that fits in no row of fixed size, such as lists of varying length.
-  std::vector<std::string> left_out;
   /// For a column whose type was inferred to be text: where its first value is that is no number.
   std::map<std::string, std::string> first_text;
   /// The files that hold the rows. A format need only list the files that its inputs link to:
@@ -146,6 +149,8 @@ class TableReader {
   std::vector<std::shared_ptr<const TableReader>> kind_tables;
 };
 
+/// Appends those of `more` that `names` lacks.
+void add_new_names(const std::vector<std::string>& more, std::vector<std::string>& names);
 /// For the user: the kinds of particle that the table lacks, and how to get them. Empty if none.
 std::string describe_other_particles(const TableReader& table);
 /// Forgets the header's kinds unless they cover exactly the table's rows. They don't cover them if

@@ -16,6 +16,7 @@ from .errors import Error, JobFailed, UsageError
 
 EXIT_USAGE = 2
 SECONDS_TO_STOP = 10
+VALUES_PER_WORD = 1000  # Linux limits each word of a command to 128 KiB.
 LAUNCHERS_PREFIX = "epocharray: "
 
 
@@ -64,7 +65,9 @@ def _arguments(options: Mapping[str, Any]) -> list[str]:
         elif value is True:
             words.append(flag)
         elif name != "input" and value is not False:
-            words.append(f"{flag}={','.join(map(str, np.ravel(value).tolist()))}")
+            texts = list(map(str, np.ravel(value).tolist()))
+            for first in range(0, max(1, len(texts)), VALUES_PER_WORD):
+                words.append(f"{flag}={','.join(texts[first:first + VALUES_PER_WORD])}")
     return [*words, "--", options["input"]]
 
 

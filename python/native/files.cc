@@ -20,7 +20,7 @@ std::pair<Names, std::string> import_file(Session& session, const std::string& p
   return session.call([&](Job& job) {
     const auto table = select_columns(open_file(job, path), columns);
     import_table(job, name, table, check);
-    return std::pair(table->left_out, describe_other_particles(*table));
+    return std::pair(table->header.left_out, describe_other_particles(*table));
   });
 }
 

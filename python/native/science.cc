@@ -86,6 +86,7 @@ py::dict nbody(Session& session, const py::dict& keywords) {
   options.take("kernel", task.kernel);
   options.take("accuracy", task.accuracy);
   options.take("static", task.is_static);
+  options.take("cosmology", task.cosmology);
   options.take("steps", task.steps);
   options.take("until", task.until);
   options.take("to_redshift", task.to_redshift);

@@ -1,7 +1,9 @@
 """HDF5, FITS and CSV, in and out, against h5py and astropy."""
+import contextlib
 import decimal
 import os
 import signal
+import time
 
 import h5py
 import numpy as np
@@ -12,7 +14,7 @@ from astropy.table import Table
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.spatial import cKDTree
 
-from harness import allocated_bytes, wait_until
+from harness import SANITIZED, allocated_bytes, peak_rss_bytes, wait_until
 
 CLUSTER = ("--workers", 3, "--cache", "16MiB", "--threads", 2)
 STORE = (*CLUSTER, "--dir", "store")
@@ -221,6 +223,43 @@ def test_a_pattern_does_not_end_at_a_run_of_missing_parts(folder, refused, file_
     with h5py.File(folder / "whole.h5", "w") as file:
         h5py.h5d.create(file.id, b"data", h5py.h5t.NATIVE_DOUBLE, space, creation)
     refused(f"{file_name}:{name}".replace("%b", "1"), "import", "whole.h5", "x")
+
+
+@pytest.mark.parametrize("rows, header, message", [(300, {}, "part2.h5"), (0, {"NumPart_ThisFile": [0, 300]}, "says 300")])
+def test_the_last_part_of_a_pattern_is_missed(folder, imported, refused, rows, header, message):
+    values = RANDOM.random((300, 3))
+    write_parts(folder, values, 3)
+    space, creation = h5py.h5s.create_simple((rows, 3), (h5py.h5s.UNLIMITED, 3)), h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    space.select_hyperslab((0, 0), (h5py.h5s.UNLIMITED, 1), (100, 1), (100, 3))
+    creation.set_virtual(space, b"part%b.h5", b"data", h5py.h5s.create_simple((100, 3)))
+    with h5py.File(folder / "whole.h5", "w") as file:
+        file.create_group("Header").attrs.update(header)
+        h5py.h5d.create(file.create_group("PartType1").id, b"Coordinates", h5py.h5t.NATIVE_DOUBLE, space, creation)
+    assert_array_equal(imported("whole.h5:PartType1")[0]["Coordinates"], values)
+    (folder / "part2.h5").unlink()
+    refused(message, "import", "whole.h5:PartType1", "x")
+
+
+def test_compressed_chunks_are_inflated_within_the_cache(start, refused, folder):
+    rows, chunk = 1 << 20, 1 << 18
+    columns = {f"c{index}": np.repeat(np.arange(rows // 8) + index, 32).reshape(-1, 4) for index in range(8)}
+    with h5py.File(folder / "in.h5", "w") as file:
+        for name, values in columns.items():
+            file.create_dataset(name, data=values, chunks=(chunk, 4), compression="gzip", compression_opts=1)
+    job = start("import", "in.h5", "x", "--dir", "store", "--workers", 2, "--threads", 2, "--cache", "96MiB")
+    peaks = []
+    while job.process.poll() is None:
+        with contextlib.suppress(OSError, AttributeError):  # A worker may end meanwhile.
+            peaks += map(peak_rss_bytes, job.workers().values())
+        time.sleep(0.02)
+    job.succeeds()
+    assert SANITIZED or max(peaks, default=0) <= (96 + 48) << 20
+    start("export", "x", "back.npy", "--dir", "store").succeeds()
+    assert_same_columns(np.load(folder / "back.npy", mmap_mode="r"), columns, columns)
+
+    with h5py.File(folder / "one.h5", "w") as file:
+        file.create_dataset("data", data=columns["c0"], chunks=(rows, 4), compression="gzip", compression_opts=1)
+    refused("Give a --cache of", "import", "one.h5", "y")
 
 
 def test_a_part_of_a_virtual_table_must_have_all_fields(folder, refused):

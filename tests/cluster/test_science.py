@@ -137,6 +137,17 @@ def test_what_was_left_out_of_any_file_is_remembered_in_the_store(run, refused, 
     run("nbody", "x", "--steps", 0, "--velocity", 0, "--mass", 1, *STORE)
 
 
+@pytest.mark.parametrize("extension", ["h5", "fits", "npy", "csv"])
+def test_an_export_remembers_what_its_import_left_out(run, refused, folder, extension):
+    with h5py.File(folder / "in.h5", "w") as file:
+        file["position"], file["mass"] = POSITION, MASS.astype(np.longdouble)
+    run("import", "in.h5", "x", *STORE)
+    run("export", "x", f"out.{extension}", *STORE)
+    refused("could be among: mass", "nbody", f"out.{extension}", "--steps", 0, "--velocity", 0)
+    run("nbody", f"out.{extension}", "--steps", 0, "--velocity", 0, "--mass", 1, "-o", "end.csv")
+    assert "left_out" not in (folder / "end.csv").read_text()
+
+
 def test_a_group_of_settings_is_not_taken_for_velocities_or_masses(first_totals, refused, folder):
     with h5py.File(folder / "in.h5", "w") as file:
         file["position"] = POSITION
@@ -249,7 +260,35 @@ def test_a_stretched_box_is_no_cube(nearest, folder, config, sides):
 
 def test_a_density_that_lacks_the_gas_is_said_to_give_a_wrong_H0(run, folder):
     write_snapshot(folder / "ics.hdf5", {"NumPart_Total": [1, COUNT], "BoxSize": 1.0, "Redshift": 9.0, "Omega0": 1.0})
-    assert "lacks the masses of PartType0" in run("nbody", "ics.hdf5", "--G", 1, "--steps", 0).stdout
+    assert "lacks the masses of PartType0" in run("nbody", "ics.hdf5", "--G", 1, "--steps", 0, "-o", "end.hdf5").stdout
+    assert "lacks the masses of PartType0" in run("nbody", "end.hdf5", "--steps", 0).stdout
+
+
+def test_a_box_of_unknown_shape_is_asked_for(run, refused, nearest, folder):
+    write_snapshot(folder / "snap.hdf5", {"BoxSize": 1.0}, Config={"LONG_X": np.bytes_("(4/3.)")})
+    assert_allclose(nearest("snap.hdf5", "--box", "1.25,1,1"), nearest_in_space(POSITION, [1.25, 1, 1]), rtol=1e-5)
+    assert_allclose(nearest("snap.hdf5", "--open"), nearest_in_space(POSITION), rtol=1e-5)
+    run("import", "snap.hdf5", "x", *STORE)
+    for name in "snap.hdf5", "x":
+        refused("LONG_X", "knn", name, "-o", "out.npy", *STORE)
+    run("nbody", "snap.hdf5", "--box", 1, "--G", 1, "--steps", 0, "-o", "end.hdf5")
+    assert_allclose(nearest("end.hdf5"), nearest_in_space(POSITION, 1), rtol=1e-5)
+
+
+def test_the_cosmology_that_monofonic_leaves_to_swift_is_asked_for(run, refused, folder):
+    """The bodies must move as they do if the header tells it."""
+    header = {"BoxSize": 1.0, "Time": [0.1], "Redshift": [9.0]}
+    units = {"Unit length in cgs (U_L)": 3.08567758149e24, "Unit mass in cgs (U_M)": 1.98841e43,
+             "Unit time in cgs (U_t)": 3.08567758149e19}
+    write_snapshot(folder / "bare.hdf5", header, Units=units)
+    write_snapshot(folder / "full.hdf5", header, Units=units, Cosmology={"Omega_m": 0.25, "Omega_lambda": 0.75, "h": 0.5})
+    step = ("--dt", 0.01, "--softening", 0.05)
+    refused("Give --cosmology", "nbody", "bare.hdf5", *step)
+    refused("only for a header", "nbody", "full.hdf5", *step, "--cosmology", "0.3,0.7")
+    for name, given in ("bare", ["--cosmology", "0.25,0.5"]), ("full", []):
+        run("nbody", f"{name}.hdf5", *step, *given, "-o", "half.hdf5")
+        run("nbody", "half.hdf5", *step, "-o", f"{name}.npy")
+    assert_array_equal(np.load(folder / "bare.npy"), np.load(folder / "full.npy"))
 
 
 def test_G_is_asked_for_where_it_does_not_follow(first_totals, refused, folder):

@@ -144,6 +144,24 @@ def test_a_piece_whose_header_calls_it_the_only_file_is_read_with_the_others(run
     assert len(np.load(folder / "out.npy")) == 375
 
 
+@pytest.mark.parametrize("count", [None, 1])
+def test_pieces_that_no_header_counts_are_found_by_their_total(start, run, folder, count):
+    write_files(folder, particles(), 6, {})
+    for path in folder.glob("snap.*.hdf5"):
+        with h5py.File(path, "a") as file:
+            del file["Header"].attrs["NumFilesPerSnapshot"]
+            file["Header"].attrs.update({"NumFilesPerSnapshot": count} if count else {})
+    for name in "snap.2.hdf5", "snap.*.hdf5":
+        run("knn", name, "-k", 1, "-o", "out.npy")
+        assert len(np.load(folder / "out.npy")) == 375
+    (folder / "snap.5.hdf5").unlink()
+    command = start("knn", "snap.2.hdf5:PartType1", "-k", 1, "-o", "out.npy", *CLUSTER)
+    if count:  # Nothing tells it from a cut-out now.
+        assert command.wait() == 0 and len(np.load(folder / "out.npy")) == 50
+    else:
+        assert command.wait() == 2 and "the header says 300" in command.stderr
+
+
 @pytest.mark.parametrize("write, options", [
     (functools.partial(write_gadget, a=1), ["--static"]), (functools.partial(write_swift, a=0.5), ["--open", "--G", 43]),
     (lambda *arguments: write_files(*arguments, 1, {"BoxSize": BOX, "Time": 0.0, "Omega0": 0.3}) or "snap.hdf5", ["--G", 43])])
@@ -236,7 +254,8 @@ def test_a_run_goes_on_from_its_snapshot_and_yt_opens_that(run, folder, write, a
         assert_allclose(in_file(folder / "end.hdf5", dataset), expected, atol=1e-4 * expected.std())
     with h5py.File(folder / "end.hdf5") as file:
         assert_array_equal(file["acceleration"], in_file(folder / "end.hdf5", "Acceleration"))
-        assert store or not file.attrs, "the code's own header says it all"
+        ours = {"epocharray": '{"other_particles":["PartType0"]}'}
+        assert store or dict(file.attrs) == ours, "the code's own header says all else"
 
     import yt
     snapshot = yt.load(folder / "end.hdf5")

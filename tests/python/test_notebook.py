@@ -67,6 +67,16 @@ def test_masses_that_make_no_column_are_not_taken_to_be_1(mass):
         ea.nbody({"position": POINTS, "velocity": POINTS, "mass": mass}, steps=0, **SMALL)
 
 
+def test_pairs_takes_as_many_edges_as_the_library():
+    edges, tree = np.geomspace(1e-3, 0.1, 10_000), cKDTree(POINTS)
+    assert_array_equal(2 * ea.pairs(POINTS, edges, **SMALL), np.diff(tree.count_neighbors(tree, edges)))
+
+
+def test_edges_on_the_sky_may_come_close_to_180_degrees():
+    stars = {"ra": [0.0, 90, 179.5], "dec": [0.0, 0, 0]}
+    assert ea.pairs(stars, [0, 179, 179.9999998, 179.9999999, 180], **SMALL).tolist() == [2, 1, 0, 0]
+
+
 def test_matches_pairs_and_groups_take_lengths_with_units():
     table = QTable({"position": POINTS * u.Mpc, "mass": np.full(2000, 2e45) * u.g})
     tree = cKDTree(POINTS, boxsize=1)

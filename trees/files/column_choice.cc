@@ -97,7 +97,7 @@ Columns unused_numbers(const TableReader& table, const ColumnChoice& chosen) {
 
 /// Adds what the file has, and the table lacks. Nothing is known of it but its name.
 void add_left_out(const TableReader& table, Columns& candidates) {
-  for (const std::string& name : table.left_out) {
+  for (const std::string& name : table.header.left_out) {
     if (!is_label(name)) candidates.push_back({name + " (which can't be read as a column)"});
   }
 }

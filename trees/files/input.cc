@@ -74,9 +74,8 @@ std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array) {
 }
 
 RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std::uint64_t rows,
-                            const Columns& columns, const TableHeader& header,
-                            const std::vector<std::string>& left_out) {
-  phase.set_attribute(annotations_attribute(name), encode_annotations(header, columns, left_out));
+                            const Columns& columns, const TableHeader& header) {
+  phase.set_attribute(annotations_attribute(name), encode_annotations(header, columns));
   return job.array(array_for(job, name, rows, columns));
 }
 
@@ -109,8 +108,8 @@ RawArray import_table(Job& job, const std::string& name,
 
   // One phase creates the array and fills it, so that the commit is what makes it all or nothing.
   const Results results = job.phase("import " + name, [&](Phase& phase) {
-    const RawArray array = create_table_array(job, phase, name, table->rows, table->columns,
-                                              table->header, table->left_out);
+    const RawArray array =
+        create_table_array(job, phase, name, table->rows, table->columns, table->header);
     phase.for_each(phase.large_chunks(array), [&](Range chunk) {
       copy_chunk(phase, *table, decoder ? &*decoder : nullptr, array, chunk);
     });

@@ -19,10 +19,9 @@ ArrayInfo array_for(const Job& job, const std::string& name, std::uint64_t rows,
                     const Columns& columns);
 
 /// Collective, in a phase. Creates that array. Its attribute NAME:header gets the table's header,
-/// the units and null values of its columns, and the names of what was left out.
+/// the units and null values of its columns.
 RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std::uint64_t rows,
-                            const Columns& columns, const TableHeader& header,
-                            const std::vector<std::string>& left_out = {});
+                            const Columns& columns, const TableHeader& header);
 
 /// Collective. Copies the rows as they are into a new array, whose name must be free. With `check`,
 /// a table of points must have usable coordinates. The array appears whole or not at all, however

@@ -170,6 +170,12 @@ void make_comparable(const PointDecoder& points, PointDecoder& references) {
 
 /// The box that the headers agree on, if any has one.
 std::optional<Position> box_in_headers(const std::vector<PointDecoder>& sets) {
+  for (const PointDecoder& set : sets) {
+    const TableHeader& header = set.table().header;
+    if (header.box || header.box_doubt.empty() || set.is_on_sky()) continue;
+    throw UsageError(fmt::format("{}: {}. Give the box with --box, or give --open",
+                                 set.table().origin, header.box_doubt));
+  }
   const std::optional<Position> first = sets.front().box(), second = sets.back().box();
   for (int axis = 0; first && second && axis < 3; ++axis) {
     if (std::abs((*first)[axis] / (*second)[axis] - 1) <= kBoxRounding) continue;

@@ -67,7 +67,27 @@ bool is_softened(const gravity::Settings& settings) {
 
 // ---- Time
 
+/// monofonIC leaves the cosmology to SWIFT's parameter file. Returns a line for the user.
+std::string complete_cosmology(const std::vector<double>& given, std::optional<Cosmology>& known) {
+  if (given.size() != 2 || !(given[0] > 0 && given[0] <= 1 && given[1] > 0 && given[1] < 10))
+    throw UsageError("--cosmology takes Omega_m and h, as in 0.31,0.68");
+  if (!known || known->omega_matter != 0)
+    throw UsageError("--cosmology is only for a header that has a redshift, but no Omega_m");
+  known->omega_matter = given[0];
+  known->omega_lambda = 1 - given[0];
+  if (known->velocity_exponent == 0) {  // SWIFT's units. In those of the other codes, h cancels.
+    known->hubble_constant *= given[1] / known->hubble_parameter;
+    known->hubble_parameter = given[1];
+  }
+  return fmt::format("Omega_m = {} and h = {}, as given", given[0], given[1]);
+}
+
 void check_flat_lcdm(const Cosmology& cosmology, const std::string& origin) {
+  if (cosmology.omega_matter == 0) {
+    throw UsageError(origin +
+                     ": its header has a redshift, but no Omega_m. Give --cosmology OMEGA_M,h for "
+                     "comoving steps, or --static for a system that does not expand");
+  }
   const auto refuse = [&](const std::string& what) {
     throw UsageError(
         fmt::format("{}: comoving steps need flat LCDM, but its header has {}. To take its numbers "
@@ -140,6 +160,8 @@ Goal choose_steps(const NbodyTask& task, Physics& physics) {
 NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
     : header(opened.points().header()), explanation(opened.explanation) {
   const PointDecoder& input = opened.points();
+  if (!task.cosmology.empty())
+    explanation.push_back(complete_cosmology(task.cosmology, header.cosmology));
   const bool is_comoving = header.cosmology && opened.space.periodic() && !task.is_static;
   physics.start_time = header.time.value_or(0);
   if (is_comoving) expand(*header.cosmology, physics);
@@ -158,6 +180,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
     header.units_of_constant = {input.units().length, input.units().velocity, input.units().mass};
   }
   if (opened.space.periodic()) header.box = opened.space.lengths();
+  header.left_out.clear();  // The output has masses and velocities, whatever the input lacked.
 
   if (const auto line = choose_softening(task, header, opened.length_factor, physics))
     explanation.push_back(*line);
@@ -188,7 +211,7 @@ std::optional<std::string> NbodySetup::derive_hubble_constant(double total_mass,
   if (is_from_density && !header.other_particles.empty()) {
     return fmt::format(
         "{}. Warning: that density lacks the masses of {}, so H0 and the velocities will be wrong. "
-        "To take all particles, name the input as FILE:all",
+        "To take all particles, start from the original snapshot, as FILE:all",
         line, fmt::join(header.other_particles, ", "));
   }
   const double of_bodies = matter_term / (hubble_constant * hubble_constant);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "dataflow/shuffle/sorted_records.h"
 #include "dataflow/tables/dtype.h"
 #include "trees/fof/fof.h"
@@ -182,7 +184,9 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
   bins.check();
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
   const Distances distances(inputs);
-  for (double& edge : bins.edges) edge = distances.in_tree(edge);
+  // Edges that differ may round to one length, above all the chords of angles near 180 degrees.
+  for (double last = -1; double& edge : bins.edges)
+    last = edge = std::max(distances.in_tree(edge), std::nextafter(last, INFINITY));
   bins.weighted = inputs.points().has_weights();
   for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,

@@ -40,6 +40,8 @@ struct NbodyTask {
   double accuracy = gravity::Settings().accuracy;
   /// Space does not expand, although the header has a cosmology.
   bool is_static = false;
+  /// Omega_m and h, for a header that has a redshift but no Omega_m.
+  std::vector<double> cosmology;
 
   /// Without any of these three, it takes one step. With `steps` and an end, the steps are equal.
   std::optional<std::uint64_t> steps;

@@ -1,0 +1,13 @@
+# A snapshot whose `LONG_X` is no number was refused even with `--box`
+
+**How it showed.** `knn snap.hdf5 --box 1.25,1,1` was refused for `LONG_X=(4/3.)`. So were `--open` and `import`, none
+of which needs that option.
+
+**Cause.** The reader of the header threw, before anybody knew whether its box was wanted.
+
+**Fix.** The header now has no box, but the reason why (`box_doubt`), which stays with the rows. Only a command that
+would take its space from the header refuses.
+
+**Test.** `test_a_box_of_unknown_shape_is_asked_for` in tests/cluster/test_science.py.
+
+**Cost.** One more key in the annotations, which older versions ignore.

@@ -1,0 +1,14 @@
+# `nbody` took default masses from the export of a table whose masses had been left out
+
+**How it showed.** A file had masses as long doubles. `nbody` refused it and its import, but ran on an export of that
+import with all masses 1, and exited with 0.
+
+**Cause.** What a reader had left out was kept beside the header, and outputs record only the header.
+
+**Fix.** The list is now a part of `TableHeader`, so it goes wherever the rows go. `nbody` clears it, since its output
+has masses and velocities. So does a choice of `--columns`, as before.
+
+**Test.** `test_an_export_remembers_what_its_import_left_out` in tests/cluster/test_science.py, for each format.
+
+**Cost.** A `.csv` or `.npy` copy of such a table now begins with our comment, as that of a table with a header does.
+`import` of the copy names those columns again.

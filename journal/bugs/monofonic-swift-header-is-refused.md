@@ -1,0 +1,14 @@
+# monofonIC's initial conditions for SWIFT could not be run
+
+**How it showed.** docs/cosmology.md said that its files work. `nbody` refused those for SWIFT, as a universe with
+Omega_m = 0, and offered only `--static`.
+
+**Cause.** That output of monofonIC has units, a box and a redshift, but neither Omega_m nor h (its
+src/plugins/output_swift.cc). SWIFT takes them from its parameter file. The masses give only Omega_m h^2.
+
+**Fix.** `nbody --cosmology OMEGA_M,h` gives them, and the refusal names that option. It is refused if the header has an
+Omega_m. The outputs record both.
+
+**Test.** `test_the_cosmology_that_monofonic_leaves_to_swift_is_asked_for` in tests/cluster/test_science.py.
+
+**Cost.** One more option.

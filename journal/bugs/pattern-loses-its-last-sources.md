@@ -1,0 +1,14 @@
+# A virtual dataset with a `%b` pattern lost its last sources unnoticed
+
+**How it showed.** With the last of three parts removed, `import` stored 200 of 300 rows, and exited with 0.
+
+**Cause.** HDF5 ends such a dataset at the first source that is missing, and reports only that shape.
+
+**Fix.** The mappings still have the shape that the author gave, until the library is asked for the present one. The
+sources must reach it. In a snapshot they must also have the rows of `NumPart_ThisFile`. A dataset that was made with no
+rows, in a file without that header, records no length anywhere: the folder is then byte for byte one in which the last
+part was never written.
+
+**Test.** `test_the_last_part_of_a_pattern_is_missed` in tests/cluster/test_formats.py.
+
+**Cost.** A dataset that was made at its final length is refused until all of its sources are written.

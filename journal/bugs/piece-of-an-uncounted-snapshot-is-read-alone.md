@@ -1,0 +1,16 @@
+# One piece of a snapshot was read alone if no header counted the files
+
+**How it showed.** `knn snap.2.hdf5` took 63 of 375 particles, and exited with 0. The header had no
+`NumFilesPerSnapshot`, or said 1.
+
+**Cause.** Only a count above 1 made a file stand for others, although `NumPart_Total` showed that it was a piece.
+
+**Fix.** The files that are numbered alike are taken if they have the same header, and their particles add up to the
+total. Otherwise a piece without a count is refused, unless a wildcard names all pieces. A file whose header says that
+it is the only one is then read alone, since nothing tells it from a cut-out. A total now includes its high word,
+without which 2048^3 particles count as none.
+
+**Test.** `test_pieces_that_no_header_counts_are_found_by_their_total` in tests/cluster/test_snapshots.py.
+
+**Cost.** A cut-out that has kept the totals of its snapshot, and has no count of files, is refused. The message says to
+set that count to 1.

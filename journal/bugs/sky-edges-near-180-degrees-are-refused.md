@@ -1,0 +1,14 @@
+# Edges on the sky within 1e-6 degrees of 180 were refused
+
+**How it showed.** `pairs` said "the edges must ascend from 0 or more, but 2 is followed by 2", of edges that did
+ascend.
+
+**Cause.** Angles become chords, and all of these round to 2. Two close edges could also round to one in a change of
+units.
+
+**Fix.** An edge that has rounded to the one before it becomes the next float64. docs/searches.md says how finely such
+angles are resolved.
+
+**Test.** `test_edges_on_the_sky_may_come_close_to_180_degrees` in tests/python/test_notebook.py.
+
+**Cost.** None.

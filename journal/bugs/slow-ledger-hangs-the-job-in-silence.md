@@ -6,9 +6,10 @@
 
 **Fix.** Each worker counts for how long it has had no lease, whatever the reason (`Lease::limit_lapses`). That also covers a lease that
 is valid at the root for a moment, and expires on its way down the tree. After 5 s each machine logs it. After the failure timeout and
-`--unavailable-timeout` the job ends with `DataUnavailable`, which gives the lease's length and the ledger's delay, and advises `--resume`.
+`--unavailable-timeout` the worker times a read of its own. If that is slow, the job ends with `DataUnavailable`, which gives the lease's
+length and the ledger's delay, and advises `--resume`. If not, the epoch is tried again, as after any error within a worker.
 A worker that waits for a ledger which is out of reach now says so after 5 s too.
 
-**Test.** `Leases.ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError` in `tests/sim/directed`.
+**Test.** `Leases.ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError` and `Leases.ARootThatIsCutFromTheLedgerDoesNotEndTheJob` in `tests/sim/directed`.
 
 **Cost.** None.

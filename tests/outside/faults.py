@@ -63,7 +63,9 @@ def kill_worker_on_every_host(cluster, *hosts):
 
 
 @aimed
-def kill_a_hosts_workers_once_they_have_left(cluster, host, *_):
+def kill_a_hosts_workers_once_they_have_left(cluster, *hosts):
+    """Not those of the first host: a job that loses rank 0 there has to fail."""
+    host = next(host for host in hosts if host is not cluster.hosts[0])
     (cluster.folder / f"die-at-the-end-{host.address}").touch()
 
 

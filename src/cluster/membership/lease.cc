@@ -177,12 +177,17 @@ Task<> Lease::limit_lapses() {
       context_.log(LogLevel::warning, describe_lapse() + ". Waiting for one");
     }
   }
-  abort_({ErrorKind::data_unavailable, describe_lapse()});
+  // Unless the ledger is slow for this worker too, another generation may do without the culprit.
+  const Time asked = context_.loop.now();
+  const bool reached = co_await ledger_.try_refresh();
+  ledger_delay_ = reached ? context_.loop.now() - asked : Duration::zero();
+  if (is_ledger_slow()) co_return abort_({ErrorKind::data_unavailable, describe_lapse()});
+  abort_({ErrorKind::epoch_aborted, describe_lapse(), WorkerId::none, Cause::Origin::worker});
 }
 
 std::string Lease::describe_lapse() const {
   const std::string why =
-      2 * ledger_delay_ > length_
+      is_ledger_slow()
           ? fmt::format("the ledger takes {:.1f} s to answer", seconds_in(ledger_delay_))
           : "the ledger, or the workers that pass its answer on, are too slow";
   return fmt::format("worker {} has had no lease for {:.0f} s: one lasts {:.1f} s, and {}",

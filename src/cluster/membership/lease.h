@@ -48,6 +48,7 @@ class Lease {
   bool has_failed_for_long(Time asked, std::optional<Time>& failing_since) const;
   std::string describe_trouble() const;
   Task<> limit_lapses();
+  bool is_ledger_slow() const { return 2 * ledger_delay_ > length_; }
   std::string describe_lapse() const;
   Task<> answer_liveness_probe();
   void extend(Time asked, Duration granted);

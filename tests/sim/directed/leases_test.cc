@@ -107,6 +107,19 @@ TEST(Leases, ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError) {
   });
 }
 
+// The others have been without a lease for too long before the root gives up on the ledger.
+TEST(Leases, ARootThatIsCutFromTheLedgerDoesNotEndTheJob) {
+  with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.timeouts_of_patience = 1;
+    Script script(scenario, {create_and_fill, computing_for(10s), read_all});
+    script.run_to_epoch(1);
+    script.faults.cut({MachineId{0}}, {kLedgerMachine}, 8s);
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return counts;
+  });
+}
+
 TEST(Leases, StarvedCpusAreNotTakenForFailures) {
   auto counts = with_many_seeds({3, 3, 3}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, rewrite, computing_for(30s), read_all});

@@ -55,6 +55,9 @@ epochs on 64 stores (`bench/micro/store_io`, median and range of three runs, on 
 The slowest 1% took 11 and 13 ms. An earlier set, with the disk in heavy use by others, gave 6.7
 against 9.6 ms.
 
+**A commit that confirms a sync is named twice.** After its record in the log, a machine's first worker writes a second frame into the last page of
+the spare file ([why](bugs/lone-disk-without-its-last-record-goes-back-a-commit.md)). That frame has the salt of the file in use, so no replay takes it for a part of a log.
+
 **Two manifest files, overwritten in turn.** Writing a new file and renaming it needs free space
 just when a full disk must record a drop, and makes every log write a first write to its page. Here
 both files keep their space. A checkpoint is synced before its head is written, so a valid head over

@@ -14,5 +14,5 @@ simulator now audits the other disks at every erasure.
 
 **Cost.** Protocol: one more round over the sync tree in each view change.
 
-**Independent check.** A restored disk is still erased if the other copy is there but corrupt
-(tests/known_bugs/old-disk-is-erased-though-the-other-copy-is-corrupt).
+**Independent check.** A restored disk was still erased if the other copy was there but corrupt. That has
+[its own fix](old-disk-is-erased-though-the-other-copy-is-corrupt.md).

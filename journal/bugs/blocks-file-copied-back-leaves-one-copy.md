@@ -18,5 +18,5 @@ tests/cluster/test_live_folders.py. The simulator's random faults now include su
 instances, of which there are often 128. Workers beyond that limit read back all that they write.
 
 **Independent check.** A put-back after the last sync was missed: see [job-ends-before-its-repair](job-ends-before-its-repair.md). One by a writer that keeps the
-file open is [still open](../../tests/known_bugs/writer-that-keeps-a-blocks-file-open-leaves-one-copy). The outside check's silent damage now keeps its files open,
+file open has [its own fix](writer-that-keeps-a-blocks-file-open-leaves-one-copy.md). The outside check's silent damage now keeps its files open,
 so that only the scrub can find it.

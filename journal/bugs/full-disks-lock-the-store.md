@@ -12,7 +12,7 @@ spare log file is removed first, since it makes a new one. A launcher whose disk
 
 **Test.** `tests/cluster/test_full_disks.py`, on ext4 and XFS: the cases with three hosts.
 
-**Cost.** As on one host. The free space is what `statvfs` reports, which leaves out a user's quota on the file system.
+**Cost.** As on one host. A user's quota on the file system has [its own fix](users-quota-locks-the-store.md).
 
 **Independent check.** Another program filled the disks of one, two or all hosts of running jobs, while workers and members of etcd were killed. No
 commit was lost. One job [did not tell every host why it ended](full-disk-is-named-on-one-host-only.md).

@@ -16,9 +16,8 @@ records an outcome, which had cut off those frames even in a job that could not 
 **Cost.** A new option, and a new field in a disk's summary. Opening a manifest looks at all its pages.
 
 **Independent check.** On two hosts `--back-to-epoch` worked, and so did a later reopening; given only to the second host, it is refused. Rot in the
-last frame still went back a commit in silence. Such a frame now counts as the prepare's outcome if its salt and stamp are whole
-(`rot_in_the_last_record_does_not_undo_its_commit`). Without those it can't be told from no frame:
-[still open](../../tests/known_bugs/lone-disk-without-its-last-record-goes-back-a-commit).
+last frame still went back a commit in silence. A commit is now
+[recorded twice](lone-disk-without-its-last-record-goes-back-a-commit.md), after a first mend had [a bug of its own](flipped-bit-turns-a-rollback-into-a-commit.md).
 
 **What the fuzzer found.** With this fix, `manifest_fuzzer` failed: an intact frame that prepared an earlier epoch was taken, and the store then
 counted as damaged for good, since its older frames named a later one. No worker writes such a frame. The replay now refuses a prepare that does not go forward.

@@ -17,4 +17,4 @@ at that moment, since a launcher may have run all along. A ledger that is behind
 Every launcher reads its workers' manifests when it starts.
 
 **Independent check.** The simulator's fault fails once the wait for witnesses is taken out. With a mistyped `--dir` on the other host as well, the store
-still goes back (tests/known_bugs/wrong-dir-and-an-old-disk-undo-saved-epochs).
+still went back. That has [its own fix](wrong-dir-and-an-old-disk-undo-saved-epochs.md).

@@ -23,7 +23,8 @@ struct FreeSpace {
   bool has_room_for_metadata(uint64_t bytes) const;
 };
 
-/// Of the file system that holds an open file. Nothing if that does not say how large it is.
+/// Of the file system that holds an open file, within the user's and the group's quotas. Nothing if
+/// it does not say how large it is.
 std::optional<FreeSpace> free_space_at(int descriptor);
 
 /// Whether an error's text, be it ours or etcd's, names a full file system or a user's quota.

@@ -69,6 +69,8 @@ struct Settings {
   std::optional<uint64_t> back_to_epoch;
 
   std::string data_folder;
+  /// Only for the first worker of a host among several: see `StoreFolder::place`.
+  uint32_t folder_place = 0;
   /// The operator has said that the hosts' data folders may all be on one disk or file server.
   bool shared_disk = false;
   /// The embedded ledger's folder, or else etcd's client URLs.

@@ -38,10 +38,8 @@ std::string missing_extents(const OwnershipMap& map, std::span<const ExtentId> h
   return missing.finish();
 }
 
-}  // namespace
-
-Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
-                                               std::span<const ExtentId> held, WorkerId self) {
+Task<wire::BlockReport> exchange(Rounds& rounds, wire::Round::Kind round, const OwnershipMap& map,
+                                 std::span<const ExtentId> held, WorkerId self, bool is_old) {
   RunWriter extra;
   for (const ExtentId extent : held) {
     if (!map.at(extent).includes(self)) extra.add(raw(extent));
@@ -52,11 +50,74 @@ Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMa
   holding.set_worker(raw(self));
   holding.set_missing(missing_extents(map, held, self));
   holding.set_extra(extra.finish());
+  holding.set_is_old(is_old && !holding.missing().empty());
   if (holding.missing().empty() && holding.extra().empty()) mine.Clear();
   return rounds.exchange<wire::BlockReport>(
-      wire::Round::BLOCK_REPORT, std::move(mine),
+      round, std::move(mine),
       [](wire::BlockReport& into, const wire::BlockReport& other) { into.MergeFrom(other); },
       [](wire::BlockReport&) -> Task<> { co_return; });
+}
+
+Task<> note_if_corrupt(Store& store, BlockId block, Buffer buffer, std::set<ExtentId>& corrupt) {
+  const Store::Read read = co_await store.read_encoded(block, Store::Version::committed, buffer);
+  if (read.status == Store::Read::Status::corrupt) corrupt.insert(extent_of(block));
+}
+
+/// Reads the extents of `held` that are in the run list `suspects`.
+Task<std::set<ExtentId>> find_corrupt(Store& store, BufferPool& buffers, Loop& loop,
+                                      std::span<const ExtentId> held, std::string_view suspects) {
+  std::set<ExtentId> corrupt;
+  TaskGroup reads(loop);
+  RunReader wanted(suspects);
+  for (const ExtentId extent : held) {
+    if (!wanted.contains(raw(extent))) continue;
+    for (BlockMask left = store.stored(extent); left != 0; left &= left - 1) {
+      Buffer buffer = co_await buffers.acquire();
+      const BlockId block = block_at(extent, std::countr_zero(left));
+      reads.spawn(note_if_corrupt(store, block, std::move(buffer), corrupt));
+    }
+  }
+  co_await reads.wait();
+  co_return corrupt;
+}
+
+}  // namespace
+
+Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
+                                               std::span<const ExtentId> held, WorkerId self,
+                                               bool is_old) {
+  return exchange(rounds, wire::Round::BLOCK_REPORT, map, held, self, is_old);
+}
+
+Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, const Layout& layout,
+                                          const Metadata& metadata, const wire::BlockReport& report,
+                                          Store& store, BufferPool& buffers,
+                                          std::vector<ExtentId> held, WorkerId self) {
+  std::set<std::string> machines;
+  std::string extents;
+  for (const wire::BlockReport::Holding& holding : report.holdings()) {
+    if (!holding.is_old()) continue;
+    machines.insert(layout.roster().machine_name(static_cast<WorkerId>(holding.worker())));
+    extents = merge_runs(extents, holding.missing());
+  }
+  if (machines.empty()) co_return "";
+  const std::string old_disks = fmt::format("the old disks of {}", fmt::join(machines, ", "));
+  if (!rounds.parent()) {
+    context.log(LogLevel::info, "reading the other copies, before " + old_disks + " are erased");
+  }
+  const std::set<ExtentId> corrupt =
+      co_await find_corrupt(store, buffers, context.loop, held, extents);
+  std::erase_if(held, [&](ExtentId extent) { return corrupt.contains(extent); });
+  const wire::BlockReport intact = co_await exchange(rounds, wire::Round::CHECKED_BLOCK_REPORT,
+                                                     metadata.map(), held, self, false);
+  Layout checked(metadata.map(), layout.roster(), layout.copies());
+  checked.amend(intact);
+  if (checked.unavailable().empty()) co_return "";
+  co_return fmt::format(
+      "{}. The copies that are here are corrupt, so {} are kept as they are. To go on without "
+      "them, "
+      "and drop or rewrite those records, move their workers' folders away",
+      describe_unavailable(checked, metadata), old_disks);
 }
 
 Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease) {

@@ -4,14 +4,24 @@
 #include "cluster/membership/lease.h"
 #include "cluster/metadata/durable_state.h"
 #include "cluster/ownership/layout.h"
+#include "io/buffer_pool.h"
 #include "rpc/rounds.h"
 
 namespace epocharray {
 
 /// Tells everyone how each member's disk differs from the map. `held` are the extents that this one
-/// has as of the last commit, in ascending order.
+/// has as of the last commit, in ascending order. A disk `is_old` if it has other blocks instead.
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
-                                               std::span<const ExtentId> held, WorkerId self);
+                                               std::span<const ExtentId> held, WorkerId self,
+                                               bool is_old);
+
+/// Before an old disk is erased, the others read their copies of the extents that the map gives it.
+/// If one has no intact copy, this says so, since that disk may have all that is left of it.
+/// Otherwise it returns an empty text. `report` is the result of `exchange_block_reports`.
+Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, const Layout& layout,
+                                          const Metadata& metadata, const wire::BlockReport& report,
+                                          Store& store, BufferPool& buffers,
+                                          std::vector<ExtentId> held, WorkerId self);
 
 /// The round that follows `catch_up`. After it every member's disk records the last commit, and
 /// this generation's copy of the ledger.

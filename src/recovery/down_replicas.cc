@@ -7,21 +7,29 @@ namespace {
 
 constexpr int kLooksPerTimeout = 5;
 
-bool has_every_replica(const Roster& roster, const OwnershipMap& map) {
+std::vector<WorkerId> absent_replicas(const Roster& roster, const OwnershipMap& map) {
+  std::vector<WorkerId> absent;
   for (size_t id = 1; id < roster.id_limit(); ++id) {
     const WorkerId worker{static_cast<uint16_t>(id)};
-    if (!roster.contains(worker) && map.tally().held(worker) > 0) return false;
+    if (!roster.contains(worker) && map.tally().held(worker) > 0) absent.push_back(worker);
   }
-  return true;
+  return absent;
 }
 
 }  // namespace
 
+void DownReplicas::note_members(const Roster& roster) {
+  if (std::erase_if(awaited_, [&](WorkerId worker) { return roster.contains(worker); }) > 0) {
+    waited_in_.reset();
+  }
+}
+
 Task<> DownReplicas::wait_if_curable(std::exception_ptr error, const Peers& peers,
                                      const OwnershipMap& map) {
   const Cause cause = cause_of(error);
-  if (cause.kind != ErrorKind::data_unavailable || has_every_replica(peers.roster(), map))
-    co_return;
+  if (cause.kind != ErrorKind::data_unavailable) co_return;
+  awaited_ = absent_replicas(peers.roster(), map);
+  if (awaited_.empty()) co_return;
   const Epoch epoch = peers.stamp().epoch;
   if (std::exchange(waited_in_, epoch) != epoch) {
     deadline_ = context_.loop.now() + context_.settings.unavailable_timeout;

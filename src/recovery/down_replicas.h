@@ -7,7 +7,8 @@
 
 namespace epocharray {
 
-/// It outlives the generations, so that an epoch has one deadline, however often it is retried.
+/// It outlives the generations, so that an absence has one deadline, however often the epoch is
+/// retried.
 class DownReplicas {
  public:
   DownReplicas(Context& context, LedgerClient& ledger) : context_(context), ledger_(ledger) {}
@@ -18,10 +19,15 @@ class DownReplicas {
   /// worker's disk.
   Task<> wait_if_curable(std::exception_ptr error, const Peers& peers, const OwnershipMap& map);
 
+  /// Call it when a generation begins. A replica that has come back gets a new wait if it goes
+  /// again.
+  void note_members(const Roster& roster);
+
  private:
   Context& context_;
   LedgerClient& ledger_;
   std::optional<Epoch> waited_in_;
+  std::vector<WorkerId> awaited_;
   Time deadline_{};
 };
 

@@ -37,10 +37,11 @@ bool is_heartbeat(const wire::Request& request) {
   return request.has_ping() || request.has_probe();
 }
 
-/// Most of these wait for the peer's program, which may take any time. A heartbeat has its own
-/// deadline.
+/// Most of these wait for the peer's program, which may take any time. A confirmation waits for
+/// the peer's disk, which the peer itself watches. A heartbeat has its own deadline.
 bool may_wait_for_ever(const wire::Request& request) {
-  return request.has_watch() || request.has_round() || request.has_steal() || is_heartbeat(request);
+  return request.has_watch() || request.has_round() || request.has_steal() ||
+         request.has_confirm_commit() || is_heartbeat(request);
 }
 
 class OwnResponder : public Responder {

@@ -38,6 +38,7 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
 
 void GenerationState::start(Time confirmed) {
   lease_.start(confirmed);
+  down_replicas_.note_members(roster_);
   if (rounds_.parent()) scope_.spawn(watch(*rounds_.parent()));
   for (const WorkerId child : rounds_.children()) scope_.spawn(watch(child));
   scope_.spawn(assemble(ledger_.record()));
@@ -152,16 +153,24 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   const Metadata& last_commit = fetched ? *fetched : metadata;
   EA_CHECK(last_commit.map().digest() == record.map_digest());
 
-  std::vector<ExtentId> held;
-  if (!fetched || durable_state_.keeps_blocks_for(*fetched)) held = durable_state_.store().held();
+  Store& store = durable_state_.store();
+  const bool keeps_blocks = !fetched || durable_state_.keeps_blocks_for(*fetched);
+  std::vector<ExtentId> held = store.held();
+  const bool is_old =
+      !keeps_blocks && (!held.empty() || store.prepared() || !store.damage().empty());
+  if (!keeps_blocks) held.clear();
   const wire::BlockReport holdings =
-      co_await exchange_block_reports(rounds_, last_commit.map(), held, self());
+      co_await exchange_block_reports(rounds_, last_commit.map(), held, self(), is_old);
   const auto lay_out = [&](const Metadata& commit) {
     layout_.emplace(commit.map(), roster_, record.copies()).amend(holdings);
   };
   lay_out(last_commit);
-  const std::string obstacle = find_obstacle(*layout_, last_commit, context_.settings);
-  const int copies = layout_->unavailable().empty() ? 1 : 0;
+  std::string obstacle = find_obstacle(*layout_, last_commit, context_.settings);
+  const int copies = !obstacle.empty() && layout_->unavailable().empty() ? 1 : 0;
+  if (obstacle.empty()) {
+    obstacle = co_await find_need_for_old_disks(context_, rounds_, *layout_, last_commit, holdings,
+                                                store, memory_.bases, std::move(held), self());
+  }
   if (fetched) layout_.reset();  // It refers to the fetched map.
   if (!obstacle.empty()) co_return block(obstacle, copies);
 

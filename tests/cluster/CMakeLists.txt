@@ -6,7 +6,8 @@ target_link_libraries(ledger_probe PRIVATE ea_launcher_link ea_ledger)
 set_target_properties(ledger_probe PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
-foreach(preloaded IN ITEMS die_at_fsync failing_reads failing_threads hold_calls late_errors)
+foreach(preloaded IN ITEMS die_at_fsync failing_reads failing_threads hold_calls late_errors
+                           user_quota)
   add_library(${preloaded} MODULE ${preloaded}.cc)
   set_target_properties(${preloaded} PROPERTIES
                         LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

@@ -6,7 +6,7 @@ import subprocess
 import numpy as np
 import pytest
 
-from harness import EPOCHARRAY, allocated_bytes, wait_until
+from harness import EPOCHARRAY, TEST_PROGRAMS, allocated_bytes, wait_until
 
 MIB = 1 << 20
 FILE_SYSTEMS = ["ext4", "xfs"]
@@ -125,6 +125,17 @@ def test_a_job_that_fills_the_disks_leaves_room_for_the_ledger(cluster, folder):
         check_out_of_disk(cluster.run(*generate("big", TOO_MANY_POINTS), options=options))
     check_store_can_be_managed(cluster, folder)
     assert sum(map(blocks_bytes, cluster.disks)) < before
+
+
+@pytest.mark.parametrize("cluster", [("ext4", 1), ("ext4", 3)], indirect=True, ids=["one host", "three"])
+def test_a_users_quota_counts_as_the_size_of_the_disk(cluster, folder, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(TEST_PROGRAMS / "libuser_quota.so"))
+    for disk in cluster.disks:
+        fill(disk, leaving=40 * MIB)
+    check_out_of_disk(cluster.run(*generate("big", TOO_MANY_POINTS)))
+    for disk in cluster.disks:
+        fill(disk, "second filler")
+    check_store_can_be_managed(cluster, folder)
 
 
 def test_a_store_can_be_managed_after_others_have_filled_the_disks(cluster, folder):

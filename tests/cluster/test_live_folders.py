@@ -1,6 +1,8 @@
 """Files that someone removes, replaces or truncates, under a job on one host or between two jobs."""
 
+import ctypes
 import json
+import os
 import shutil
 import subprocess
 
@@ -79,16 +81,27 @@ def test_a_job_that_ends_after_an_accident_leaves_two_real_copies(make_store, fo
     survives_a_second_loss(store, 3)
 
 
-def test_a_blocks_file_that_is_put_back_in_one_place_is_found_by_the_next_sync(make_store, folder):
+def has_fanotify():
+    report_fid = 0x200
+    group = ctypes.CDLL(None).fanotify_init(report_fid, 0)
+    return group >= 0 and not os.close(group)
+
+
+@pytest.mark.parametrize("writer", ["closes it", "keeps it open"])
+def test_a_blocks_file_that_is_put_back_in_one_place_is_found_by_the_next_sync(make_store, folder, writer):
     """No label, length or hole tells of it, nor a sample of the new blocks."""
+    if writer == "keeps it open" and not has_fanotify():
+        pytest.skip("this kernel or sandbox has no fanotify")
     store = make_store(workers=2, machines=2)
     job = wait_for_accident(store, folder, 0)
-    with (store.path / "machine-0/worker-0/blocks").open("r+b") as blocks:
+    with (store.path / "machine-0/worker-0/blocks").open("r+b", buffering=0) as blocks:
         blocks.seek(blocks.read().index(block_bytes(7, 2)))
         blocks.write(block_bytes(7, 1))
-    shell(folder, "touch 'step 3.flag'")
-    job.wait_for_output("done", store.workers)
-    job.kill()
+        if writer == "closes it":
+            blocks.close()
+        shell(folder, "touch 'step 3.flag'")
+        job.wait_for_output("done", store.workers)
+        job.kill()
     survives_a_second_loss(store, 2)
 
 

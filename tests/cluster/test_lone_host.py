@@ -3,8 +3,9 @@ import shutil
 import sys
 
 import numpy as np
+import pytest
 
-from harness import BUILD
+from harness import BUILD, TEST_PROGRAMS
 from test_store_files import fingerprint, rot
 
 ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
@@ -94,18 +95,43 @@ def frames_of(manifest):
     return frames, [int.from_bytes(data[at + 48:at + 56], "little") for at in frames]
 
 
-def test_rot_in_the_last_record_does_not_undo_its_commit(start, folder):
+def wipe_page(file, offset):
+    with file.open("r+b") as opened:
+        opened.seek(offset)
+        opened.write(bytes(4096))
+
+
+@pytest.mark.parametrize("damage", [lambda file, frame: rot(file, frame - 92), wipe_page],
+                         ids=["its checksum rots", "it turns to zeros"])
+def test_rot_in_the_last_record_does_not_undo_its_commit(start, folder, damage):
     store = stopped_store_without_ledger(start, folder, machines=2)
     shutil.rmtree(store / "machine-0")
     for manifest in store.glob("machine-1/*/manifest.0"):
         frames, epochs = frames_of(manifest)
         if epochs[-1] == 3:  # Only a machine's first worker is sure to have recorded it.
-            rot(manifest, frames[-1] - 92)  # Its checksum.
+            damage(manifest, frames[-1])
     start("export", "x", "lone.npy", "--dir", store).succeeds()
     start("run", "--rebuild-ledger", "--dir", store, "--", "true").succeeds()
     start("export", "x", "reopened.npy", "--dir", store).succeeds()
     for name in "lone.npy", "reopened.npy":
         assert np.array_equal(np.load(folder / name), SAVED)
+
+
+def test_only_the_spare_manifest_may_be_unreadable(start, folder):
+    store = stopped_store_without_ledger(start, folder, machines=2)
+    shutil.rmtree(store / "machine-0")
+    spare, in_use = sorted(store.glob("machine-1/worker-3/manifest.?"), key=lambda file: len(frames_of(file)[0]))
+
+    def unreadable(file):
+        return {"LD_PRELOAD": str(TEST_PROGRAMS / "libfailing_reads.so"), "FAILING_READS": str(store),
+                "FAILING_FILE": str(file.relative_to(store))}
+
+    rebuild = "run", "--rebuild-ledger", "--dir", store, "--", "true"
+    refused = start(*rebuild, env=unreadable(in_use))
+    assert refused.wait() != 0 and f"can't read {in_use}" in refused.cause
+    start(*rebuild, env=unreadable(spare)).succeeds()
+    start("export", "x", "x.npy", "--dir", store).succeeds()
+    assert np.array_equal(np.load(folder / "x.npy"), SAVED)
 
 
 def test_a_damaged_manifest_does_not_pass_for_an_older_commit(start, folder):

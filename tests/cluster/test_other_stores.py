@@ -1,10 +1,13 @@
 """Listed hosts that belong to another job, another store or another time, and must not count."""
+import contextlib
 import json
+import shutil
 import subprocess
 
 import pytest
 
 from harness import copy_folder, wait_until
+from test_full_disks import mount  # noqa: F401
 from test_rebuild_ledger import (IMPATIENT, REBUILD, advice_of, are_refused, launch, passes,
                                  wait_for_commit)
 
@@ -50,6 +53,31 @@ def test_the_only_voter_starts_after_a_reboot_once_the_other_host_answers(make_h
     passes(launch(hosts, [0, 1], write=1))
     hosts.erase_marks(0)
     passes(launch(hosts, [0, 1], expect=1))
+
+
+@pytest.mark.parametrize("slip", ["mistyped", "not mounted"])
+def test_an_empty_folder_is_a_witness_only_where_its_host_kept_the_store(mount, make_hosts, folder, slip):
+    hosts = make_hosts(2)
+    disk = mount("ext4", hosts.folder(1))
+    passes(launch(hosts, [0, 1], write=1))
+    copy_folder(hosts.folder(0), folder / "snapshot")
+    passes(launch(hosts, [0, 1], expect=1, write=2))
+    put_back(hosts, 0, folder / "snapshot")
+    with pytest.MonkeyPatch.context() as patch, contextlib.ExitStack() as afterwards:
+        if slip == "mistyped":
+            patch.setattr(hosts, "folder", lambda host: disk / "typo" if host else folder / "host-0")
+        else:
+            wait_until(lambda: subprocess.run(["umount", disk]).returncode == 0, "the disk to be free")
+            afterwards.callback(subprocess.run, ["mount", "-o", "loop", folder / "image-0", disk])
+        job = launch(hosts, [0, 1], "--unavailable-timeout", 60, "--start-timeout", 60, expect=1)
+        job[0].wait_for_output(f"{hosts.addresses[1]} has nothing of the store")
+        hosts.crash(0, 1)
+    assert job[0].stdout == job[1].stdout == ""
+    passes(launch(hosts, [0, 1], REBUILD, expect=2))
+    # A disk that is really lost needs no operator.
+    hosts.erase_marks(0)
+    shutil.rmtree(hosts.launcher_folder(1))
+    passes(launch(hosts, [0, 1], expect=2))
 
 
 def test_the_launcher_of_another_job_is_no_witness(make_hosts, start, folder):

@@ -283,6 +283,24 @@ def test_a_job_whose_disks_all_lack_the_last_commit_says_what_to_run(store, fold
     assert "back with their disks, run this: " in job.cause and " run --resume " in job.cause
 
 
+def test_a_restored_disk_is_erased_only_if_the_other_copies_are_intact(make_store, folder):
+    store = make_store("two", workers=2, machines=2)
+    store.passes(PROGRAM, write=1, words=WORDS)
+    restored = store.path / "machine-1"
+    copy_folder(restored, folder / "backup")
+    store.passes(PROGRAM, expect=1, write=2, words=WORDS)
+    swap(restored, folder / "backup")
+    blocks = store.path / "machine-0/worker-0/blocks"
+    sound, before = blocks.read_bytes(), contents_of(restored)
+    rot(blocks, sound.index(block_bytes(7, 2)))
+    job = store.run(PROGRAM, "--unavailable-timeout", 1, expect=2, words=WORDS)
+    assert job.wait() == 1 and contents_of(restored) == before
+    assert "the old disks of machine-1 are kept" in job.cause
+    blocks.write_bytes(sound)
+    store.passes(PROGRAM, expect=2, words=WORDS)
+    verify(store, ok=True)
+
+
 @pytest.mark.parametrize("options", [(), ("--rebuild-ledger",)])
 def test_a_folder_from_a_copy_of_the_store_is_refused_and_kept(store, make_store, options):
     other = make_store("other", workers=6, machines=3)

@@ -4,8 +4,10 @@ A system that goes on counting the first disk as a copy passes every other check
 """
 
 import contextlib
+import mmap
 import os
 import struct
+import tempfile
 import time
 
 from aimed_ledger import go_on_or_reopen
@@ -118,10 +120,25 @@ def seconds_of_a_scrub(host):
     return max(10, stored / (8 << 20))
 
 
+def damage_through(mapping, damage, cluster):
+    """Damages a copy of the mapped file, and stores the pages that then differ."""
+    before = mapping[:]
+    with tempfile.TemporaryFile(buffering=0) as copy:
+        copy.write(before)
+        damage(copy, len(before), cluster)
+        after = os.pread(copy.fileno(), len(before), 0)
+    for at in range(0, len(before), mmap.PAGESIZE):
+        page = slice(at, at + mmap.PAGESIZE)
+        if after[page] != before[page]:
+            mapping[page] = after[page]
+    mapping.flush()
+
+
 def silently(damage):
     """Nobody runs `verify`, and meanwhile the job works on its small arrays alone.
 
-    The files stay open, since their closing would tell the workers what only the scrub should find.
+    The files are changed through mappings that stay open. A write or a closing would tell the workers
+    what only the scrub should find.
     """
     def damage_and_wait(cluster, host, second, *_):
         (cluster.folder / "spare-big").touch()
@@ -131,8 +148,8 @@ def silently(damage):
             with paused(host.pids("client")):
                 for path in host.own_folder.glob("worker-*/blocks"):
                     file = open_files.enter_context(path.open("r+b"))
-                    damage(file, path.stat().st_size, cluster)
-                    os.fsync(file.fileno())
+                    mapping = open_files.enter_context(mmap.mmap(file.fileno(), 0))
+                    damage_through(mapping, damage, cluster)
             time.sleep(TIMEOUT + 2 * seconds_of_a_scrub(host))
             cluster.await_commits(without=[host])
         (cluster.folder / "spare-big").unlink()

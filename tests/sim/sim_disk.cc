@@ -231,6 +231,9 @@ std::error_code SimDisk::perform(File& file, const DiskRequest& request,
   if (request.kind == Kind::read) {
     ++counts.reads;
     if (happens(faults.read_error_chance)) return std::make_error_code(std::errc::io_error);
+    if (!faults.unreadable_file.empty() && &file == &files_.at(faults.unreadable_file)) {
+      return std::make_error_code(std::errc::io_error);
+    }
     if (faults.block_reads_to_fail > 0 && &file == &files_.at("blocks")) {
       if (faults.block_reads_to_fail != kNever) --faults.block_reads_to_fail;
       return std::make_error_code(std::errc::io_error);

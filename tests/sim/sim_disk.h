@@ -33,6 +33,8 @@ class SimDisk {
     bool caches_lost_changes = false;
     /// So many of the next reads of the blocks file fail. With kNever, it is all of them for good.
     uint64_t block_reads_to_fail = 0;
+    /// The name of a file of which every read fails.
+    std::string unreadable_file;
     /// Counts down as requests end. At 0 the disk hangs, until this is raised again.
     uint64_t requests_until_hang = kNever;
     /// Whether `examine` can tell of `overwrite`.

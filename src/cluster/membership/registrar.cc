@@ -65,6 +65,7 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.set_generation(ledger_.record().generation());
   registration.mutable_identity()->set_name(settings.name);
   registration.mutable_identity()->set_machine(settings.machine);
+  registration.mutable_identity()->set_folder_place(settings.folder_place);
   registration.mutable_member()->set_address(network_.address());
   registration.mutable_member()->set_process(process_);
   registration.mutable_member()->set_has_commit(has_commit);

@@ -56,6 +56,7 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
     worker.port = hosts.first_worker_port() + index;
     worker.data_folder = folder.path() / fmt::format("worker-{}", index);
   }
+  workers.front().folder_place = folder.place();
   return workers;
 }
 

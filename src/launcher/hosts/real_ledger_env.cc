@@ -25,8 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_s
                                    has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, member, log_end, has_data, saved_epochs, lineage,
-                                   obstacle, has_failed, disks, busy, is_at_work, job_is_over,
-                                   age_ms, workers_age_ms)
+                                   folder_place, obstacle, has_failed, disks, busy, is_at_work,
+                                   job_is_over, age_ms, workers_age_ms)
 
 namespace {
 
@@ -286,6 +286,10 @@ LedgerEnv::Found RealLedgerEnv::examine_disks() {
       merge_into(found.saved_epochs, {{lineage.history, lineage.epoch}});
       if (lineage.epoch > found.lineage.epoch) found.lineage = lineage;
       found.hosts_with_blocks.insert(disk.machines().begin(), disk.machines().end());
+      for (const wire::Identity& identity : disk.ledger().identities()) {
+        if (identity.folder_place() != 0)
+          found.recorded_places.emplace(identity.machine(), identity.folder_place());
+      }
     } catch (const std::exception&) {
       // That folder's worker will report it.
     }
@@ -296,6 +300,7 @@ LedgerEnv::Found RealLedgerEnv::examine_disks() {
 LedgerEnv::Found RealLedgerEnv::examine_folder() {
   Found found = examine_disks();
   found.binding = read_binding();
+  found.folder_place = settings_.folder_place;
   if (member_) member_->note_members(found.binding.members);
   found.member_is_intact = member_ && member_->is_intact();
   return found;

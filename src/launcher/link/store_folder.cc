@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <charconv>
@@ -167,6 +168,19 @@ bool is_unchanged(const fs::path& path, std::optional<std::string>& identity) tr
   return !identity || error.code() != std::errc::no_such_file_or_directory;
 }
 
+/// `folder` is canonical.
+fs::path mount_point_of(fs::path folder) {
+  const auto device_of = [](const fs::path& path) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) != 0) throw_errno("examine", path);
+    return status.st_dev;
+  };
+  while (folder.has_relative_path() && device_of(folder) == device_of(folder.parent_path())) {
+    folder = folder.parent_path();
+  }
+  return folder;
+}
+
 /// One host's part of a larger store has its workers' folders at the top, or a ledger.json. A store
 /// on one host has its workers' folders inside the machines' folders.
 bool is_a_hosts_part(const fs::path& folder) {
@@ -221,6 +235,11 @@ void StoreFolder::restore_own_files() const {
 StoreFolder::~StoreFolder() {
   std::error_code ignored;
   if (temporary_) fs::remove_all(path_, ignored);
+}
+
+uint32_t StoreFolder::place() const {
+  const std::string text = fmt::format("{} on {}", path_.string(), mount_point_of(path_).string());
+  return checksum(std::as_bytes(std::span(text))) | 1;
 }
 
 uint64_t StoreFolder::new_launch() const {

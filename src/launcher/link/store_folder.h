@@ -31,6 +31,10 @@ class StoreFolder {
   /// Absolute.
   const std::filesystem::path& path() const { return path_; }
 
+  /// A digest of the path, and of where its file system is mounted. A disk that has been replaced
+  /// is in the same place. A mistyped --dir is not, nor one whose disk is not mounted.
+  uint32_t place() const;
+
   /// A value for Settings::launch.
   uint64_t new_launch() const;
 

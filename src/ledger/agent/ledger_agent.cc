@@ -51,6 +51,8 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
            .has_data = found.has_data || !options_.renaming_advice.empty(),
            .saved_epochs = std::move(found.saved_epochs),
            .lineage = std::move(found.lineage),
+           .folder_place = found.folder_place,
+           .recorded_places = std::move(found.recorded_places),
            .obstacle = "no host answers"};
   hosts_with_blocks_ = std::move(found.hosts_with_blocks);
   if (options_.rebuild) {
@@ -372,10 +374,18 @@ std::string LedgerAgent::silent_ledger_obstacle(const std::vector<LauncherStatus
     hosts = std::move(more);
   hosts = without_witness(self_, answers, std::move(hosts));
   if (env_.member_state() != MemberState::quarantined || hosts.empty()) return text;
-  return fmt::format(
-      "{}. This host's member may have an old disk, as after any reboot, so it waits for the "
+  text += fmt::format(
+      ". This host's member may have an old disk, as after any reboot, so it waits for the "
       "launchers on {}",
-      text, fmt::join(hosts, ", "));
+      fmt::join(hosts, ", "));
+  for (const LauncherStatus& answer : answers) {
+    if (!looks_in_the_wrong_place(self_, answer)) continue;
+    text += fmt::format(
+        ". {} has nothing of the store in {}, and had its part elsewhere. Is that --dir right, and "
+        "its disk mounted? If so, make sure that no other disk is old",
+        answer.host, answer.job.folder);
+  }
+  return text;
 }
 
 // ---- Rebuilding

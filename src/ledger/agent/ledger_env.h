@@ -83,6 +83,10 @@ struct LauncherStatus {
   /// merged with what the hosts that it has polled report.
   SavedEpochs saved_epochs;
   Lineage lineage;
+  /// Where its folder is (`StoreFolder::place`), and where its disks say that each host's was. The
+  /// latter is not sent.
+  uint32_t folder_place = 0;
+  std::map<std::string, uint32_t> recorded_places;
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;
@@ -160,6 +164,8 @@ class LedgerEnv {
     /// The hosts that hold the store's blocks, as of the last commit that its disks record.
     std::set<std::string> hosts_with_blocks;
     Lineage lineage;
+    uint32_t folder_place = 0;
+    std::map<std::string, uint32_t> recorded_places;
   };
   virtual Found examine_folder() = 0;
   /// Only what the workers' disks tell, as they are now. They may be in use.

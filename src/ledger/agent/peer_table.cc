@@ -27,7 +27,8 @@ const LauncherStatus* find_witness(const LauncherStatus& self,
                                    const std::vector<LauncherStatus>& answers,
                                    const std::string& host) {
   const LauncherStatus* peer = find_host(answers, host);
-  const uint64_t ledger = peer != nullptr ? peer->binding.ledger : 0;
+  if (peer == nullptr || looks_in_the_wrong_place(self, *peer)) return nullptr;
+  const uint64_t ledger = peer->binding.ledger;
   return ledger == 0 || ledger == self.binding.ledger ? peer : nullptr;
 }
 
@@ -187,6 +188,14 @@ bool have_parted(const Lineage& one, const Lineage& other) {
   return one.history == other.history && after_one != one.authors.begin() &&
          after_other != other.authors.begin() &&
          std::prev(after_one)->second != std::prev(after_other)->second;
+}
+
+bool looks_in_the_wrong_place(const LauncherStatus& self, const LauncherStatus& peer) {
+  const auto recorded = self.recorded_places.find(peer.host);
+  const bool has_part = peer.binding.ledger != 0 ||
+                        (peer.lineage.history != 0 && peer.lineage.history == self.lineage.history);
+  return !has_part && recorded != self.recorded_places.end() &&
+         recorded->second != peer.folder_place;
 }
 
 std::vector<std::string> without_witness(const LauncherStatus& self,

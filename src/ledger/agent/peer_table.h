@@ -67,6 +67,10 @@ bool is_foreign(const LauncherStatus& self, const LauncherStatus& peer);
 /// Whether the two are known to have different commits for one epoch, as copies of a store have.
 bool have_parted(const Lineage& one, const Lineage& other);
 
+/// Whether `peer` has nothing of the store, in a folder that is not where it kept its part. That
+/// part may then still exist, and record later commits.
+bool looks_in_the_wrong_place(const LauncherStatus& self, const LauncherStatus& peer);
+
 /// Those of `hosts` from which no launcher has answered that can speak for its part of the store of
 /// `self`, because it has that part or has lost it. One of another ledger knows nothing of this
 /// one.

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
-#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -88,10 +87,12 @@ Descriptor DataFolder::lock_for_reading(const fs::path& path) {
 
 std::error_code DataFolder::open(const std::vector<std::string>& names, bool try_direct) {
   files_.clear();
-  inotify_ = Descriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  std::vector<fs::path> paths;
   for (const std::string& name : names) {
     if (const std::error_code error = open_file(name, try_direct)) return error;
+    paths.push_back(path_ / name);
   }
+  other_writers_.emplace(paths);
   // No file is written until its name has been synced here. So only an empty file may still lack a
   // durable name.
   const bool may_be_new =
@@ -108,9 +109,6 @@ std::error_code DataFolder::open_file(const std::string& name, bool try_direct) 
   // Those writes keep their file open, and so keep the lock on the file. Waiting for that lock
   // ensures that they have ended before ours begin.
   lock(descriptor, LOCK_EX);
-  if (inotify_add_watch(inotify_.get(), (path_ / name).c_str(), IN_CLOSE_WRITE) < 0) {
-    inotify_ = Descriptor();
-  }
   forget_cached_pages(descriptor);
   file.is_direct = try_direct && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
   if (!file.is_direct) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
@@ -126,17 +124,8 @@ Disk::Examined DataFolder::examine() const {
   for (const File& file : files_) {
     found.files.push_back(examine_file(file.name, file.descriptor.get(), found));
   }
-  found.other_writers = count_other_writers();
+  if (other_writers_) found.other_writers = other_writers_->count();
   return found;
-}
-
-/// We never close our own descriptors meanwhile, so every event is another program's doing.
-std::optional<uint64_t> DataFolder::count_other_writers() const {
-  if (!inotify_) return std::nullopt;
-  const std::lock_guard lock(inotify_mutex_);
-  std::array<char, 1024> events{};
-  while (read(inotify_.get(), events.data(), sizeof events) > 0) ++other_writers_;
-  return other_writers_;
 }
 
 /// An inode's number is not given to another file while we hold the inode open.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <system_error>
@@ -10,6 +9,7 @@
 #include "base/files.h"
 #include "epocharray/errors.hpp"
 #include "io/disk.h"
+#include "platform/disk/other_writers.h"
 
 namespace epocharray {
 
@@ -49,16 +49,13 @@ class DataFolder {
  private:
   std::error_code open_file(const std::string& name, bool try_direct);
   std::error_code sync_names() const;
-  std::optional<uint64_t> count_other_writers() const;
   Disk::FileState examine_file(const std::string& name, int descriptor,
                                Disk::Examined& found) const;
 
   std::filesystem::path path_;
   Descriptor lock_;  ///< Declared before the files, so that it is released after they are closed.
   std::vector<File> files_;
-  Descriptor inotify_;  ///< Closed if the files can't be watched.
-  mutable std::mutex inotify_mutex_;
-  mutable uint64_t other_writers_ = 0;
+  mutable std::optional<OtherWriters> other_writers_;  ///< Once the files are open.
 };
 
 struct ForeignFile : DataFolder::File {};

@@ -47,7 +47,7 @@ DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
   DiskSummary summary;
   summary.set_name(std::move(name));
   summary.set_damage(manifest.damage);
-  // An interrupted checkpoint may be the only record of the prepare's outcome.
+  // The spare file may have the only record of the prepare's outcome.
   if (manifest.prepared == manifest.latest_named) store::resolve_prepared(manifest, true);
   if (manifest.latest_named.epoch > manifest.committed.epoch) {
     summary.set_lost_epoch(raw(manifest.latest_named.epoch));

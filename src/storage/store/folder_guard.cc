@@ -136,7 +136,7 @@ Task<> FolderGuard::check() {
 Task<> FolderGuard::check_blocks(const BlockTable& fresh, Record record) {
   const Disk::Examined examined = co_await disk_.examine();
   const bool is_undisturbed = examined.other_writers == other_writers_checked_;
-  // Even so a few are read, for a writer that still has the file open, or is on another host.
+  // Even so a few are read, for a writer that the kernel does not report.
   const size_t stride = is_undisturbed ? count_blocks(fresh) / kSampledBlocks + 1 : 1;
   co_await require_intact(fresh, stride);
   if (is_undisturbed || !examined.other_writers || record != Record::prepare) co_return;

@@ -80,13 +80,6 @@ uint64_t stated_frame_bytes(std::string_view first_page) {
   return round_up_to_page(sizeof header + std::min<uint64_t>(header.body_bytes, INT_MAX));
 }
 
-std::optional<Stamp> stated_stamp(std::string_view file, uint64_t offset, uint64_t salt) {
-  Header header{};
-  if (file.size() < offset + sizeof header) return std::nullopt;
-  std::memcpy(&header, file.data() + offset, sizeof header);
-  return header.salt == salt ? std::optional(header.stamp) : std::nullopt;
-}
-
 std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset) {
   Header header{};
   if (bytes.size() < sizeof header) return std::nullopt;

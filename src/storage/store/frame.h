@@ -45,8 +45,6 @@ std::optional<Frame> decode_frame(std::string_view file, uint64_t offset);
 std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset);
 /// A frame's length according to its header, which has not been verified yet.
 uint64_t stated_frame_bytes(std::string_view first_page);
-/// Likewise the stamp of the frame at `offset`, if its header has that salt.
-std::optional<Stamp> stated_stamp(std::string_view file, uint64_t offset, uint64_t salt);
 
 void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& into);
 /// Adds the extents to `into`. Returns false if one of them is malformed or is there already.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <set>
 
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
@@ -40,14 +41,24 @@ std::optional<size_t> read_pages(const Descriptor& file, uint64_t offset, const 
   return done;
 }
 
-Buffer read_manifest(const fs::path& path) {
+/// `unreadable` gets the file if some page can't be read.
+Buffer read_manifest(const fs::path& folder, FileId id, std::set<FileId>& unreadable) {
+  const fs::path path = folder / store::name_of(id);
   std::error_code error;
   const uintmax_t size = fs::file_size(path, error);
   if (error == std::errc::no_such_file_or_directory || size == 0) return {};
   if (error) throw UsageError("can't read " + path.string() + ": " + error.message());
   // A running worker may have shortened the file meanwhile. The rest then reads as blank.
   Buffer pages = store::page_buffer(round_up_to_page(size));
-  if (!read_pages(open_uncached(path), 0, pages)) throw UsageError("can't read " + path.string());
+  const Descriptor file = open_uncached(path);
+  if (!file) throw UsageError("can't open " + path.string());
+  if (read_pages(file, 0, pages)) return pages;
+  for (uint64_t offset = 0; offset < size; offset += kPageBytes) {
+    const Buffer page = pages.after(offset).first(kPageBytes);
+    if (read_pages(file, offset, page)) continue;
+    unreadable.insert(id);
+    store::mark_unreadable(page);
+  }
   return pages;
 }
 
@@ -55,10 +66,17 @@ Buffer read_manifest(const fs::path& path) {
 
 StoreInspector::StoreInspector(const fs::path& folder, std::optional<Stamp> ledger_commit)
     : folder_(folder), blocks_(open_uncached(folder / store::name_of(store::kBlocksFile))) {
-  const Buffer first = read_manifest(folder / store::name_of(FileId{0}));
-  const Buffer second = read_manifest(folder / store::name_of(FileId{1}));
+  std::set<FileId> unreadable;
+  const Buffer first = read_manifest(folder, FileId{0}, unreadable);
+  const Buffer second = read_manifest(folder, FileId{1}, unreadable);
   found_ = std::make_unique<store::Replayed>(
       store::replay({first.view(), second.view()}, folder.string()));
+  for (const FileId file : unreadable) {
+    if (store::is_spare(file, *found_)) continue;
+    throw UsageError(
+        fmt::format("can't read {}. To do without this worker's disk, move its folder away",
+                    (folder / store::name_of(file)).string()));
+  }
   if (ledger_commit && found_->prepared == ledger_commit) store::resolve_prepared(*found_, true);
 }
 

@@ -128,6 +128,14 @@ Task<> ManifestRecorder::record_outcome_and_wait() {
   }
 }
 
+Task<> ManifestRecorder::record_commit() {
+  co_await record_outcome_and_wait();
+  while (repeated_ != contents_.committed) {
+    if (!repeating_) repeating_ = std::make_shared<Job>();
+    co_await result_of(repeating_);
+  }
+}
+
 bool ManifestRecorder::wants_checkpoint() const {
   return !checkpoint_snapshot_ && manifest_.wants_checkpoint(contents_.held.size());
 }
@@ -178,6 +186,9 @@ Task<> ManifestRecorder::run() {
         installing_.reset();
       } else if (checkpoint_snapshot_) {
         co_await record_checkpoint();
+      } else if (repeating_) {
+        co_await finish(*repeating_, repeat_commit());
+        repeating_.reset();
       } else if (next_sealing_) {
         sealing_ = std::move(next_sealing_);
         co_await finish(*sealing_, record_seals(*sealing_));
@@ -285,6 +296,13 @@ Task<> ManifestRecorder::record_outcome() {
   record::Record record;
   record.mutable_outcome();
   co_await append(record);
+}
+
+Task<> ManifestRecorder::repeat_commit() {
+  if (outcome_ != Outcome::recorded) co_await record_outcome();
+  const Stamp commit = contents_.committed;
+  if (contents_.id != StoreId::none) co_await manifest_.repeat_in_spare(commit);
+  repeated_ = commit;
 }
 
 Task<> ManifestRecorder::make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve) {

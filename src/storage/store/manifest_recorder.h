@@ -19,6 +19,7 @@ class ManifestRecorder {
   /// Continues from the state that `replay` found in the files.
   Task<> resume(const Replayed& found, std::span<const uint64_t> file_bytes,
                 const ManifestBytes& files) {
+    repeated_ = found.committed;
     return manifest_.resume(found, file_bytes, files);
   }
   FolderGuard& guard() { return guard_; }
@@ -52,6 +53,8 @@ class ManifestRecorder {
   /// Starts to record a pending outcome, instead of leaving it to the next prepare.
   void record_outcome_now();
   Task<> record_outcome_and_wait();
+  /// Like that, but a commit that this process has made is then named in both files.
+  Task<> record_commit();
 
   Task<Store::ManifestCheck> check_next_record() { return manifest_.check_next_record(); }
   bool wants_checkpoint() const;
@@ -99,6 +102,7 @@ class ManifestRecorder {
   Task<> record_seals(SealJob& job);
   Task<> record_prepare(PrepareJob& job);
   Task<> record_outcome();
+  Task<> repeat_commit();
   Task<> make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve);
   Task<> sync_blocks();
   Task<> append(record::Record& record);
@@ -114,10 +118,12 @@ class ManifestRecorder {
   bool has_unsynced_blocks_ = false;
   bool last_checkpoint_had_room_ = true;
   bool has_mended_blocks_ = false;
+  Stamp repeated_;  ///< The last commit that needs no record in the spare file.
 
   // The work, in the order in which it is taken up.
   std::shared_ptr<InstallJob> installing_;
   std::optional<std::string> checkpoint_snapshot_;
+  std::shared_ptr<Job> repeating_;
   std::shared_ptr<SealJob> sealing_;
   std::shared_ptr<SealJob> next_sealing_;  ///< Gathers seals while the disk is busy.
   std::shared_ptr<PrepareJob> preparing_;

@@ -105,6 +105,23 @@ Task<> ManifestWriter::append(Stamp stamp, const record::Record& record) {
   co_await disk_.sync(position_.file);
 }
 
+Task<> ManifestWriter::repeat_in_spare(Stamp commit) {
+  // The spare lacks room only if someone has cut it short, on a disk that is full.
+  const bool has_room = co_await make_room(0);
+  if (!has_room) co_return;
+  record::Record record;
+  record.mutable_outcome();
+  // With the salt of the file in use, it is never taken for a part of the spare's own log.
+  const FrameLabel label{.store = store_,
+                         .salt = position_.salt,
+                         .stamp = commit,
+                         .offset = capacity_bytes_ - kPageBytes};
+  const FileId spare = other_manifest(position_.file);
+  const DiskRequest request{Kind::write, spare, label.offset, 0, encode_frame(label, record)};
+  co_await disk_.require(request);
+  co_await disk_.sync(spare);
+}
+
 Task<Store::ManifestCheck> ManifestWriter::check_next_record() {
   if (checked_.offset == 0 && checked_.salt != position_.salt) checked_ = {.salt = position_.salt};
   Store::ManifestCheck check;

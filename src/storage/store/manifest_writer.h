@@ -41,6 +41,10 @@ class ManifestWriter {
   /// Appends the record and syncs it. `stamp` is the commit that the store is at.
   Task<> append(Stamp stamp, const record::Record& record);
 
+  /// Names the commit once more, in the last page of the spare file. The file in use must name it
+  /// already. A lost last record looks like one that was never written, unless this one tells.
+  Task<> repeat_in_spare(Stamp commit);
+
   /// Unlike the other tasks, this one may run beside them, and may be cancelled.
   Task<Store::ManifestCheck> check_next_record();
 

@@ -216,13 +216,6 @@ Stamp latest_named_in(const ManifestBytes& files, StoreId store) {
 /// Takes account of the frames that the replay did not reach.
 void note_later_frames(Replayed& store, const ManifestBytes& files, DamageReport& damage) {
   store.latest_named = latest_named_in(files, store.id);
-  // A frame names only a commit that was made. So a last frame that is torn or has rotted still
-  // gives the outcome of the prepare, if its header names just that commit.
-  const ManifestPosition& end = store.position;
-  if (store.prepared && store.latest_named.epoch < store.prepared->epoch &&
-      stated_stamp(files[raw(end.file)], end.end_offset, end.salt) == store.prepared) {
-    store.latest_named = *store.prepared;
-  }
   const Epoch latest = store.latest_named.epoch;
   if (store.id == StoreId::none || latest <= store.committed.epoch) return;
   if (store.prepared && latest == store.prepared->epoch) return;
@@ -243,6 +236,13 @@ Replayed replay(const ManifestBytes& files, std::string_view whose) {
   note_later_frames(result, files, damage);
   result.damage = damage.text();
   return result;
+}
+
+void mark_unreadable(const Buffer& page) { std::ranges::fill(page.span(), std::byte{0xff}); }
+
+bool is_spare(FileId file, const Replayed& store) {
+  return store.id != StoreId::none && file != store.position.file &&
+         store.latest_named.epoch <= store.prepared.value_or(store.committed).epoch;
 }
 
 void resolve_prepared(Replayed& store, bool committed) {

@@ -40,6 +40,11 @@ using ManifestBytes = std::array<std::string_view, kManifestFiles>;
 /// Throws UsageError for an unknown format. `whose` names the files' owner in that message.
 Replayed replay(const ManifestBytes& files, std::string_view whose);
 
+/// Makes a page that can't be read count as corrupt. Only the spare file may have such pages: in
+/// the file in use, an error that passes would cost records that are still there.
+void mark_unreadable(const Buffer& page);
+bool is_spare(FileId file, const Replayed& store);
+
 /// Applies the prepared epoch to `store` if it was `committed`, and otherwise discards it.
 void resolve_prepared(Replayed& store, bool committed);
 

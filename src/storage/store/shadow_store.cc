@@ -1,5 +1,7 @@
 #include "storage/store/shadow_store.h"
 
+#include <map>
+
 #include "base/hash.h"
 #include "base/settings.h"
 #include "io/off_loop.h"
@@ -23,14 +25,24 @@ using Kind = DiskRequest::Kind;
 /// The pause between two tries to read something back is the hang timeout divided by this.
 constexpr int kPausesPerHang = 100;
 
-Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes) {
+/// `errors` gets an entry if some page can't be read.
+Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes,
+                          std::map<FileId, std::error_code>& errors) {
   // The previous process may have died before it synced the file. Whatever this process reads and
   // acts on must survive a power loss, even the fact that the file is empty. So sync first.
   co_await disk.sync(file);
   if (bytes == 0) co_return Buffer();
-  const DiskRequest request{Kind::read, file, 0, 0, page_buffer(round_up_to_page(bytes))};
-  co_await disk.require(request);
-  co_return request.buffer;
+  const DiskRequest whole{Kind::read, file, 0, 0, page_buffer(round_up_to_page(bytes))};
+  const std::error_code first_error = co_await disk.attempt(whole);
+  for (uint64_t offset = 0; first_error && offset < bytes; offset += kPageBytes) {
+    const DiskRequest page{Kind::read, file, offset, 0,
+                           whole.buffer.after(offset).first(kPageBytes)};
+    const std::error_code error = co_await disk.read_patiently(page);
+    if (!error) continue;
+    errors[file] = error;
+    mark_unreadable(page.buffer);
+  }
+  co_return whole.buffer;
 }
 
 DiskRequest request_for(Kind kind, Slot slot, const Buffer& buffer) {
@@ -69,10 +81,14 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
 
 Task<> ShadowStore::load() {
   const std::vector<uint64_t> file_bytes = co_await disk_.open();
-  const Buffer first = co_await read_durably(disk_, FileId{0}, file_bytes[0]);
-  const Buffer second = co_await read_durably(disk_, FileId{1}, file_bytes[1]);
+  std::map<FileId, std::error_code> errors;
+  const Buffer first = co_await read_durably(disk_, FileId{0}, file_bytes[0], errors);
+  const Buffer second = co_await read_durably(disk_, FileId{1}, file_bytes[1], errors);
   const ManifestBytes manifests{first.view(), second.view()};
   Replayed found = replay(manifests, "worker " + quota_.worker_name);
+  for (const auto& [file, error] : errors) {
+    if (!is_spare(file, found)) disk_.fail_for_damage(file, "can't be read: " + error.message());
+  }
   co_await recorder_.resume(found, file_bytes, manifests);
   damage_ = std::move(found.damage);
   metadata_ = std::move(found.metadata);
@@ -342,7 +358,7 @@ void ShadowStore::rollback() {
 
 Task<> ShadowStore::give_back_space() {
   if (!damage_.empty() || is_suspect()) co_return;
-  co_await record_commit();  // That frees the retired slots.
+  co_await recorder_.record_outcome_and_wait();  // That frees the retired slots.
   co_await slots_.quiet();
   co_await slots_.release_unused(quota_.slot_bytes);
 }

@@ -54,7 +54,7 @@ class ShadowStore final : public Store {
   Task<> confirm_copies() override;
   Task<> quiesce() override { return recorder_.quiesce(); }
   void commit() override;
-  Task<> record_commit() override { return recorder_.record_outcome_and_wait(); }
+  Task<> record_commit() override { return recorder_.record_commit(); }
   void rollback() override;
   Task<> give_back_space() override;
   Task<ManifestCheck> check_manifest_record() override { return recorder_.check_next_record(); }

@@ -170,8 +170,9 @@ class Store {
   /// has recorded the commit and no read of them is under way. A `stage` that needs those slots
   /// waits for them, rather than fail or grow the file.
   virtual void commit() = 0;
-  /// Returns once the manifest durably records that the store is at `committed()`. Without this
-  /// call, the next prepare records that, or else a separate record a moment later.
+  /// Returns once the manifest durably records that the store is at `committed()`. A new commit
+  /// is then named in both of its files, so the loss of a last record does not undo it. Without
+  /// this call, the next prepare records the commit, or else a separate record a moment later.
   virtual Task<> record_commit() = 0;
   /// Forgets what is staged or prepared. Call `quiesce` first.
   virtual void rollback() = 0;

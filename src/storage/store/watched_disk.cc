@@ -119,13 +119,18 @@ Task<> WatchedDisk::require(DiskRequest request, std::function<void()> ended) {
   throw_if_failed();
 }
 
-Task<> WatchedDisk::read_or_fail(DiskRequest request) {
+Task<std::error_code> WatchedDisk::read_patiently(DiskRequest request) {
   constexpr int kTries = 8;
-  for (int tries = 1; tries < kTries; ++tries) {
+  for (int tries = 1;; ++tries) {
     const std::error_code error = co_await attempt(request);
-    if (!error) co_return;
+    if (!error || tries == kTries) co_return error;
   }
-  co_await require(request);
+}
+
+Task<> WatchedDisk::read_or_fail(DiskRequest request) {
+  const std::error_code error = co_await read_patiently(request);
+  if (error) fail(describe(request, error));
+  throw_if_failed();
 }
 
 void WatchedDisk::throw_if_failed() const {

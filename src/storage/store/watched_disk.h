@@ -27,7 +27,9 @@ class WatchedDisk {
   Task<bool> take_space(DiskRequest request, std::function<void()> ended = nullptr);
   /// Any error fails the disk.
   Task<> require(DiskRequest request, std::function<void()> ended = nullptr);
-  /// For a read that a decision depends on. It is tried a few times before it fails the disk.
+  /// For a read that a decision depends on. It is tried a few times.
+  Task<std::error_code> read_patiently(DiskRequest request);
+  /// Likewise, but an error that lasts fails the disk.
   Task<> read_or_fail(DiskRequest request);
   Task<> sync(FileId file) { return require({DiskRequest::Kind::sync, file}); }
   Task<> truncate(FileId file, uint64_t bytes) {

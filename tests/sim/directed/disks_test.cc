@@ -283,6 +283,22 @@ TEST(Disks, ACorruptBlockWaitsForItsOtherCopy) {
   }
 }
 
+TEST(Disks, ASecondAbsenceInALongEpochIsWaitedForToo) {
+  const Body long_epoch = [](Client& client) -> Task<> {
+    co_await read_all(client);
+    co_await sleep(client.loop(), 40s);
+  };
+  with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, long_epoch, read_all});
+    rot_while_a_machine_is_away(script, 10s);
+    script.cluster.world.run_for(35s);
+    rot_while_a_machine_is_away(script, 10s);
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return counts;
+  });
+}
+
 Task<> write_most_of_each_block(Client& client) {
   if (client.rank_info().rank != 0) co_return;
   for (uint64_t begin = 0; begin < whole_array(client).end; begin += kBlockBytes) {

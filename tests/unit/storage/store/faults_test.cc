@@ -34,9 +34,10 @@ class StoreFaults : public SimulatedStore {
     restart();
   }
 
-  ManifestPosition position() const {
-    return replay({disk.contents("manifest.0"), disk.contents("manifest.1")}, "").position;
+  Replayed replayed() const {
+    return replay({disk.contents("manifest.0"), disk.contents("manifest.1")}, "");
   }
+  ManifestPosition position() const { return replayed().position; }
 };
 
 TEST_F(StoreFaults, ARottenBlockIsFoundAndHealed) {
@@ -335,6 +336,42 @@ TEST_F(StoreFaults, RecordsPastTheDamageOutliveARollback) {
   store->rollback();
   wait(store->close());
   EXPECT_TRUE(disk.contents(name_of(start.file)) == before);
+}
+
+TEST_F(StoreFaults, ARecordedCommitIsKnownWithoutItsLastRecords) {
+  commit_numbered(3);
+  wait(store->record_commit());
+  const ManifestPosition end = position();
+  for (const uint64_t lost_bytes : {kPageBytes, 2 * kPageBytes}) {
+    disk.punch_hole(name_of(end.file), end.end_offset - lost_bytes, lost_bytes);
+    EXPECT_EQ(replayed().latest_named, store->committed());
+  }
+}
+
+// The parent's epoch, 2, differs in one bit from the prepared one.
+TEST_F(StoreFaults, NoFlippedBitTurnsARollbackIntoACommit) {
+  commit_numbered(2);
+  prepare();
+  store->rollback();
+  wait(store->close());
+  const ManifestPosition end = position();
+  for (int bit = 0; bit < 64 * 8; ++bit) {
+    disk.flip_bit(name_of(end.file), end.last_offset + bit / 8, bit % 8);
+    EXPECT_EQ(replayed().latest_named.epoch, Epoch{2}) << "bit " << bit;
+    disk.flip_bit(name_of(end.file), end.last_offset + bit / 8, bit % 8);
+  }
+}
+
+TEST_F(StoreFaults, AStoreOpensWithoutItsSpareManifestButNotWithoutTheOneInUse) {
+  commit_numbered(1);
+  wait(store->replace_snapshot("in manifest.1"));
+  commit_numbered(1);
+  wait(store->record_commit());
+  disk.faults.unreadable_file = "manifest.1";
+  EXPECT_THROW(restart(), DiskFailure);
+  disk.faults.unreadable_file = "manifest.0";
+  restart();
+  EXPECT_EQ(read(0), 2);
 }
 
 TEST_F(StoreFaults, AReadThatFailsOnceIsTriedAgain) {

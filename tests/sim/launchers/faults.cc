@@ -349,9 +349,14 @@ class Faults {
       const bool may_wait = !is_first || machines_.size() < 5;
       const uint64_t waits = store().waits;
       const Names victims = voters();
+      const uint64_t term = folder(victims.front()).member.term;
       lose(random_.percent(50) ? victims.front() : random_.pick(victims));
       goes_on();
-      if (!may_wait && store().waits != waits) hosts_.report("a first loss has made a commit wait");
+      // To the root, two elections look like two lost leaders, after which a commit must wait.
+      const bool took_two_elections = std::ranges::any_of(
+          victims, [&](const std::string& host) { return folder(host).member.term > term + 1; });
+      if (!may_wait && !took_two_elections && store().waits != waits)
+        hosts_.report("a first loss has made a commit wait");
     }
   }
 

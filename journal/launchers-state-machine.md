@@ -69,7 +69,7 @@ kinds. It found these:
 | 7 in 2,000 | A new controller reported the followers down before they had found it, so a first loss made a commit wait. |
 | 2 in 10,000 | A launcher that woke from a pause reported its new learner with the health of its old member, so the learner was counted as a voter before it ran. |
 
-All 19 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
+All 19 planted bugs (`tests/sim/planted/launcher-*`) of that time were caught. Its first breaches were the model's own: two leaders in
 one term, and an oracle that took replies in another order for a repeated epoch. So was a later one: the stand-in for a root woke from a pause, lost
 its swap, and went on as if its generation had committed.
 

@@ -65,7 +65,7 @@ Task<bool> Controller::reconcile() {
   const bool outdated = co_await is_outdated();
   if (outdated) co_await check_own_member(members);  // That verdict is final.
 
-  status_.members = members;
+  if (std::exchange(status_.members, members) != members) members_changed_at_ = loop_.now();
   status_.tentative = last.status.tentative && !most_hosts_have_joined();
   status_.outdated = last.status.outdated || outdated;
   const Reconfiguration change = plan();
@@ -82,8 +82,9 @@ Task<bool> Controller::reconcile() {
 
 void Controller::note_in_status(const Reconfiguration& change) {
   const bool is_voter_down = change.healthy_voters < change.voters;
+  const bool removes_voter = change.step == Step::remove && !change.member.learner;
   const bool is_likely_to_succeed =
-      change.step == Step::promote || !has_failed_before(change.member.host);
+      change.step == Step::promote || removes_voter || !has_failed_before(change.member.host);
   is_replacing_ =
       change.step != Step::none && (is_replacing_ || (is_voter_down && !find_spares().empty()));
   status_.tolerance = change.tolerance();
@@ -95,6 +96,26 @@ void Controller::note_in_status(const Reconfiguration& change) {
   status_.replacing = is_replacing_ || (is_voter_down && !has_polled_hosts_);
   status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_likely_to_succeed);
   status_.term = setup_.term;
+  if (change.voters == 3 && some_list_a_removed_voter()) {
+    status_.tolerance = std::min(status_.tolerance, 0);
+    status_.reconfiguring = true;
+  }
+}
+
+/// After a reboot, launchers that still list four voters would start three members, of which two
+/// are a quorum (`may_start_without_quorum`). So commits wait until the launchers have saved the
+/// shorter list. They don't wait for ever, since a launcher's disk may have failed.
+bool Controller::some_list_a_removed_voter() const {
+  const auto is_removed = [this](const EtcdMember& listed) {
+    return !listed.learner && std::ranges::count(status_.members, listed.id, &EtcdMember::id) == 0;
+  };
+  const auto lists_one = [&](const EtcdMember& member) {
+    const auto host = hosts_.find(member.host);
+    return host != hosts_.end() && host->second.member == MemberState::healthy &&
+           std::ranges::any_of(host->second.binding.members, is_removed);
+  };
+  return loop_.now() < members_changed_at_ + kTimeToStart &&
+         std::ranges::any_of(status_.members, lists_one);
 }
 
 /// Looking for spares has a task of its own, so hosts that are long gone don't delay the news that

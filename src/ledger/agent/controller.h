@@ -31,6 +31,7 @@ class Controller {
   /// Returns whether a change is under way.
   Task<bool> reconcile();
   void note_in_status(const Reconfiguration& change);
+  bool some_list_a_removed_voter() const;
   Task<> poll_hosts_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
@@ -62,6 +63,7 @@ class Controller {
   /// True from when a voter is down and a spare host is known, until no change is left to make.
   bool is_replacing_ = false;
   ClusterStatus status_{.tentative = true};
+  Time members_changed_at_ = began_;
   /// By member id.
   std::map<uint64_t, Time> down_since_;
   /// By host, the id of the launcher that failed to start a member. Commits wait only briefly when

@@ -380,14 +380,32 @@ class Faults {
     lose(victims[1]);
   }
 
-  /// The same with three voters and a spare, which may or may not get its member going.
-  void pause_one_of_three_voters_and_lose_another() {
+  Names lose_all_but_four() {
     const Names four = some(4);
     for (const std::string& host : shuffled(machines_)) {
       if (std::ranges::count(four, host) != 0) continue;
       lose(host);
       goes_on();
     }
+    return four;
+  }
+
+  /// After a reboot, launchers that still listed four voters would start three. The two of those
+  /// that lack the commit could then elect each other.
+  void go_from_four_voters_to_three() {
+    const Names four = lose_all_but_four();
+    become_whole();
+    hosts_.crash(four[0]);
+    goes_on();
+    for (const std::string& host : voters()) {
+      if (voters().size() == 3 && folder(host).binding.members.size() > 3)
+        hosts_.report("three voters commit while " + host + " still lists four");
+    }
+  }
+
+  /// As a pause and a loss, with three voters and a spare, which may or may not get its member going.
+  void pause_one_of_three_voters_and_lose_another() {
+    const Names four = lose_all_but_four();
     hosts_.crash(four[0]);
     goes_on();
     world_.run_until([this] { return voters().size() == 3; }, kTimeout);
@@ -737,6 +755,7 @@ class Faults {
       EA_FAULT(lose_three_leaders, 6),
       EA_FAULT(pause_a_voter_and_lose_another, 4),
       EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
+      EA_FAULT(go_from_four_voters_to_three, 4),
       EA_FAULT(pause_two_voters_as_a_host_returns, 5),
       EA_FAULT(lose_a_voter_as_another_is_removed, 6),
       EA_FAULT(lose_two_voters_unnoticed_and_then_another, 6),

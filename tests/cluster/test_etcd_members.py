@@ -1,6 +1,7 @@
 """The etcd that launchers keep, under faults, in network namespaces, with ledger_probe for load."""
 import base64
 import contextlib
+import functools
 import json
 import os
 import re
@@ -546,15 +547,16 @@ def test_new_workers_do_not_believe_a_damaged_leader(make_job):
     job.stop()
 
 
+def launch_a_writer(job, *hosts, **parameters):
+    for host in hosts:
+        job.launchers[host] = job.hosts.launch(
+            host, "--start-over", "--", *command_line("Driven.CheckAndWrite"),
+            env=environment(words=1000, **parameters))
+
+
 def test_a_damaged_leader_does_not_declare_the_ledger_older_than_the_disks(make_job):
     job = make_job(3)
-
-    def launch(*hosts, **parameters):
-        for host in hosts:
-            job.launchers[host] = job.hosts.launch(
-                host, "--start-over", "--", *command_line("Driven.CheckAndWrite"),
-                env=environment(words=1000, **parameters))
-
+    launch = functools.partial(launch_a_writer, job)
     launch(0, 1, 2, write=1)
     job.stop()
     old_databases = databases_of(job.hosts)
@@ -600,13 +602,7 @@ def test_a_damaged_leader_gives_its_database_to_no_new_member(make_job):
 
 def test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member(make_job):
     job = make_job(3)
-
-    def launch(*hosts, **parameters):
-        for host in hosts:
-            job.launchers[host] = job.hosts.launch(
-                host, "--start-over", "--", *command_line("Driven.CheckAndWrite"),
-                env=environment(words=1000, **parameters))
-
+    launch = functools.partial(launch_a_writer, job)
     launch(0, 1, 2, write=1, linger=1)
     wait_until(lambda: any("done" in each.stdout for each in job.launchers.values()), "a commit", 90)
     job.wait_for_voters([0, 1, 2])

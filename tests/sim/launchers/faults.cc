@@ -370,6 +370,17 @@ class Faults {
     if (!voters().empty()) lose(voters().front());
   }
 
+  /// The same, but the first two hosts stay in the job, so only the terms tell of those losses.
+  void cut_two_leaders_off_and_lose_a_third() {
+    for (int count = 0; count < 2; ++count) {
+      hosts_.at(voters().front()).is_cut_from_etcd = true;
+      world_.run_until([this] { return !voters().empty(); }, kTimeout);
+    }
+    goes_on();
+    if (!voters().empty()) lose(voters().front());
+    goes_on();
+  }
+
   /// The paused voter is being replaced when another is lost. Once it wakes there is a quorum.
   void pause_a_voter_and_lose_another() {
     const Names victims = shuffled(voters());
@@ -403,7 +414,8 @@ class Faults {
     }
   }
 
-  /// As a pause and a loss, with three voters and a spare, which may or may not get its member going.
+  /// As a pause and a loss, with three voters and a spare, which may or may not get its member
+  /// going.
   void pause_one_of_three_voters_and_lose_another() {
     const Names four = lose_all_but_four();
     hosts_.crash(four[0]);
@@ -753,6 +765,7 @@ class Faults {
       EA_FAULT(lose_the_voters_that_remember, 3),
       EA_FAULT(lose_machines_for_good, 4),
       EA_FAULT(lose_three_leaders, 6),
+      EA_FAULT(cut_two_leaders_off_and_lose_a_third, 8),
       EA_FAULT(pause_a_voter_and_lose_another, 4),
       EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
       EA_FAULT(go_from_four_voters_to_three, 4),

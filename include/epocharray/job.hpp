@@ -289,8 +289,12 @@ class Job : public Accumulating {
   ///
   /// `describe` is called inside a phase, and again after an abort. So it may use `size()`, but the
   /// number of items must not depend on that. `before_sync` is called on every worker at the end of
-  /// each phase. Both are called on a thread that the library starts. A loop that goes on from a
-  /// save throws UsageError if it now has another number of items.
+  /// each phase. Both are called on a thread that the library starts.
+  ///
+  /// A replay throws UsageError if the loop now has another number of items. For that it calls
+  /// `describe` once on the caller's thread, outside a phase. It can't if `describe` has used an
+  /// array's contents or changed anything, and then checks only a loop that has not ended. If such
+  /// a loop also depends on inputs outside the store, put their number into `name`.
   ///
   /// By default, saves come as often as they can while costing 2% of the time. Items that call
   /// Phase::safepoint, and above all Phase::overlap_saves, make saves cheaper and so more frequent.

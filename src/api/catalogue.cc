@@ -149,12 +149,14 @@ RawArray detail::Client::handle(const wire::Array& array) {
 
 void detail::Client::edit(const wire::Edit& edit) {
   if (rules_.has_left()) throw UsageError(fmt::format("'{}' came after leave", name_of(edit)));
+  rules_.note_use();
   if (rules_.is_in_phase()) return edit_now(edit);
   if (rules_.style() == Style::phases) return edit_in_small_phase(edit);
   if (!rules_.is_in_setup()) {
     runtime_.enter([&](Worker&) { setup_.check_is_not_repeated(edit); });
     make_setup();
     edit_now(edit);
+    if (edit.kind() != wire::Edit::CREATE && !rules_.has_changes()) ++opening_edits_;
   } else if (!add_to_setup(edit)) {
     return;
   }

@@ -168,6 +168,11 @@ std::optional<wire::Outcome> Client::skip_if_saved(std::string_view name) {
       [&](Worker& worker) { return replay_.skip_if_saved(name, worker.metadata()); });
 }
 
+std::optional<wire::Outcome> Client::peek_at_saved_phase() {
+  begin_phases("phase");
+  return runtime_.enter([&](Worker& worker) { return replay_.next_saved(worker.metadata()); });
+}
+
 /// Returns nothing if the attempt was aborted and should be retried.
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
   note_attempt(name);
@@ -232,6 +237,7 @@ void Client::forget_epoch() {
   rules_.forget_changes();
   has_unsaved_edits_ = false;
   unsaved_drop_.clear();
+  opening_edits_ = 0;
 }
 
 // ---- Loops of phases
@@ -303,6 +309,11 @@ Results Client::commit_own_epoch(Reads reads) {
   make_setup();
   wire::Outcome mine = contribution_.outcome();
   mine.set_setup_edits(replay_.deferred().size());
+  if (runtime_.settings().start != Start::visit) {  // An operator's drop is no step of the run.
+    mine.mutable_own_sync()->set_opening_edits(opening_edits_);
+    mine.mutable_own_sync()->set_doubt(
+        runtime_.enter([&](Worker&) { return setup_.doubt(epoch()); }));
+  }
   wire::Outcome outcome = commit(std::move(mine), reads);
   contribution_.clear();
   return results_of(std::move(outcome));

@@ -53,7 +53,7 @@ class Client {
 
   /// Whether a read may use the cache without entering the loop. If not, the slow path finds out
   /// why.
-  bool allows_hits() const { return !rules_.is_between_phases() && runtime_.gate().is_open(); }
+  bool allows_hits() const { return rules_.allows_hits() && runtime_.gate().is_open(); }
 
   /// These five are as in Job.
   wire::Outcome phase(std::string_view name, const std::function<void(Phase&)>& body);
@@ -65,6 +65,8 @@ class Client {
   /// phase, which has the same name. An abort after this runs the whole body again, as that next
   /// phase.
   wire::Outcome save_phase(std::string_view name, Reads reads);
+  /// What the run has saved in the place of the program's next phase, if anything.
+  std::optional<wire::Outcome> peek_at_saved_phase();
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
@@ -141,6 +143,7 @@ class Client {
   // Outside phases: whether the epoch holds edits, and the name of one that is no creation.
   bool has_unsaved_edits_ = false;
   std::string unsaved_drop_;
+  uint32_t opening_edits_ = 0;  // See wire::OwnSync.
   bool needs_sync_for_drops_ = false;
   std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };

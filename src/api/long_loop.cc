@@ -10,6 +10,8 @@ namespace epocharray::detail {
 namespace {
 
 constexpr char kCount[] = "for_each.count";
+/// 1 if no worker's `describe` needed a phase, so that a replay may call it.
+constexpr char kIsCheckable[] = "for_each.checkable";
 
 /// A list of more items might not fit in a sync's results.
 constexpr uint64_t kMostItemsToList = 1 << 20;
@@ -33,6 +35,7 @@ LongLoop::LongLoop(Client& client, std::string_view name, const std::function<It
 /// thread has the program's malloc arena, and may be the one that handles its signals.
 std::vector<Results> LongLoop::run() {
   if (client_.rules().is_in_phase()) throw UsageError("Job::for_each was called inside a phase");
+  check_saved_count();
   gate_.begin_loop(settings_.threads);
   const Finally end_loop([this] { gate_.end_loop(); });
   std::future<void> saver;
@@ -43,6 +46,30 @@ std::vector<Results> LongLoop::run() {
       client_, [this] { work(); }, start_saver);
   saver.get();
   return std::move(results_);
+}
+
+/// This comes before the loop's saved phases are skipped, so that `describe` sees the catalogue
+/// that it saw when the loop began.
+void LongLoop::check_saved_count() {
+  const std::optional<wire::Outcome> first = client_.peek_at_saved_phase();
+  if (!first || first->step().name() != name_) return;
+  const Results saved = results_of(*first);
+  if (saved.integer(kIsCheckable) == 0) return;
+  uint64_t count = 0;
+  try {
+    count = describe_().count;
+  } catch (const std::exception&) {
+    return;  // A loop that has ended does not need its inputs. Any other will call it again.
+  }
+  check_count(count, saved.integer(kCount));
+}
+
+void LongLoop::check_count(uint64_t count, uint64_t saved) const {
+  if (count == saved) return;
+  throw UsageError(fmt::format(
+      "the loop '{}' has {} items, but in the run that it continues it had {}. Give it the same "
+      "items, or start over without --resume",
+      name_, count, saved));
 }
 
 // ---- The saver
@@ -64,10 +91,11 @@ void LongLoop::run_phases() {
 bool LongLoop::take_in(wire::Outcome outcome) {
   const Results all = results_of(outcome);
   unfinished_.note_saved(all.gathered_bytes(kUnfinishedItems));
-  saved_count_ = all.integer(kCount);
+  if (results_.empty()) saved_count_ = all.integer(kCount);
   wire::Outcome own;
   for (wire::Reduction& reduction : *outcome.mutable_reductions()) {
-    if (reduction.name() == kUnfinishedItems || reduction.name() == kCount) continue;
+    const std::string& name = reduction.name();
+    if (name == kUnfinishedItems || name == kCount || name == kIsCheckable) continue;
     *own.add_reductions() = std::move(reduction);
   }
   results_.push_back(results_of(std::move(own)));
@@ -79,13 +107,7 @@ bool LongLoop::take_in(wire::Outcome outcome) {
 /// gone.
 void LongLoop::run_attempt(const Phase& phase) try {
   if (!phase_) phase_.emplace(phase);
-  items_ = describe_();
-  if (saved_count_ != 0 && items_.count != saved_count_) {
-    throw UsageError(fmt::format(
-        "the loop '{}' has {} items, but the run that it continues has done a part of {}. Give it "
-        "the same items, or start over without --resume",
-        name_, items_.count, saved_count_));
-  }
+  describe_in_phase();
   begin_phase(assign_items());
   do {
     wait_until_save_is_due();
@@ -94,6 +116,13 @@ void LongLoop::run_attempt(const Phase& phase) try {
 } catch (...) {
   gate_.stop(std::current_exception());
   throw;
+}
+
+void LongLoop::describe_in_phase() {
+  const bool needs_phase = client_.rules().needs_phase([&] { items_ = describe_(); });
+  if (saved_count_ != 0) return check_count(items_.count, saved_count_);
+  phase_->max(kCount, items_.count);
+  phase_->min(kIsCheckable, needs_phase ? 0 : 1);
 }
 
 /// Returns this worker's queue. An item that has outlasted an abort and may go on is running
@@ -184,7 +213,6 @@ bool LongLoop::save() {
   for (const uint64_t item : under_way) unfinished.push_back({item, item + 1});
   const std::string listing = UnfinishedItems::list(std::move(unfinished));
   phase_->gather_bytes(kUnfinishedItems, 0, std::as_bytes(std::span(listing)));
-  phase_->max(kCount, items_.count);
   take_in(client_.save_phase(name_, under_way.empty() ? Reads::stop : Reads::go_on));
   epoch_ = client_.rank_info().stamp.epoch;
   begin_phase(std::move(kept));

@@ -29,6 +29,9 @@ class LongLoop {
   std::vector<Results> run();
 
  private:
+  void check_saved_count();
+  void check_count(uint64_t count, uint64_t saved) const;
+  void describe_in_phase();
   void run_phases();
   void run_attempt(const Phase& phase);
   Assignment assign_items();
@@ -52,7 +55,7 @@ class LongLoop {
   const std::function<void(Phase&)>& before_sync_;
   std::vector<Results> results_;
   UnfinishedItems unfinished_;
-  uint64_t saved_count_ = 0;  // Of all items, at the last save. 0 before the first.
+  uint64_t saved_count_ = 0;  // Of all items, as the first save has it. 0 before that.
   Epoch epoch_{};  // The latest epoch in which the running items were assigned to this worker.
   // The saver changes these only while no thread holds the gate.
   Items items_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <string_view>
 
 namespace epocharray::detail {
@@ -13,8 +14,8 @@ inline constexpr char kContributedOutsidePhase[] =
 /// gives the same result only if the program keeps to some rules, which this class enforces: each
 /// `check` and `begin` throws UsageError for a breach.
 ///
-/// Any thread may call the const methods, `begin_access`, `check_contribution` and `note_change`.
-/// The rest are for collective calls.
+/// Any thread may call the const methods, `begin_access`, `check_contribution`, `note_use` and
+/// `note_change`. The rest are for collective calls.
 class Rules {
  public:
   /// How a program deals with failures. Its first call of `phase`, `sync` or `recover` decides
@@ -36,7 +37,15 @@ class Rules {
 
   /// Call it before any use of an array's contents, except a cache hit.
   void begin_access();
-  void check_contribution() const;
+  void check_contribution();
+  /// Runs `action`, and returns whether any thread did meanwhile what only a phase may do: used an
+  /// array's contents, contributed, or changed the catalogue. Each of those calls `note_use`.
+  bool needs_phase(const std::function<void()>& action);
+  void note_use() {
+    if (is_watching_) has_seen_use_ = true;
+  }
+  /// Whether a read may be a cache hit, and so go past `begin_access`.
+  bool allows_hits() const { return !is_between_phases_ && !is_watching_; }
   /// The running epoch holds a write or a contribution, until `forget_changes`.
   void note_change() { has_changes_ = true; }
   void forget_changes() { has_changes_ = false; }
@@ -65,6 +74,8 @@ class Rules {
   std::atomic<bool> has_left_ = false;
   std::atomic<bool> has_changes_ = false;
   std::atomic<bool> is_between_phases_ = false;
+  std::atomic<bool> is_watching_ = false;
+  std::atomic<bool> has_seen_use_ = false;
   std::atomic<bool> has_accessed_early_ = false;
   std::atomic<bool> has_skipped_items_ = false;
 };

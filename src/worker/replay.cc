@@ -36,6 +36,11 @@ bool Replay::is_past_saved_phases(const Metadata& metadata) const {
   return ordinal_ >= metadata.phases_saved_by(run_);
 }
 
+std::optional<wire::Outcome> Replay::next_saved(const Metadata& metadata) const {
+  if (is_past_saved_phases(metadata)) return std::nullopt;
+  return metadata.saved_phase(ordinal_);
+}
+
 std::optional<wire::Outcome> Replay::skip_if_saved(std::string_view name,
                                                    const Metadata& metadata) {
   if (is_past_saved_phases(metadata)) return std::nullopt;

@@ -42,6 +42,8 @@ class Replay {
   /// Overtaken if an enclosing loop has saved a later state in the phase's place: the program must
   /// then unwind to that loop.
   std::optional<wire::Outcome> skip_if_saved(std::string_view name, const Metadata& metadata);
+  /// What the run has saved at the program's position, if anything.
+  std::optional<wire::Outcome> next_saved(const Metadata& metadata) const;
   bool is_past_saved_phases(const Metadata& metadata) const;
   /// Shows what has changed in the catalogue between the skipped phases and the next one. All
   /// workers so see such a change at the same point of the program. `skip_if_saved` calls it.

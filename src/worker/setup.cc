@@ -13,22 +13,25 @@ bool is_resize(const wire::Edit& edit) {
   return edit.kind() == wire::Edit::GROW || edit.kind() == wire::Edit::SHRINK;
 }
 
-[[noreturn]] void throw_unclear(const wire::Edit& edit) {
-  throw UsageError(fmt::format(
+std::string unclear(const wire::Edit& edit) {
+  return fmt::format(
       "the run has saved its setup already, and can't tell whether '{}' is part of that, or of a "
       "step. Call recover() after setting up the arrays, and before the first step",
-      name_of(edit)));
+      name_of(edit));
 }
 
 }  // namespace
 
 Setup::Setup(Replay& replay, const Metadata& metadata, uint64_t run, Epoch epoch)
-    : replay_(replay), joined_in_(epoch), outcome_(replay.catalogue()) {
+    : replay_(replay),
+      joined_in_(epoch),
+      saved_syncs_(metadata.own_syncs_of(run)),
+      outcome_(replay.catalogue()) {
   for (const wire::Edit& edit : metadata.setup_saved_by(run)) {
     saved_.push_back(edit);
     outcome_.apply(edit);
   }
-  is_saved_ = !saved_.empty();
+  if (is_saved() && saved_.empty()) catch_up(metadata, epoch);
 }
 
 void Setup::catch_up(const Metadata& metadata, Epoch epoch) {
@@ -47,8 +50,23 @@ bool Setup::was_resized_by_a_step(ArrayId id, const Metadata& metadata) const {
   return then != nullptr && now != nullptr && then->size() != now->size();
 }
 
+/// Whether the edit leads back to the catalogue that the setup left. It may then come from a line
+/// of the setup that had nothing to do when the run began.
+bool Setup::undoes_steps(const wire::Edit& edit, const Metadata& metadata) const {
+  const ArrayId id{edit.array().id()};
+  const wire::Array* then = outcome_.find(id);
+  if (!is_resize(edit)) return then == nullptr;
+  return was_resized_by_a_step(id, metadata) && then->size() == edit.array().size();
+}
+
+void Setup::note_passed_over(const wire::Edit& edit, const Metadata& metadata) {
+  const bool could_be_repeated =
+      edit.kind() != wire::Edit::CREATE && metadata.catalogue().find(edit.array().name());
+  if (could_be_repeated && saved_syncs_.count() == 1) untested_ = edit;
+}
+
 void Setup::before_telling_size(ArrayId id, const Metadata& metadata, Epoch epoch) {
-  if (!is_saved_ || !was_resized_by_a_step(id, metadata)) return;
+  if (!is_saved() || !was_resized_by_a_step(id, metadata)) return;
   const wire::Array* shown = replay_.catalogue().find(id);
   // A resize that is still to come may be worked out from the old size.
   if (is_behind() && (!shown || shown->size() != outcome_.find(id)->size())) return;
@@ -63,6 +81,7 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     check_same_edit(edit, outcome.step());
     replay_.committed(outcome);
     saved_.pop_front();
+    note_passed_over(edit, metadata);
     if (is_resize(edit) && was_resized_by_a_step(ArrayId{edit.array().id()}, metadata)) {
       in_doubt_ = edit;
     }
@@ -71,11 +90,13 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
   }
   const ArrayId id{edit.array().id()};
   const bool is_new = edit.kind() == wire::Edit::CREATE || !metadata.catalogue().find(id);
-  if (!is_saved_ || is_new) return false;
-  const bool was_created_by_a_step = outcome_.find(id) == nullptr;
+  if (!is_saved() || is_new) return false;
+  if (saved_.empty() && !undoes_steps(edit, metadata)) return false;
   // A program that has not even asked where it stands may only be clearing up after earlier runs.
-  const bool may_clear_up = was_created_by_a_step && !is_resize(edit) && !knows_progress_;
-  if (saved_.empty() && !may_clear_up) return false;
+  if (saved_.empty() && knows_progress_) {
+    undoing_.push_back(edit);
+    return false;
+  }
   // Having caught up, the program may take another path. It may now find, and so drop, an array
   // that its setup goes on to create, or that a step has created.
   const auto saved = std::ranges::find_if(saved_, [&](const wire::Edit& each) {
@@ -86,7 +107,9 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     return true;
   }
   const bool has_other_size = is_resize(edit) && saved->array().size() != edit.array().size();
+  const bool was_created_by_a_step = outcome_.find(id) == nullptr;
   if (knows_progress_ || has_other_size || was_created_by_a_step) in_doubt_ = edit;
+  note_passed_over(edit, metadata);
   if (saved->kind() != wire::Edit::CREATE) saved_.erase(saved);
   return true;
 }
@@ -106,15 +129,28 @@ std::optional<wire::Array> Setup::pass_over_creation(const wire::Array& wanted) 
 }
 
 void Setup::end(const Metadata& metadata, Epoch epoch) {
-  if (in_doubt_) throw_unclear(*in_doubt_);
-  if (may_follow_setup_) throw_unclear(*may_follow_setup_);
+  if (in_doubt_) throw UsageError(unclear(*in_doubt_));
+  if (may_follow_setup_) throw UsageError(unclear(*may_follow_setup_));
+  has_ended_at_step_ = true;
   catch_up(metadata, epoch);
+}
+
+std::string Setup::doubt(Epoch epoch) const {
+  if (epoch != joined_in_) return {};
+  if (has_ended_at_step_ && untested_) return unclear(*untested_);
+  // They are taken for a step's only if earlier steps have begun with as many.
+  if (undoing_.size() <= (has_ended_at_step_ ? saved_syncs_.most_opening_edits() : 0)) return {};
+  return fmt::format(
+      "'{}' comes before the program's first step, and would undo what the run's steps have saved. "
+      "Clear up only if no step is saved. If the change is meant, call recover() before it",
+      name_of(undoing_.front()));
 }
 
 void Setup::roll_back(const Metadata& metadata, Epoch epoch, bool will_be_retried) {
   was_retried_ = true;
   if (!will_be_retried) {
     // The program may go on to something else, so nothing that was saved may be at stake.
+    undoing_.clear();
     for (const wire::Edit& edit : replay_.take_deferred()) {
       if (edit.kind() != wire::Edit::CREATE) break;
       replay_.defer(edit);
@@ -129,7 +165,7 @@ void Setup::check_is_not_repeated(const wire::Edit& edit) const {
   };
   if (was_retried_ && !is_delimited_ && is_resize(edit) &&
       std::ranges::any_of(replay_.deferred(), resizes_it)) {
-    throw_unclear(edit);
+    throw UsageError(unclear(edit));
   }
 }
 

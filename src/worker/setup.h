@@ -20,13 +20,14 @@ namespace epocharray {
 ///   it asks for anything that has changed since.
 ///
 /// A program's first step may itself begin with edits, which then look like its setup. Where that
-/// could give a wrong answer, the calls throw UsageError. Not thread-safe.
+/// could give a wrong answer, the calls throw UsageError, or the sync is refused (`doubt`). Not
+/// thread-safe.
 class Setup {
  public:
   Setup(Replay& replay, const Metadata& metadata, uint64_t run, Epoch epoch);
 
-  /// Whether the run had saved a setup when this worker joined.
-  bool is_saved() const { return is_saved_; }
+  /// Whether the run had saved a setup, if only an empty one, when this worker joined.
+  bool is_saved() const { return saved_syncs_.count() > 0; }
   /// The catalogue as the saved setup left it.
   const Catalogue& outcome() const { return outcome_; }
   /// Whether the program sees an earlier point of its setup, and not the last commit.
@@ -53,18 +54,27 @@ class Setup {
   void roll_back(const Metadata& metadata, Epoch epoch, bool will_be_retried);
   /// For an edit after the setup. Throws if it may be a repetition of one that the setup has kept.
   void check_is_not_repeated(const wire::Edit& edit) const;
+  /// Why this worker can't vouch for the edits of the epoch, or an empty string. Only a worker that
+  /// has seen the program go from one step to the next can tell a step's edits from the setup's.
+  std::string doubt(Epoch epoch) const;
 
  private:
   void show_last_commit(const Metadata& metadata, Epoch epoch);
   bool was_resized_by_a_step(ArrayId id, const Metadata& metadata) const;
+  bool undoes_steps(const wire::Edit& edit, const Metadata& metadata) const;
+  void note_passed_over(const wire::Edit& edit, const Metadata& metadata);
 
   Replay& replay_;
   const Epoch joined_in_;
+  const wire::OwnSyncs saved_syncs_;
   std::deque<wire::Edit> saved_;  // Those that the program has not come to yet.
   Catalogue outcome_;
   std::optional<wire::Edit> in_doubt_;  // It was passed over, but may have been meant for a step.
   std::optional<wire::Edit> may_follow_setup_;  // The same, unless a saved creation comes after it.
-  bool is_saved_ = false;
+  // It was passed over, and no second step is saved that would show whether it repeats the edit.
+  std::optional<wire::Edit> untested_;
+  std::vector<wire::Edit> undoing_;  // They are made, though they undo what steps have saved.
+  bool has_ended_at_step_ = false;
   bool has_caught_up_ = false;
   bool knows_progress_ = false;
   bool is_delimited_ = false;

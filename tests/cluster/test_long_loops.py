@@ -50,6 +50,15 @@ def test_a_loop_is_not_resumed_with_another_number_of_items(make_store):
     store.passes(name, "--resume", items=200)
 
 
+@pytest.mark.parametrize("saved", [0, 200])
+def test_a_loop_that_has_ended_is_not_skipped_with_another_number_of_items(make_store, saved):
+    store, name = make_store(), "Driven.TwoLongLoopsThatEnd"
+    store.passes(name, items=saved)
+    refused = store.run(name, "--resume", items=300)
+    assert refused.wait() == 1 and re.search(f"has 300 items.* {saved}", refused.cause)
+    store.passes(name, "--resume", items=saved)
+
+
 def test_what_a_loop_keeps_for_a_replay_does_not_grow_with_its_items(make_store):
     store = make_store()
     for options in (), ("--resume",):

@@ -153,4 +153,79 @@ def begins_each_step_with_an_edit():
     take_steps(x, job.attrs.get("step", 0), before=lambda _: log.resize(len(log) + 1))
 
 
+def fail_after_saving(steps):
+    assert steps != int(sys.argv[3]) or os.path.exists("resumed"), "out of coffee"
+
+
+def take_three_steps(begin_step, end_step=lambda _: None):
+    """It learns where it stands only after the step has begun."""
+    x = job.array("x", 1, "i8")
+    if os.path.exists("recovers"):
+        job.recover()
+    while True:
+        begin_step()
+        step = x[0]
+        end_step(step)
+        job.attrs["step"] = step + 1
+        if job.rank == 0:
+            x[0] = step + 1
+        job.sync()
+        fail_after_saving(step + 1)
+        if step == 2:
+            break
+
+
+def grows_its_log_first():
+    log = job.array("log", 0)
+    take_three_steps(lambda: log.resize(len(log) + 1))
+
+
+def replaces_its_work_first():
+    def replace():
+        if "work" in job:
+            job["work"].drop()
+        job.array("work", 4)
+    take_three_steps(replace)
+
+
+def take_snapshots(clear_up):
+    job.attrs.get("step")
+    if not os.path.exists("mended"):
+        clear_up()
+
+    def save(step):
+        job.array(f"snapshot {step}", 4)
+        job["log"].resize(step + 1)
+    take_three_steps(lambda: None, save)
+    assert len(list(job)) == 5
+
+
+def drop_snapshots():
+    for name in list(job):
+        if name.startswith("snapshot"):
+            job[name].drop()
+
+
+def create_arrays():
+    job.array("x", 1, "i8")
+    job.array("log", 0)
+
+
+def creates_its_arrays_and_drops_snapshots():
+    create_arrays()
+    take_snapshots(drop_snapshots)
+
+
+def only_drops_snapshots():
+    take_snapshots(drop_snapshots)
+
+
+def only_empties_its_log():
+    take_snapshots(lambda: job["log"].resize(0))
+
+
+def only_creates_its_arrays():
+    create_arrays()
+
+
 globals()[sys.argv[1]]()

@@ -56,6 +56,31 @@ def test_an_edit_that_may_be_meant_once_or_for_each_step_is_refused(run, what):
     assert resumed.wait() == 1 and "Call recover()" in resumed.cause
 
 
+@pytest.mark.parametrize("program", ["grows_its_log_first", "replaces_its_work_first"])
+def test_a_second_step_is_not_saved_without_the_edit_that_the_first_began_with(run, folder, program):
+    assert run(OWN_LOOPS, program, "raise", 1).wait() == 1
+    (folder / "resumed").touch()
+    for _ in range(2):
+        resumed = run(OWN_LOOPS, program, "raise", 1, options=["--resume"])
+        assert resumed.wait() == 1 and "Call recover()" in resumed.cause
+
+
+@pytest.mark.parametrize("program, recovers", [
+    ("creates_its_arrays_and_drops_snapshots", False), ("creates_its_arrays_and_drops_snapshots", True),
+    ("only_drops_snapshots", False), ("only_empties_its_log", False)])
+def test_a_setup_that_clears_up_does_not_undo_saved_steps(run, folder, program, recovers):
+    if recovers:
+        (folder / "recovers").touch()
+    if program.startswith("only"):
+        run(OWN_LOOPS, "only_creates_its_arrays").succeeds()
+    assert run(OWN_LOOPS, program, "raise", 2).wait() == 1
+    (folder / "resumed").touch()
+    resumed = run(OWN_LOOPS, program, "raise", 2, options=["--resume"])
+    assert resumed.wait() == 1 and "would undo" in resumed.cause
+    (folder / "mended").touch()
+    run(OWN_LOOPS, program, "raise", 2, options=["--resume"]).succeeds()
+
+
 @pytest.mark.parametrize("lines", [
     "job['x'].drop(); job.array('x', 4)[:] = 1 / 0",
     "job['x'].drop(); job.array('x', 4); sys.exit('no input')",

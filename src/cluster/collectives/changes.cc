@@ -39,6 +39,12 @@ void combine_by_name(List& into, List& other) {
   into = std::move(merged);
 }
 
+/// Workers that bring the same edits agree, so one that has no doubt vouches for all.
+void combine(wire::OwnSync& into, const wire::OwnSync& other) {
+  into.set_opening_edits(std::min(into.opening_edits(), other.opening_edits()));
+  if (other.doubt().empty()) into.clear_doubt();
+}
+
 void check_same_step(const wire::Changes& a, const wire::Changes& b, const Roster& roster) {
   const auto who = [&](const wire::Changes& changes) {
     return roster.describe(WorkerId{static_cast<uint16_t>(changes.reporter())});
@@ -86,6 +92,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   combine_by_name(*outcome.mutable_reductions(), *other.mutable_outcome()->mutable_reductions());
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
   outcome.set_setup_edits(std::min(outcome.setup_edits(), other.outcome().setup_edits()));
+  if (outcome.has_own_sync()) combine(*outcome.mutable_own_sync(), other.outcome().own_sync());
   check_size(outcome);
   into.set_writer(std::max(into.writer(), other.writer()));
   if (other.skips_repairs()) into.set_skips_repairs(true);
@@ -95,6 +102,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
 }
 
 void finish(wire::Outcome& outcome) {
+  if (!outcome.own_sync().doubt().empty()) throw UsageError(outcome.own_sync().doubt());
   check_size(outcome);
   for (wire::Reduction& reduction : *outcome.mutable_reductions()) {
     auto& parts = *reduction.mutable_parts();

@@ -19,7 +19,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster);
 /// Throws UsageError if it is larger than kMaxOutcomeBytes.
 void check_size(const wire::Outcome& outcome);
 
-/// At the root: orders the gathered parts, and checks the size.
+/// At the root: orders the gathered parts, and checks the size and that no doubt is left.
 void finish(wire::Outcome& outcome);
 /// If `outcome` is that of a phase, throws UsageError unless it fits under kMaxSavedBytes together
 /// with the `saved_bytes` that the run has saved already.

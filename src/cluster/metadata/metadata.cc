@@ -47,6 +47,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   catalogue_at_run_start_ = Catalogue(parsed.catalogue_at_run_start());
   phases_ = SavedPhases(std::move(*parsed.mutable_saved_phases()));
   setup_.assign(parsed.saved_setup().begin(), parsed.saved_setup().end());
+  own_syncs_ = parsed.own_syncs();
   for (const wire::CatalogueBetweenPhases& each : parsed.catalogues_between_phases()) {
     between_phases_[each.ordinal()] = Catalogue(each.catalogue());
   }
@@ -61,6 +62,7 @@ std::string Metadata::snapshot() const {
   snapshot.set_run(run_.id());
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
   snapshot.mutable_saved_setup()->Assign(setup_.begin(), setup_.end());
+  if (own_syncs_.count() > 0) *snapshot.mutable_own_syncs() = own_syncs_;
   for (const auto& [ordinal, catalogue] : between_phases_) {
     wire::CatalogueBetweenPhases& each = *snapshot.add_catalogues_between_phases();
     each.set_ordinal(ordinal);
@@ -118,16 +120,14 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
 }
 
 void Metadata::apply(const wire::Delta& delta) {
-  if (delta.run() != run_.id()) {
+  const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
+  // A phase after a program's own syncs shows that another program has taken up the run.
+  if (delta.run() != run_.id() || (is_phase && own_syncs_.count() > 0)) {
     catalogue_at_run_start_ = catalogue_;
     phases_ = {};
     setup_.clear();
+    own_syncs_.Clear();
     between_phases_.clear();
-  }
-  const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
-  if (is_phase && !setup_.empty()) {  // Another program has taken up the run.
-    catalogue_at_run_start_ = catalogue_;
-    setup_.clear();
   }
   if (delta.has_changed_run()) run_ = delta.changed_run();
   run_.set_id(delta.run());
@@ -143,13 +143,17 @@ void Metadata::apply(const wire::Delta& delta) {
 
 void Metadata::save_sync(const wire::Outcome& outcome) {
   const auto& edits = outcome.step().edits();
-  if (edits.empty() && outcome.attributes().empty()) return;
   if (phases_.count() > 0) {
+    if (edits.empty() && outcome.attributes().empty()) return;
     between_phases_[phases_.count()] = catalogue_;
-  } else if (setup_.empty()) {
-    const int64_t count = std::min<int64_t>(outcome.setup_edits(), edits.size());
-    setup_.assign(edits.begin(), edits.begin() + count);
-    if (setup_.empty()) catalogue_at_run_start_ = catalogue_;
+  } else if (outcome.has_own_sync()) {
+    const int64_t in_setup = std::min<int64_t>(outcome.setup_edits(), edits.size());
+    if (own_syncs_.count() == 0) setup_.assign(edits.begin(), edits.begin() + in_setup);
+    own_syncs_.set_count(own_syncs_.count() + 1);
+    own_syncs_.set_most_opening_edits(
+        std::max(own_syncs_.most_opening_edits(), outcome.own_sync().opening_edits()));
+  } else if (own_syncs_.count() == 0) {
+    catalogue_at_run_start_ = catalogue_;
   }
 }
 

@@ -32,7 +32,7 @@ class Metadata {
   const std::vector<wire::CommitId>& same_blocks_as() const { return same_blocks_as_; }
 
   /// The catalogue that a replay of `run` starts from, and the phases that it skips. A run that has
-  /// saved neither a phase nor a setup starts from the present catalogue.
+  /// saved neither a phase nor a sync of its own starts from the present catalogue.
   const Catalogue& catalogue_at_start_of(uint64_t run) const {
     return run == run_.id() ? catalogue_at_run_start_ : catalogue_;
   }
@@ -44,6 +44,9 @@ class Metadata {
   /// The edits with which a program that calls `sync` itself began the run.
   std::vector<wire::Edit> setup_saved_by(uint64_t run) const {
     return run == run_.id() ? setup_ : std::vector<wire::Edit>();
+  }
+  wire::OwnSyncs own_syncs_of(uint64_t run) const {
+    return run == run_.id() ? own_syncs_ : wire::OwnSyncs();
   }
   /// The catalogue that the phase of this ordinal began with, if that is not what the phase before
   /// it left: `epocharray drop` changes a store between two phases of a run.
@@ -70,6 +73,7 @@ class Metadata {
   Catalogue catalogue_at_run_start_;
   SavedPhases phases_;
   std::vector<wire::Edit> setup_;
+  wire::OwnSyncs own_syncs_;
   std::map<uint64_t, Catalogue> between_phases_;  // By the ordinal of the next phase.
   wire::LedgerCopy ledger_;
   std::vector<wire::CommitId> same_blocks_as_;

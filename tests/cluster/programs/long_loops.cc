@@ -265,6 +265,24 @@ TEST(Driven, ALongLoopOfSoManyItems) {
   job.for_each("count", describe, body);
 }
 
+/// The second loop's count is in a cached block, and is gone by the end of the run.
+TEST(Driven, TwoLongLoopsThatEnd) {
+  Job job = Job::join();
+  const Words count = job.array<uint64_t>("count", 1);
+  const auto set_count = [&](uint64_t value) {
+    job.phase("set",
+              [&](Phase& phase) { phase.for_each(1, [&](uint64_t) { count.set(0, value); }); });
+  };
+  const auto body = [](Phase&, uint64_t) {};
+  const auto from_outside = [] { return Items{parameter("ITEMS")}; };
+  job.for_each("given", from_outside, body);
+  set_count(5);
+  job.phase("cache it", [&](Phase&) { count.get(0); });
+  const auto from_array = [&]() noexcept { return Items{count.get(0)}; };
+  job.for_each("stored", from_array, body);
+  set_count(0);
+}
+
 /// The first items last for twenty saves, and each of those lists every other item by itself.
 TEST(Driven, ALongLoopKeepsOnlyItsLatestListOfItems) {
   static constexpr uint64_t kCount = 10'000, kSaves = 20;

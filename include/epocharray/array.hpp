@@ -95,7 +95,8 @@ class RawArray {
   std::vector<Checkout<std::byte>> overwrite_batch(std::span<const Range> ranges) const;
 
   /// Copies of any length, starting at record `first`. A put that throws Overlap or UsageError
-  /// changes no byte. After CacheExhausted, a put of many blocks may have written the first ones.
+  /// changes no byte. Each call needs one block of the cache that is not pinned. After
+  /// CacheExhausted, a put of many blocks may have written the first ones.
   void get(std::uint64_t first, std::span<std::byte> into) const;
   void put(std::uint64_t first, std::span<const std::byte> from) const;
   /// Copies one record for each index. Indices may come in any order, and may repeat. Other workers

@@ -46,7 +46,7 @@ class Reductions {
   /// Sets an *attribute*, which is a named string in the store, when the epoch commits. An empty
   /// value removes the attribute. Workers that set the same attribute in one epoch must give the
   /// same value. An attribute named ARRAY:KEY is removed when that array is dropped in a later
-  /// epoch.
+  /// epoch. A store's attributes may take 128 MiB in all.
   void set_attribute(std::string_view name, std::string_view value) const;
 
  protected:

@@ -13,4 +13,4 @@ outside a phase.
 
 **Cost.** A few bytes in each save. A loop that an older build saved is not checked.
 
-**Independent check.** A loop that had ended is indeed skipped with another count: tests/known_bugs/ended-loop-is-not-checked-on-resume.
+**Independent check.** A loop that had ended was indeed skipped with another count: see ended-loop-is-not-checked-on-resume.md.

@@ -18,5 +18,5 @@ tests/python/test_setup.py.
 has no saved setup, and replays as it did.
 
 **Independent check.** Stopped runs of the earlier build were resumed rightly. But a replay still told old sizes, and dropped
-arrays that the steps had made: see replayed-setup-drops-the-runs-arrays.md. One case is open: tests/known_bugs/step-that-begins-
-with-an-edit-is-passed-over.
+arrays that the steps had made: see replayed-setup-drops-the-runs-arrays.md. For one more case, see
+step-that-begins-with-an-edit-is-passed-over.md.

@@ -2,8 +2,9 @@
 
 A write gets memory of its own, which is copied into the cache when its `with` block ends.
 
-The view of a read owns its checkout, and every slice or memoryview of it keeps the view alive. So
-the cache's frame stays pinned for exactly as long as any of them exists. Nothing else releases it.
+The checkout of a read belongs to an array that the program never sees, the *root*. NumPy makes that
+the base of the view and of every slice of it. So the cache's frame stays pinned for exactly as long
+as any of them, or a memoryview of one, exists. Nothing else releases it.
 
 A sync needs all checkouts to be released, but the variable in `with x.read(...) as view:` still
 refers to the view after the block. So before a sync, such variables are rebound to copies. If the
@@ -12,9 +13,10 @@ before a write of the view's rows, which would change it.
 """
 import gc
 import sys
+import traceback
 import weakref
 from types import FrameType
-from typing import Any, Callable, Mapping, NamedTuple, Optional
+from typing import Any, Callable, Mapping, NamedTuple, Optional, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,9 +42,9 @@ class Place(NamedTuple):
         return bool(((first <= self.rows) & (self.rows <= last)).any())
 
 
-# All views that are alive, by their id and place.
+# All roots that are alive, by their id and place.
 _alive: "weakref.WeakValueDictionary[tuple[int, Place], NDArray[Any]]" = weakref.WeakValueDictionary()
-# By id: those of them whose `with` has ended.
+# By id: the views whose `with` has ended, and their roots.
 _left_behind: "weakref.WeakValueDictionary[int, NDArray[Any]]" = weakref.WeakValueDictionary()
 
 
@@ -54,14 +56,15 @@ class Read:
         self._views: list[NDArray[Any]] = []
 
     def __enter__(self) -> NDArray[Any]:
-        view = self._take()
-        self._views.append(view)
-        _alive[id(view), self._place] = view
-        return view
+        root = self._take()
+        _alive[id(root), self._place] = root
+        self._views.append(root[...])
+        return self._views[-1]
 
     def __exit__(self, *_: object) -> None:
         view = self._views.pop()
-        _left_behind[id(view)] = view
+        root = cast("NDArray[Any]", view.base)
+        _left_behind.update({id(view): view, id(root): root})
 
 
 class Write:
@@ -87,9 +90,17 @@ class Write:
 
 
 def release_leftovers() -> None:
-    """Ends the views that were left behind, if only variables of the callers refer to them."""
-    if _left_behind:
-        _bind_variables_to_copies(sys._getframe(1))
+    """Ends the views that were left behind, if only variables refer to them: those of the callers,
+    or of the functions that an exception has left, while it is handled or a prompt keeps it."""
+    if not _left_behind:
+        return
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
+        _bind_variables_to_copies(frame, lambda value: id(value) in _left_behind)
+    for error in _with_causes(sys.exc_info()[1], getattr(sys, "last_value", None)):
+        for frame, _ in traceback.walk_tb(error.__traceback__):
+            _bind_variables_to_copies(frame, _is_view_or_slice)
+        if isinstance(error, AttributeError) and _is_view_or_slice(getattr(error, "obj", None)):
+            setattr(error, "obj", None)
 
 
 def release_for_sync() -> None:
@@ -97,31 +108,30 @@ def release_for_sync() -> None:
 
 
 def release_for_write(place: Place, *arguments: Any) -> None:
-    """Ends the views that were left behind and show any of these rows. A view that is among the
-    write's own `arguments` is held by the caller until the write returns, and so is let pass."""
-    def would_change_any(*spared: Any) -> bool:
-        return any(number in _left_behind and not _is_among(view(), spared)
-                   for number, view in _views_of(place))
+    """Ends the views that were left behind and show any of these rows. One that is among the write's
+    own `arguments` can't end, since the caller holds it, so its memory is replaced by a copy."""
+    def endangered() -> set[int]:
+        return {number for number, _ in _roots_of(place) if number in _left_behind}
 
-    if _left_behind and would_change_any():
-        _release(lambda: would_change_any(*arguments), "be changed by this write")
+    if not (_left_behind and endangered()):
+        return
+    for argument in arguments:
+        if isinstance(argument, np.ndarray) and id(argument.base) in endangered():
+            _native.move_to_copy(argument)
+            _left_behind[id(argument)] = argument
+    _release(lambda: bool(endangered()), "be changed by this write")
 
 
 def detached(values: NDArray[Any], place: Place) -> NDArray[Any]:
     """A copy of `values`, if writing `place` could change them."""
-    is_endangered = _alive and any(_is_among(view(), (values,)) for _, view in _views_of(place))
+    roots = (root() for _, root in _roots_of(place)) if _alive else ()
+    is_endangered = any(root is not None and np.may_share_memory(values, root) for root in roots)
     return values.copy() if is_endangered else values
 
 
-def _views_of(place: Place) -> list[tuple[int, Callable[[], Optional[NDArray[Any]]]]]:
-    """The id of each view that shows any of these rows, and a weak reference to it."""
-    return [(view.key[0], view) for view in _alive.valuerefs() if place.meets(view.key[1])]
-
-
-def _is_among(view: Optional[NDArray[Any]], arguments: tuple[Any, ...]) -> bool:
-    return view is not None and any(
-        isinstance(argument, np.ndarray) and np.may_share_memory(argument, view)
-        for argument in arguments)
+def _roots_of(place: Place) -> list[tuple[int, Callable[[], Optional[NDArray[Any]]]]]:
+    """The id of each root that shows any of these rows, and a weak reference to it."""
+    return [(root.key[0], root) for root in _alive.valuerefs() if place.meets(root.key[1])]
 
 
 def _release(remains: Callable[[], bool], fate: str) -> None:
@@ -134,17 +144,30 @@ def _release(remains: Callable[[], bool], fate: str) -> None:
                          f"would {fate}; keep a .copy() of it instead")
 
 
-def _bind_variables_to_copies(frame: Optional[FrameType]) -> None:
-    while frame is not None:
-        for name, copy in _copies_of_views_in(frame.f_locals):
-            _native.set_local(frame, name, copy)
-        frame.f_globals.update(_copies_of_views_in(frame.f_globals))
-        frame = frame.f_back
+def _with_causes(*errors: Optional[BaseException]) -> list[BaseException]:
+    found: dict[int, BaseException] = {}
+    waiting = list(errors)
+    while waiting:
+        error = waiting.pop()
+        if error is not None and id(error) not in found:
+            found[id(error)] = error
+            waiting += [error.__cause__, error.__context__]
+    return list(found.values())
 
 
-def _copies_of_views_in(variables: Mapping[str, Any]) -> list[tuple[str, NDArray[Any]]]:
-    copies = [(name, value.copy()) for name, value in list(variables.items())
-              if id(value) in _left_behind]
+def _is_view_or_slice(value: Any) -> bool:
+    return id(value) in _left_behind or (type(value) is np.ndarray and id(value.base) in _left_behind)
+
+
+def _bind_variables_to_copies(frame: FrameType, is_due: Callable[[Any], bool]) -> None:
+    for name, copy in _copies_in(frame.f_locals, is_due):
+        _native.set_local(frame, name, copy)
+    frame.f_globals.update(_copies_in(frame.f_globals, is_due))
+
+
+def _copies_in(variables: Mapping[str, Any],
+               is_due: Callable[[Any], bool]) -> list[tuple[str, NDArray[Any]]]:
+    copies = [(name, value.copy()) for name, value in list(variables.items()) if is_due(value)]
     for _, copy in copies:
         copy.setflags(write=False)
     return copies

@@ -73,6 +73,18 @@ void set_local(const py::object& frame, const py::object& name, const py::object
 #endif
 }
 
+/// Makes `view` show a copy of its base, which `read` has returned. It goes on holding the Pin,
+/// since a memoryview or another thread may still have the old address.
+void move_to_copy(const py::array& view) {
+  const auto root = view.base().cast<py::array>();
+  py::array copy = root.attr("copy")();
+  py::object owner = py::make_tuple(copy, root.base());
+  auto& fields = *py::detail::array_proxy(view.ptr());
+  fields.data = static_cast<char*>(copy.mutable_data()) +
+                (fields.data - static_cast<const char*>(root.data()));
+  Py_DECREF(std::exchange(fields.base, owner.release().ptr()));
+}
+
 std::vector<Range> runs_of(const RawArray& array, const Starts& starts, std::size_t bytes) {
   const std::uint64_t record_bytes = array.info().record_bytes, count = starts.size();
   if (count == 0 || bytes % (count * record_bytes) != 0) throw py::value_error("uneven runs");
@@ -148,6 +160,7 @@ void bind_arrays(py::module_& module) {
       .def("release", &OpenWrite::release)
       .def("cancel", &OpenWrite::cancel);
   module.def("set_local", set_local);
+  module.def("move_to_copy", move_to_copy);
 
   using Handle = const ArrayHandle&;
   using Raw = const RawArray&;

@@ -14,9 +14,8 @@ namespace {
 using detail::ArrayState;
 using monitoring::Use;
 
-/// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
+/// How far `get` prefetches, if the cache is big enough.
 constexpr uint64_t kGetAheadBlocks = 128;
-constexpr uint64_t kPutBlocks = 16;
 /// A worker's threads together gather this many indices at a time, and each reads a block once for
 /// all of its indices. An index takes 8 bytes of memory outside the cache.
 constexpr size_t kGatherWindow = 1 << 21;
@@ -180,20 +179,24 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   const Range range = records_of(array, first, from.size());
   if (range.empty()) return;
   if (const auto part = as_block_part(array, range)) return put_in_block(array, first, *part, from);
-  // At least two blocks, so that `from` may be a read checkout of the records that are replaced.
-  const uint64_t window = std::max<uint64_t>(2, window_blocks(array, kPutBlocks));
-  // A put of several batches claims all its bytes first, so that a refusal changes nothing.
-  if (array.end_of_blocks(first, window, range.end) < range.end) {
+  // A put of several blocks claims all its bytes first, so that a refusal changes nothing.
+  if (array.end_of_blocks(first, 1, range.end) < range.end) {
     array.client->runtime().in_attempt<void>(
         Use::writes, [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
   }
+  std::vector<std::byte> copied;
+  from = outside_cache(array, from, copied);
+  // It takes one frame at a time, since the program may have left no more.
   for (uint64_t record = first; record < range.end;) {
-    const Range part{record, array.end_of_blocks(record, window, range.end)};
-    for (const auto& bytes : open_writes(array, {&part, 1}, Intent::overwrite)) {
-      std::memcpy(bytes.data(), from.data(), bytes.size());
-      from = from.subspan(bytes.size());
+    const Range records{record, array.end_of_blocks(record, 1, range.end)};
+    const auto bytes = from.subspan((record - first) * array.info.record_bytes,
+                                    records.size() * array.info.record_bytes);
+    if (const auto part = as_block_part(array, records)) {
+      put_in_block(array, record, *part, bytes);
+    } else {
+      std::ranges::copy(bytes, open_writes(array, {&records, 1}, Intent::overwrite)[0].data());
     }
-    record = part.end;
+    record = records.end;
   }
 }
 

@@ -70,6 +70,30 @@ bool has_more_than(std::string_view list, uint64_t limit) {
   return count > limit;
 }
 
+std::string take_runs(RunReader& reader, size_t most) {
+  RunWriter taken;
+  for (; reader.peek() && most > 0; reader.skip_to(reader.peek()->end), --most) {
+    taken.add(*reader.peek());
+  }
+  return taken.finish();
+}
+
+std::string coarsen_runs(std::string list, size_t max_bytes) {
+  for (size_t runs = 0; list.size() > max_bytes && runs != 1;) {
+    RunWriter pairs;
+    runs = 0;
+    for (RunReader reader(list); reader.peek(); ++runs) {
+      Run pair = *reader.peek();
+      reader.skip_to(pair.end);
+      if (reader.peek()) pair.end = reader.peek()->end;
+      reader.skip_to(pair.end);
+      pairs.add(pair);
+    }
+    list = pairs.finish();
+  }
+  return list;
+}
+
 std::string merge_runs(std::string_view lower, std::string_view upper) {
   RunWriter merged;
   RunReader below(lower);

@@ -88,6 +88,12 @@ void for_each_in_both(std::string_view list, uint64_t set_size, Members members,
   }
 }
 
+/// Takes up to `most` runs from the reader, as a list of their own.
+std::string take_runs(RunReader& reader, size_t most);
+
+/// For a set. Fills gaps between its runs until the list takes at most `max_bytes`, or has one run.
+std::string coarsen_runs(std::string list, size_t max_bytes);
+
 /// The union. Where both lists have a number, the value is that of `upper`.
 std::string merge_runs(std::string_view lower, std::string_view upper);
 

@@ -14,4 +14,4 @@ ea_library(metadata
 
 ea_library(collectives
   SOURCES collectives/barrier.cc collectives/changes.cc collectives/save_poll.cc
-  DEPENDS ea_rpc)
+  DEPENDS ea_metadata ea_rpc)

@@ -52,6 +52,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, const Layout& layout, Rep
   }
   check_size(contribution);  // It may be too large even to send.
   *mine.mutable_outcome() = std::move(contribution);
+  limit_lists(mine);
   mine.set_reporter(raw(peers_.self()));
   sync_observer_.drained();
   Task<wire::Changes> all = rounds_.exchange<wire::Changes>(
@@ -76,6 +77,7 @@ Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
     changes.clear_skips_repairs();
   }
   finish(*changes.mutable_outcome());
+  check_room_in_catalogue(changes.outcome(), durable_state_.metadata().catalogue());
   check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_.id()));
   if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
 }

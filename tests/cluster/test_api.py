@@ -50,6 +50,14 @@ def test_a_long_read_silences_nobody(make_store):
     store.passes("Driven.ALongReadOfUnwrittenBlocksSilencesNobody", "--failure-timeout", 3, seconds=5)
 
 
+@pytest.mark.parametrize("name, contested", [
+    ("MillionsOfSeparateWritesInOneExtent", 0), ("MillionsOfSeparateWritesInOneExtent", 1),
+    ("ABatchOfMillionsOfRangesIsClaimedWholeOrNotAtAll", 0)])
+def test_claims_that_outgrow_a_message(make_store, name, contested):
+    store = make_store(workers=2, block_size=MIB, cache=64 * MIB)
+    store.passes(f"Driven.{name}", "--max-restarts", 0, "--failure-timeout", 60, contested=contested)
+
+
 def test_large_gathers_keep_to_the_memory_bound(make_store):
     store = make_store(workers=2, block_size=64 * KIB, cache=32 * MIB)
     store.passes("Driven.TheThreadsGathersShareOneAllowanceOfMemory", "--threads", 8)

@@ -165,8 +165,8 @@ def take_three_steps(begin_step, end_step=lambda _: None):
     while True:
         begin_step()
         step = x[0]
-        end_step(step)
         job.attrs["step"] = step + 1
+        end_step(step)
         if job.rank == 0:
             x[0] = step + 1
         job.sync()
@@ -195,7 +195,8 @@ def take_snapshots(clear_up):
 
     def save(step):
         job.array(f"snapshot {step}", 4)
-        job["log"].resize(step + 1)
+        if step == 0:
+            job["log"].resize(1)
     take_three_steps(lambda: None, save)
     assert len(list(job)) == 5
 

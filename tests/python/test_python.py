@@ -28,6 +28,7 @@ def run(start):
 @pytest.mark.parametrize("program", ["indexing", "views", "views_whatever_the_reference_counts",
                                      "cancelled_writes", "scatters", "accumulating", "errors",
                                      "assignments_from_views", "views_keep_their_values",
+                                     "views_that_are_written_back_keep_their_values",
                                      "fields_by_name", "accumulating_at_a_tuple"])
 def test_with_little_cache(run, program):
     run(program, options=SMALL_BLOCKS).succeeds()

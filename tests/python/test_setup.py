@@ -117,6 +117,31 @@ def test_at_a_prompt_a_phase_that_fails_undoes_no_assignment(alone, folder):
     assert np.load(folder / "x.npy").tolist() == [8] + [7] * 999
 
 
+def test_at_a_prompt_a_loop_may_follow_an_attribute(alone):
+    done = alone("""
+        job.attrs["unit"] = "pc"; _ = job.sync()
+        print(job.loop("count", 0, lambda n: n < 3, lambda n: n + 1))
+        """, "-i")
+    assert done.stdout == "3\n", done.stderr
+
+
+def test_at_a_prompt_a_view_in_the_last_traceback_blocks_no_sync(alone):
+    done = alone("""
+        def look():
+            with job.array("x", 4).read(0, 4) as view: part = view[1:]; view.summ()
+
+        def explain():
+            try: look()
+            except AttributeError: raise ValueError("mistyped")
+
+        look()
+        print(len(job.sync()))
+        explain()
+        print(len(job.sync()))
+        """, "-i")
+    assert done.stdout == "0\n0\n", done.stderr
+
+
 def test_a_replay_sees_an_operators_drop_where_the_resumed_run_did(run, start, folder):
     run("-c", "import epocharray as ea; job = ea.join(); job.array('result', 9); job.sync()").succeeds()
     (folder / "program.py").write_text(textwrap.dedent("""

@@ -212,6 +212,29 @@ def views_keep_their_values(job):
     assert before.tolist() == [0, 1, 2, 3, 4] and x[:5].tolist() == [4, 3, 2, 1, 0]
 
 
+def views_that_are_written_back_keep_their_values(job):
+    x = own_array(job, 9, "i8")
+    for rows in ..., slice(None, None, -1):
+        x[:] = np.arange(9)
+        with x.read(0, 5) as before:
+            kept = [before if rows is ... else before[rows]]
+        x[1:6] = kept[0]
+        assert kept[0].tolist() == x[1:6].tolist() == np.arange(5)[rows].tolist()
+        with raises(ea.UsageError, match="copy"):
+            job.sync()
+        kept.clear()
+    x[:] = np.arange(9)
+    with x.read(0, 5) as before:
+        kept = [before[1:]]
+    with raises(ea.UsageError, match="copy"):
+        x[1:6] = before
+    assert kept.pop().tolist() == x[1:5].tolist() == [1, 2, 3, 4]
+    with x.read(0, 5) as before:
+        kept = [before]
+    x[kept[0]] = 7
+    assert kept.pop().tolist() == [0, 1, 2, 3, 4] and x[:6].tolist() == [7] * 5 + [5]
+
+
 def fields_by_name(job):
     x = own_array(job, 2, [("mass", "f8"), ("place", [("ra", "f8"), ("dec", "f8")])])
     table = np.array([((-30, 200), 1)] * 2, [("place", [("dec", "f4"), ("ra", "f4")]), ("mass", "i2")])

@@ -99,6 +99,16 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   if (other.has_poll()) combine(*into.mutable_poll(), other.poll());
   if (!other.blocks().empty()) into.set_blocks(merge_runs(into.blocks(), other.blocks()));
   if (!other.moves().empty()) into.set_moves(merge_runs(into.moves(), other.moves()));
+  limit_lists(into);
+}
+
+void limit_lists(wire::Changes& changes) {
+  changes.set_blocks(coarsen_runs(std::move(*changes.mutable_blocks()), kMaxChangedBlocksBytes));
+  if (changes.moves().size() <= kMaxMovesBytes) return;
+  throw UsageError(fmt::format(
+      "{} writes more new extents than one commit can list in {} MiB. Write them in several "
+      "epochs, or use a larger --block-size",
+      describe(changes.outcome().step()), kMaxMovesBytes >> 20));
 }
 
 void finish(wire::Outcome& outcome) {
@@ -112,8 +122,23 @@ void finish(wire::Outcome& outcome) {
   }
 }
 
+void check_room_in_catalogue(const wire::Outcome& outcome, const Catalogue& catalogue) {
+  if (outcome.attributes().empty() && outcome.step().edits().empty()) return;
+  const size_t before = catalogue.bytes();
+  if (before + kMaxOutcomeBytes <= kMaxCatalogueBytes) return;
+  Catalogue after = catalogue;
+  after.apply(outcome);
+  if (after.bytes() <= std::max(before, kMaxCatalogueBytes)) return;
+  throw UsageError(fmt::format(
+      "with {}, the store's attributes and list of arrays would take more than {} MiB. Remove "
+      "some attributes, and keep large values in an array",
+      describe(outcome.step()), kMaxCatalogueBytes >> 20));
+}
+
 void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes) {
-  if (outcome.step().kind() != wire::Step::PHASE || outcome.step().has_loop()) return;
+  const wire::Step& step = outcome.step();
+  if (step.kind() != wire::Step::PHASE) return;
+  if (step.has_loop() && step.loop().first_ordinal() != step.ordinal()) return;
   if (saved_bytes + outcome.ByteSizeLong() <= kMaxSavedBytes) return;
   throw UsageError(fmt::format(
       "with {}, the results that this run keeps for replay would take more than {} "

@@ -39,6 +39,14 @@ wire::Catalogue Catalogue::encode() const {
   return encoded;
 }
 
+size_t Catalogue::bytes() const {
+  constexpr size_t kFramingBytes = 16;
+  size_t total = kFramingBytes;
+  for (const auto& [id, array] : arrays_) total += kFramingBytes + array.ByteSizeLong();
+  for (const auto& [name, value] : attributes_) total += kFramingBytes + name.size() + value.size();
+  return total;
+}
+
 const wire::Array* Catalogue::find(ArrayId id) const {
   const auto found = arrays_.find(id);
   return found == arrays_.end() ? nullptr : &found->second;

@@ -29,6 +29,8 @@ class Catalogue {
   /// Throws Malformed.
   explicit Catalogue(const wire::Catalogue& encoded);
   wire::Catalogue encode() const;
+  /// About as many as it takes when encoded, and no fewer.
+  size_t bytes() const;
 
   const std::map<ArrayId, wire::Array>& arrays() const { return arrays_; }
   const wire::Array* find(ArrayId id) const;

@@ -157,6 +157,13 @@ void Metadata::save_sync(const wire::Outcome& outcome) {
   }
 }
 
+size_t Metadata::bytes_saved_by(uint64_t run) const {
+  if (run != run_.id()) return 0;
+  size_t bytes = phases_.encoded().size();
+  for (const auto& [ordinal, catalogue] : between_phases_) bytes += catalogue.bytes();
+  return bytes;
+}
+
 const Catalogue* Metadata::catalogue_changed_before(uint64_t ordinal) const {
   const auto found = between_phases_.find(ordinal);
   return found == between_phases_.end() ? nullptr : &found->second;

@@ -37,9 +37,7 @@ class Metadata {
     return run == run_.id() ? catalogue_at_run_start_ : catalogue_;
   }
   uint64_t phases_saved_by(uint64_t run) const { return run == run_.id() ? phases_.count() : 0; }
-  size_t bytes_saved_by(uint64_t run) const {
-    return run == run_.id() ? phases_.encoded().size() : 0;
-  }
+  size_t bytes_saved_by(uint64_t run) const;
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
   /// The edits with which a program that calls `sync` itself began the run.
   std::vector<wire::Edit> setup_saved_by(uint64_t run) const {

@@ -11,6 +11,8 @@ namespace {
 /// A full buffer is sorted without yielding the loop, which takes about 10 ms at this size.
 constexpr size_t kMaxBufferBytes = 16 << 20;
 constexpr size_t kMaxParallelSends = 64;
+/// Their indices go in a message's head, which is limited.
+constexpr size_t kMaxUpdatesPerMessage = 1 << 19;
 
 }  // namespace
 
@@ -81,7 +83,8 @@ Task<> Accumulations::send(ArrayId array, const Updates& updates) {
       positions.push_back(position++);
     }
   }
-  const size_t per_message = block_bytes_ / shape.record_bytes();
+  const size_t per_message =
+      std::min<size_t>(block_bytes_ / shape.record_bytes(), kMaxUpdatesPerMessage);
   TaskGroup sends(context_.loop);
   for (const auto& [collector, positions] : by_collector) {
     for (std::span<const uint32_t> rest = positions; !rest.empty();) {

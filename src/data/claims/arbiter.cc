@@ -129,8 +129,15 @@ Task<> Arbiter::recall(ExtentId id) {
   context_.counters.add(Counter::recalls);
   const auto extent = *entries_.try_open(id);
   extent->recalling = true;
-  const IntervalSet claimed = co_await ask_what_was_claimed(id, extent->delegate);
-  extent->end_delegation(claimed);
+  Turn turn(context_.loop);
+  uint32_t from = 0;
+  do {
+    const Answer answer = co_await ask_what_was_claimed(id, extent->delegate, from);
+    extent->add_delegates_claims(wire::decode(answer.head.claimed(), extent_bytes_));
+    from = answer.head.more_from();
+    if (from != 0 && turn.is_over()) co_await turn.yield();
+  } while (from != 0);
+  extent->end_delegation();
   if (extent->is_free()) context_.counters.add(Counter::redelegations);
   changed_.notify_all();
 }
@@ -162,16 +169,16 @@ bool Arbiter::recall_lock_aheads(ExtentId id, ExtentClaims& extent, WorkerId cla
 Task<> Arbiter::recall_lock_ahead(ExtentId id, WorkerId grantee) {
   context_.counters.add(Counter::lock_aheads_recalled);
   const auto extent = co_await entries_.open(id);
-  const IntervalSet used = co_await ask_what_was_claimed(id, grantee);
-  extent->end_lock_ahead(grantee, used, true);
+  const Answer answer = co_await ask_what_was_claimed(id, grantee, 0);
+  extent->end_lock_ahead(grantee, wire::decode(answer.head.claimed(), extent_bytes_), true);
   changed_.notify_all();
 }
 
-Task<IntervalSet> Arbiter::ask_what_was_claimed(ExtentId id, WorkerId worker) {
+Task<Answer> Arbiter::ask_what_was_claimed(ExtentId id, WorkerId worker, uint32_t from) {
   wire::Request request;
   request.mutable_recall()->set_extent(raw(id));
-  const Answer answer = co_await peers_.call(worker, std::move(request));
-  co_return wire::decode(answer.head.claimed(), extent_bytes_);
+  request.mutable_recall()->set_from(from);
+  return peers_.call(worker, std::move(request));
 }
 
 Task<> Arbiter::resolve(Incoming call) {

@@ -81,7 +81,7 @@ class Arbiter {
   bool recall_lock_aheads(ExtentId id, ExtentClaims& extent, WorkerId claimant,
                           const IntervalSet& bytes);
   Task<> recall_lock_ahead(ExtentId id, WorkerId grantee);
-  Task<IntervalSet> ask_what_was_claimed(ExtentId id, WorkerId worker);
+  Task<Answer> ask_what_was_claimed(ExtentId id, WorkerId worker, uint32_t from);
 
   Context& context_;
   Peers& peers_;

@@ -6,6 +6,7 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kMaxParallelRequests = 256;
+constexpr int kMaxExtentsPerResolution = 4096;
 /// Enough for a recall between machines. It doubles with each try, up to about a second.
 constexpr uint32_t kFirstTimeoutUs = 8'000;
 constexpr int kMaxDoublings = 6;
@@ -80,11 +81,15 @@ Task<> BatchClaim::send_resolutions(Loop& loop, Peers& peers, ExtentsByArbiter e
                                     wire::ResolveBatch resolution) {
   TaskGroup calls(loop);
   for (const auto& [arbiter, own] : extents) {
-    wire::Request request;
-    *request.mutable_resolve_batch() = resolution;
-    for (const ExtentId extent : own) request.mutable_resolve_batch()->add_extents(raw(extent));
-    calls.spawn(peers.tell(arbiter, std::move(request)));
-    co_await calls.wait(kMaxParallelRequests);
+    for (auto next = own.begin(); next != own.end();) {
+      wire::Request request;
+      wire::ResolveBatch& piece = *request.mutable_resolve_batch() = resolution;
+      while (next != own.end() && piece.extents_size() < kMaxExtentsPerResolution) {
+        piece.add_extents(raw(*next++));
+      }
+      calls.spawn(peers.tell(arbiter, std::move(request)));
+      co_await calls.wait(kMaxParallelRequests);
+    }
   }
   co_await calls.wait();
 }

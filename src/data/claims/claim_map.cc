@@ -226,6 +226,15 @@ IntervalSet ClaimMap::bytes_of(Claimant claimant, Interval window) const {
   return bytes;
 }
 
+std::optional<uint32_t> ClaimMap::first_from(uint32_t offset) const {
+  std::optional<uint32_t> first;
+  visit({offset, UINT32_MAX}, [&](const Run& run) {
+    first = run.bytes.begin;
+    return false;
+  });
+  return first;
+}
+
 /// Searches ever wider windows, so that the time taken is proportional to the neighbourhood found.
 ClaimMap::Neighbourhood ClaimMap::neighbourhood_of(Interval bytes, Claimant claimant,
                                                    uint32_t extent_bytes) const {

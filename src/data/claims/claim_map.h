@@ -8,6 +8,10 @@
 
 namespace epocharray {
 
+/// A large extent can hold more separate claims than fit in a message, or in a turn of the loop. So
+/// recalls and lock-aheads cover about this much of it at a time: one extent of the default blocks.
+constexpr uint32_t kClaimPieceBytes = 2 << 20;
+
 /// A few claims are a sorted list. Once there are more, the extent is cut into pages of 64 KiB,
 /// each with a list of its own. A page whose list would outgrow a bitmap becomes a bitmap, with a
 /// few bits for each record. So a claim takes a short, bounded time however many there are, and
@@ -29,6 +33,8 @@ class ClaimMap {
   std::optional<Run> first_conflict(const IntervalSet& bytes, Claimant claimant) const;
   bool covers(Interval bytes, Claimant claimant) const;
   IntervalSet bytes_of(Claimant claimant, Interval window) const;
+  /// The first byte from `offset` on that anybody has claimed.
+  std::optional<uint32_t> first_from(uint32_t offset) const;
 
   /// The range around some of a claimant's bytes, up to the nearest claims of other claimants.
   struct Neighbourhood {

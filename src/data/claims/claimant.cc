@@ -10,6 +10,7 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kMaxExtentRequestsAtOnce = 4096;
+constexpr size_t kMaxIntervalsPerRequest = 1 << 16;
 constexpr size_t kMaxParallelRequests = 32;
 /// A claim state's ClaimMap has only one claimant.
 constexpr ClaimMap::Claimant kSelf = 1;
@@ -30,7 +31,8 @@ IntervalSet Claimant::ClaimState::used() const { return bytes.bytes_of(kSelf, lo
 std::string Claimant::ClaimState::pack() const {
   Packer packer;
   packer.number(delegated).number(asked).number(has_claimed).number(locked).number(tentative);
-  if (delegated || bytes.heap_bytes() <= kMaxPackedHintBytes) {
+  packer.number(is_reporting);
+  if (delegated || is_reporting || bytes.heap_bytes() <= kMaxPackedHintBytes) {
     bytes.pack(packer);
   } else {
     ClaimMap unreported;
@@ -44,8 +46,8 @@ std::string Claimant::ClaimState::pack() const {
 Claimant::ClaimState Claimant::ClaimState::unpack(std::string_view bytes) {
   Unpacker packed(bytes);
   ClaimState state;
-  for (bool* flag :
-       {&state.delegated, &state.asked, &state.has_claimed, &state.locked, &state.tentative}) {
+  for (bool* flag : {&state.delegated, &state.asked, &state.has_claimed, &state.locked,
+                     &state.tentative, &state.is_reporting}) {
     *flag = packed.flag();
   }
   state.bytes = ClaimMap::unpack(packed);
@@ -138,7 +140,22 @@ Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& 
   state->locked = true;
   const auto is_allowed = [&](Interval wanted) { return state->allows(wanted); };
   if (std::ranges::all_of(bytes, is_allowed)) co_return std::nullopt;
+  if (bytes.count() > kMaxIntervalsPerRequest) {
+    co_return co_await ask_in_pieces(extent, *state, bytes);
+  }
   co_return co_await ask_arbiter(extent, *state, bytes, is_last, guess);
+}
+
+/// The pieces add up to one tentative claim. They ascend, as extents do, so waits form no cycle.
+Task<std::optional<Refusal>> Claimant::ask_in_pieces(ExtentId extent, ClaimState& state,
+                                                     const IntervalSet& bytes) {
+  std::optional<Refusal> refusal;
+  for (const Interval* next = bytes.begin(); next != bytes.end() && !refusal && !state.delegated;) {
+    IntervalSet piece;
+    while (next != bytes.end() && piece.count() < kMaxIntervalsPerRequest) piece.add(*next++);
+    refusal = co_await ask_arbiter(extent, state, piece, /*is_last=*/false, Strides::Guess());
+  }
+  co_return refusal;
 }
 
 /// One request carries the claim, ends the previous lock-ahead, and asks for the next lock-ahead. A
@@ -171,7 +188,7 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, ClaimState& 
   state.lock_ahead = wanted.empty() ? IntervalSet({grant.ahead_from(), grant.ahead_below()})
                                     : wanted.slice({0, grant.ahead_below()});
   state.lock_ahead_span = state.lock_ahead.span();
-  state.tentative = grant.decision() == wire::Grant::GRANTED && !is_last;
+  if (grant.decision() == wire::Grant::GRANTED && !is_last) state.tentative = true;
   if (grant.decision() != wire::Grant::REFUSED) co_return std::nullopt;
   co_return Refusal::of(extent, grant);
 }
@@ -275,6 +292,10 @@ Task<> Claimant::ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents
 
 Task<> Claimant::answer_recall(Incoming call) {
   const OpenClaimState state = co_await states_.open(ExtentId{call.request().recall().extent()});
+  // The lock's holder may be a claim that waits for this recall to end.
+  if (const uint32_t from = call.request().recall().from(); from > 0) {
+    co_return call.reply(report_piece(*state, from));
+  }
   // A recall can overtake the reply that grants the delegation. The state is locked until that
   // reply arrives, so waiting for the lock handles this case too.
   if (state->locked) context_.counters.add(Counter::recalls_delayed);
@@ -284,10 +305,20 @@ Task<> Claimant::answer_recall(Incoming call) {
   // If this worker has claimed nothing, the next claimant gets the extent, and chooses its
   // placement.
   if (!state->has_claimed) placer_.cancel(std::exchange(state->proposal, {}));
+  if (was_delegated) co_return call.reply(report_piece(*state, 0));
   wire::Reply reply;
-  *reply.mutable_claimed() =
-      wire::encode(was_delegated ? state->bytes.bytes_of(kSelf, {0, UINT32_MAX}) : state->used());
+  *reply.mutable_claimed() = wire::encode(state->used());
   call.reply(std::move(reply));
+}
+
+/// The claims stay as they are between the pieces, since the arbiter grants nothing meanwhile.
+wire::Reply Claimant::report_piece(ClaimState& state, uint32_t from) {
+  const Interval piece{from, from + kClaimPieceBytes};
+  wire::Reply reply;
+  *reply.mutable_claimed() = wire::encode(state.bytes.bytes_of(kSelf, piece));
+  reply.set_more_from(state.bytes.first_from(piece.end).value_or(0));
+  state.is_reporting = reply.more_from() != 0;
+  return reply;
 }
 
 wire::ExtentRequest Claimant::extent_request_for(ExtentId extent, const ClaimState& state) {

@@ -59,6 +59,7 @@ class Claimant {
     WorkerId preferred_owner = WorkerId::none;
     WorkerId reader = WorkerId::none;  // The backup should be on the reader's machine.
     bool delegated = false;
+    bool is_reporting = false;  // The arbiter has yet to ask for the rest of a recalled delegation.
     bool asked = false;  // The arbiter has answered before, so asking for the delegation is futile.
     bool has_claimed = false;  // Once it is set, `proposal` can't change.
     bool locked = false;
@@ -111,9 +112,12 @@ class Claimant {
   Task<> ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents);
   Task<std::optional<Refusal>> lock(ExtentId extent, const IntervalSet& bytes, bool is_last,
                                     Strides::Guess guess);
+  Task<std::optional<Refusal>> ask_in_pieces(ExtentId extent, ClaimState& state,
+                                             const IntervalSet& bytes);
   Task<std::optional<Refusal>> ask_arbiter(ExtentId extent, ClaimState& state,
                                            const IntervalSet& bytes, bool is_last,
                                            Strides::Guess guess);
+  static wire::Reply report_piece(ClaimState& state, uint32_t from);
   Task<> conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at);
   Task<> resolve(ExtentId extent, OpenClaimState state, bool keep);
   void enter(ClaimState& state, Interval bytes);

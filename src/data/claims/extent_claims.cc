@@ -29,9 +29,12 @@ bool ExtentClaims::may_be_delegated_to(WorkerId worker) const {
   return is_free() || (delegate == WorkerId::none && is_alone);
 }
 
-void ExtentClaims::end_delegation(const IntervalSet& claimed) {
-  EA_CHECK(delegate != WorkerId::none && recalling);
+void ExtentClaims::add_delegates_claims(const IntervalSet& claimed) {
   if (!claimed.empty()) claimed_.add(claimed, enrol(delegate));
+}
+
+void ExtentClaims::end_delegation() {
+  EA_CHECK(delegate != WorkerId::none && recalling);
   was_recalled_ = !claimants_.empty();
   delegate = WorkerId::none;
   recalling = false;
@@ -118,12 +121,15 @@ ExtentClaims::LockAhead* ExtentClaims::new_lock_ahead(WorkerId grantee) {
 
 Interval ExtentClaims::grant_neighbourhood(WorkerId grantee, Interval claimed,
                                            uint32_t extent_bytes) {
+  if (claimed.size() > kClaimPieceBytes) return {};
   const auto [room, own, own_bytes] =
       claimed_.neighbourhood_of(claimed, number_of(grantee), extent_bytes);
   if (own_bytes / kClaimsForNeighbourhood < claimed.size()) return {};
   // The workers on either side may be writing towards this one, so they are left half of each gap.
   Interval ahead{own.begin - std::min(own.size(), (own.begin - room.begin + 1) / 2),
                  own.end + std::min(own.size(), (room.end - own.end + 1) / 2)};
+  ahead = {std::max(ahead.begin, claimed.begin - std::min(claimed.begin, kClaimPieceBytes)),
+           std::min(ahead.end, claimed.end + kClaimPieceBytes)};
   const auto leave_out = [&](const auto& rival) {
     if (rival.worker == grantee) return;
     for (const Interval held : rival.bytes) {
@@ -145,6 +151,7 @@ uint32_t ExtentClaims::grant_ahead(WorkerId grantee, const IntervalSet& wanted,
   if (lock_ahead == nullptr) return 0;
   const auto conflict = claimed_.first_conflict(wanted, number_of(grantee));
   uint32_t limit = conflict ? conflict->bytes.begin : extent_bytes;
+  limit = std::min(limit, wanted.span().begin + kClaimPieceBytes);
   const auto stop_at = [&](const auto& rival) {
     if (rival.worker == grantee) return;
     if (const auto overlap = rival.bytes.first_overlap(wanted)) {

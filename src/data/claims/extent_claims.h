@@ -35,8 +35,9 @@ class ExtentClaims {
   bool is_free() const { return delegate == WorkerId::none && claimants_.empty(); }
   /// True if the extent is free, or if its only claims are batches of `worker`.
   bool may_be_delegated_to(WorkerId worker) const;
-  /// Ends the delegation, and records what the delegate has claimed.
-  void end_delegation(const IntervalSet& claimed);
+  /// A recall records what the delegate has claimed, piece by piece, and then ends the delegation.
+  void add_delegates_claims(const IntervalSet& claimed);
+  void end_delegation();
 
   /// Grants or refuses a claim, which must not overlap another worker's lock-ahead. Returns nothing
   /// if the claim has to wait, because it overlaps only tentative claims. If the claimant gives a
@@ -48,7 +49,7 @@ class ExtentClaims {
   void resolve(WorkerId claimant, uint32_t tentative_id, bool keep);
 
   /// Grants a lock-ahead of `wanted`, up to the first byte that another worker has claimed or
-  /// locked ahead. Returns the offset of that limit.
+  /// locked ahead. It spans at most kClaimPieceBytes. Returns the offset of that limit.
   uint32_t grant_ahead(WorkerId grantee, const IntervalSet& wanted, uint32_t extent_bytes);
   /// Call it for a claim that was just granted. If the grantee has claimed several times as many
   /// bytes nearby, with no other worker's claim in between, it is granted a lock-ahead of that

@@ -11,6 +11,8 @@
 namespace epocharray {
 namespace {
 
+/// So that a reply to a thief fits in a message.
+constexpr size_t kMaxRunsToGive = 1 << 16;
 using namespace std::chrono_literals;
 
 constexpr int kMaxSizeForAskingAll = 33;
@@ -245,7 +247,7 @@ uint64_t WorkQueue::size() const {
 /// useful.
 std::string WorkQueue::give_half() {
   std::vector<Range> given;
-  for (uint64_t wanted = (size() + 1) / 2; wanted > 0;) {
+  for (uint64_t wanted = (size() + 1) / 2; wanted > 0 && given.size() < kMaxRunsToGive;) {
     Range& last = items_.back();
     const uint64_t count = std::min(wanted, last.size());
     given.push_back({last.end - count, last.end});

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kLeastBacklogBytes = 256 << 20;
 constexpr size_t kBacklogOverFlights = 3;
 constexpr size_t kMaxParallelDiscards = 32;
+constexpr size_t kMaxRunsPerDiscard = 1024;
 /// `permit` waits for a flush, which never comes if another thread discards or replaces the dirty
 /// block. So it looks again after this long.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
@@ -338,10 +339,13 @@ Task<Writer::Report> Writer::drain() {
 Task<> Writer::send_discards(std::map<WorkerId, RunWriter>& by_replica) {
   TaskGroup sends(context_.loop);
   for (auto& [replica, blocks] : by_replica) {
-    wire::Request request;
-    request.mutable_zero()->set_blocks(blocks.finish());
-    sends.spawn(peers_.tell(replica, std::move(request)));
-    co_await sends.wait(kMaxParallelDiscards);
+    const std::string list = blocks.finish();
+    for (RunReader runs(list); runs.peek();) {
+      wire::Request request;
+      request.mutable_zero()->set_blocks(take_runs(runs, kMaxRunsPerDiscard));
+      sends.spawn(peers_.tell(replica, std::move(request)));
+      co_await sends.wait(kMaxParallelDiscards);
+    }
   }
   co_await sends.wait();
 }

@@ -118,6 +118,40 @@ TEST_F(Changes, OnlyPhasesAreRefusedWhenTheRunHasSavedTooMuch) {
               ThrowsMessage<UsageError>(HasSubstr("'drift'")));
 }
 
+TEST_F(Changes, TheCatalogueCannotGrowPastItsLimitButCanShrink) {
+  const auto setting = [](const char* name, size_t bytes) {
+    wire::Outcome outcome;
+    wire::Attribute& attribute = *outcome.add_attributes();
+    attribute.set_name(name);
+    attribute.mutable_value()->resize(bytes);
+    return outcome;
+  };
+  Catalogue catalogue;
+  catalogue.apply(setting("large", kMaxCatalogueBytes - 1000));
+  EXPECT_NO_THROW(check_room_in_catalogue(setting("more", 900), catalogue));
+  EXPECT_THAT([&] { check_room_in_catalogue(setting("more", 1000), catalogue); },
+              ThrowsMessage<UsageError>(HasSubstr("attributes")));
+  catalogue.apply(setting("older", 5000));
+  EXPECT_NO_THROW(check_room_in_catalogue(setting("older", 4000), catalogue));
+}
+
+TEST_F(Changes, ALongListOfChangedBlocksIsShortenedAndLosesNone) {
+  const uint64_t end = 4 * (kMaxChangedBlocksBytes - 1000);
+  RunWriter mine, theirs;
+  for (uint64_t block = 0; block < end; block += 4) {
+    mine.add(block);
+    theirs.add(block + 2);
+  }
+  mine_.set_blocks(mine.finish());
+  theirs_.set_blocks(theirs.finish());
+  const wire::Changes all = combined();
+  EXPECT_LE(all.blocks().size(), kMaxChangedBlocksBytes);
+  RunReader changed(all.blocks());
+  uint64_t block = 0;
+  while (changed.contains(block)) block += 2;
+  EXPECT_EQ(block, end);
+}
+
 TEST_F(Changes, WorkersAtDifferentStepsAreBothNamed) {
   theirs_.mutable_outcome()->mutable_step()->set_kind(wire::Step::LEAVE);
   EXPECT_THAT([&] { combined(); },

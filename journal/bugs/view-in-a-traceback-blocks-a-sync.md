@@ -1,0 +1,15 @@
+# At a prompt, a view in the last traceback made the next sync fail
+
+**How it showed.** A function failed inside `with x.read(...) as view`. The next `job.sync()` raised UsageError for a view that the
+user could not reach. In ac2ff59, `job.loop` was also refused at a prompt once an attribute had been synced.
+
+**Cause.** A prompt keeps the last exception, whose frames hold their variables. Only the callers' variables were rebound to copies.
+The refusal of the loop was gone since attribute-before-first-phase-is-dropped.md, but had no test.
+
+**Fix.** Views and their slices are also rebound in the frames of the prompt's last exception, of one that is being handled, and of
+their causes. An AttributeError lets go of a view that it names.
+
+**Test.** `test_at_a_prompt_a_view_in_the_last_traceback_blocks_no_sync` and `test_at_a_prompt_a_loop_may_follow_an_attribute` in
+tests/python/test_setup.py.
+
+**Cost.** None.

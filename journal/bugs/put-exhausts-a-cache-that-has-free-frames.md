@@ -4,9 +4,10 @@
 
 **Cause.** It took up to 16 frames at once, by the size of the whole cache, and they counted as the program's own pins.
 
-**Fix.** It writes one block at a time, as `get` reads. A source that lies in the cache is copied first, since it may be a read
-checkout of the records that are replaced.
+**Fix.** Its window is worked out from the frames that scratch leaves, and falls to one block if the program's checkouts leave too
+few. A source that lies in the cache is copied first, since it may be a read checkout of the records that are replaced. Always
+writing one block at a time was tried: it is simpler, but a long put was about 40% slower.
 
 **Test.** `LargeCalls.APutNeedsOnlyOneFreeFrame`.
 
-**Cost.** A long put enters the loop twice for each block, where it entered about once.
+**Cost.** A put of a few blocks enters the loop twice more.

@@ -14,8 +14,9 @@ namespace {
 using detail::ArrayState;
 using monitoring::Use;
 
-/// How far `get` prefetches, if the cache is big enough.
+/// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
 constexpr uint64_t kGetAheadBlocks = 128;
+constexpr uint64_t kPutBlocks = 16;
 /// A worker's threads together gather this many indices at a time, and each reads a block once for
 /// all of its indices. An index takes 8 bytes of memory outside the cache.
 constexpr size_t kGatherWindow = 1 << 21;
@@ -30,11 +31,11 @@ Range records_of(const ArrayState& array, uint64_t first, size_t bytes) {
   return range;
 }
 
-/// Limits `wanted`, so that the windows of all threads together take at most a sixteenth of the
-/// cache.
-uint64_t window_blocks(const ArrayState& array, uint64_t wanted) {
+/// Limits `wanted`, so that the windows of all threads together take at most a sixteenth of
+/// `frames`.
+uint64_t window_blocks(const ArrayState& array, uint64_t wanted, uint64_t frames) {
   const auto threads = static_cast<uint64_t>(array.client->runtime().settings().threads);
-  return std::clamp<uint64_t>(array.client->cache().frames() / 16 / threads, 1, wanted);
+  return std::clamp<uint64_t>(frames / 16 / threads, 1, wanted);
 }
 
 /// Most small writes find their block in the cache and need no message, and so need no task either.
@@ -49,6 +50,17 @@ void put_in_block(const ArrayState& array, uint64_t first, const BlockPart& part
   runtime.in_attempt<void>(Use::writes, [&](Attempt& attempt) {
     return attempt.access().put_in_block(array.id, first, from);
   });
+}
+
+/// Takes a frame for each block at once.
+void put_records(const ArrayState& array, Range range, std::span<const std::byte> from) {
+  if (const auto part = as_block_part(array, range)) {
+    return put_in_block(array, range.begin, *part, from);
+  }
+  for (const auto& bytes : open_writes(array, {&range, 1}, Intent::overwrite)) {
+    std::memcpy(bytes.data(), from.data(), bytes.size());
+    from = from.subspan(bytes.size());
+  }
 }
 
 /// A read checkout is the cached block itself, which a write changes. So if `values` lie in the
@@ -123,7 +135,7 @@ void gather_window(const ArrayState& array, std::span<const uint64_t> indices, s
 void RawArray::get(uint64_t first, std::span<std::byte> into) const {
   const ArrayState& array = for_access(state_);
   const Range range = records_of(array, first, into.size());
-  const uint64_t window = window_blocks(array, kGetAheadBlocks);
+  const uint64_t window = window_blocks(array, kGetAheadBlocks, array.client->cache().frames());
   uint64_t prefetched = array.end_of_blocks(first, 1, range.end);
   for (uint64_t record = first; record < range.end;) {
     // The next prefetch goes out when half of the window has been read.
@@ -178,25 +190,27 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   const ArrayState& array = for_writing(state_);
   const Range range = records_of(array, first, from.size());
   if (range.empty()) return;
-  if (const auto part = as_block_part(array, range)) return put_in_block(array, first, *part, from);
+  if (array.end_of_blocks(first, 1, range.end) == range.end) return put_records(array, range, from);
   // A put of several blocks claims all its bytes first, so that a refusal changes nothing.
-  if (array.end_of_blocks(first, 1, range.end) < range.end) {
-    array.client->runtime().in_attempt<void>(
-        Use::writes, [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
-  }
+  Runtime& runtime = array.client->runtime();
+  runtime.in_attempt<void>(
+      Use::writes, [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
   std::vector<std::byte> copied;
   from = outside_cache(array, from, copied);
-  // It takes one frame at a time, since the program may have left no more.
+  const size_t scratch =
+      runtime.enter([](Worker& worker) { return worker.memory().scratch_frames; });
+  uint64_t window = window_blocks(array, kPutBlocks, array.client->cache().frames() - scratch);
   for (uint64_t record = first; record < range.end;) {
-    const Range records{record, array.end_of_blocks(record, 1, range.end)};
-    const auto bytes = from.subspan((record - first) * array.info.record_bytes,
-                                    records.size() * array.info.record_bytes);
-    if (const auto part = as_block_part(array, records)) {
-      put_in_block(array, record, *part, bytes);
-    } else {
-      std::ranges::copy(bytes, open_writes(array, {&records, 1}, Intent::overwrite)[0].data());
+    const Range part{record, array.end_of_blocks(record, window, range.end)};
+    const size_t record_bytes = array.info.record_bytes;
+    try {
+      put_records(array, part,
+                  from.subspan((record - first) * record_bytes, part.size() * record_bytes));
+      record = part.end;
+    } catch (const CacheExhausted&) {
+      // The program's own checkouts may have left fewer frames.
+      if (std::exchange(window, 1) == 1) throw;
     }
-    record = records.end;
   }
 }
 

@@ -59,6 +59,14 @@ TEST(LargeCalls, APutNeedsOnlyOneFreeFrame) {
   }
   job.sync();
   EXPECT_TRUE(holds(array, all_of(array), 1));
+  const Words other = job.array<uint64_t>("b", job.pinnable_bytes() / sizeof(uint64_t));
+  {
+    const Range all_but_one{other.records_per_block(), other.size()};
+    const auto pinned = other.read_batch({&all_but_one, 1});
+    array.put(mine.begin, words);
+  }
+  job.sync();
+  EXPECT_TRUE(holds(array, all_of(array), 1));
 }
 
 TEST(LargeCalls, ThousandsOfSeparateBlocksAreDiscarded) {

@@ -44,14 +44,18 @@ std::set<std::string> arrays_named_by(const Names& patterns, const Job& job) {
 int drop(const Names& patterns) {
   std::set<std::string> names;
   visit_store(*settings_from_launcher(), [&](Job& job) {
-    if (names.empty()) names = arrays_named_by(patterns, job);
-    // An attempt that was interrupted on this worker may have committed all the same.
-    if (!job.exists(*names.begin())) return;
+    // An earlier attempt may have committed, of which a worker that has just joined knows nothing.
+    wire::Reduction finished;
+    finished.set_name("the search for the arrays");
+    finished.add_integers(!names.empty() && !job.exists(*names.begin()));
+    if (reduce_now(finished).integers(0) > 0) return;
+    names = arrays_named_by(patterns, job);
     for (const std::string& name : names) {
       if (job.exists(name)) trees::drop_with_parts(job, name);
     }
     job.sync();
   });
+  if (names.empty()) names.insert(patterns.begin(), patterns.end());
   report_result(fmt::format("dropped {}", fmt::join(names, ", ")));
   return 0;
 }

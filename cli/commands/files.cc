@@ -22,6 +22,7 @@ namespace {
 using namespace trees;
 
 constexpr char kOutputHelp[] = "A .npy, .h5, .fits or .csv file";
+constexpr char kReadDisksOption[] = "--read-disks";
 
 struct Options {
   std::string path;
@@ -31,6 +32,8 @@ struct Options {
   uint64_t count = 0;
   uint64_t seed = 1;
   bool unchecked = false;
+  /// Only `launch_export` gives this option. Without it, a worker ignores --dir.
+  bool reads_disks = false;
   std::optional<uint64_t> back_to_epoch;
 };
 
@@ -111,8 +114,8 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
 int export_as_worker(const Options& options, const std::string& folder) {
   Job job = join_as_visitor(*settings_from_launcher());
   const std::shared_ptr<const TableReader> table =
-      has_only_disks(folder) ? std::make_shared<OfflineTable>(folder, options)
-                             : table_of(job, job.open(options.array));
+      options.reads_disks ? std::make_shared<OfflineTable>(folder, options)
+                          : table_of(job, job.open(options.array));
   return to_file(job, *select_columns(table, options.columns), options.path);
 }
 
@@ -127,6 +130,7 @@ int launch_export(const Options& options, JobOptions cluster) {
   const OfflineStore store(std::exchange(cluster.folder, {}), options.back_to_epoch);
   store.info(options.array);  // To refuse a wrong name before any worker starts.
   fmt::print(stderr, "epocharray: {}\n", store.description());
+  cluster.program.insert(cluster.program.begin() + 2, kReadDisksOption);
   return run_locally(cluster);
 }
 }  // namespace
@@ -183,6 +187,7 @@ Action define_export(CLI::App& app) {
   app.add_option("file,-o,--output", options->path, kOutputHelp)->required();
   add_names_option(app, "--columns", options->columns, "Only these");
   add_back_to_epoch_option(app, options->back_to_epoch);
+  app.add_flag(kReadDisksOption, options->reads_disks)->group("");
   app.footer(
       "If only one host of a store on several is left, --dir may be that host's. Its disks are "
       "then\n"

@@ -381,6 +381,29 @@ void Client::leave() {
   report_left(rank_info_.rank);
 }
 
+void Client::leave_after(const std::function<void()>& steps) {
+  recover();
+  for (;;) {
+    bool are_done = false;
+    try {
+      steps();
+      are_done = true;
+      report_leaving();
+      runtime_.wait([](Worker& worker) { return worker.leave(); });
+      break;
+    } catch (const Error& error) {
+      if (!Cause{error.kind()}.worth_retrying()) throw;
+    }
+    try {
+      roll_back(are_done ? wait_until_running : recover_or_retire);
+    } catch (const Fenced&) {
+      if (job_succeeded(runtime_)) break;
+      throw;
+    }
+  }
+  leave();
+}
+
 void Client::fail_job(const std::string& message) {
   rules_.note_leaving();
   const Cause cause = failure_.value_or(Cause{

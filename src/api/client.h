@@ -61,6 +61,9 @@ class Client {
   Results sync();
   void recover();
   void leave();
+  /// Runs `steps`, which may sync, and leaves in the same generation. So after an abort every
+  /// worker runs them again from the start, and one that has only just joined is in step.
+  void leave_after(const std::function<void()>& steps);
   /// For use inside a phase's body. Commits the phase, so that the rest of the body is the next
   /// phase, which has the same name. An abort after this runs the whole body again, as that next
   /// phase.

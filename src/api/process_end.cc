@@ -98,6 +98,7 @@ void check_not_forked() {
 }
 
 bool has_client() { return g_client != nullptr; }
+Client& own_client() { return *g_client; }
 
 void exit_with_failure(const std::string& message) {
   fail_job(message);

@@ -16,6 +16,8 @@ void catch_terminate();
 /// before the Client is destroyed. Thread-safe.
 void set_client(Client* client);
 bool has_client();
+/// There must be one.
+Client& own_client();
 /// Whether this process is a child of the one that joined. It then lacks the library's threads, and
 /// would wait for them for ever.
 bool is_forked();

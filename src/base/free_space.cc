@@ -73,7 +73,8 @@ std::optional<FreeSpace> free_space_at(int descriptor) {
 
 bool tells_of_full_disk(std::string_view error) {
   return error.find("space left on device") != std::string_view::npos ||
-         error.find("quota exceeded") != std::string_view::npos;
+         error.find("quota exceeded") != std::string_view::npos ||
+         error.find("database space exceeded") != std::string_view::npos;
 }
 
 }  // namespace epocharray

@@ -85,7 +85,7 @@ class Comparison {
     }
     const std::string unsound = merge_runs(audit.corrupt_blocks, blocks_of(audit.missing_extents));
     unsound_copies_ += size_of(unsound);
-    unsound_blocks_ = merge_runs(unsound_blocks_, unsound);
+    if (!unsound.empty()) unsound_blocks_ = merge_runs(unsound_blocks_, unsound);
     compare_with_backups(audit);
   }
 
@@ -133,9 +133,28 @@ class Comparison {
 constexpr int kParallelDisks = 8;
 
 DiskAudit audit_own_disk(const Settings& worker, const LastCommit& commit) {
-  const wire::Member* member = find_member(commit.ledger, worker.name);
-  if (member == nullptr) throw EpochAborted("this worker was left out");
-  return audit_disk(worker.data_folder, WorkerId{static_cast<uint16_t>(member->worker())}, commit);
+  DiskAudit audit =
+      audit_disk(worker.data_folder, id_of(*find_member(commit.ledger, worker.name)), commit);
+  // With one copy, or with the other on a lost machine, there is nothing to compare.
+  const Roster roster(commit.ledger);
+  std::erase_if(audit.digests, [&](const auto& entry) {
+    return !roster.contains(Placement::unpack(entry.first).other_than(audit.worker));
+  });
+  return audit;
+}
+
+/// Adds to the findings what the workers have counted.
+void add_counts(Findings& findings, const Job& job, const Settings& worker) {
+  wire::Reduction mine;
+  mine.set_name("the counts of repairs");
+  mine.add_integers(worker.shared_disk);
+  for (const char* name : {"healed_blocks", "extents_repaired"}) {
+    mine.add_integers(static_cast<int64_t>(job.counters()[name]));
+  }
+  const wire::Reduction all = reduce_now(std::move(mine));
+  findings["shared_disk"] = all.integers(0) > 0;
+  findings["corrupt_copies_replaced"] = all.integers(1);
+  findings["extent_copies_rebuilt"] = all.integers(2);
 }
 
 /// A replica that reads a corrupt block of its own replaces it from the other copy.
@@ -227,17 +246,10 @@ Findings audit_as_worker(const Settings& worker, bool repair) {
       commit = last_commit_seen_by(worker);
       if (!audit.corrupt_blocks.empty()) audit = audit_own_disk(worker, commit);
     }
-    const std::string encoded = encode(audit);
-    job.gather_bytes("audits", job.rank(), std::as_bytes(std::span(encoded)));
-    for (const char* name : {"healed_blocks", "extents_repaired"}) {
-      job.sum(name, job.counters()[name]);
-    }
-    job.sum("shared_disk", int64_t{worker.shared_disk});
-    const Results results = job.sync();
-    findings = findings_of(commit, decode_audits(results.gathered_bytes("audits")));
-    findings["shared_disk"] = results.integer("shared_disk") > 0;
-    findings["corrupt_copies_replaced"] = results.integer("healed_blocks");
-    findings["extent_copies_rebuilt"] = results.integer("extents_repaired");
+    findings =
+        findings_of(commit, exchange_audits(std::move(audit), commit.ledger.identities_size(),
+                                            commit.ledger.members_size(), reduce_now));
+    add_counts(findings, job, worker);
   });
   return findings;
 }

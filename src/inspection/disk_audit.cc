@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/run_list.h"
+#include "cluster/collectives/changes.h"
 #include "rpc/wire/convert.h"
 #include "storage/codec/encoded_block.h"
 
@@ -15,6 +16,50 @@ uint32_t comparable_checksum(const Store::Read& read, const Buffer& block) {
   const bool is_uncompressed =
       read.status == Store::Read::Status::data && read.encoded_bytes == block.size();
   return is_uncompressed ? checksum(compress(block.data(), block).span()) : read.checksum;
+}
+
+/// A large job has millions of pairs of replicas, too many for every worker to see. So each owner
+/// adds its digests to a sum of its own, from which its backups take theirs away. Where the sum is
+/// zero, they agree.
+void drop_digests_that_agree(DiskAudit& audit, int identities, const ReduceNow& reduce) {
+  std::vector<uint64_t> sums(identities + 1);
+  for (const auto& [packed, digest] : audit.digests) {
+    const WorkerId owner = Placement::unpack(packed).owner;
+    const uint64_t term = scramble(scramble(packed) + digest);
+    sums.at(raw(owner)) += owner == audit.worker ? term : -term;
+  }
+  wire::Reduction mine;
+  mine.set_name("the comparison of the copies");
+  mine.mutable_integers()->Assign(sums.begin(), sums.end());
+  const wire::Reduction all = reduce(std::move(mine));
+  std::erase_if(audit.digests, [&](const auto& entry) {
+    return all.integers(raw(Placement::unpack(entry.first).owner)) == 0;
+  });
+}
+
+/// Every worker's bytes, by its id. They travel in as many rounds as the limit of one calls for.
+std::map<uint64_t, std::string> gather_in_pieces(WorkerId self, std::string_view bytes, int workers,
+                                                 const ReduceNow& reduce) {
+  std::map<uint64_t, std::string> all;
+  for (size_t senders = workers; senders > 0;) {
+    const size_t piece_bytes = kMaxOutcomeBytes / 2 / senders;
+    wire::Reduction mine;
+    mine.set_name("the audits");
+    mine.set_kind(wire::Reduction::GATHER);
+    if (!bytes.empty()) {
+      wire::Reduction::Part& piece = *mine.add_parts();
+      piece.set_key(raw(self));
+      piece.set_bytes(std::string(bytes.substr(0, piece_bytes)));
+      bytes.remove_prefix(piece.bytes().size());
+    }
+    const wire::Reduction round = reduce(std::move(mine));
+    senders = 0;
+    for (const wire::Reduction::Part& piece : round.parts()) {
+      all[piece.key()] += piece.bytes();
+      senders += piece.bytes().size() == piece_bytes;
+    }
+  }
+  return all;
 }
 
 }  // namespace
@@ -52,17 +97,16 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
   return audit;
 }
 
-std::string encode(const DiskAudit& audit) {
-  std::string bytes;
-  nlohmann::json::to_cbor(audit, bytes);
-  return bytes;
-}
-
-std::vector<DiskAudit> decode_audits(const std::string& joined) {
-  // Between these two bytes, CBOR reads any number of values as one list.
-  constexpr char kOpenList = '\x9f';
-  constexpr char kCloseList = '\xff';
-  return nlohmann::json::from_cbor(kOpenList + joined + kCloseList);
+std::vector<DiskAudit> exchange_audits(DiskAudit own, int identities, int workers,
+                                       const ReduceNow& reduce) {
+  drop_digests_that_agree(own, identities, reduce);
+  std::string encoded;
+  nlohmann::json::to_cbor(own, encoded);
+  std::vector<DiskAudit> audits;
+  for (const auto& [worker, bytes] : gather_in_pieces(own.worker, encoded, workers, reduce)) {
+    audits.push_back(nlohmann::json::from_cbor(bytes));
+  }
+  return audits;
 }
 
 }  // namespace epocharray

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -10,7 +11,7 @@
 
 namespace epocharray {
 
-/// What was found on one disk. It is small enough to send, however large the disk.
+/// What was found on one disk.
 struct DiskAudit {
   WorkerId worker{};
   std::string trouble;  ///< Why the whole disk is unusable. Empty if it is current.
@@ -26,8 +27,13 @@ struct DiskAudit {
 DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
                      const LastCommit& commit);
 
-/// Encoded audits may be joined end to end, as a gather does.
-std::string encode(const DiskAudit& audit);
-std::vector<DiskAudit> decode_audits(const std::string& joined);
+/// Combines one reduction over all workers, as `reduce_now` does.
+using ReduceNow = std::function<wire::Reduction(wire::Reduction)>;
+
+/// Collective. Gives every worker the audits of all, however many and large they are. They keep
+/// only the digests of owners that disagree with some backup. The store has known `identities`
+/// workers, of which `workers` take part.
+std::vector<DiskAudit> exchange_audits(DiskAudit own, int identities, int workers,
+                                       const ReduceNow& reduce);
 
 }  // namespace epocharray

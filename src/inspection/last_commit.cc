@@ -2,38 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <future>
-
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
 #include "ledger/backends/ledger_folder.h"
-#include "ledger/backends/open_ledger.h"
 #include "ledger/record/incarnation.h"
 #include "ledger/record/transitions.h"
-#include "platform/loop/real_loop.h"
 #include "rpc/wire/convert.h"
 
 namespace epocharray {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// A running worker may commit, or replace its manifest, between our reads of two files.
-constexpr int kTries = 5;
-
-Ledger::Reading read_ledger_of(const Settings& worker) {
-  RealLoop loop;
-  std::unique_ptr<Ledger> ledger;
-  std::promise<Ledger::Reading> promise;
-  loop.enter([&] {
-    ledger = open_ledger(loop, worker);
-    ledger->read(0, [&](Ledger::Reading reading) { promise.set_value(std::move(reading)); });
-  });
-  Ledger::Reading reading = promise.get_future().get();
-  loop.enter([&] { ledger.reset(); });
-  if (!reading.error.empty()) throw EpochAborted("can't reach the ledger: " + reading.error);
-  return reading;
-}
 
 std::optional<Metadata> metadata_in(const fs::path& data_folder, const wire::LedgerRecord& ledger) {
   if (ledger.commit_epoch() == 0) return Metadata(ledger.block_bytes());
@@ -100,17 +79,6 @@ LastCommit last_commit_in(const fs::path& store_folder) {
                                         store_folder.string(), ledger.commit_epoch()));
     }
   }
-}
-
-LastCommit last_commit_seen_by(const Settings& worker) {
-  const wire::LedgerRecord ledger = parse_ledger_record(read_ledger_of(worker).record);
-  for (int tries = 0; tries < kTries; ++tries) {
-    if (auto metadata = metadata_in(worker.data_folder, ledger)) {
-      return {ledger, std::move(*metadata)};
-    }
-  }
-  if (find_member(ledger, worker.name) == nullptr) throw EpochAborted("this worker was left out");
-  throw DataUnavailable(fmt::format("the manifest in {} can't be read back", worker.data_folder));
 }
 
 }  // namespace epocharray

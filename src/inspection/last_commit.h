@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <optional>
 
-#include "base/settings.h"
 #include "cluster/metadata/metadata.h"
 #include "rpc/wire/records.pb.h"
 #include "storage/store/inspect.h"
@@ -20,9 +19,6 @@ struct LastCommit {
 /// Throws UsageError if there is no such store, and DataUnavailable if none of its disks is at the
 /// last commit.
 LastCommit last_commit_in(const std::filesystem::path& store_folder);
-
-/// For a worker of a running job, from its own disk. Throws EpochAborted if the job has moved on.
-LastCommit last_commit_seen_by(const Settings& worker);
 
 /// Nothing unless the disk is at the ledger's last commit.
 std::optional<Metadata> metadata_of(const StoreInspector& disk, const wire::LedgerRecord& ledger);

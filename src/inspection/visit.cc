@@ -4,10 +4,33 @@
 
 #include <cstdlib>
 
+#include "api/client.h"
+#include "api/process_end.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray {
+namespace {
+
+/// A worker may replace its manifest between our reads of two files.
+constexpr int kTries = 5;
+
+/// The ledger's record as of the worker's last commit. Asking the ledger could fail on one worker
+/// alone, and thousands would ask at once.
+Task<wire::LedgerRecord> record_of_own_commit(Worker& worker) {
+  const std::function<Task<wire::LedgerRecord>(Attempt&)> copy =
+      [&](Attempt&) -> Task<wire::LedgerRecord> {
+    wire::LedgerRecord record = worker.ledger_record();
+    const Stamp commit = worker.durable_state().store().committed();
+    record.set_commit_generation(raw(commit.generation));
+    record.set_commit_epoch(raw(commit.epoch));
+    record.set_map_digest(worker.metadata().map().digest());
+    co_return record;
+  };
+  co_return co_await worker.in_attempt<wire::LedgerRecord>(copy);
+}
+
+}  // namespace
 
 void require_a_commit(uint64_t epoch, const std::string& folder) {
   if (epoch > 0) return;
@@ -31,14 +54,26 @@ void visit_store(Settings worker, const std::function<void(Job&)>& look) {
   worker.scrub_bytes_per_s = 0;  // `verify` is to report the damage that it finds.
   Job job = join_as_visitor(worker);
   require_a_commit(job.epoch(), worker.data_folder);
-  for (;;) {
-    job.recover();
-    try {
-      return look(job);
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::epoch_aborted && error.kind() != ErrorKind::fenced) throw;
-    }
+  detail::own_client().leave_after([&] { look(job); });
+}
+
+wire::Reduction reduce_now(wire::Reduction mine) {
+  wire::Changes part;
+  part.mutable_outcome()->mutable_step()->set_name(mine.name());
+  *part.mutable_outcome()->add_reductions() = std::move(mine);
+  const auto all = detail::own_client().runtime().in_attempt<wire::Changes>(
+      monitoring::Use::sync, [&](Attempt& attempt) { return attempt.barrier(std::move(part)); });
+  return all.outcome().reductions(0);
+}
+
+LastCommit last_commit_seen_by(const Settings& worker) {
+  for (int tries = 0;; ++tries) {
+    const wire::LedgerRecord ledger = detail::own_client().runtime().wait(record_of_own_commit);
+    if (tries == kTries) break;
+    const StoreInspector disk(worker.data_folder, wire::last_commit(ledger));
+    if (auto metadata = metadata_of(disk, ledger)) return {ledger, std::move(*metadata)};
   }
+  throw DataUnavailable(fmt::format("the manifest in {} can't be read back", worker.data_folder));
 }
 
 }  // namespace epocharray

@@ -6,6 +6,7 @@
 
 #include "base/settings.h"
 #include "epocharray/job.hpp"
+#include "inspection/last_commit.h"
 
 namespace epocharray {
 
@@ -17,9 +18,18 @@ void require_a_commit(uint64_t epoch, const std::string& folder);
 /// store whose disks are full.
 Job join_as_visitor(Settings worker);
 
-/// Joins the job, calls `look` until no abort interrupts it, and leaves. The store's last run can
-/// still be resumed afterwards. Like any job, it begins to rebuild the copies that were lost.
-/// Throws UsageError if the store has no commit.
+/// Joins the job, calls `look`, and leaves. After an abort, every worker calls `look` again, even
+/// if it had come to its end. The store's last run can still be resumed afterwards. Like any job,
+/// it begins to rebuild the copies that were lost. Throws UsageError if the store has no commit.
 void visit_store(Settings worker, const std::function<void(Job&)>& look);
+
+// These are for use within `look`, and throw if there is an abort.
+
+/// Collective. Combines the workers' parts of one reduction as a sync would, but commits nothing.
+/// What is gathered comes in no particular order.
+wire::Reduction reduce_now(wire::Reduction mine);
+
+/// The job's last commit, from this worker's own disk.
+LastCommit last_commit_seen_by(const Settings& worker);
 
 }  // namespace epocharray

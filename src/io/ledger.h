@@ -26,7 +26,8 @@ class Ledger {
     std::string error;
     /// It may be false for a swap that won, if a later swap has already replaced the record.
     bool won = false;
-    Version version = 0;  ///< The new version, if it won.
+    Version version = 0;        ///< The new version, if it won.
+    bool is_too_large = false;  ///< The ledger can't hold this record, and has not changed.
   };
   struct Registrations {
     std::string error;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <set>
 
 #include "base/files.h"
 #include "epocharray/errors.hpp"
@@ -81,22 +82,41 @@ Start resuming(const JobOptions& options) {
   return asks_to_resume(options.worker.start) ? options.worker.start : Start::resume;
 }
 
-/// Whether the latest commit on these workers' disks is of an unfinished run of their command.
-bool hold_unfinished_run(const std::vector<Settings>& workers) {
-  wire::DiskSummary::State latest;
+/// Of these workers' disks, the one with the latest commit.
+DiskSummary latest_disk(const std::vector<Settings>& workers) {
+  const auto progress = [](const DiskSummary& disk) {
+    return std::pair(disk.committed().commit().epoch(), disk.committed().run().state());
+  };
+  DiskSummary latest;
   for (const Settings& worker : workers) {
     try {
-      const auto state = summarize_folder(worker.data_folder, worker.name).committed();
-      if (std::pair(state.commit().epoch(), state.run().state()) >
-          std::pair(latest.commit().epoch(), latest.run().state())) {
-        latest = state;
-      }
+      DiskSummary disk = summarize_folder(worker.data_folder, worker.name);
+      if (progress(disk) > progress(latest)) latest = std::move(disk);
     } catch (const std::runtime_error&) {
       // A disk that can't be read tells nothing.
     }
   }
-  return latest.run().state() != wire::Run::FINISHED &&
-         is_same(latest.run().command(), purpose_of(workers.front()).command());
+  return latest;
+}
+
+/// Whether the disk's commit is of an unfinished run of this worker's command.
+bool holds_unfinished_run(const DiskSummary& disk, const Settings& worker) {
+  const wire::Run& run = disk.committed().run();
+  return run.state() != wire::Run::FINISHED && is_same(run.command(), purpose_of(worker).command());
+}
+
+/// A host that joined a running job is in nobody's --hosts. No disk tells it from one that the
+/// operator has left out on purpose, so this only names them, in a sentence that ends with a space.
+std::string advice_on_unlisted_hosts(const DiskSummary& disk, const JobOptions& options,
+                                     const std::string& self) {
+  std::set<std::string> unlisted(disk.machines().begin(), disk.machines().end());
+  unlisted.insert(self);
+  for (const std::string& host : options.hosts) unlisted.erase(host);
+  if (!options.is_on_several_hosts || unlisted.empty()) return "";
+  return fmt::format(
+      "The store is also on {0}: in the command below, add ,{0} to the end of --hosts, except for "
+      "hosts that are gone for good. ",
+      fmt::join(unlisted, ","));
 }
 
 bool has_record(const fs::path& ledger_folder) {
@@ -116,7 +136,9 @@ void replace_ledger_folder(const fs::path& folder, const std::string& record) {
 }  // namespace
 
 std::string rebuild_advice(const JobOptions& options, const std::vector<Settings>& workers) {
-  Start start = hold_unfinished_run(workers) ? resuming(options) : options.worker.start;
+  const DiskSummary disk = latest_disk(workers);
+  Start start =
+      holds_unfinished_run(disk, workers.front()) ? resuming(options) : options.worker.start;
   // This host can't tell whether the job has started over by now. The new ledger will ask.
   if (options.is_on_several_hosts && options.worker.start == Start::over) start = Start::plain;
   const char* const when =
@@ -124,7 +146,8 @@ std::string rebuild_advice(const JobOptions& options, const std::vector<Settings
           ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
             "--hosts, and run this on each host that is left"
           : "To make a new ledger from the workers' disks, run";
-  return fmt::format("{}: {}", when, own_command_with(start, "--rebuild-ledger", options));
+  return fmt::format("{}{}: {}", advice_on_unlisted_hosts(disk, options, workers.front().machine),
+                     when, own_command_with(start, "--rebuild-ledger", options));
 }
 
 std::string new_store_advice(const JobOptions& options) {

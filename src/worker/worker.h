@@ -205,6 +205,8 @@ class Worker {
   Memory& memory() { return *memory_; }
   DurableState& durable_state() { return *durable_state_; }
   const Metadata& metadata() const { return durable_state_->metadata(); }
+  /// As last read. Only the root's tells of the running generation's commits.
+  const wire::LedgerRecord& ledger_record() const { return ledger_.record(); }
   /// Null between generations.
   const GenerationState* generation_state() const { return generation_state_.get(); }
 

@@ -6,6 +6,11 @@ target_link_libraries(ledger_probe PRIVATE ea_launcher_link ea_ledger)
 set_target_properties(ledger_probe PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
+add_executable(stand_ins stand_ins.cc)
+target_link_libraries(stand_ins PRIVATE ea_launcher_link ea_ledger ea_membership)
+set_target_properties(stand_ins PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+
 foreach(preloaded IN ITEMS die_at_fsync failing_reads failing_threads hold_calls late_errors
                            user_quota)
   add_library(${preloaded} MODULE ${preloaded}.cc)

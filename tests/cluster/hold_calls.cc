@@ -2,6 +2,7 @@
 // output file. If a file hold.CALL is in the working folder, the first thread to make that call
 // turns it into held.CALL, writes its pid there, and waits until the test removes it. With
 // hold.renamed, it waits after the rename. While no.birth is there, out.* has no time of birth.
+// With hold.inspect, a thread waits before it opens a worker's file `blocks` only to read it.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -22,7 +23,7 @@ Function* real(const char* name) {
 }
 
 void hold(const std::string& call, const std::string& path) {
-  if (path.find(".partial") == std::string::npos) return;
+  if (path.find(call == "inspect" ? "/blocks" : ".partial") == std::string::npos) return;
   const std::string held = "held." + call;
   if (real<decltype(rename)>("rename")(("hold." + call).c_str(), held.c_str()) != 0) return;
   std::ofstream(held) << getpid();
@@ -43,6 +44,7 @@ extern "C" int open(const char* path, int flags, ...) {
   const mode_t mode = has_mode ? va_arg(rest, mode_t) : 0;
   va_end(rest);
   if (has_mode) hold("create", path);
+  if ((flags & O_ACCMODE) == O_RDONLY) hold("inspect", path);
   return real<int(const char*, int, ...)>("open")(path, flags, mode);
 }
 

@@ -1,6 +1,7 @@
 """`run --rebuild-ledger`, for a store whose data has survived and whose ledger has not."""
 import contextlib
 import itertools
+import json
 import shlex
 import shutil
 import signal
@@ -8,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness import SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
+from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
 from programs import KIB, command_line, environment
 
 REBUILD = "--rebuild-ledger"
@@ -108,6 +109,34 @@ def test_a_resumed_job_whose_voter_is_gone_names_the_command(make_hosts, start, 
     passes(launch(hosts, [0, 1], expect=1))
 
 
+def test_the_printed_command_names_a_host_that_was_added(make_hosts, start):
+    hosts = make_hosts(4)
+    passes(launch(hosts, [0, 1, 2, 3], write=1))
+    for host in range(4):
+        shutil.rmtree(hosts.member_folder(host), ignore_errors=True)
+    added = hosts.addresses[3]
+    stuck = launch(hosts, [0, 1, 2], *IMPATIENT)
+    stuck |= launch(hosts, [0, 1, 2], *IMPATIENT, "--host", added, only=[3])
+    commands = {host: advice_of(launcher) for host, launcher in stuck.items()}
+    for host, arguments in commands.items():
+        assert f"add ,{added} to the end of --hosts" in stuck[host].cause
+        arguments[arguments.index("--hosts") + 1] += f",{added}"
+        arguments[arguments.index("--start-timeout") + 1] = "60"
+    passes({host: start(*arguments, wrapper=hosts.wrapper(host), env=environment(words=WORDS, expect=1))
+            for host, arguments in commands.items()})
+
+
+def test_the_first_of_two_hosts_has_a_damaged_ledger_json(make_hosts, start):
+    hosts = make_hosts(2)
+    passes(launch(hosts, [0, 1], write=1))
+    (hosts.launcher_folder(0) / "ledger.json").write_text("{")
+    commands = {host: advice_of(launcher) for host, launcher in launch(hosts, [0, 1], *IMPATIENT).items()}
+    for arguments in commands.values():
+        arguments[arguments.index("--start-timeout") + 1] = "60"
+    passes({host: start(*arguments, wrapper=hosts.wrapper(host), env=environment(words=WORDS, expect=1))
+            for host, arguments in commands.items()})
+
+
 def test_a_refusal_changes_nothing(make_hosts, folder):
     hosts = make_hosts(3)
     running = wait_for_commit(launch(hosts, [0, 1, 2], write=1, linger=1))
@@ -152,12 +181,12 @@ def test_it_can_be_run_again_after_a_crash_at_each_durable_step(make_hosts, vict
 
 
 @contextlib.contextmanager
-def empty_etcd(hosts, data):
+def empty_etcd(hosts, data, *flags):
     """A site's, on the last host. Gives the options for it."""
     url = f"http://{hosts.addresses[-1]}:2379"
     log = data.with_suffix(".log")
     with subprocess.Popen([*hosts.wrapper(len(hosts.addresses) - 1), "etcd", "--data-dir", data,
-                           "--listen-client-urls", url, "--advertise-client-urls", url],
+                           "--listen-client-urls", url, "--advertise-client-urls", url, *flags],
                           stderr=log.open("w")) as etcd:
         try:
             wait_until(lambda: "client requests" in log.read_text(), "etcd")
@@ -177,6 +206,31 @@ def test_a_sites_etcd_that_lost_its_keys(make_hosts, folder):
         assert stuck[1].wait(60) != 0 and "PASSED" not in stuck[1].stdout
         passes(launch(hosts, [0, 1], *site, REBUILD, expect=1, write=2))
         passes(launch(hosts, [0, 1], *site, expect=2))
+
+
+def test_a_sites_etcd_that_is_full_says_so_and_needs_no_rebuild(make_hosts, folder):
+    hosts = make_hosts(3)
+    with empty_etcd(hosts, folder / "site", "--quota-backend-bytes=1000000") as site:
+        def etcdctl(*arguments):
+            return subprocess.run([*hosts.wrapper(2), "etcdctl", "--endpoints", site[1], "--write-out=json",
+                                   *arguments], capture_output=True, text=True)
+
+        passes(launch(hosts, [0, 1], *site, write=1))
+        wait_until(lambda: "space exceeded" in etcdctl("put", "other", "x" * 100_000).stderr, "a full etcd")
+        for launcher in launch(hosts, [0, 1], *site, *IMPATIENT).values():
+            assert launcher.wait(90) != 0
+            assert "etcdctl compact" in launcher.cause and REBUILD not in launcher.cause
+        revision = json.loads(etcdctl("get", "none").stdout)["header"]["revision"]
+        for remedy in ("compact", "--physical", str(revision)), ("defrag",), ("alarm", "disarm"):
+            assert etcdctl(*remedy).returncode == 0
+        passes(launch(hosts, [0, 1], *site, expect=1, write=2))
+
+
+def test_a_job_whose_list_a_sites_etcd_will_not_take_is_refused(make_hosts, folder):
+    hosts = make_hosts(3)
+    with empty_etcd(hosts, folder / "site", "--max-request-bytes=1000") as site:
+        are_refused(hosts.launch_all(*site, "--workers-per-host", 10, "--threads", 1, "--cache", "8MiB", "--",
+                                     EPOCHARRAY, "ls", among=[0, 1]), "a larger --max-request-bytes")
 
 
 def test_one_host_without_its_ledger_is_not_taken_for_a_new_store(make_store, start):

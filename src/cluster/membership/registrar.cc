@@ -137,12 +137,18 @@ Task<> Registrar::try_finishing() {
     finish_view_change(record, joining, settings, context_.loop.random());
     return true;
   };
-  co_await ledger_.update(change);
+  std::string refusal;
+  try {
+    co_await ledger_.update(change);
+  } catch (const RecordTooLarge& error) {
+    refusal = error.what();
+  }
+  if (!refusal.empty()) co_return co_await turn_all_away(joining, std::move(refusal));
   if (const std::string odd = describe_odd_builds(joining); !odd.empty())
     context_.log(LogLevel::warning, odd);
 }
 
-/// Every host has a new launcher, so nobody is left to wait for.
+/// Ends the job of these workers, which then all fail with `why`.
 Task<> Registrar::turn_all_away(std::span<const wire::Registration> registrations,
                                 std::string why) {
   const LedgerClient::Change change = [&](Record& record) {

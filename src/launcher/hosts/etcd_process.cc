@@ -284,6 +284,8 @@ std::vector<std::string> EtcdProcess::command() const {
       // etcd's strict check would delay each new member by five seconds, and so a new store by
       // twenty. The controller checks for itself that a change keeps the quorum.
       "--strict-reconfig-check=false",
+      // Enough for the list of the most workers that a job may have.
+      "--max-request-bytes=4194304",
       // The defaults would keep 100,000 old records in memory and on disk.
       "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2"};
   // With these credentials etcd dials the other members' proxies.

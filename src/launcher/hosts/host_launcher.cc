@@ -35,12 +35,21 @@ constexpr Duration kLingerMargin = 5s;
 constexpr const char* kFullDiskAdvice =
     "This host is out of disk: free some megabytes on the file system of --dir, and try again";
 
+void check_workers_fit(int count, const HostList& hosts) {
+  if (const int most = kMaxWorkers / int(hosts.hosts.size()); count > most) {
+    throw UsageError(fmt::format(
+        "a job may have {} workers, so --workers-per-host must be from 1 to {}, not {}. "
+        "Run fewer workers, with more --threads",
+        kMaxWorkers, most, count));
+  }
+  check_range("--port", hosts.port, 1,
+              UINT16_MAX + 1 - count - (hosts.first_worker_port() - hosts.port));
+}
+
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
                                    const JobOptions& options) {
   const int count = int(folder.choose_shape(options).size());
-  check_range("--port", hosts.port, 1,
-              UINT16_MAX + 1 - count - (hosts.first_worker_port() - hosts.port));
-  check_range("--workers-per-host", count, 1, kMaxWorkers / int(hosts.hosts.size()));
+  check_workers_fit(count, hosts);
   Settings common = settings_for_launch(options, count);
   common.launch = folder.new_launch();
   common.command.inputs = digest_of_inputs(options, hosts.self);
@@ -58,6 +67,15 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
   }
   workers.front().folder_place = folder.place();
   return workers;
+}
+
+/// Each worker keeps a connection to two of the ledger's members, and the proxy in front of a
+/// member takes two descriptors for it.
+uint64_t descriptors_needed(const HostList& hosts, const JobOptions& options) {
+  const uint64_t count = hosts.hosts.size();
+  const uint64_t workers = count * options.workers.value_or(1);
+  const bool may_run_member = options.worker.etcd_endpoints.empty();
+  return 2 * count + (may_run_member ? 4 * workers / wanted_voters(int(count)) : 0);
 }
 
 /// Checks etcd's ports too, because any host may be given a member later, in the middle of a
@@ -228,7 +246,10 @@ class HostLauncher {
       env_.point_at(agent_.binding(), settings);
       return {Json(settings.etcd_endpoints).dump()};
     }
-    LauncherStatus status = agent_.status(path == kLauncherWithDisksPath);
+    std::optional<size_t> whole_disk;
+    if (path.starts_with(kWholeDiskPath))
+      whole_disk = std::stoul(std::string(path.substr(kWholeDiskPath.size())));
+    LauncherStatus status = agent_.status(path.starts_with(kLauncherWithDisksPath), whole_disk);
     status.busy = stage_ < Stage::lingering;
     status.is_at_work = stage_ == Stage::working && supervisor_.is_at_work();
     status.job_is_over = supervisor_.job_is_over();
@@ -262,11 +283,14 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   options.default_workers = 1;
   options.machines = 1;
   options.is_on_several_hosts = true;
+  options.hosts = hosts.hosts;
   check_options(options);
   if (options.rebuild_ledger && hosts.order() == hosts.hosts.size()) {
     throw UsageError("with --rebuild-ledger, every host must be in --hosts");
   }
-  raise_descriptor_limit(hosts.hosts.size() * 2);
+  // This must come before the folder remembers its number of workers, which can then only grow.
+  if (options.workers) check_workers_fit(*options.workers, hosts);
+  raise_descriptor_limit(descriptors_needed(hosts, options));
   if (!options.folder.empty() && holds_store(options.folder)) {
     throw UsageError(
         fmt::format("{} holds a store of one host, made without --hosts", options.folder));

@@ -251,7 +251,8 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
   bool is_refused = false;
   try {
     const Url url = hosts_.launcher_url(host);
-    const std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
+    std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
+    if (options.whole_disk) path = fmt::format("{}{}", kWholeDiskPath, *options.whole_disk);
     const HttpClient::Limits limits{options.timeout, options.timeout};
     const HttpResponse response = co_await http_.post(url, path, "{}", limits);
     auto status = Json::parse(response.body).get<LauncherStatus>();
@@ -388,10 +389,12 @@ Task<std::optional<LedgerEnv::Sample>> RealLedgerEnv::sample(std::string host, u
   }
 }
 
-std::vector<std::string> RealLedgerEnv::summarize_disks() {
-  std::vector<std::string> disks;
-  for (const DiskSummary& disk : summarize_workers(workers_))
-    disks.push_back(etcd::encode(disk.SerializeAsString()));
+std::vector<LedgerEnv::Summary> RealLedgerEnv::summarize_disks() {
+  std::vector<Summary> disks;
+  for (const DiskSummary& disk : summarize_workers(workers_)) {
+    disks.push_back({.brief = etcd::encode(in_brief(disk).SerializeAsString()),
+                     .whole = etcd::encode(disk.SerializeAsString())});
+  }
   return disks;
 }
 
@@ -400,8 +403,12 @@ LedgerEnv::Rebuilt RealLedgerEnv::plan_rebuild(const std::vector<std::string>& d
   summaries.reserve(disks.size());
   for (const std::string& disk : disks)
     summaries.push_back(wire::parse<DiskSummary>(etcd::decode(disk)));
-  const ReopenPlan plan = epocharray::plan_rebuild(summaries, settings_);
-  return {serialize(plan.record), plan.description};
+  try {
+    const ReopenPlan plan = epocharray::plan_rebuild(summaries, settings_);
+    return {serialize(plan.record), plan.description};
+  } catch (const NeedsWholeSummary& need) {
+    return {.needs_whole = need.index};
+  }
 }
 
 }  // namespace epocharray

@@ -12,6 +12,8 @@ namespace epocharray {
 /// What a launcher serves to other launchers: its status, without and with its disks.
 constexpr std::string_view kLauncherPath = "/launcher";
 constexpr std::string_view kLauncherWithDisksPath = "/launcher/disks";
+/// It is followed by the index of a disk.
+constexpr std::string_view kWholeDiskPath = "/launcher/disks/";
 std::string encode_status(const LauncherStatus& status);
 
 class RealLedgerEnv final : public LedgerEnv {
@@ -50,7 +52,7 @@ class RealLedgerEnv final : public LedgerEnv {
   EtcdApi& etcd(const LedgerBinding& binding) override;
   EtcdApi& local_etcd(uint64_t ledger) override;
   Task<std::optional<Sample>> sample(std::string host, uint64_t ledger, uint64_t revision) override;
-  std::vector<std::string> summarize_disks() override;
+  std::vector<Summary> summarize_disks() override;
   Rebuilt plan_rebuild(const std::vector<std::string>& disks) override;
 
  private:

@@ -44,6 +44,8 @@ struct JobOptions {
   bool may_be_new = false;
   /// This launcher runs only one host's part of the job.
   bool is_on_several_hosts = false;
+  /// Those of --hosts.
+  std::vector<std::string> hosts;
   /// Pass the workers' output on without their names, and show only progress while all goes well.
   bool quiet = false;
   /// If not, the caller takes the result from the job's outcome.

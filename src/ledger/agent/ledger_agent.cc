@@ -57,7 +57,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
   hosts_with_blocks_ = std::move(found.hosts_with_blocks);
   if (options_.rebuild) {
     self_.state = State::checking;
-    self_.disks = env.summarize_disks();
+    summaries_ = env.summarize_disks();
   }
   may_be_a_copy_ = self_.state == State::waiting && self_.lineage.epoch != 0;
   member_is_due_ = self_.state == State::waiting && found.member_is_intact;
@@ -94,14 +94,15 @@ Task<> LedgerAgent::wait_until_ready() {
   }
 }
 
-LauncherStatus LedgerAgent::status(bool with_disks) const {
+LauncherStatus LedgerAgent::status(bool with_disks, std::optional<size_t> whole_disk) const {
   LauncherStatus status = self_;
   status.member = env_.member_state();
   if (status.member == MemberState::started && member_is_healthy_ && env_.healthy_process_runs())
     status.member = MemberState::healthy;
   if (status.member == MemberState::quarantined && !member_is_due_) status.log_end = env_.log_end();
   status.age_ms = age() / 1ms;
-  if (!with_disks) status.disks.clear();
+  for (size_t disk = 0; with_disks && disk < summaries_.size(); ++disk)
+    status.disks.push_back(disk == whole_disk ? summaries_[disk].whole : summaries_[disk].brief);
   if (member_is_due_) status.member = MemberState::started;
   if (with_disks && self_.state == State::ready) {
     LedgerEnv::Found now = env_.examine_disks();
@@ -421,11 +422,11 @@ Task<> LedgerAgent::coordinate_rebuild() {
   std::vector<std::string> missing = options_.hosts;
   std::erase_if(missing, has_offered);
   const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
-  std::vector<LauncherStatus> answers = co_await poll_own_job(missing, options);
-  for (LauncherStatus& answer : answers) {
+  const std::vector<LauncherStatus> answers = co_await poll_own_job(missing, options);
+  for (const LauncherStatus& answer : answers) {
     if (answer.state > State::forgotten) continue;
     if (answer.has_failed) co_return fail(answer.obstacle);
-    if (answer.state >= self_.state) offers_[answer.host] = std::move(answer.disks);
+    if (answer.state >= self_.state) offers_[answer.host] = answer;
   }
   std::erase_if(missing, has_offered);
   if (!missing.empty()) {
@@ -436,12 +437,34 @@ Task<> LedgerAgent::coordinate_rebuild() {
     co_return;
   }
   std::vector<std::string> disks;
-  for (auto& [host, offer] : std::exchange(offers_, {}))
-    std::ranges::move(offer, std::back_inserter(disks));
+  std::vector<std::pair<std::string, size_t>> places;
+  for (const auto& [host, offer] : offers_) {
+    for (size_t disk = 0; disk < offer.disks.size(); ++disk) places.emplace_back(host, disk);
+    std::ranges::copy(offer.disks, std::back_inserter(disks));
+  }
   const LedgerEnv::Rebuilt plan = env_.plan_rebuild(disks);
+  if (plan.needs_whole) {
+    const auto& [host, disk] = places.at(*plan.needs_whole);
+    co_return co_await fetch_whole_summary(host, disk);
+  }
+  offers_.clear();
   if (self_.state == State::offering) co_return forget_ledger();
   co_await create(/*tentative=*/false, plan.record);
   env_.log(LogLevel::info, plan.description);
+}
+
+/// If the launcher that made the offer does not answer, the next round asks its host anew.
+Task<> LedgerAgent::fetch_whole_summary(std::string host, size_t disk) {
+  const std::vector<std::string> hosts{host};
+  const LedgerEnv::PollOptions options{.timeout = kGrace, .with_disks = true, .whole_disk = disk};
+  const std::vector<LauncherStatus> answers = co_await poll_own_job(hosts, options);
+  LauncherStatus& offer = offers_.at(host);
+  if (answers.empty() || answers[0].launcher != offer.launcher || disk >= answers[0].disks.size()) {
+    self_.obstacle = fmt::format("{} has not sent the summary of its disk in time", host);
+    offers_.erase(host);
+  } else {
+    offer.disks[disk] = answers[0].disks[disk];
+  }
 }
 
 Task<> LedgerAgent::follow_rebuild() {
@@ -691,7 +714,7 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
 
 void LedgerAgent::enter(State state) {
   self_.state = state;
-  if (state >= State::waiting) self_.disks.clear();
+  if (state >= State::waiting) summaries_.clear();
   changed_.notify_all();
 }
 

@@ -43,7 +43,7 @@ class LedgerAgent {
   Task<> wait_until_ready();
 
   /// The caller fills in the fields that describe its job.
-  LauncherStatus status(bool with_disks = false) const;
+  LauncherStatus status(bool with_disks = false, std::optional<size_t> whole_disk = {}) const;
   const LedgerBinding& binding() const { return self_.binding; }
   /// Whether other hosts' workers may depend on this launcher.
   bool is_needed_by_others() const;
@@ -75,6 +75,7 @@ class LedgerAgent {
   // Rebuilding.
   Task<> check_absent_members();
   Task<> coordinate_rebuild();
+  Task<> fetch_whole_summary(std::string host, size_t disk);
   Task<> follow_rebuild();
   void forget_ledger();
 
@@ -124,8 +125,10 @@ class LedgerAgent {
   bool member_is_due_ = false;
   /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.
   LedgerBinding heard_of_;
-  /// While this host coordinates a rebuild: the summaries of the disks, by host.
-  std::map<std::string, std::vector<std::string>> offers_;
+  /// Of its own disks, while this host takes part in a rebuild.
+  std::vector<LedgerEnv::Summary> summaries_;
+  /// While it coordinates one: the answers with the summaries of the disks, by host.
+  std::map<std::string, LauncherStatus> offers_;
   /// The ledger that has accepted a write from this launcher.
   uint64_t registered_with_ = 0;
   /// From the ledger's latest answer; nothing if the latest call failed.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/log.h"
@@ -90,7 +91,7 @@ struct LauncherStatus {
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;
-  /// Summaries of its workers' disks, if it takes part in a rebuild and was asked for them.
+  /// Brief summaries of its workers' disks, if it takes part in a rebuild and was asked for them.
   std::vector<std::string> disks;
 
   /// Its workers are running, or are yet to start.
@@ -149,6 +150,8 @@ class LedgerEnv {
   struct PollOptions {
     Duration timeout = std::chrono::seconds(1);
     bool with_disks = false;
+    /// In a rebuild, the one of those disks whose summary is wanted whole.
+    std::optional<size_t> whole_disk;
   };
   /// The status of those launchers that answer, in the order of `hosts`.
   virtual Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
@@ -212,11 +215,17 @@ class LedgerEnv {
                                              uint64_t revision) = 0;
 
   /// As in recovery/reopen/reopen.h. Both throw UsageError for a refusal.
+  struct Summary {
+    std::string brief;
+    std::string whole;
+  };
   struct Rebuilt {
     std::string record;
     std::string description;
+    /// If set, there is no plan yet: it needs the whole summary of the disk with this index.
+    std::optional<size_t> needs_whole;
   };
-  virtual std::vector<std::string> summarize_disks() = 0;
+  virtual std::vector<Summary> summarize_disks() = 0;
   virtual Rebuilt plan_rebuild(const std::vector<std::string>& disks) = 0;
 };
 

@@ -12,6 +12,12 @@ Json request_for(const std::vector<Json>& ranges) {
   return request;
 }
 
+/// One key alone is a record's delta. Any other read may bring a list of all workers.
+EtcdClient::Size size_of(const std::vector<Json>& ranges) {
+  const bool is_one_key = ranges.size() == 1 && !ranges[0].contains("range_end");
+  return is_one_key ? EtcdClient::Size::small : EtcdClient::Size::large;
+}
+
 Found found_in(const Json& reply) {
   Found found{.revision = etcd::number_at(reply.at("header"), "revision"),
               .member = etcd::number_at(reply.at("header"), "member_id")};
@@ -24,7 +30,7 @@ Found found_in(const Json& reply) {
 }  // namespace
 
 Task<Found> read_ranges(EtcdClient& client, std::vector<Json> ranges) {
-  const Json reply = co_await client.call("kv/txn", request_for(ranges));
+  const Json reply = co_await client.call("kv/txn", request_for(ranges), size_of(ranges));
   co_return found_in(reply);
 }
 
@@ -53,7 +59,7 @@ Task<bool> ConfirmedReads::is_confirmed(const Found& found, std::vector<Json> ra
   for (Json& range : ranges) range["revision"] = std::to_string(found.revision);
   const std::string endpoint = first_.current_endpoint();
   try {
-    const Json reply = co_await first_.call_once("kv/txn", request_for(ranges));
+    const Json reply = co_await first_.call_once("kv/txn", request_for(ranges), size_of(ranges));
     const Found check = found_in(reply);
     co_return check.member != found.member&& check.ranges == found.ranges;
   } catch (const std::runtime_error&) {

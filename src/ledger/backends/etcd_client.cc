@@ -16,10 +16,12 @@ constexpr Duration kCallLimit = 4s;
 /// The timeout of a try grows until one succeeds. Otherwise many clients could keep a busy server
 /// occupied with handshakes that all time out.
 constexpr Duration kShortestTry = 600ms;
-constexpr Duration kLongestTry = 3s;
+constexpr Duration kLongestFirstTry = 3s;
 /// For a request that can't be repeated, giving up early costs more than waiting.
 constexpr Duration kOnlyAnswerLimit = 1500ms;
 constexpr Duration kPauseBetweenTries = 50ms;
+/// A busy server turns connections away, and thousands of clients must not all be back at once.
+constexpr int kTimeoutsPerPause = 40;
 constexpr size_t kIdleConnections = 2;
 
 }  // namespace
@@ -97,19 +99,21 @@ Json EtcdClient::parse_own_reply(const HttpResponse& response, uint64_t revision
   return reply;
 }
 
-Task<Json> EtcdClient::call(std::string method, const Json& request) {
-  return try_each_endpoint("/v3/" + method, request.dump(), true);
+Task<Json> EtcdClient::call(std::string method, const Json& request, Size size) {
+  return try_each_endpoint("/v3/" + method, request.dump(), true, size);
 }
 
-Task<Json> EtcdClient::call_once(std::string method, const Json& request) {
-  return try_each_endpoint("/v3/" + method, request.dump(), false);
+Task<Json> EtcdClient::call_once(std::string method, const Json& request, Size size) {
+  return try_each_endpoint("/v3/" + method, request.dump(), false, size);
 }
 
-Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, bool repeatable) {
+Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, bool repeatable,
+                                         Size size) {
   const Time deadline = loop_.now() + kCallLimit;
+  Duration& try_limit = size == Size::large ? large_try_limit_ : small_try_limit_;
+  const Duration shortest = std::min(kShortestTry + extra_timeout_, kLongestFirstTry);
   while (true) {
-    const Duration limit =
-        std::min(std::max(try_limit_, kShortestTry + extra_timeout_), kLongestTry);
+    const Duration limit = std::clamp(try_limit, shortest, longest_try(size));
     if (endpoints_.empty()) throw std::runtime_error("no member of etcd is known");
     const size_t cursor = cursor_;
     const Url url = endpoints_[cursor % endpoints_.size()];
@@ -119,18 +123,27 @@ Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, boo
     try {
       const HttpResponse response = co_await http_.post(url, path, body, limits);
       Json reply = parse_own_reply(response, revision_seen);
-      try_limit_ = 2 * (loop_.now() - start);
+      try_limit = 2 * (loop_.now() - start);
       co_return reply;
     } catch (const std::runtime_error& error) {
       move_on_from(cursor);
-      if (loop_.now() - start >= limit) try_limit_ = limit + limit / 2;
+      if (loop_.now() - start >= limit) try_limit = limit + limit / 2;
       const bool sent = dynamic_cast<const NotSent*>(&error) == nullptr;
       if ((sent && !repeatable) || loop_.now() >= deadline) {
         throw std::runtime_error(fmt::format("etcd at {}: {}", url.text(), error.what()));
       }
     }
-    co_await sleep(loop_, kPauseBetweenTries);
+    co_await sleep(loop_, kPauseBetweenTries + extra_timeout_ / kTimeoutsPerPause);
   }
+}
+
+/// A client with no extra time is one that commits depend on, so its small calls must leave a
+/// silent member in good time. For the others, giving up would only add to the load that has
+/// delayed them.
+Duration EtcdClient::longest_try(Size size) const {
+  const Duration most = 3 * failure_timeout_;
+  const Duration for_small = std::clamp(extra_timeout_, failure_timeout_ / 4, most);
+  return std::max(kLongestFirstTry, size == Size::large ? most : for_small);
 }
 
 void EtcdClient::move_on_from(size_t cursor) {
@@ -192,8 +205,21 @@ Json parse_reply(const HttpResponse& response) {
   if (!reply.is_object()) {
     throw std::runtime_error(fmt::format("HTTP status {}, and no JSON", response.status));
   }
-  if (response.status != 200) throw std::runtime_error(reply.value("message", "an unnamed error"));
-  return reply;
+  if (response.status == 200) return reply;
+  std::string message = reply.value("message", "an unnamed error");
+  // Compaction discards the history of all keys, so in a site's etcd it is not ours to do.
+  if (message.ends_with("database space exceeded")) {
+    message +=
+        ". Each commit adds to etcd's history. Have its keeper run `etcdctl compact`, `defrag` and "
+        "`alarm disarm`, and start it with --auto-compaction-retention=1h";
+  }
+  throw std::runtime_error(message);
+}
+
+/// The second is the word of gRPC, whose own limit is a little higher than etcd's.
+bool refuses_size(std::string_view message) {
+  return message.find("request is too large") != std::string_view::npos ||
+         message.find("message larger than max") != std::string_view::npos;
 }
 
 }  // namespace etcd

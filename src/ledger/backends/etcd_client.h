@@ -11,9 +11,13 @@ using Json = nlohmann::json;
 
 /// Stays with one endpoint while that answers, and otherwise moves on to the next. A try is short,
 /// because etcd would keep a request that it had passed to a dead leader waiting for seven seconds.
-/// Calls may overlap, end within a few seconds, and throw std::runtime_error. Use it on the loop.
+/// Calls may overlap, end within a few seconds unless etcd is slow, and throw std::runtime_error.
+/// Use it on the loop.
 class EtcdClient {
  public:
+  /// Of a request and its answer. The timeout of a try follows what earlier ones of its size took.
+  enum class Size { small, large };
+
   /// `on_trouble` is called when a try fails: a good time to look for newer endpoints.
   EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble = nullptr);
 
@@ -31,6 +35,8 @@ class EtcdClient {
   /// Adds `extra` to the timeout of each try. A try that is given up costs the server a new
   /// handshake.
   void extend_timeouts(Duration extra) { extra_timeout_ = extra; }
+  /// Lets timeouts that have proved too short grow further, as far as this failure timeout allows.
+  void allow_for(Duration failure_timeout) { failure_timeout_ = failure_timeout; }
   /// Empty if there is none.
   std::string current_endpoint() const;
   size_t endpoint_count() const { return endpoints_.size(); }
@@ -48,12 +54,13 @@ class EtcdClient {
   Task<> try_to_return_to(std::string host);
 
   /// For a request that is harmless to repeat. `method` is such as "kv/range".
-  Task<Json> call(std::string method, const Json& request);
+  Task<Json> call(std::string method, const Json& request, Size size = Size::small);
   /// Never sends the request twice. After an exception it may or may not take effect.
-  Task<Json> call_once(std::string method, const Json& request);
+  Task<Json> call_once(std::string method, const Json& request, Size size = Size::small);
 
  private:
-  Task<Json> try_each_endpoint(std::string path, std::string body, bool repeatable);
+  Task<Json> try_each_endpoint(std::string path, std::string body, bool repeatable, Size size);
+  Duration longest_try(Size size) const;
   Json parse_own_reply(const HttpResponse& response, uint64_t revision_seen);
   void move_on_from(size_t cursor);
 
@@ -62,7 +69,9 @@ class EtcdClient {
   const std::function<void()> on_trouble_;
   std::vector<Url> endpoints_;
   size_t cursor_;
-  Duration try_limit_{};
+  Duration small_try_limit_{};
+  Duration large_try_limit_{};
+  Duration failure_timeout_{};
   Duration extra_timeout_{};
   uint64_t cluster_id_ = 0;
   /// The highest in any answer of that cluster.
@@ -86,6 +95,8 @@ Json put_if_unchanged(std::string_view key, uint64_t revision, std::string_view 
 
 /// The body of a successful response. Throws etcd's message otherwise.
 Json parse_reply(const HttpResponse& response);
+/// Whether that message says that the request was too large.
+bool refuses_size(std::string_view message);
 
 }  // namespace etcd
 }  // namespace epocharray

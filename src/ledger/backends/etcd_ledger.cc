@@ -11,6 +11,7 @@ namespace epocharray {
 namespace {
 
 using namespace std::chrono_literals;
+using Size = EtcdClient::Size;
 
 /// Where the two parts of the record are (record_split.h), after the store's prefix.
 constexpr const char* kDeltaKey = "/record";
@@ -114,6 +115,7 @@ class EtcdLedger final : public Ledger {
       // Commits depend on the first workers, so those give up on a silent member soonest. The
       // hundreds of others wait longer, because their retries could swamp etcd.
       client->extend_timeouts(kTimeoutPerWorker * settings.start_order);
+      client->allow_for(settings.failure_timeout);
     }
     if (is_ours()) etcd_.use_endpoint(0);
     if (is_ours()) background_.spawn(follow_members());
@@ -180,7 +182,13 @@ class EtcdLedger final : public Ledger {
   /// A swap that is said to have lost needs no second member, because its caller reads next.
   Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
     const Json request = swap_request(prefix_, expected, parts);
-    const Json reply = co_await etcd_.call_once("kv/txn", request);
+    Json reply;
+    try {
+      reply = co_await etcd_.call_once("kv/txn", request, parts.base ? Size::large : Size::small);
+    } catch (const std::runtime_error& error) {
+      if (!etcd::refuses_size(error.what())) throw;
+      co_return Swap{.is_too_large = true};
+    }
     Swap swap{.won = reply.value("succeeded", false)};
     if (!swap.won) co_return swap;
     swap.version = etcd::number_at(reply.at("header"), "revision");

@@ -5,6 +5,9 @@
 // is some earlier record, which is seldom replaced. The *delta* says how many leading bytes of the
 // base are still valid, and holds the bytes that follow them. The two change in one transaction.
 // The delta also has a checksum of the whole record, since etcd keeps none.
+//
+// The base is compressed. It names a worker's host three times, every worker reads it at each view
+// change, and etcd takes only 1.5 MiB in one request.
 #pragma once
 
 #include <cstdint>
@@ -32,7 +35,7 @@ class RecordSplit {
   std::optional<std::string> join(uint64_t version, const Parts& parts);
 
  private:
-  /// With its id in front, as it is stored; empty if there is none.
+  /// Not compressed, and with its id in front; empty if there is none.
   std::string base_;
   /// The latest version seen. `base_` is known to be in force only at that one.
   uint64_t version_ = 0;

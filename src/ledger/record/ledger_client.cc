@@ -1,5 +1,7 @@
 #include "ledger/record/ledger_client.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "ledger/record/retry_limit.h"
@@ -76,6 +78,14 @@ Task<> LedgerClient::update(Change change) {
     Future<Ledger::Swap> future(context_.loop);
     ledger_.swap(version_, serialize(changed), future.callback());
     const Ledger::Swap swap = co_await future.get();
+    if (swap.is_too_large) {
+      throw RecordTooLarge(fmt::format(
+          "a job of {} workers is too large for the ledger, since etcd refuses their list. Have "
+          "that "
+          "etcd started with a larger --max-request-bytes. Or make a store in another --dir, with "
+          "fewer --workers-per-host and more --threads",
+          changed.members_size()));
+    }
     write_trouble_ = swap.error;
     if (swap.won) {
       if (swap.version > version_) take(std::move(changed), swap.version);

@@ -8,6 +8,11 @@
 
 namespace epocharray {
 
+class RecordTooLarge : public UsageError {
+ public:
+  using UsageError::ErrorOf;
+};
+
 class LedgerClient {
  public:
   LedgerClient(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
@@ -28,7 +33,7 @@ class LedgerClient {
 
   /// Calls `change` on the current record and swaps the result in, until that wins or `change`
   /// returns false. A swap whose reply was lost may have won, so `change` must recognize its own
-  /// work. The first try uses `record` as it is, without a read.
+  /// work. The first try uses `record` as it is, without a read. Throws RecordTooLarge.
   using Change = std::function<bool(wire::LedgerRecord&)>;
   Task<> update(Change change);
 

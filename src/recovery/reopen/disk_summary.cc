@@ -71,6 +71,20 @@ DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
   return summary;
 }
 
+DiskSummary in_brief(DiskSummary summary) {
+  const auto shorten = [](DiskSummary::State& state) {
+    state.clear_written();
+    state.clear_catalogue();
+  };
+  summary.set_is_brief(true);
+  summary.clear_machines();
+  summary.mutable_ledger()->clear_identities();
+  summary.mutable_ledger()->clear_launches();
+  shorten(*summary.mutable_committed());
+  if (summary.has_prepared()) shorten(*summary.mutable_prepared());
+  return summary;
+}
+
 DiskSummary summarize_folder(const std::filesystem::path& folder, std::string name) {
   const Descriptor lock = DataFolder::lock_for_reading(folder);
   StoreInspector disk(folder);

@@ -46,6 +46,16 @@ DiskSummary summarize_folder(const std::filesystem::path& folder, std::string na
 /// The same, for a manifest that has been read already. It does no I/O.
 DiskSummary summarize_manifest(store::Replayed manifest, std::string name);
 
+/// The summary without its lists of all the store's workers, extents and arrays. A plan needs those
+/// of one or two disks only, and thousands of copies would take gigabytes.
+DiskSummary in_brief(DiskSummary summary);
+
+/// What `plan_reopening` throws if it needs the whole of a summary that it was given in brief.
+struct NeedsWholeSummary : std::exception {
+  explicit NeedsWholeSummary(size_t index) : index(index) {}
+  size_t index;
+};
+
 struct ReopenPlan {
   /// The new ledger's first record, for `serialize` in ledger/record/ledger_record.h. No job is
   /// running in it, and the first commit will wait until every old lease has run out.

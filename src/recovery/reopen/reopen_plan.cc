@@ -101,14 +101,14 @@ Disks choose_incarnations(const Disks& disks) {
   return chosen;
 }
 
-/// The latest copy of the old ledger in the chosen incarnations.
-const wire::LedgerCopy& latest_ledger_copy(const Disks& disks, const Disks& chosen) {
-  const wire::LedgerCopy* latest = &chosen[0]->ledger();
+/// The disk with the latest copy of the old ledger in the chosen incarnations.
+const DiskSummary& with_latest_ledger(const Disks& disks, const Disks& chosen) {
+  const DiskSummary* latest = chosen[0];
   for (const DiskSummary* disk : disks) {
     const bool is_chosen = std::ranges::any_of(chosen, [&](const DiskSummary* leader) {
       return incarnation_of(*leader).id() == incarnation_of(*disk).id();
     });
-    if (is_chosen && disk->ledger().generation() > latest->generation()) latest = &disk->ledger();
+    if (is_chosen && disk->ledger().generation() > latest->ledger().generation()) latest = disk;
   }
   return *latest;
 }
@@ -168,7 +168,7 @@ wire::Run run_of(const Disks& disks, const DiskSummary& leader) {
 wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_t random,
                                 Duration lease) {
   const DiskSummary& leader = *chosen[0];
-  const wire::LedgerCopy& old = latest_ledger_copy(disks, chosen);
+  const wire::LedgerCopy& old = with_latest_ledger(disks, chosen).ledger();
   wire::LedgerRecord record = new_ledger(StoreId{leader.store()}, leader.block_bytes());
   *record.mutable_incarnation() = next_incarnation(disks, chosen, random);
   record.set_commit_generation(leader.committed().commit().generation());
@@ -217,6 +217,13 @@ void check_agrees(const DiskSummary& disk, const DiskSummary& leader,
     throw UsageError(fmt::format("{} and {} contradict each other about epoch {}", leader.name(),
                                  disk.name(), raw(base.stamp.epoch)));
   }
+}
+
+/// It merges halves, since adding thousands of lists one by one would take minutes.
+std::string union_of(std::span<const std::string_view> lists) {
+  if (lists.size() <= 1) return std::string(lists.empty() ? "" : lists[0]);
+  const size_t half = lists.size() / 2;
+  return merge_runs(union_of(lists.first(half)), union_of(lists.subspan(half)));
 }
 
 /// The extents of `written` that are not in `held`, in words. Empty if there are none.
@@ -277,16 +284,19 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
   const Disks disks = disks_of_one_store(summaries);
   const Disks chosen = choose_incarnations(disks);
   const DiskSummary& leader = *chosen[0];
+  for (const DiskSummary* disk : {&leader, &with_latest_ledger(disks, chosen)}) {
+    if (disk->is_brief()) throw NeedsWholeSummary(disk - summaries.data());
+  }
   ReopenPlan plan{first_record(disks, chosen, random, lease)};
 
   std::set<std::string> absent;
   for (const wire::Identity& identity : plan.record.identities()) absent.insert(identity.machine());
-  std::string held;
+  std::vector<std::string_view> held;
   for (const DiskSummary* disk : disks) {
     check_agrees(*disk, leader, plan.record);
     if (const DiskSummary::State* state = usable_state(*disk, leader)) {
       plan.usable_disks[disk->name()] = decode(state->commit()).stamp;
-      held = merge_runs(held, state->held());
+      held.push_back(state->held());
       absent.erase(disk->ledger().own_machine());
     } else {
       plan.stale_disks.push_back(disk->name());
@@ -298,7 +308,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
 
   const uint64_t epoch = plan.record.commit_epoch();
   const std::string left_out = describe_left_out(plan);
-  if (const std::string missing = describe_missing(leader, held); !missing.empty()) {
+  if (const std::string missing = describe_missing(leader, union_of(held)); !missing.empty()) {
     throw DataUnavailable(
         fmt::format("the store is at epoch {}, and these disks have no copy of {}.{}", epoch,
                     missing, left_out));

@@ -204,7 +204,7 @@ class Launcher final : public LedgerEnv {
     for (const std::string& name : names) {
       const Launcher* other = hosts_.at(name).launcher.get();
       if (other != nullptr && hosts_.reaches(host_.name, name))
-        answers.push_back(other->status(options.with_disks));
+        answers.push_back(other->status(options.with_disks, options.whole_disk));
     }
     const bool times_out = answers.size() < names.size() && random.percent(50);
     const Duration wait = times_out ? options.timeout : random.latency(kLatency);
@@ -309,12 +309,15 @@ class Launcher final : public LedgerEnv {
     co_return sample;
   }
 
-  std::vector<std::string> summarize_disks() override {
-    return {std::to_string(folder_.commit.empty() ? 0 : folder_.commit.begin()->second)};
+  std::vector<Summary> summarize_disks() override {
+    const uint64_t epoch = folder_.commit.empty() ? 0 : folder_.commit.begin()->second;
+    return {{.brief = std::to_string(epoch) + " in brief", .whole = std::to_string(epoch)}};
   }
   Rebuilt plan_rebuild(const std::vector<std::string>& disks) override {
     const auto epoch_of = [](const std::string& disk) { return std::stoull(disk); };
-    return {*std::ranges::max_element(disks, {}, epoch_of), "rebuilt"};
+    const auto latest = std::ranges::max_element(disks, {}, epoch_of);
+    if (latest->ends_with("brief")) return {.needs_whole = latest - disks.begin()};
+    return {*latest, "rebuilt"};
   }
 
  private:
@@ -327,8 +330,8 @@ class Launcher final : public LedgerEnv {
     return text;
   }
 
-  LauncherStatus status(bool with_disks) const {
-    LauncherStatus status = agent_->status(with_disks);
+  LauncherStatus status(bool with_disks, std::optional<size_t> whole_disk) const {
+    LauncherStatus status = agent_->status(with_disks, whole_disk);
     status.job_is_over = job_is_over_;
     if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
     return status;

@@ -3,6 +3,8 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include "base/hash.h"
+#include "fake_etcd.h"
 #include "launcher/link/store_folder.h"
 #include "ledger_harness.h"
 #include "lone_etcd.h"
@@ -44,6 +46,39 @@ TEST(EtcdLedger, AReadTriesEveryEndpointAndThenGivesUp) {
   EXPECT_THAT(ledger.read().error, HasSubstr("no answer in time"));
   EXPECT_GE(first.connections(), 1);
   EXPECT_GE(second.connections(), 1);
+}
+
+std::string noise(size_t bytes) {
+  std::string text;
+  while (text.size() < bytes) text += static_cast<char>(scramble(text.size()));
+  return text;
+}
+
+TEST(EtcdLedger, ALongListThatIsSlowToComeIsReadInTheEnd) {
+  FakeEtcd etcd;
+  const Settings settings{.etcd_endpoints = {etcd.url(0)}};
+  BlockingLedger writer(settings), reader(settings);
+  const Ledger::Version first = writer.swap(0, "short").version;
+  ASSERT_TRUE(writer.swap(first, noise(10'000)).won);
+  etcd.delay_large_answers(std::chrono::milliseconds(3100));
+  // Each read begins with a small request, which is answered at once.
+  Ledger::Reading reading;
+  for (int tries = 0; tries < 5 && reading.version == 0; ++tries) reading = reader.read(first);
+  EXPECT_TRUE(reading.record == noise(10'000)) << reading.error;
+}
+
+TEST(EtcdLedger, ARecordThatIsTooLargeIsRefusedForCertain) {
+  const StoreFolder folder("");
+  const LoneEtcd etcd(folder.path());
+  BlockingLedger ledger(etcd.worker_settings());
+  for (const size_t bytes : {4'300'000, 5'000'000}) {
+    Ledger::Swap swap = ledger.swap(0, noise(bytes));
+    // On a busy host a try may run out of time.
+    for (int tries = 0; tries < 10 && !swap.error.empty(); ++tries) {
+      swap = ledger.swap(0, noise(bytes));
+    }
+    EXPECT_TRUE(swap.is_too_large && !swap.won) << swap.error;
+  }
 }
 
 TEST(EtcdLedger, AWorkerWhoseEndpointsAreAllGoneAsksItsLauncher) {

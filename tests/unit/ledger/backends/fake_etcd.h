@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -44,6 +45,8 @@ class FakeEtcd {
     const std::scoped_lock lock(mutex_);
     constant_write_["success"][0]["request_put"] = std::move(put);
   }
+  /// From now on, an answer of more than a few thousand bytes takes this long.
+  void delay_large_answers(std::chrono::milliseconds delay) { delay_ = delay; }
 
  private:
   using Tcp = boost::asio::ip::tcp;
@@ -67,6 +70,7 @@ class FakeEtcd {
       response.result(reply.contains("message") ? 400 : 200);
       response.body() = reply.dump();
       response.prepare_payload();
+      if (response.body().size() > 4096) std::this_thread::sleep_for(delay_.load());
       http::write(socket, response, error);
     }
   }
@@ -125,6 +129,7 @@ class FakeEtcd {
     return found;
   }
 
+  std::atomic<std::chrono::milliseconds> delay_{};
   std::mutex mutex_;
   std::vector<Database> databases_{3, Database(1)};
   Json constant_write_ = Json::object();

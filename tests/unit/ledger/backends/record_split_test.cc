@@ -21,5 +21,35 @@ TEST(RecordSplit, AChangeAtTheEndIsAllThatTravels) {
   EXPECT_THROW(reader.join(3, {"short"}), std::runtime_error);
 }
 
+TEST(RecordSplit, ReadsTheBaseOfAnOlderVersionAndBuildsOnIt) {
+  const std::string record(100'000, 'x');
+  RecordSplit split;
+  RecordSplit::Parts old = split.split(0, record, 10);
+  old.delta[0] |= 1;
+  old.base = old.delta.substr(0, 8) + record;
+  EXPECT_EQ(split.join(1, old), record);
+  const RecordSplit::Parts next = split.split(1, record + "more", 20);
+  EXPECT_FALSE(next.base);
+  EXPECT_EQ(RecordSplit().join(2, {next.delta, old.base}), record + "more");
+}
+
+TEST(RecordSplit, ADamagedBaseNeverGivesAnotherRecord) {
+  std::string record;
+  for (int number = 0; number < 1000; ++number) record += std::to_string(number * number);
+  const RecordSplit::Parts sound = RecordSplit().split(0, record, 10);
+  for (size_t byte = 0; byte < sound.base->size(); ++byte) {
+    RecordSplit::Parts flipped = sound, cut = sound;
+    (*flipped.base)[byte] ^= 1;
+    cut.base->resize(byte);
+    for (const RecordSplit::Parts& parts : {flipped, cut}) {
+      try {
+        EXPECT_EQ(RecordSplit().join(1, parts).value_or(record), record);
+      } catch (const std::runtime_error&) {
+        // That is the usual answer.
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace epocharray

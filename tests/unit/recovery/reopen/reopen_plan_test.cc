@@ -4,6 +4,7 @@
 #include "base/run_list.h"
 #include "epocharray/errors.hpp"
 #include "ledger/record/incarnation.h"
+#include "ledger/record/ledger_record.h"
 #include "platform/disk/data_folder.h"
 #include "recovery/reopen/reopen.h"
 
@@ -50,6 +51,28 @@ TEST(ReopenPlan, RefusesEmptyFoldersAndMixedStores) {
   DiskSummary foreign = disk("b", 3);
   foreign.set_store(8);
   EXPECT_THAT([&] { plan({disk("a", 3), foreign}); }, is_refused_as("a and b belong to different"));
+}
+
+TEST(ReopenPlan, NeedsTheLongListsOfTwoDisksOnly) {
+  std::vector whole{disk("a", 2), disk("b", 3), disk("c", 3), disk("d", 3)};
+  whole[3].mutable_ledger()->set_generation(9);
+  std::vector<DiskSummary> given;
+  for (DiskSummary& each : whole) {
+    for (int worker = 0; worker < 4000; ++worker) {
+      each.mutable_ledger()->add_identities()->set_name(each.name() + std::to_string(worker));
+      each.mutable_ledger()->add_launches(worker);
+      each.add_machines("machine");
+    }
+    given.push_back(in_brief(each));
+    EXPECT_LT(given.back().ByteSizeLong(), 100U);
+  }
+  for (const size_t needed : {1, 3}) {
+    EXPECT_THAT([&] { plan(given); }, testing::Throws<NeedsWholeSummary>(
+                                          testing::Field(&NeedsWholeSummary::index, needed)));
+    given[needed] = whole[needed];
+  }
+  EXPECT_EQ(serialize(plan_reopening(given, 1, 1s).record),
+            serialize(plan_reopening(whole, 1, 1s).record));
 }
 
 TEST(ReopenPlan, WaitsForTheLongerOfTheOldLeaseAndTheNew) {

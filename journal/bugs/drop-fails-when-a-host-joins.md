@@ -1,0 +1,13 @@
+# `drop` reported a failure after it had dropped the arrays, if a host was joining
+
+**How it showed.** A host asked to join while `epocharray drop 'p*'` ran on three others. The arrays were dropped, and the job then failed on every host.
+
+**Cause.** The host was admitted at the commit that dropped the arrays. Its worker began the command from the start, found no array of that name,
+and failed the job.
+
+**Fix.** Each attempt begins with a barrier, in which any worker that has seen the arrays go says so. All workers take part in it, because they
+[begin again together](verify-goes-out-of-step-after-a-slow-ledger.md).
+
+**Test.** `a_host_is_admitted_when_drop_has_just_committed` in tests/cluster/test_array_on_hosts.py.
+
+**Cost.** One barrier. The host that came late prints the patterns, and not the names that they matched.

@@ -1,0 +1,13 @@
+# A site's etcd that had filled up was taken for a lost ledger
+
+**How it showed.** Each commit adds some 475 bytes to the history of a site's etcd, which by default keeps all of it and stops at 2 GiB.
+With a small quota, the job ended with `can't reach the ledger`, and advised `--rebuild-ledger`, which can't help.
+
+**Cause.** Nobody was told that the history must be compacted, and etcd's `database space exceeded` was not recognised.
+
+**Fix.** It now counts as a full disk. The message has the three commands that make room, the option that prevents it, and the command that resumes the job.
+docs/operations.md asks for that option. The launchers don't compact a site's etcd, since that would discard the history of its other users' keys.
+
+**Test.** `a_sites_etcd_that_is_full_says_so_and_needs_no_rebuild` in tests/cluster/test_rebuild_ledger.py follows that advice.
+
+**Cost.** None.

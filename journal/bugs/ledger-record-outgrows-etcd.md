@@ -1,0 +1,14 @@
+# A job of some 10,000 workers could not start, because its list did not fit in etcd
+
+**How it showed.** 400 hosts of 32 workers with long names waited for `--unavailable-timeout`, ended with `request is too large`, and advised `--rebuild-ledger`.
+
+**Cause.** The record names each worker's host three times, which made 160 bytes a worker, and etcd takes 1.5 MiB in one request.
+
+**Fix.** The record's base is compressed, to 32 bytes a worker. The launchers' etcd takes 4 MiB, which is enough for the 60,000 workers that a job may have.
+More than that are refused before the folder has remembered their number. If a site's etcd refuses the list, the job ends at once, and names the remedy.
+A launcher also refuses to start if it lacks the descriptors for its share of all workers' connections to etcd.
+
+**Test.** tests/cluster/test_large_jobs.py, `a_job_whose_list_a_sites_etcd_will_not_take_is_refused` in test_rebuild_ledger.py, and the tests of `RecordSplit`.
+
+**Cost.** Format: a base in etcd is deflated. One that an older version wrote is read as it is. An older version takes a new base for a damaged one.
+A launcher of a job of 4,000 workers needs `ulimit -Hn` of 4,000.

@@ -16,3 +16,5 @@ throws UsageError, unless `recover` has come before it. Asking for a size that s
 
 **Cost.** More programs are told to call `recover` before their first step. A setup that gives one array the first size of another,
 which the steps then resize, must name that size itself. `RawArray::size` is no longer inline.
+
+**Independent check.** Random programs found [a sibling](replay-makes-an-edit-that-the-setup-had-skipped.md), with wrong answers.

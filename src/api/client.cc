@@ -324,7 +324,7 @@ void Client::recover() {
   rules_.choose(Style::own_loop, "recover");
   if (ends_setup) {
     runtime_.enter([&](Worker& worker) {
-      if (!rules_.has_accessed_early()) setup_.end_at_recover();
+      if (!rules_.has_accessed_early()) setup_.end_at_recover(worker.metadata());
       setup_.catch_up(worker.metadata(), epoch());
     });
   }

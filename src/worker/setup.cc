@@ -135,6 +135,19 @@ void Setup::end(const Metadata& metadata, Epoch epoch) {
   catch_up(metadata, epoch);
 }
 
+void Setup::end_at_recover(const Metadata& metadata) {
+  is_delimited_ = true;
+  const auto was_changed_by_a_step = [&](const wire::Edit& edit) {
+    const std::string& name = edit.array().name();
+    const wire::Array *then = outcome_.find(name), *now = metadata.catalogue().find(name);
+    return then && now ? then->id() != now->id() || then->size() != now->size() : then != now;
+  };
+  if (!is_saved() || std::ranges::none_of(replay_.deferred(), was_changed_by_a_step)) return;
+  for (const wire::Edit& edit : replay_.take_deferred()) {
+    if (!was_changed_by_a_step(edit)) replay_.defer(edit);
+  }
+}
+
 std::string Setup::doubt(Epoch epoch) const {
   if (epoch != joined_in_) return {};
   if (has_ended_at_step_ && untested_) return unclear(*untested_);

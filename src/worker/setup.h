@@ -48,7 +48,9 @@ class Setup {
   /// The program's first step begins, without a `recover` before it.
   void end(const Metadata& metadata, Epoch epoch);
   /// The program's first call is `recover`, so no step has begun before it.
-  void end_at_recover() { is_delimited_ = true; }
+  /// Its edits of arrays that steps have changed since are then not made: those lines had nothing
+  /// to do when the run began.
+  void end_at_recover(const Metadata& metadata);
   /// Call it when the program has recovered from an abort. `will_be_retried` is false if the epoch
   /// was refused.
   void roll_back(const Metadata& metadata, Epoch epoch, bool will_be_retried);

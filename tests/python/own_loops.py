@@ -130,6 +130,20 @@ def drops_the_last_steps_snapshot():
     assert len(list(job)) == 2
 
 
+def extends_an_array_if_it_is_there():
+    x = job.array("x", 4)
+    if "log" in job:
+        job["log"].resize(len(job["log"]) + 4)
+    take_steps(x, 0, after=lambda step: step == 1 and job.array("log", 4), recovers_first=True)
+    assert len(job["log"]) == 4
+
+
+def drops_an_earlier_runs_array():
+    x, old = job.array("x", 4), job.array("old", 4)
+    take_steps(x, 0, after=lambda step: step == 1 and old.drop(), recovers_first=True)
+    assert "old" not in job
+
+
 def begins_each_step_with_a_new_array():
     for step in range(5):
         if "work" in job:

@@ -48,6 +48,15 @@ def test_each_step_counts_once_after_a_resume(run, program):
     run(OWN_LOOPS, program, "raise", 3, options=["--resume"]).succeeds()
 
 
+@pytest.mark.parametrize("fault", ["kill", "raise"])
+@pytest.mark.parametrize("program", ["extends_an_array_if_it_is_there", "drops_an_earlier_runs_array"])
+def test_a_line_of_the_setup_that_had_nothing_to_do_is_passed_over_too(run, program, fault):
+    run("-c", "import epocharray as ea; ea.join().array('old', 4)").succeeds()
+    if fault == "raise":
+        assert run(OWN_LOOPS, program, fault, 3).wait() == 1
+    run(OWN_LOOPS, program, fault, 3, options=["--resume"] * (fault == "raise")).succeeds()
+
+
 @pytest.mark.parametrize("what", ["an_edit", "two_edits", "a_new_array"])
 def test_an_edit_that_may_be_meant_once_or_for_each_step_is_refused(run, what):
     program = OWN_LOOPS, f"begins_each_step_with_{what}", "raise", 3

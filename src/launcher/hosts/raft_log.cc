@@ -70,8 +70,8 @@ FileEnd read_file_end(const fs::path& path) {
 
 LogEnd read_log_end(const fs::path& folder) {
   std::set<fs::path, std::greater<>> newest_first;
-  for (const fs::path path : fs::directory_iterator(folder)) {
-    if (path.extension() == ".wal") newest_first.insert(path);
+  for (const fs::directory_entry& file : fs::directory_iterator(folder)) {
+    if (file.path().extension() == ".wal") newest_first.insert(file.path());
   }
   LogEnd end;
   for (const fs::path& path : newest_first) {

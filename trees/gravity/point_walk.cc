@@ -102,8 +102,12 @@ void PointWalk::request_below(const Cell& source, Allowance& left) {
 bool PointWalk::is_far(const Cell& source) const {
   const double squared = squared_distance(toward(source.centre), {}),
                own = power<2>(softening_.own());
-  if (squared > 0 &&
-      source.mass * std::sqrt(squared) > most_pull_ * power<3>(std::sqrt(squared + own)))
+  // Float32 has rounded the centre of a cell within a leaf by a share of that leaf's size.
+  const double squared_size =
+      source.stored ? power<2>(double{source.radius})
+                    : source.node->box.squared_diagonal() * power<2>(cells_.units().length);
+  if (power<2>(double{source.mass}) * (squared + squared_size) >
+      power<2>(most_pull_) * power<3>(squared + own))
     return false;
   if (source.radius == 0) return true;
   // The test of Viewpoints::far_enough.

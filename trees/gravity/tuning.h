@@ -8,11 +8,15 @@
 
 namespace epocharray::trees::gravity::tuning {
 
+/// The accuracy that the solver aims at. At a coarse one, a point's error could be nearly as large
+/// as its neighbours' forces, and would then hide that its own pulls cancel.
+inline double aim_for(double accuracy) {
+  return std::min(accuracy, 3e-3 * std::pow(accuracy / 3e-3, 0.2));
+}
 /// A lower tolerance makes for more interactions, so the total error falls more slowly than the
-/// tolerance does. Beyond an accuracy of 0.02, one point's error could be as large as its
-/// neighbours' forces, and would then hide that its own pulls cancel.
+/// tolerance does.
 inline double tolerance_for(double accuracy) {
-  return 1e-3 * std::pow(std::min(accuracy, 0.02) / 1e-3, 1.75);
+  return 1e-3 * std::pow(aim_for(accuracy) / 1e-3, 1.75);
 }
 /// A factor on the tolerance. Among few points, a point's neighbours contribute more of its force,
 /// and errors are larger.
@@ -23,7 +27,7 @@ inline double share_among(double points) {
 inline double periodic_share_among(double points) { return 0.5 * std::pow(share_among(points), 2); }
 
 /// A factor on how many sources may be open at once. The near field grows with the accuracy.
-inline double room_for(double accuracy) { return std::sqrt(1e-3 / accuracy); }
+inline double room_for(double accuracy) { return std::sqrt(1e-3 / aim_for(accuracy)); }
 
 // The estimated error that one interaction may have, in units of tolerance x |acceleration|, for
 // each level of targets. The estimate is far above the typical error, hence factors above 1.

@@ -281,6 +281,7 @@ TEST_P(Balanced, MeetsItsAccuracy) {
 }
 INSTANTIATE_TEST_SUITE_P(Some, Balanced, testing::Range(0, 40));
 INSTANTIATE_TEST_SUITE_P(AnErrorThatHidesTheCancellation, Balanced, testing::Values(506));
+INSTANTIATE_TEST_SUITE_P(DeepWithinTheSoftening, Balanced, testing::Values(7367));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Balanced, testing::Range(40, 3000));
 
 using Mixture = testing::TestWithParam<int>;

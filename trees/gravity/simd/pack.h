@@ -200,7 +200,9 @@ class Pack {
                   .assumed = std::max(assumed_, strength_[lane])};
     for (int i = 0; i < kLocalTerms; ++i) result.local[i] = local_[i][lane];
     // In a periodic box, the discounts of large cells make up for part of an overestimate.
-    const float slack = is_periodic_ ? std::sqrt(discount_[lane]) : 1;
+    float slack = is_periodic_ ? std::sqrt(discount_[lane]) : 1;
+    // That share of the strength only lowers the tolerance, and is no part of the estimate.
+    if (radius_[lane] <= 0) slack /= tuning::kCoincidentShare;
     result.weakest = std::max(weakest_, slack * strength_[lane] * (1 / tuning::kWeakRatio));
     for (int i = 0; i < 4 && is_periodic_; ++i) result.far_images[i] = far_images_[i][lane];
     return result;

@@ -237,11 +237,11 @@ Catalogue mixture(int seed) {
 
 /// Bodies whose pulls cancel, exactly or all but: at the centre of a symmetric shape, in a lattice,
 /// on a line, inside a shell, or between two clumps. They are few, so a sample would miss them.
-Catalogue balanced(int seed) {
+Catalogue balanced(int seed, double accuracy) {
   Dice dice(seed);
   Catalogue catalogue;
   Settings& settings = catalogue.settings;
-  settings.accuracy = std::array{1e-1, 1e-2, 1e-3, 1e-3, 1e-4, 1e-5}[dice.below(6)];
+  settings.accuracy = accuracy;
   settings.kernel = dice.below(4) ? Kernel::plummer : Kernel::spline;
   settings.softening = dice.below(2) ? dice.between(1e-6, 0.1) : 0;
   const int count = dice.between(30, settings.kernel == Kernel::plummer ? 3500 : 450);
@@ -275,14 +275,25 @@ Catalogue balanced(int seed) {
   return catalogue;
 }
 
-using Balanced = testing::TestWithParam<int>;
+using Balanced = testing::TestWithParam<std::tuple<double, int>>;
 TEST_P(Balanced, MeetsItsAccuracy) {
-  EXPECT_LT(solve(balanced(GetParam()), GetParam() % 5 == 0).error, 1);
+  const auto [accuracy, seed] = GetParam();
+  EXPECT_LT(solve(balanced(seed, accuracy), seed % 5 == 0).error, 1);
 }
-INSTANTIATE_TEST_SUITE_P(Some, Balanced, testing::Range(0, 40));
-INSTANTIATE_TEST_SUITE_P(AnErrorThatHidesTheCancellation, Balanced, testing::Values(506));
-INSTANTIATE_TEST_SUITE_P(DeepWithinTheSoftening, Balanced, testing::Values(7367));
-INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Balanced, testing::Range(40, 3000));
+
+auto balanced_seeds(int count) {
+  return testing::Combine(testing::Values(1e-1, 1e-2, 1e-3, 1e-5), testing::Range(0, count));
+}
+INSTANTIATE_TEST_SUITE_P(Some, Balanced, balanced_seeds(12));
+INSTANTIATE_TEST_SUITE_P(AnErrorThatHidesTheCancellation, Balanced,
+                         testing::Values(std::tuple(0.1, 14075), std::tuple(0.01, 10167)));
+INSTANTIATE_TEST_SUITE_P(ARoundedCentre, Balanced, testing::Values(std::tuple(0.01, 7367)));
+INSTANTIATE_TEST_SUITE_P(ABodyAloneBetweenTwoClumps, Balanced,
+                         testing::Values(std::tuple(1e-3, 13871), std::tuple(0.1, 5923)));
+/// tests/known_bugs runs this one.
+INSTANTIATE_TEST_SUITE_P(DISABLED_DeepWithinTheSoftening, Balanced,
+                         testing::Values(std::tuple(1e-5, 8953)));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Balanced, balanced_seeds(3000));
 
 using Mixture = testing::TestWithParam<int>;
 TEST_P(Mixture, MeetsItsAccuracy) {

@@ -20,10 +20,13 @@ struct SplineFactors {
     const auto set = [&](int order, const T& inner, const T& outer) EA_INLINE {
       if (order <= Order) of[order] = q < 0.5f ? inner : q < 1.0f ? outer : T{} + 1;
     };
-    set(0, 2.8f + q2 * (-16.f / 3 + q2 * (9.6f - 6.4f * q)),
-        3.2f - 1.f / 15 * p + q2 * (-32.f / 3 + q * (16 + q * (-9.6f + 32.f / 15 * q))));
-    set(1, 32.f / 3 + q2 * (-38.4f + 32 * q),
-        64.f / 3 - 1.f / 15 * p3 + q * (-48 + q * (38.4f - 32.f / 3 * q)));
+    // The terms cancel, so constants of float32 would put a walk in float64 off by 1e-6.
+    using Real = std::conditional_t<std::is_same_v<T, double>, double, float>;
+    set(0, Real(2.8) + q2 * (-Real(16) / 3 + q2 * (Real(9.6) - Real(6.4) * q)),
+        Real(3.2) - Real(1) / 15 * p +
+            q2 * (-Real(32) / 3 + q * (16 + q * (-Real(9.6) + Real(32) / 15 * q))));
+    set(1, Real(32) / 3 + q2 * (-Real(38.4) + 32 * q),
+        Real(64) / 3 - Real(1) / 15 * p3 + q * (-48 + q * (Real(38.4) - Real(32) / 3 * q)));
     set(2, 25.6f - 32 * q, -25.6f + 32.f / 3 * q + p * (16 - 1.f / 15 * p2 * p2));
     set(3, 6.4f * p, p * (-32.f / 15 + p2 * (3.2f - 1.f / 15 * p2 * p2)));
     set(4, 32.f / 35 * p3, p3 * (-32.f / 105 + p2 * (48.f / 35 - 1.f / 15 * p2 * p2)));

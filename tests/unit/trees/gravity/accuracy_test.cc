@@ -290,9 +290,7 @@ INSTANTIATE_TEST_SUITE_P(AnErrorThatHidesTheCancellation, Balanced,
 INSTANTIATE_TEST_SUITE_P(ARoundedCentre, Balanced, testing::Values(std::tuple(0.01, 7367)));
 INSTANTIATE_TEST_SUITE_P(ABodyAloneBetweenTwoClumps, Balanced,
                          testing::Values(std::tuple(1e-3, 13871), std::tuple(0.1, 5923)));
-/// tests/known_bugs runs this one.
-INSTANTIATE_TEST_SUITE_P(DISABLED_DeepWithinTheSoftening, Balanced,
-                         testing::Values(std::tuple(1e-5, 8953)));
+INSTANTIATE_TEST_SUITE_P(AtTheReachOfTheSpline, Balanced, testing::Values(std::tuple(1e-5, 8953)));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Balanced, balanced_seeds(3000));
 
 using Mixture = testing::TestWithParam<int>;

@@ -31,7 +31,7 @@ void add_start_options(CLI::App& app, Start& start) {
   CLI::Option* resume =
       add("--resume", Start::resume, "Go on from the last saved phase of this command's last run");
   CLI::Option* changed = add("--resume-changed", Start::resume_changed,
-                             "The same, even if that run had another program or other arguments");
+                             "The same, even if that run had another command or other inputs");
   changed->excludes(resume);
   add("--start-over", Start::over, "Start from the first phase, even if that run is unfinished")
       ->excludes(resume, changed);

@@ -20,6 +20,7 @@ set -eu
 store=${STORE:-/tmp/epocharray-$USER-$SLURM_JOB_ID} # On each node's own disk.
 secret=$HOME/.epocharray-secret                     # In a folder that all nodes see.
 [[ -e $secret ]] || (umask 077 && od -An -N32 -tx8 /dev/urandom > "$secret")
+export -n STORE WORKERS CACHE # They may change for a resume, which compares the environment.
 # A log for each node, since srun cuts long lines up when it merges them.
 logs=epocharray-$SLURM_JOB_ID
 mkdir "$logs"

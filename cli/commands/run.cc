@@ -97,6 +97,9 @@ Action define_run(CLI::App& app) {
   add_back_to_epoch_option(app, options->worker.back_to_epoch)
       ->needs("--rebuild-ledger")
       ->group("Cluster");
+  add_names_option(app, "--may-differ", options->may_differ,
+                   "Variables and files that need not be those of the job, or of the resumed run");
+  app.get_option("--may-differ")->envname("EPOCHARRAY_MAY_DIFFER")->group("Cluster");
   auto hosts = std::make_shared<HostOptions>();
   add_host_options(app, *hosts, *options);
   app.add_option("PROGRAM", options->program, "After --: what each worker runs")->required();

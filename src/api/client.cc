@@ -365,8 +365,10 @@ void Client::leave() {
       throw;
     }
     // Programs give their answers on rank 0. This one has passed those lines with another rank.
-    if (rank_info_.rank == 0 && told_rank_ != 0 && !has_reported_result())
-      exit_to_run_as_rank_zero();
+    if (rank_info_.rank == 0 && told_rank_ != 0 && !has_reported_result()) {
+      exit_to_start_again(
+          "rank 0 was lost, so this worker starts again to end the program in its place");
+    }
     report_leaving();
     try {
       runtime_.wait([](Worker& worker) { return worker.leave(); });

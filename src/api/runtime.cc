@@ -90,6 +90,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
   const Worker::Hooks hooks{
       .allow_hits_until = [this](Time until) { gate_.open_until(until, loop_); },
       .disk_failed = [](const DiskFailure& failure) { exit_for_broken_disk(failure.what()); },
+      .is_outdated = [](const Outdated& why) { exit_to_start_again(why.what()); },
       .defer_to_launcher =
           [&given](const std::string& trouble) {
             return !given.etcd_endpoints.empty() && report_no_ledger(trouble);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,9 +35,32 @@ struct Command {
   uint64_t resume_digest = 0;
   /// For messages, and perhaps cut short.
   std::string words;
-  /// A digest of the working folder, the named files and the environment. These may differ for a
-  /// host that comes back, so they count only before a run's first commit.
-  uint64_t inputs = 0;
+};
+
+/// What the program may read besides its arguments, as digests by name. A host that joins a job,
+/// and a job that resumes a run, must have the same. Without any variable, nothing is compared.
+struct Inputs {
+  using Digests = std::map<std::string, uint32_t>;
+  static constexpr uint32_t kMayDiffer = 0;
+  Digests variables;
+  Digests files;
+  /// Of what is in the folders that the command names. Jobs write their logs and results there, so
+  /// this counts only for late hosts, before a run's first commit.
+  uint64_t folders = 0;
+};
+
+/// What has become of a launch, as far as its own host knows. Files and messages hold these
+/// numbers.
+enum class Fate : uint32_t {
+  unknown,
+  cut_short,   ///< It did not exit with 0.
+  succeeded,   ///< It did.
+  superseded,  ///< Its command has since been started there in order to begin a new run.
+};
+
+struct EarlierLaunch {
+  uint64_t launch = 0;
+  Fate fate = Fate::unknown;
 };
 
 struct Settings {
@@ -47,6 +71,9 @@ struct Settings {
   /// Shared by all processes that one launcher starts, replacements included. See `launcher_id_of`.
   uint64_t launch = 0;
   Command command;
+  Inputs inputs;
+  /// A digest of the set of hosts in --hosts.
+  uint64_t listed_hosts = 0;
   /// How many workers the whole job starts with, and this worker's index among them.
   uint32_t expected_workers = 1;
   uint32_t start_order = 0;
@@ -58,9 +85,8 @@ struct Settings {
   /// The worker fills it in itself.
   uint64_t shared_memory = 0;
   Start start = Start::plain;
-  /// With --resume: the last launch of this command in this folder that was to begin a new run,
-  /// unless a job has succeeded here since. Otherwise 0.
-  uint64_t launch_to_resume = 0;
+  /// Those of this command in this folder, from the last one that succeeded on.
+  std::vector<EarlierLaunch> earlier_launches;
   /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.
   /// If not, an epoch that changes no block also commits when there is no room for those copies.
   bool leaves_two_copies = true;

@@ -1,8 +1,9 @@
 # Workers link this part alone.
 ea_library(launcher_link
   SOURCES link/checked_json.cc link/command.cc link/folder_checks.cc link/host_resources.cc
-          link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/store_folder.cc
-  DEPENDS ea_status ea_store OpenSSL::SSL)
+          link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/starts.cc
+          link/store_folder.cc
+  DEPENDS ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
   SOURCES local_cluster.cc lost_ledger.cc process.cc supervisor.cc

@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-#include "launcher/link/command.h"
+#include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
 #include "launcher/process.h"
@@ -80,7 +80,7 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   state_ = std::make_unique<State>(options.folder);
   std::vector<Settings> workers = lay_out_workers(state_->folder, options);
   prepare_local_ledger(options, workers);
-  note_start(state_->folder.path(), options, workers);
+  if (!options.folder.empty()) note_start(state_->folder.path(), workers);
   if (!options.quiet) announce_shape(workers, state_->folder);
   if (options.announces_resources) announce_resources(workers, state_->folder);
   state_->loop.enter([&] {
@@ -118,7 +118,6 @@ Outcome LocalCluster::wait() const { return state_->outcome.get(); }
 int run_locally(const JobOptions& options) {
   std::optional<LocalCluster> cluster(options);
   const Outcome outcome = cluster->wait();
-  if (outcome.exit_code == 0) forget_start(cluster->folder(), options);
   cluster.reset();
   return conclude(outcome);
 }

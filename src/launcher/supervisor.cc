@@ -7,6 +7,7 @@
 
 #include "epocharray/errors.hpp"
 #include "launcher/link/launcher_link.h"
+#include "launcher/link/starts.h"
 #include "launcher/lost_ledger.h"
 #include "monitoring/display/console.h"
 
@@ -58,6 +59,7 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
                        Refresh refresh)
     : loop_(loop),
       options_(options),
+      folder_(folder),
       refresh_(std::move(refresh)),
       monitor_(loop, options.monitor, describe_job(options, folder, workers)) {
   raise_descriptor_limit(workers.size() * Process::kDescriptorsEach + kReservedDescriptors);
@@ -96,6 +98,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   } catch (const UsageError& unwritten_report) {
     fail_if_successful(outcome, unwritten_report.what());
   }
+  if (outcome.exit_code == 0) note_success(folder_, workers_.front().settings);
   co_return outcome;
 }
 

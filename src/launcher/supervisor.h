@@ -143,6 +143,7 @@ class Supervisor {
 
   RealLoop& loop_;
   const JobOptions options_;
+  const std::filesystem::path folder_;
   const Refresh refresh_;
   std::function<void()> check_folder_ = [] {};
   monitoring::Monitor monitor_;

@@ -267,6 +267,8 @@ void Worker::stop_for(const std::exception_ptr& error) {
     std::rethrow_exception(error);
   } catch (const DiskFailure& failure) {
     hooks_.disk_failed(failure);
+  } catch (const Outdated& outdated) {
+    hooks_.is_outdated(outdated);
   } catch (const std::exception&) {
     // The program will get it from its next call.
   }
@@ -361,12 +363,13 @@ void Worker::announce_run() {
   const wire::Run& saved = ledger_.record().saved_run();
   const uint64_t run = generation_state_->run();
   const uint64_t phases = metadata().phases_saved_by(saved.id());
-  const bool is_unfinished = saved.has_command() && saved.state() != wire::Run::FINISHED;
+  const bool is_unfinished = saved.state() != wire::Run::FINISHED;
   if (saved.id() != run && is_unfinished && phases != 0) {
-    context_.log(LogLevel::warning,
-                 fmt::format("starting from the first phase. After this job's first commit, the "
-                             "unfinished run of `{}` ({} saved phases) can't be resumed",
-                             saved.command().words(), phases));
+    context_.log(
+        LogLevel::warning,
+        fmt::format("starting from the first phase. After this job's first commit, the "
+                    "unfinished run of `{}` ({} saved phases) can't be resumed",
+                    saved.has_command() ? saved.command().words() : "an older version", phases));
   } else if (asks_to_resume(context_.settings.start)) {
     context_.log(LogLevel::info, fmt::format("--resume has found {} saved phases",
                                              metadata().phases_saved_by(run)));

@@ -124,6 +124,8 @@ class Worker {
     std::function<void(Time)> allow_hits_until;
     /// The process should exit now. If it doesn't, the worker stays silent.
     std::function<void(const DiskFailure&)> disk_failed;
+    /// The same, so that the program runs again from its first line.
+    std::function<void(const Outdated&)> is_outdated;
     /// The ledger has been out of reach for too long, but perhaps only from this host. Returns true
     /// if the worker should keep trying, since somebody who can ask other hosts will stop it.
     std::function<bool(const std::string&)> defer_to_launcher = [](auto&) { return false; };

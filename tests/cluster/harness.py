@@ -85,7 +85,9 @@ class Command:
         with self._stdout.open("w") as stdout, self._stderr.open("w") as stderr:
             self.process = subprocess.Popen(
                 [*wrapper, EPOCHARRAY, *map(str, arguments)], stdin=subprocess.DEVNULL,
-                stdout=stdout, stderr=stderr, cwd=log.parent, env=os.environ | (env or {}))
+                stdout=stdout, stderr=stderr, cwd=log.parent,
+                # pytest changes this one between a fixture's job and its test's --resume.
+                env=os.environ | {"PYTEST_CURRENT_TEST": ""} | (env or {}))
 
     @property
     def stdout(self):

@@ -26,7 +26,9 @@ def command_line(name):
 
 
 def environment(**parameters):
-    return {f"TEST_{name.upper()}": str(value) for name, value in parameters.items()}
+    """The tests change these between the launches of one run, to steer them."""
+    variables = {f"TEST_{name.upper()}": str(value) for name, value in parameters.items()}
+    return variables | {"EPOCHARRAY_MAY_DIFFER": ",".join(variables)}
 
 
 class Store:

@@ -66,6 +66,7 @@ def wait_for(file):
     while not os.path.exists(file):
         time.sleep(0.05)
 wait_for(os.environ["EPOCHARRAY_MACHINE"] + ".gate")
+value = int(open("unnamed").read())
 job = epocharray.join()
 print("admitted", flush=True)
 wait_for("commit")
@@ -73,20 +74,23 @@ job.phase("first", lambda phase: None)
 print("committed", flush=True)
 while job.phase("more", lambda phase: (time.sleep(0.1), phase.sum("n", 1)))["n"] < HOSTS:
     pass
+found = job.phase("compare", lambda phase: (phase.min("least", value), phase.max("most", value)))
+assert found["least"] == found["most"], "the workers have read different inputs"
 """
 
 
 @pytest.mark.parametrize("difference", [None, "an argument", "the script", "a variable",
-                                        "the end of a file", "the task of an array"])
+                                        "the end of a file", "the task of an array",
+                                        "a file in a folder", "an unnamed file"])
 def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(make_hosts, folder,
                                                                               difference):
     hosts = make_hosts(4)
-    is_same_job = difference is None
+    is_same_job = difference in (None, "an unnamed file")
     variable = {"a variable": "VALUE", "the task of an array": "SLURM_ARRAY_TASK_ID"}.get(difference)
 
     def launch(host, *arguments, value="1"):
         return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 1, "--start-timeout", 8,
-                            "--", sys.executable, "gated.py", "--input=input", *arguments,
+                            "--", sys.executable, "gated.py", "--input=input", "pieces", *arguments,
                             env={variable or "VALUE": value, "PYTHONPATH": str(BUILD / "python")})
 
     def open_gates(*which):
@@ -96,6 +100,10 @@ def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(ma
     script = GATED.replace("HOSTS", "4" if is_same_job else "2")
     (folder / "gated.py").write_text(script)
     (folder / "input").write_bytes(bytes(2 << 20) + b"1")
+    (folder / "pieces").mkdir()
+    others = {"a file in a folder": folder / "pieces/0", "an unnamed file": folder / "unnamed"}
+    for file in others.values():
+        file.write_text("1")
     open_gates(0, 1)
     early = [launch(host) for host in (0, 1)]
     for launcher in early:
@@ -104,6 +112,8 @@ def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(ma
         (folder / "gated.py").write_text(script + "# edited\n")
     if difference == "the end of a file":
         (folder / "input").write_bytes(bytes(2 << 20) + b"2")
+    if difference == "a file in a folder":
+        others[difference].write_text("2")
     late = [launch(host, *["other"] * (difference == "an argument"),
                    value="2" if variable else "1") for host in (2, 3)]
     for launcher in early:
@@ -111,6 +121,8 @@ def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(ma
     sleepers = [pid for launcher in early for pid in launcher.workers().values()]
     for pid in sleepers:
         send(pid, signal.SIGSTOP)
+    if difference == "an unnamed file":
+        others[difference].write_text("2")
     open_gates(2, 3)
     (folder / "commit").touch()
     late[0].wait_for_output("committed")

@@ -55,8 +55,9 @@ def die_at_fsync(count):
 
 
 def files_of(folder):
+    """All but those in which every launcher tells of itself."""
     return {path: path.read_bytes() for path in folder.rglob("*")
-            if path.is_file() and path.name != "status.json"}
+            if path.is_file() and path.name not in ("status.json", "launcher.starts")}
 
 
 def test_two_hosts_lose_the_one_with_the_member_and_the_printed_command_goes_on(make_hosts, start):

@@ -1,4 +1,5 @@
 """Which run a job takes up, and who may join it: the table in docs/operations.md."""
+import os
 import re
 import shlex
 import shutil
@@ -7,7 +8,7 @@ import sys
 
 import pytest
 
-from harness import BUILD, send, wait_until
+from harness import BUILD, EPOCHARRAY, send, wait_until
 
 # Each of six phases adds its argument. The job waits after the third while there is a file `hold`.
 STEPS = """
@@ -30,6 +31,8 @@ for step in range(6):
         while job.phase("hold", lambda p: (time.sleep(0.1), p.max("on", int(os.path.exists("hold")))))["on"]:
             print("workers", job.size, flush=True)
 print("answer", job.phase("look", lambda phase: phase.max("x", x[:].max()))["x"], flush=True)
+job.leave()
+wait_while("afterwards")
 """
 ENV = {"PYTHONPATH": str(BUILD / "python")}
 OPTIONS = "--cache", "8MiB", "--failure-timeout", 2
@@ -122,11 +125,45 @@ def test_nbody_goes_on_with_its_first_options_after_a_resume_with_others(start):
     nbody("a.npy", "--resume").succeeds()
 
 
-def test_a_rebuilt_ledger_knows_of_a_start_that_saved_nothing(run, stop_at, folder):
+@pytest.mark.parametrize("is_verified", [False, True])
+def test_a_rebuilt_ledger_knows_of_a_start_that_saved_nothing(run, stop_at, folder, is_verified):
     assert answers(run(*steps())) == {6}
     stop_at("joined", *steps())
+    if is_verified:
+        run("--", EPOCHARRAY, "verify").succeeds()
     shutil.rmtree(folder / "store/ledger")
     assert answers(run(REBUILD, "--resume", *steps())) == {12}
+
+
+def test_a_rebuilt_ledger_does_not_resume_the_run_before_a_start_that_never_joined(run, stop_at,
+                                                                                   folder):
+    assert answers(run(*steps())) == {6}
+    stop_at("import", *steps())
+    shutil.rmtree(folder / "store/ledger")
+    refused = run(REBUILD, "--resume", *steps())
+    assert refused.wait(60) != 0 and "nothing to resume" in refused.cause
+
+
+@pytest.mark.parametrize("options", [(), (REBUILD,)])
+def test_a_resume_that_was_stopped_after_the_last_barrier_is_resumed_again(run, stop_at, options):
+    stop_at("hold", *steps())
+    stop_at("afterwards", "--resume", *steps())
+    assert answers(run(*options, "--resume", *steps())) == {6}
+
+
+@pytest.mark.parametrize("name", ["N", "steps.py", "input"])
+def test_a_resume_is_held_to_the_inputs_of_its_run(run, stop_at, folder, name):
+    for file in "input", "old.out":
+        (folder / file).write_text("1")
+    program = *steps()[1:], "--in=input", "new.out", "--output", "old.out", "."
+    stop_at("hold", "--", *program)
+    for file in "new.out", "old.out", name:
+        with (folder / file).open("a") as changed:
+            changed.write("# changed")
+    words = "--", *["env", "N=100"] * (name == "N"), *program
+    refused = run("--resume", *words)
+    assert refused.wait(60) != 0 and refused.cause.endswith(f"--may-differ '{name}'")
+    assert answers(run("--resume", "--may-differ", name, *words)) == {6}
 
 
 @pytest.mark.parametrize("options", [(), ("--start-over",)], ids=["plain", "start over"])
@@ -209,6 +246,53 @@ def test_a_host_that_has_missed_the_end_is_not_told_to_rebuild_the_ledger(half_w
     hosts.heal()
     words = printed_by(launchers[2])
     assert "--resume" in words and REBUILD not in launchers[2].stderr
+
+
+def test_a_host_comes_back_from_another_login_but_not_with_another_parameter(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "hold").touch()
+    job = [hosts.launch(host, *OPTIONS, *steps(), env=ENV | {"STEP": "1", "OWN": str(host)})
+           for host in range(3)]
+    job[2].wait_for_output("workers 3")
+    hosts.crash(2)
+    stray = hosts.launch(2, *OPTIONS, *steps(), env=ENV | {"STEP": "100"})
+    wait_until(lambda: "another job" in stray.stderr or "workers" in stray.stdout, "its fate")
+    assert "--may-differ 'STEP'" in stray.stderr
+    hosts.crash(2)
+    login = {"SSH_TTY": "/dev/pts/7", "TERM": "vt100", "SLURM_STEP_ID": "1", "OWN": "other",
+             "PATH": os.environ["PATH"] + ":/usr/games"}
+    job[2] = hosts.launch(2, *OPTIONS, *steps(), env=ENV | {"STEP": "1"} | login)
+    job[2].wait_for_output("at joined")
+    (folder / "hold").unlink()
+    assert answers(*job) == {6}
+
+
+def test_a_job_with_the_same_words_and_other_variables_stays_out(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "hold").touch()
+    job = hosts.launch_all(*OPTIONS, *steps(), among=[0, 1], env=ENV)
+    job[0].wait_for_output("workers 2")
+    other = hosts.launch(2, *OPTIONS, *steps(), among=[1, 2], env=ENV | {"FACTOR": "1000"})
+    wait_until(lambda: "another job" in other.stderr or "at joined" in other.stdout, "its fate")
+    (folder / "hold").unlink()
+    assert answers(*job.values()) == {6}
+    assert other.wait(60) != 0 and "at joined" not in other.stdout
+
+
+def test_hosts_that_crash_after_the_last_barrier_are_given_the_choice(make_hosts, folder):
+    hosts = make_hosts(2)
+
+    def launch(*options):
+        return hosts.launch_all(*OPTIONS, *options, *steps(), env=ENV).values()
+
+    (folder / "afterwards").touch()
+    for launcher in launch():
+        launcher.wait_for_output("at afterwards")
+    hosts.crash(0, 1)
+    (folder / "afterwards").unlink()
+    assert all("--resume" in printed_by(each) for each in launch())
+    assert answers(*launch("--resume")) == {6}
+    assert answers(*launch()) == {12}
 
 
 def test_the_printed_rebuild_command_resumes_an_unfinished_run(half_way, start, folder):

@@ -92,7 +92,8 @@ class Host:
         script = (f"mount --bind {self.boot_id} /proc/sys/kernel/random/boot_id; "
                   f"ulimit -Sn 1024; ulimit -Hn {DESCRIPTORS}; exec {command}")
         environment = os.environ | {"OUTSIDE_SLEEP": str(self.sleep),
-                                    "OUTSIDE_BAD_READS": str(self.bad_reads)}
+                                    "OUTSIDE_BAD_READS": str(self.bad_reads),
+                                    "EPOCHARRAY_MAY_DIFFER": "OUTSIDE_SLEEP,OUTSIDE_BAD_READS"}
         if not self.uses_io_uring:
             environment["EPOCHARRAY_NO_IO_URING"] = "1"
         with self.log.open("a") as log:

@@ -39,9 +39,13 @@ Task<bool> Admission::join() {
       co_await wait_to_take_back(pause);
       continue;
     }
-    if (const std::string why = why_not_resumable(record, context_.settings); !why.empty()) {
+    if (const std::string why = why_refused(record, context_.settings); !why.empty()) {
       throw UsageError(why);
     }
+    if (first_generation_ == 0 && (record.state() == Record::OPEN || is_of_job(record, launch))) {
+      first_generation_ = generation;
+    }
+    if (first_generation_ != 0 && first_generation_ < record.late_generation()) throw Outdated();
 
     const wire::Member* listed = find_member(record, name);
     Cause cause;  // Gets a message if only a view change can make this worker a member.
@@ -82,10 +86,7 @@ Task<bool> Admission::is_job_gone(Duration pause) {
     awaited_run_ = record.run();
     co_await joiner_.ask_to_join();
   } else if (joiner_.members_have_answered()) {
-    throw UsageError(fmt::format(
-        "another job is running on this store: `{}`, on {} among others. Wait for its end, or stop "
-        "it on all of its hosts. To add this host to it, run that job's own command line here",
-        record.purpose().command().words(), member_identity(record, record.members(0)).machine()));
+    throw UsageError(why_not_joinable(record, settings));
   }
   co_return co_await joiner_.members_are_gone(pause);
 }

@@ -6,6 +6,13 @@
 
 namespace epocharray {
 
+/// Hosts that started later have gone on with the job, while this process was silent and nothing
+/// was saved. They may be a second try, and no digest covers all that a program reads. So this
+/// worker's program must start again, and read what theirs did.
+struct Outdated : Fenced {
+  Outdated() : Fenced("later hosts have gone on with the job, so this worker starts again") {}
+};
+
 /// It reads the ledger again and again, and does what the record calls for:
 ///
 ///   its job is displaced                       takes the store back, once the other can't use it
@@ -39,7 +46,8 @@ class Admission {
 
   /// Returns true once the ledger's record lists this process in a generation that is new to it,
   /// and false if its job is over. Throws Fenced if another process has taken its place, and
-  /// UsageError if another job is running, or the last run is not this worker's to resume.
+  /// UsageError if another job is running, or the last run is not this worker's to resume. It may
+  /// also throw Outdated.
   Task<bool> join();
   /// Why this worker can only wait for its job's other hosts. Empty if nothing holds it up.
   std::string obstacle() const { return registrar_.obstacle(); }
@@ -62,6 +70,8 @@ class Admission {
   uint64_t run_ = 0;  // Set once this worker's launch belongs to the job.
   // Set once it has waited for a job that its launch did not belong to yet.
   uint64_t awaited_run_ = 0;
+  // The first in which this process could register, or its launch belonged to the job.
+  uint64_t first_generation_ = 0;
   bool has_told_of_displacement_ = false;
   Time confirmed_at_{};
   bool has_news_ = false;

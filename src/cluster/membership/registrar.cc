@@ -73,6 +73,10 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.set_launch(settings.launch);
   registration.set_build(settings.build);
   *registration.mutable_purpose() = purpose_of(settings);
+  // There may be thousands of registrations, so they have only the inputs that are needed.
+  wire::Inputs& inputs = *registration.mutable_purpose()->mutable_inputs();
+  is_of_job(ledger_.record(), settings.launch) ? inputs.Clear() : inputs.clear_names();
+  registration.set_fate(static_cast<uint32_t>(fate_in_finished_run(ledger_.record(), settings)));
   return registration;
 }
 

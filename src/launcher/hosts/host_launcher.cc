@@ -12,6 +12,7 @@
 #include "launcher/hosts/real_ledger_env.h"
 #include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
+#include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
 #include "launcher/process.h"
@@ -46,13 +47,30 @@ void check_workers_fit(int count, const HostList& hosts) {
               UINT16_MAX + 1 - count - (hosts.first_worker_port() - hosts.port));
 }
 
+/// It leaves out the files, which may have changed when a host returns.
+JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
+  const auto digest = [](const std::vector<std::string>& words) {
+    const std::string text = fmt::format("{}", fmt::join(words, std::string_view("\0", 1)));
+    return scramble(checksum(std::as_bytes(std::span(text))));
+  };
+  std::vector<std::string> program = options.program;
+  std::erase(program, hosts.self);
+  std::vector<std::string> listed = hosts.hosts;
+  std::ranges::sort(listed);
+  const fs::path folder =
+      options.folder.empty() ? ""
+                             : (fs::absolute(options.folder) / "").lexically_normal().parent_path();
+  return {.command = digest(program), .hosts = digest(listed), .folder = folder};
+}
+
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
                                    const JobOptions& options) {
   const int count = int(folder.choose_shape(options).size());
   check_workers_fit(count, hosts);
   Settings common = settings_for_launch(options, count);
   common.launch = folder.new_launch();
-  common.command.inputs = digest_of_inputs(options, hosts.self);
+  common.inputs = describe_inputs(options, hosts.self);
+  common.listed_hosts = identify_job(hosts, options).hosts;
   common.machine = common.host = hosts.self;
   common.expected_workers = count * hosts.hosts.size();
   common.expected_machines = std::max(hosts.hosts.size(), hosts.order() + 1);
@@ -91,22 +109,6 @@ void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
       std::this_thread::sleep_for(20ms);
     }
   }
-}
-
-/// It leaves out the files, which may have changed when a host returns.
-JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
-  const auto digest = [](const std::vector<std::string>& words) {
-    const std::string text = fmt::format("{}", fmt::join(words, std::string_view("\0", 1)));
-    return scramble(checksum(std::as_bytes(std::span(text))));
-  };
-  std::vector<std::string> program = options.program;
-  std::erase(program, hosts.self);
-  std::vector<std::string> listed = hosts.hosts;
-  std::ranges::sort(listed);
-  const fs::path folder =
-      options.folder.empty() ? ""
-                             : (fs::absolute(options.folder) / "").lexically_normal().parent_path();
-  return {.command = digest(program), .hosts = digest(listed), .folder = folder};
 }
 
 LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options,
@@ -299,7 +301,7 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
   if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
   std::vector<Settings> workers = lay_out_host(folder, hosts, options);
-  note_start(folder.path(), options, workers);
+  if (!options.folder.empty()) note_start(folder.path(), workers);
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
     monitoring::announce(
@@ -314,9 +316,7 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
   std::future<Outcome> ended = outcome.get_future();
   loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
-  const Outcome result = ended.get();
-  if (result.exit_code == 0) forget_start(folder.path(), options);
-  return conclude(result);
+  return conclude(ended.get());
 }
 
 }  // namespace epocharray

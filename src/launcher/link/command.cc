@@ -1,30 +1,63 @@
 #include "launcher/link/command.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <openssl/sha.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <map>
 #include <span>
-
-#include "base/files.h"
 
 namespace epocharray {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kStartsFile = "launcher.starts";
 constexpr size_t kMaxWrapperWords = 24;
 constexpr size_t kMaxShownBytes = 300;
-/// What logins and batch systems set for each host or session. A variable counts if it begins so.
-constexpr std::array kVariablesOfHosts = {
-    "DBUS_",           "DISPLAY=", "HOST=",   "HOSTNAME=", "HYDRA_", "INVOCATION_ID=",
-    "JOURNAL_STREAM=", "KRB5",     "OLDPWD=", "OMPI_",     "PBS_",   "PMI",
-    "SHLVL=",          "SLURM",    "SSH_",    "TMPDIR=",   "XDG_",   "_="};
+constexpr size_t kMaxNameBytes = 100;
+/// A file up to this size is compared by its bytes, and a larger one by its size and time.
+constexpr uintmax_t kMaxReadBytes = 1 << 20;
+/// Beyond these numbers, the rest count as one.
+constexpr size_t kMaxVariables = 512;
+constexpr size_t kMaxFiles = 64;
+/// So that a huge folder does not hold up the start.
+constexpr size_t kMaxListed = 4096;
+
+/// Patterns for what logins, terminals and batch systems set, and for what only steers the library.
+/// In place of PATH, the program that it leads to is compared.
+constexpr std::string_view kVariablesOfLogins =
+    "_ BASH_* BROWSER CHARSET COLORTERM COLUMNS DBUS_* DEBUGINFOD_URLS DISPLAY EDITOR ENV "
+    "EPOCHARRAY_* GPG_* HIST[CFIST]* HOME HOST HOSTNAME HOSTTYPE INFOPATH INPUTRC INVOCATION_ID "
+    "JOURNAL_STREAM KRB5* LANG LANGUAGE LC_[ACIMNPT]* LESS* LINES LOGNAME LS_COLORS LSCOLORS MAIL "
+    "MANPATH MOTD_SHOWN NO_COLOR OLDPWD PAGER PATH PROMPT_COMMAND PS[124] PWD SHELL SHLVL SSH_* "
+    "STY SUDO_* SYSTEMD_* TERM TERM_* TERMCAP TERMINFO TMPDIR TMUX* TZ USER USERNAME VISUAL "
+    "VSCODE_* VTE_* WINDOW WINDOWID XAUTHORITY XDG_* "
+    "*_VISIBLE_DEVICES __LMOD_* __MODULES_* _ModuleTable* ENVIRONMENT GPU_DEVICE_ORDINAL HFI_NO_* "
+    "HYDRA_* I_MPI_HYDRA_* IPATH_NO_* LSB_* LSF_* OMPI_* ORTE_* PBS_* PMI_* PMIX_* PRTE_* "
+    "SBATCH_* SLURM* SRUN_* ZE_AFFINITY_MASK";
+/// These are among them, but the tasks of a job array take their parameters from them.
+constexpr std::string_view kVariablesOfTasks =
+    "SLURM_ARRAY_TASK_ID PBS_ARRAY_INDEX PBS_ARRAYID LSB_JOBINDEX";
+constexpr std::string_view kOptionsOfOutputs = "-o --out --out[-_dfp]* --log --log[-_df]*";
+
+bool matches(const std::string& name, std::string_view patterns) {
+  const std::vector<std::string> list = absl::StrSplit(std::string(patterns), ' ');
+  return std::ranges::any_of(
+      list, [&](const std::string& each) { return fnmatch(each.c_str(), name.c_str(), 0) == 0; });
+}
+
+/// Messages have one line.
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return text;
+}
 
 uint64_t digest_of(std::span<const std::string> words) {
   std::string text;
@@ -36,34 +69,115 @@ uint64_t digest_of(std::span<const std::string> words) {
   return digest;
 }
 
-/// The size and the time of the file at `path`, if there is one.
-std::string state_of_file(const std::string& path) {
+/// The name under which an input is shown, and is given to --may-differ.
+std::string name_of_input(std::string text) {
+  std::ranges::replace(text, ',', '?');
+  return printable(text.substr(text.size() - std::min(text.size(), kMaxNameBytes)));
+}
+
+/// The names of inputs, and texts that change when they do.
+using States = std::map<std::string, std::string>;
+
+std::string short_digest(const std::string& text) { return std::to_string(digest_of({&text, 1})); }
+
+/// Keeps the first `limit` of them, and one named `rest` for all others.
+States at_most(size_t limit, States states, const std::string& rest) {
+  if (states.size() <= limit) return states;
+  const auto first = std::next(states.begin(), std::ptrdiff_t(limit));
+  std::string joined;
+  for (auto each = first; each != states.end(); ++each) joined += each->first + '\0' + each->second;
+  states.erase(first, states.end());
+  states[rest] = short_digest(joined);
+  return states;
+}
+
+std::string size_and_time(const fs::path& file) {
   std::error_code error;
-  const uintmax_t size = fs::file_size(path, error);
-  if (error) return {};
-  return fmt::format("{} {}", size, fs::last_write_time(path, error).time_since_epoch().count());
+  return fmt::format("{} {}", fs::file_size(file, error),
+                     fs::last_write_time(file, error).time_since_epoch().count());
 }
 
-/// Launches, by the `resume_digest` of their commands.
-using Starts = std::map<uint64_t, uint64_t>;
-
-Starts read_starts(const fs::path& folder) {
-  Starts starts;
-  std::ifstream file(folder / kStartsFile);
-  for (uint64_t digest = 0, launch = 0; file >> digest >> launch;) starts[digest] = launch;
-  return starts;
+std::string state_of_file(const fs::path& file) {
+  std::error_code error;
+  const uintmax_t size = fs::file_size(file, error);
+  if (size > kMaxReadBytes) return size_and_time(file);
+  std::string bytes(size, '\0');
+  std::ifstream(file, std::ios::binary).read(bytes.data(), std::streamsize(size));
+  return short_digest(bytes);
 }
 
-void write_starts(const fs::path& folder, const Starts& starts) try {
-  std::string text;
-  for (const auto& [digest, launch] : starts) text += fmt::format("{} {}\n", digest, launch);
-  if (text.empty()) {
-    fs::remove(folder / kStartsFile);
-  } else {
-    replace_file(folder / kStartsFile, text, Durability::synced);
+fs::path find_program(const std::string& name) {
+  const char* path = getenv("PATH");
+  if (path == nullptr || name.find('/') != std::string::npos) return name;
+  for (const auto folder : absl::StrSplit(path, ':')) {
+    const fs::path file = fs::path(std::string(folder)) / name;
+    if (access(file.c_str(), X_OK) == 0) return file;
   }
-} catch (const std::system_error&) {
-  // A full disk must not keep out the job that would make room.
+  return name;
+}
+
+/// The environment, as changed by a wrapper `env NAME=VALUE`, and the working folder as PWD.
+States variables_of(const JobOptions& options) {
+  States variables;
+  const auto assign = [&](const std::string& text) {
+    const auto [name, value] =
+        std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits('=', 1)));
+    if (!matches(name, kVariablesOfLogins) || matches(name, kVariablesOfTasks)) {
+      variables[name] = value;
+    }
+  };
+  for (char** each = environ; *each != nullptr; ++each) assign(*each);
+  bool follows_env = false;
+  for (const std::string& word : options.program) {
+    if (follows_env && matches(word, "[!-]*=*")) {
+      assign(word);
+    } else if (!word.starts_with('-')) {
+      follows_env = matches(word, "env */env");
+    }
+  }
+  std::error_code ignored;
+  variables = at_most(kMaxVariables, std::move(variables), "more-variables");
+  variables["PWD"] = fs::current_path(ignored);
+  return variables;
+}
+
+/// The arguments that may name an input. An option's value is the next word, or follows `=`.
+std::vector<std::string> paths_in(const std::vector<std::string>& words) {
+  std::vector<std::string> paths;
+  for (size_t index = 1; index < words.size(); ++index) {
+    const std::string& word = words[index];
+    const size_t equals = word.starts_with('-') ? word.find('=') : std::string::npos;
+    const bool is_joined = equals != std::string::npos;
+    if (!matches(is_joined ? word.substr(0, equals) : words[index - 1], kOptionsOfOutputs)) {
+      paths.push_back(is_joined ? word.substr(equals + 1) : word);
+    }
+  }
+  return paths;
+}
+
+/// The program, and the files that its arguments name.
+States files_of(const std::vector<std::string>& words) {
+  States files;
+  std::error_code ignored;
+  for (const std::string& path : paths_in(words)) {
+    if (fs::is_regular_file(path, ignored)) files[path] = state_of_file(path);
+  }
+  files = at_most(kMaxFiles, std::move(files), "more-files");
+  files[words.front()] = state_of_file(find_program(words.front()));
+  return files;
+}
+
+uint64_t digest_of_folders(const std::vector<std::string>& words) {
+  std::vector<std::string> files;
+  for (const std::string& path : paths_in(words)) {
+    std::error_code error;
+    for (fs::directory_iterator each(path, error); each != end(each) && files.size() < kMaxListed;
+         each.increment(error)) {
+      files.push_back(each->path().string() + size_and_time(*each));
+    }
+  }
+  std::ranges::sort(files);
+  return digest_of(files);
 }
 
 }  // namespace
@@ -72,9 +186,6 @@ Command describe_command(const JobOptions& options) {
   const std::span words(options.command.empty() ? options.program : options.command);
   std::string shown = fmt::format("{}", fmt::join(words, " "));
   if (shown.size() > kMaxShownBytes) shown.replace(kMaxShownBytes, std::string::npos, "...");
-  // Messages have one line.
-  std::ranges::replace_if(
-      shown, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
   const size_t to_resume = options.words_to_resume != 0 ? options.words_to_resume : words.size();
   std::vector<uint64_t> unwrapped;
   for (size_t count = 1; count < std::min(words.size(), kMaxWrapperWords); ++count) {
@@ -83,45 +194,26 @@ Command describe_command(const JobOptions& options) {
   return {.digest = digest_of(words),
           .unwrapped = std::move(unwrapped),
           .resume_digest = digest_of(words.first(to_resume)),
-          .words = std::move(shown)};
+          .words = printable(shown)};
 }
 
-uint64_t digest_of_inputs(const JobOptions& options, const std::string& host) {
-  std::vector<std::string> inputs;
-  for (char** each = environ; *each != nullptr; ++each) {
-    const std::string_view variable = *each;
-    const auto begins_with = [&](const char* start) { return variable.starts_with(start); };
-    const bool is_of_host =
-        std::ranges::any_of(kVariablesOfHosts, begins_with) || variable.ends_with("=" + host);
-    // The tasks of a job array take their parameters from this one.
-    if (!is_of_host || begins_with("SLURM_ARRAY_TASK_ID=")) inputs.emplace_back(variable);
+Inputs describe_inputs(const JobOptions& options, const std::string& host) {
+  // Our own commands take nothing from the environment, and check their files themselves.
+  if (!options.command.empty() || options.program.empty()) return {};
+  const auto digest = [](const std::string& state) { return uint32_t(digest_of({&state, 1})) | 1; };
+  Inputs inputs{.folders = digest_of_folders(options.program)};
+  for (const auto& [name, value] : variables_of(options)) {
+    const bool is_of_launcher = value == host || (!value.empty() && value == options.folder);
+    inputs.variables[name_of_input(name)] = is_of_launcher ? Inputs::kMayDiffer : digest(value);
   }
-  std::ranges::sort(inputs);
-  std::error_code ignored;
-  inputs.push_back(fs::current_path(ignored));
-  for (const std::string& word : options.program) {
-    inputs.push_back(state_of_file(word));
-    inputs.push_back(state_of_file(word.substr(word.find('=') + 1)));  // --option=FILE
+  for (const auto& [name, state] : files_of(options.program)) {
+    inputs.files[name_of_input(name)] = digest(state);
   }
-  return digest_of(inputs);
-}
-
-void note_start(const fs::path& folder, const JobOptions& options, std::vector<Settings>& workers) {
-  // A rebuilt ledger knows of no launch, and a temporary store is never resumed.
-  if (options.rebuild_ledger || options.folder.empty()) return;
-  const Settings& launch = workers.front();
-  Starts starts = read_starts(folder);
-  if (!asks_to_resume(launch.start)) {
-    starts[launch.command.resume_digest] = launch.launch;
-    write_starts(folder, starts);
-  } else if (launch.start == Start::resume) {
-    for (Settings& worker : workers) worker.launch_to_resume = starts[launch.command.resume_digest];
+  for (const std::string& name : options.may_differ) {
+    inputs.variables[name_of_input(name)] = Inputs::kMayDiffer;
+    inputs.files.erase(name_of_input(name));
   }
-}
-
-void forget_start(const fs::path& folder, const JobOptions& options) {
-  Starts starts = read_starts(folder);
-  if (starts.erase(describe_command(options).resume_digest) != 0) write_starts(folder, starts);
+  return inputs;
 }
 
 }  // namespace epocharray

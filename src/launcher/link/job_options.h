@@ -22,6 +22,8 @@ struct JobOptions {
   std::vector<std::string> command;
   /// If not 0, --resume compares only so many words of the command. The program checks the rest.
   size_t words_to_resume = 0;
+  /// Variables and files in which this launch may differ from its job or its run.
+  std::vector<std::string> may_differ;
   /// The store. If empty, a temporary one that is removed afterwards.
   std::string folder;
 

@@ -30,17 +30,19 @@ struct nlohmann::adl_serializer<std::chrono::milliseconds> {
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, unwrapped, resume_digest, inputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, unwrapped, resume_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, folders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate)
 
 // Everything but the secret and the command's words. These have variables of their own, so that the
 // settings' variable is safe to print.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, expected_workers,
-                                   start_order, expected_machines, start, launch_to_resume,
-                                   data_folder, folder_place, shared_disk, ledger_folder,
-                                   etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
-                                   etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls,
-                                   cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
-                                   machine_sharing, scrub_bytes_per_s, failure_timeout,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, inputs, listed_hosts,
+                                   expected_workers, start_order, expected_machines, start,
+                                   earlier_launches, data_folder, folder_place, shared_disk,
+                                   ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id,
+                                   launcher_url, etcd_ca_file, etcd_cert_file, etcd_key_file, host,
+                                   port, tls, cache_bytes, disk_bytes, block_bytes, threads,
+                                   hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
                                    save_interval, start_timeout, unavailable_timeout,
                                    leaves_two_copies)
 
@@ -184,9 +186,8 @@ void exit_for_broken_disk(const std::string& cause) {
   std::_Exit(kExitRestartMe);
 }
 
-void exit_to_run_as_rank_zero() {
-  write_log_line(LogLevel::warning,
-                 "rank 0 was lost, so this worker starts again to end the program in its place");
+void exit_to_start_again(const std::string& why) {
+  write_log_line(LogLevel::warning, why);
   exit_after(Report::Kind::rerun);
 }
 

@@ -66,9 +66,9 @@ void report_exit(int code);
 
 /// The worker's disk has failed. Another process may fare better.
 [[noreturn]] void exit_for_broken_disk(const std::string& cause);
-/// The worker has become rank 0 too late for its program to act on that. The launcher starts it
-/// again, and does not count that against --max-restarts.
-[[noreturn]] void exit_to_run_as_rank_zero();
+/// The program must run again from its first line. The launcher starts it again, and does not count
+/// that against --max-restarts.
+[[noreturn]] void exit_to_start_again(const std::string& why);
 /// The worker was cut off, or came late, and the others have finished the program.
 [[noreturn]] void retire();
 

@@ -14,6 +14,7 @@
 #include "base/malformed.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/checked_json.h"
+#include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/secret.h"
 #include "monitoring/status/status.h"
@@ -361,6 +362,7 @@ std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOption
   Settings common = settings_for_launch(options, int(shape.size()));
   check_range("--port", common.port, 0, UINT16_MAX + 1 - int(shape.size()));
   common.launch = folder.new_launch();
+  if (!options.folder.empty()) common.inputs = describe_inputs(options, common.host);
   // This launcher has locked the whole store, so it is no host that comes back to a job.
   if (common.start == Start::plain) common.start = Start::over;
   common.expected_workers = shape.size();

@@ -102,6 +102,8 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   copy.set_run(record.run());
   *copy.mutable_command() = record.purpose().command();
   *copy.mutable_launches() = record.launches();
+  *copy.mutable_unsaved_commands() = record.unsaved_commands();
+  *copy.mutable_finished_launches() = record.finished_launches();
   copy.set_lease_ms(record.lease_ms());
   copy.set_own_machine(machine);
   return copy;

@@ -30,6 +30,7 @@ std::string serialize(wire::LedgerRecord record) {
   lists.mutable_launches()->Swap(record.mutable_launches());
   lists.mutable_ended_launches()->Swap(record.mutable_ended_launches());
   lists.mutable_earlier_launches()->Swap(record.mutable_earlier_launches());
+  lists.mutable_finished_launches()->Swap(record.mutable_finished_launches());
   lists.mutable_unsaved_commands()->Swap(record.mutable_unsaved_commands());
   lists.set_allocated_purpose(record.release_purpose());
   lists.set_allocated_saved_run(record.release_saved_run());
@@ -55,6 +56,9 @@ wire::LedgerRecord parse_ledger_record(std::string_view bytes) {
   // An older version recorded no more of a run than its id.
   if (record.commit_epoch() != 0 && record.run() != 0 && !record.has_saved_run()) {
     record.mutable_saved_run()->set_id(record.run());
+    if (record.state() == wire::LedgerRecord::ENDED && !last_cause(record)) {
+      record.mutable_saved_run()->set_state(wire::Run::FINISHED);
+    }
   }
   return record;
 }

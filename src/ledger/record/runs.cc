@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "ledger/record/inputs.h"
+
 namespace epocharray {
 namespace {
 
@@ -15,6 +17,24 @@ using Launches = google::protobuf::RepeatedField<uint64_t>;
 /// The list grows by one for each launcher's folder that has left the store, or was emptied.
 constexpr size_t kMaxEarlierLaunches = 4096;
 constexpr int kMaxUnsavedCommands = 16;
+
+constexpr const char* kNothingToResume =
+    "there is nothing to resume: this command was stopped here before it had joined a job, and the "
+    "run before that has finished. Leave out --resume to start from the first phase, or replace it "
+    "by --resume-changed to go on with the finished run";
+constexpr const char* kRunOfOlderVersion =
+    "the store's last run is of an older version of epocharray, which did not record its command. "
+    "Nothing was changed, so finish it with that version. Or start a job with --start-over, or "
+    "with "
+    "--resume-changed to skip the saved phases, which fails if this version's are not the same. "
+    "After either option, the older version can't open the store";
+
+std::string same_inputs_advice(const char* model, const std::string& names) {
+  return fmt::format(
+      "the {}'s variables, working folder (PWD) and files. If those that differ have no bearing on "
+      "the answer, add --may-differ '{}'",
+      model, names);
+}
 
 Start start_of(const wire::Purpose& purpose) { return static_cast<Start>(purpose.start()); }
 
@@ -27,6 +47,10 @@ bool wraps(const wire::Command& outer, const wire::Command& inner) {
 bool has_begun_unsaved(const Record& record, const wire::Command& command) {
   return absl::c_any_of(record.unsaved_commands(),
                         [&](const wire::Command& each) { return is_same(each, command); });
+}
+
+bool is_same_computation(const wire::Purpose& a, const wire::Purpose& b) {
+  return is_same(a.command(), b.command()) && agree(a.inputs(), b.inputs());
 }
 
 template <class Predicate>
@@ -45,7 +69,6 @@ bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
   const bool fits = start_of(purpose) == Start::resume_changed ||
                     is_same(saved.command(), command) ||
                     saved.command().resume_digest() == command.resume_digest() ||
-                    !saved.has_command() ||  // The store's format was older.
                     (record.run() == saved.id() && is_same(record.purpose().command(), command));
   // If the command was started anew after the saved run had finished, that start is to be resumed.
   return fits && (saved.state() != wire::Run::FINISHED || !has_begun_unsaved(record, command));
@@ -55,7 +78,9 @@ bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
 wire::Purpose common_purpose(const Record& record, Registrations registrations,
                              const Settings& finisher) {
   wire::Purpose purpose = purpose_of(finisher);
-  if (finisher.start != Start::plain) return purpose;
+  if (finisher.start != Start::plain || !agree(record.saved_run().inputs(), purpose.inputs())) {
+    return purpose;
+  }
   for (const wire::Registration& other : registrations) {
     const bool is_new = !is_of_job(record, other.launch()) && !is_retired(record, other.launch());
     if (is_new && asks_to_resume(other.purpose()) &&
@@ -67,28 +92,38 @@ wire::Purpose common_purpose(const Record& record, Registrations registrations,
 }
 
 /// Whether the newcomers are hosts that the present job was too early to admit. Its run has saved
-/// nothing, so they can go on with it, and its members may return. They must be like those members
-/// in all that can be compared. A second launch on a member's host is a second try.
-bool are_late_hosts(const Record& record, Registrations registrations,
-                    const wire::Purpose& purpose) {
+/// nothing, so they can go on with it, and its members may return. A second launch on a member's
+/// host, or one that finds other files in the named folders, is a second try.
+bool are_late_hosts(const Record& record, Registrations registrations) {
   if (record.run() == record.saved_run().id()) return false;
+  const wire::Purpose& job = record.purpose();
   return std::ranges::all_of(registrations, [&](const wire::Registration& each) {
-    if (is_of_job(record, each.launch()) || !is_same(each.purpose().command(), purpose.command())) {
+    if (is_of_job(record, each.launch()) || !is_same(each.purpose().command(), job.command())) {
       return true;
     }
-    return each.purpose().inputs() == record.purpose().inputs() &&
+    return each.purpose().inputs().folders() == job.inputs().folders() &&
            std::ranges::count(record.launches(), launcher_id_of(each.launch()), launcher_id_of) ==
                0;
   });
 }
 
-/// Whether these may be hosts of the unfinished run's job, brought back with its command line. If
-/// that has --start-over, the option counts again only once every listed host has given it.
+/// Whether these hosts know that the saved run is over. Its program goes on after the last barrier,
+/// so hosts that were cut short there don't, unless one is with them that was not.
+bool know_its_end(const wire::Run& saved, Registrations registrations) {
+  if (saved.state() != wire::Run::FINISHED) return saved.state() == wire::Run::FAILED;
+  std::set<Fate> fates;
+  for (const wire::Registration& each : registrations) fates.insert(Fate{each.fate()});
+  fates.erase(Fate::unknown);
+  return fates != std::set{Fate::cut_short};
+}
+
+/// Whether these may be hosts of the saved run's job, brought back with its command line. If that
+/// has --start-over, the option counts again only once every listed host has given it.
 bool may_be_coming_back(const Record& record, Registrations registrations,
                         const wire::Purpose& purpose, const Settings& finisher) {
   const wire::Run& saved = record.saved_run();
-  if (!saved.has_command() || saved.state() != wire::Run::UNFINISHED ||
-      !is_same(saved.command(), purpose.command())) {
+  if (!saved.has_command() || !is_same(saved.command(), purpose.command()) ||
+      know_its_end(saved, registrations)) {
     return false;
   }
   if (start_of(purpose) != Start::over) return start_of(purpose) == Start::plain;
@@ -101,6 +136,7 @@ bool may_be_coming_back(const Record& record, Registrations registrations,
 
 enum class Choice {
   go_on,    ///< With the present job, whose silent workers may rejoin.
+  relieve,  ///< The same, for late hosts. The silent workers must first start again.
   take_up,  ///< The saved run, as another job.
   wait,     ///< For a worker of the job that left the saved run unfinished.
   begin,    ///< A new run.
@@ -111,7 +147,7 @@ Choice choose(const Record& record, Registrations registrations, const Settings&
   const wire::Purpose purpose = common_purpose(record, registrations, finisher);
   const bool is_welcome = may_join(record, finisher.launch, purpose);
   if (wants_saved_run(record, purpose)) return is_welcome ? Choice::go_on : Choice::take_up;
-  if (is_welcome && are_late_hosts(record, registrations, purpose)) return Choice::go_on;
+  if (is_welcome && are_late_hosts(record, registrations)) return Choice::relieve;
   return may_be_coming_back(record, registrations, purpose, finisher) ? Choice::wait
                                                                       : Choice::begin;
 }
@@ -154,12 +190,17 @@ void displace_job(Record& record) {
 void take_up_saved_run(Record& record, const wire::Purpose& purpose) {
   const wire::DisplacedJob& displaced = record.displaced();
   if (record.has_displaced() && displaced.run() == record.saved_run().id() &&
-      is_same(displaced.purpose().command(), purpose.command())) {
+      is_same_computation(displaced.purpose(), purpose)) {
     return restore_displaced_job(record);
   }
   displace_job(record);
   record.set_run(record.saved_run().id());
   *record.mutable_purpose() = purpose;
+  // The run's own inputs have none of the files that it has written.
+  const wire::Inputs& inputs = record.saved_run().inputs();
+  if (!inputs.variables().empty() && agree(inputs, purpose.inputs())) {
+    *record.mutable_purpose()->mutable_inputs() = inputs;
+  }
   if (runs_saved_run(record) && record.saved_run().state() == wire::Run::FAILED) {
     record.mutable_saved_run()->set_state(wire::Run::UNFINISHED);
   }
@@ -175,6 +216,18 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   *unsaved.Add() = purpose.command();
 }
 
+/// Hosts that start a job together, with one command line, show which of its inputs are each
+/// host's own.
+void learn_what_differs(Record& record, Registrations registrations, const wire::Purpose& purpose) {
+  for (const wire::Registration& each : registrations) {
+    const wire::Purpose& other = each.purpose();
+    if (other.listed_hosts() == purpose.listed_hosts() && other.start() == purpose.start() &&
+        is_same(other.command(), purpose.command())) {
+      allow_differences(*record.mutable_purpose()->mutable_inputs(), other.inputs());
+    }
+  }
+}
+
 void make_present(Record& record, Registrations registrations, const Settings& finisher,
                   uint64_t random) {
   const Choice choice = choose(record, registrations, finisher);
@@ -184,6 +237,8 @@ void make_present(Record& record, Registrations registrations, const Settings& f
   }
   if (choice == Choice::take_up) take_up_saved_run(record, purpose);
   if (choice == Choice::begin || choice == Choice::wait) begin_run(record, purpose, random);
+  if (choice == Choice::relieve) record.set_late_generation(record.generation());
+  if (record.launches().empty()) learn_what_differs(record, registrations, purpose);
   add_launch(record, finisher.launch);
   // The job goes by its bare command, so that other hosts may have other wrappers.
   for (const wire::Registration& each : registrations) {
@@ -220,7 +275,8 @@ wire::Purpose purpose_of(const Settings& settings) {
                                    settings.command.unwrapped.end());
   command.set_resume_digest(settings.command.resume_digest);
   command.set_words(settings.command.words);
-  purpose.set_inputs(settings.command.inputs ^ settings.build);
+  *purpose.mutable_inputs() = encode_inputs(settings.inputs);
+  purpose.set_listed_hosts(settings.listed_hosts);
   purpose.set_start(static_cast<uint32_t>(settings.start));
   return purpose;
 }
@@ -228,29 +284,61 @@ wire::Purpose purpose_of(const Settings& settings) {
 bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpose) {
   if (is_of_job(record, launch)) return true;
   if (record.launches().empty() || is_retired(record, launch) || is_displaced(record, launch) ||
-      !is_same(record.purpose().command(), purpose.command())) {
+      !is_same_computation(record.purpose(), purpose)) {
     return false;
   }
   if (start_of(purpose) == Start::over) return start_of(record.purpose()) == Start::over;
   return !wants_saved_run(record, purpose) || record.run() == record.saved_run().id();
 }
 
-std::string why_not_resumable(const Record& record, const Settings& settings) {
-  if (!asks_to_resume(settings.start) || !record.has_saved_run() ||
-      is_of_job(record, settings.launch)) {
-    return "";
+Fate fate_in_finished_run(const Record& record, const Settings& settings) {
+  Fate fate = Fate::unknown;
+  for (const EarlierLaunch& each : settings.earlier_launches) {
+    if (absl::c_linear_search(record.finished_launches(), each.launch)) fate = each.fate;
   }
+  return fate;
+}
+
+std::string why_not_joinable(const Record& record, const Settings& settings) {
+  const wire::Purpose& job = record.purpose();
+  const wire::Purpose own = purpose_of(settings);
+  const std::string names = differences(job.inputs(), own.inputs());
+  return fmt::format(
+      "another job is running on this store: `{}`, on {} among others. Wait for its end, or stop "
+      "it on all of its hosts. To add this host to it, {}",
+      job.command().words(), member_identity(record, record.members(0)).machine(),
+      is_same(job.command(), own.command()) && !names.empty()
+          ? "give it " + same_inputs_advice("job", names)
+          : "run that job's own command line here");
+}
+
+std::string why_refused(const Record& record, const Settings& settings) {
+  if (!record.has_saved_run() || is_of_job(record, settings.launch)) return "";
   const wire::Purpose purpose = purpose_of(settings);
-  if (wants_saved_run(record, purpose)) {
-    const uint64_t launch = settings.launch_to_resume;
-    const bool was_never_admitted =
-        launch != 0 && !is_of_job(record, launch) && !is_retired(record, launch);
-    if (!was_never_admitted || record.saved_run().state() != wire::Run::FINISHED) return "";
-    return "there is nothing to resume: this command was stopped here before it had joined a job, "
-           "and the run before that has finished. Leave out --resume to start from the first "
-           "phase, or replace it by --resume-changed to go on with the finished run";
+  const wire::Run& saved = record.saved_run();
+  const bool is_finished = saved.state() == wire::Run::FINISHED;
+  const bool goes_on = settings.start == Start::resume && wants_saved_run(record, purpose);
+  if (goes_on && is_finished && fate_in_finished_run(record, settings) == Fate::superseded) {
+    return kNothingToResume;
+  }
+  if (may_join(record, settings.launch, purpose)) return "";
+  if (!saved.has_command() && !is_finished) {
+    // Any job closes the store to the older version, so a visit must not be the first.
+    const bool is_untouched = !record.has_purpose() && record.run() == saved.id();
+    if (settings.start == Start::plain || (settings.start == Start::visit && is_untouched)) {
+      return kRunOfOlderVersion;
+    }
+  }
+  if (settings.start != Start::resume) return "";
+  if (goes_on) {
+    // A program that has failed is resumed once something has been mended.
+    if (saved.state() == wire::Run::FAILED || agree(saved.inputs(), purpose.inputs())) return "";
+    return "this job is not like the run that it would continue. Nothing was changed. Leave out "
+           "--resume to start from the first phase. To go on, give it " +
+           same_inputs_advice("run", differences(saved.inputs(), purpose.inputs()));
   }
   if (has_begun_unsaved(record, purpose.command())) return "";
+  if (!saved.has_command()) return kRunOfOlderVersion;
   return fmt::format(
       "this job is `{}`, but the run that it continues would be that of `{}`. Nothing was changed. "
       "Leave out --resume to start from the first phase, or replace it by --resume-changed to skip "
@@ -260,10 +348,11 @@ std::string why_not_resumable(const Record& record, const Settings& settings) {
 
 std::string why_wait(const Record& record, Registrations registrations, const Settings& finisher) {
   if (choose(record, registrations, finisher) != Choice::wait) return "";
-  return fmt::format(
-      "the store has an unfinished run of this command, at epoch {}, and no worker of its job is "
-      "here",
-      record.commit_epoch());
+  return fmt::format("the store has an unfinished run of this command, at epoch {}, and {}",
+                     record.commit_epoch(),
+                     record.saved_run().state() == wire::Run::FINISHED
+                         ? "all of its phases are saved, but no host is here on which it succeeded"
+                         : "no worker of its job is here");
 }
 
 bool continues_job(const Record& record, Registrations registrations, const Settings& finisher) {
@@ -331,12 +420,16 @@ wire::Run run_after_commit(const Record& record) {
   wire::Run run;
   run.set_id(record.run());
   *run.mutable_command() = record.purpose().command();
+  *run.mutable_inputs() = record.purpose().inputs();
   return run;
 }
 
 void save_run(Record& record) {
   *record.mutable_saved_run() = run_after_commit(record);
-  if (runs_saved_run(record)) record.clear_unsaved_commands();
+  if (runs_saved_run(record)) {
+    record.clear_unsaved_commands();
+    record.clear_finished_launches();
+  }
   retire(record, record.displaced().launches());
   record.clear_displaced();
 }

@@ -3,8 +3,9 @@
 //
 // A *launch* is one start of a launcher, and a worker belongs to the job that its launch does. The
 // record has the *present job*, whose workers are the members, and the *saved run*, which made the
-// last commit. Two rules keep them safe:
+// last commit. Three rules keep them safe:
 //
+// - A job takes in, and a run is resumed by, only the same command with the same inputs.
 // - Only a commit replaces the saved run.
 // - Silence ends no job. Another job may take the place of a silent one, which is then *displaced*.
 //   The displaced job is over only once the other commits, and may come back until then.
@@ -28,8 +29,14 @@ wire::Purpose purpose_of(const Settings& settings);
 /// Whether the present job takes in a worker of this launch and purpose.
 bool may_join(const wire::LedgerRecord& record, uint64_t launch, const wire::Purpose& purpose);
 
-/// Why the store has no run that this worker may resume. Empty if it has, or if none is asked for.
-std::string why_not_resumable(const wire::LedgerRecord& record, const Settings& settings);
+/// What became of this host's launch in the job that finished the saved run.
+Fate fate_in_finished_run(const wire::LedgerRecord& record, const Settings& settings);
+
+/// For a worker that the running job does not take in.
+std::string why_not_joinable(const wire::LedgerRecord& record, const Settings& settings);
+
+/// Why this worker may do nothing with the store, given its saved run. Empty if it may.
+std::string why_refused(const wire::LedgerRecord& record, const Settings& settings);
 
 /// Why the worker with the settings `finisher` may not finish the view change, but must wait for a
 /// worker of the job to do that. Empty if it may.

@@ -192,6 +192,10 @@ void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
     record.mutable_saved_run()->set_state(state_after(failure));
   }
   close_job(record, failure);
+  if (runs_saved_run(record) && !failure) {
+    *record.mutable_finished_launches() = record.ended_launches();
+    record.clear_unsaved_commands();
+  }
 }
 
 void turn_away(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,

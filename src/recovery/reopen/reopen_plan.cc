@@ -8,7 +8,7 @@
 #include "cluster/metadata/catalogue.h"
 #include "epocharray/errors.hpp"
 #include "ledger/record/incarnation.h"
-#include "ledger/record/ledger_record.h"
+#include "ledger/record/runs.h"
 #include "recovery/reopen/reopen.h"
 
 namespace epocharray {
@@ -177,9 +177,13 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   record.set_copies(old.copies());
   *record.mutable_identities() = old.identities();
   if (record.commit_epoch() != 0) *record.mutable_saved_run() = run_of(disks, leader);
-  // Or a --resume of a job that had yet to commit would take the run before for its own.
-  if (old.has_command() && old.run() != record.saved_run().id()) {
-    *record.add_unsaved_commands() = old.command();
+  // The copy was made when its job began. If that job ran the saved run, its lists are out of date.
+  if (old.run() == record.saved_run().id() &&
+      is_same(old.command(), record.saved_run().command())) {
+    *record.mutable_finished_launches() = old.launches();
+  } else {
+    *record.mutable_finished_launches() = old.finished_launches();
+    *record.mutable_unsaved_commands() = old.unsaved_commands();
   }
   // What is left of the old job must not join a new one, or start one.
   *record.mutable_earlier_launches() = old.launches();

@@ -75,6 +75,52 @@ TEST(Runs, AHostWithAnotherCommandIsRefusedWhileTheJobGoesOn) {
   });
 }
 
+TEST(Runs, AHostWithAnotherVariableIsRefusedWhileTheJobGoesOn) {
+  for (const Start start : {Start::plain, Start::resume, Start::resume_changed}) {
+    with_many_seeds({1, 1, 1}, [=](const Scenario& scenario) {
+      Script script(scenario, kPhases);
+      script.run_to_epoch(1);
+      bring_back(script, scenario.seed % 3, start);
+      script.machine(scenario.seed % 3).variable = 2;
+      script.run_until([&] { return script.was_told(ErrorKind::usage); });
+      EXPECT_THAT(script.errors, was_said("--may-differ 'STEP'"));
+      return script.finish();
+    });
+  }
+}
+
+TEST(Runs, HostsThatWereCutShortAfterTheLastBarrierDoNotRunTheProgramAgain) {
+  with_many_seeds({2, 2, 2}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, read_all});
+    script.run_until([&] { return script.cluster.is_finished(); });
+    for (size_t number = 0; number < 3; ++number) {
+      Machine& machine = script.machine(number);
+      machine.earlier_launches = {{machine.launch, Fate::cut_short}};
+      for (Node* node : machine.nodes) node->has_finished = false;
+      bring_back(script, number, Start::plain);
+    }
+    script.run_until([&] { return script.was_told(ErrorKind::usage); });
+    EXPECT_THAT(script.errors, was_said("no host is here on which it succeeded"));
+    return script.cluster.report.counts;
+  });
+}
+
+TEST(Runs, WorkersThatSleepBeforeTheFirstCommitStartAgainIfLateHostsHaveGoneOn) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {computing_for(1s), create_and_fill, computing_for(60s), read_all});
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    script.run_until([&] { return ledger.members_size() == 3; });
+    for (size_t number = 0; number < 3; ++number) {
+      script.faults.pause(script.machine(number).nodes, 40 * script.timeout());
+    }
+    for (int late = 0; late < 2; ++late) script.cluster.add_machine(1);
+    script.run_until([&] { return ledger.members_size() == 5; });
+    auto counts = script.finish();
+    EXPECT_EQ(counts["sim.outdated_workers"], 3);
+    return counts;
+  });
+}
+
 TEST(Runs, AJobThatCannotCommitGivesWayToTheSilentOneThatItDisplaced) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, kPhases);

@@ -41,8 +41,14 @@ void Process::start() {
     ++cluster_.report.counts["sim.exits_for_disk"];
     cluster_.exit(node_, false);
   };
-  worker_.emplace(context, Worker::Seams{network, *disk_, ledger_, shared_memory_},
-                  Worker::Hooks{[this](Time until) { hits_until_ = until; }, exit_for_disk});
+  const auto start_again = [this](const Outdated& why) {
+    cluster_.log(node_.name, why.what());
+    ++cluster_.report.counts["sim.outdated_workers"];
+    cluster_.exit(node_, false);
+  };
+  worker_.emplace(
+      context, Worker::Seams{network, *disk_, ledger_, shared_memory_},
+      Worker::Hooks{[this](Time until) { hits_until_ = until; }, exit_for_disk, start_again});
   client_.emplace(context, *worker_, hits_until_, cluster_.oracle, cluster_.report);
   scope_.spawn(run_program());
 }
@@ -99,10 +105,12 @@ Settings Cluster::settings_of(const Node& node) const {
           .command = {.digest = node.machine.command,
                       .resume_digest = node.machine.command,
                       .words = fmt::format("command {}", node.machine.command)},
+          .inputs = {.variables = {{"STEP", node.machine.variable}}},
           .expected_workers = static_cast<uint32_t>(expected_workers_),
           .start_order = node.order,
           .expected_machines = static_cast<uint32_t>(scenario.machines.size()),
           .start = node.machine.start.value_or(start_),
+          .earlier_launches = node.machine.earlier_launches,
           .leaves_two_copies = scenario.leaves_two_copies,
           .data_folder = node.name,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,

@@ -54,6 +54,8 @@ struct Machine {
   int64_t drift_ppm = 0;
   uint64_t launch = 0;
   uint64_t command = 1;
+  uint32_t variable = 1;  ///< The digest of one in its environment.
+  std::vector<EarlierLaunch> earlier_launches;
   std::optional<Start> start;  ///< If it is not that of the other machines.
   /// The machine that its workers are on, as far as they and the audit know. Normally its own.
   MachineId home = id;

@@ -26,6 +26,12 @@ inline std::vector<wire::Registration> registrations_of(int machines, int worker
   return registrations;
 }
 
+/// The tests' hosts have no input but the variable STEP.
+inline Inputs inputs_of(const wire::Inputs& inputs) {
+  if (inputs.variables().empty()) return {};
+  return {.variables = {{"STEP", static_cast<uint32_t>(inputs.variables(0))}}};
+}
+
 /// Those of the worker that has made `registration`.
 inline Settings settings_of(const wire::Registration& registration) {
   const wire::Purpose& purpose = registration.purpose();
@@ -34,8 +40,9 @@ inline Settings settings_of(const wire::Registration& registration) {
                       .unwrapped = {purpose.command().unwrapped().begin(),
                                     purpose.command().unwrapped().end()},
                       .resume_digest = purpose.command().resume_digest(),
-                      .words = purpose.command().words(),
-                      .inputs = purpose.inputs()},
+                      .words = purpose.command().words()},
+          .inputs = inputs_of(purpose.inputs()),
+          .listed_hosts = purpose.listed_hosts(),
           .start = static_cast<Start>(purpose.start())};
 }
 

@@ -20,10 +20,11 @@ class Runs : public testing::Test {
 
   /// A new launch on each of these hosts.
   Hosts start(const std::vector<int>& numbers, uint64_t command, Start start = Start::plain,
-              uint64_t inputs = 0) {
-    const Settings settings{
-        .command = {command, {}, command, "command " + std::to_string(command), inputs},
-        .start = start};
+              uint32_t step = 1, uint64_t listed_hosts = 0) {
+    const Settings settings{.command = {command, {}, command, "command " + std::to_string(command)},
+                            .inputs = {.variables = {{"STEP", step}}},
+                            .listed_hosts = listed_hosts,
+                            .start = start};
     Hosts hosts;
     for (const int number : numbers) {
       hosts.push_back(registrations_of(number, 1).back());
@@ -35,7 +36,7 @@ class Runs : public testing::Test {
 
   /// Returns the run that they get.
   uint64_t admit(const Hosts& hosts) {
-    EXPECT_EQ(why_not_resumable(record_, settings_of(hosts[0])), "");
+    EXPECT_EQ(why_refused(record_, settings_of(hosts[0])), "");
     EXPECT_FALSE(must_wait(hosts));
     reassemble(record_, eligible(record_, hosts, settings_of(hosts[0])));
     return record_.run();
@@ -51,6 +52,17 @@ class Runs : public testing::Test {
   }
   bool may_join_now(const Hosts& hosts) const {
     return may_join(record_, hosts[0].launch(), hosts[0].purpose());
+  }
+
+  std::string refusal(const Hosts& hosts) const {
+    return why_refused(record_, settings_of(hosts[0]));
+  }
+
+  /// Makes the record what the version with format 1 would have left.
+  void forget_commands() {
+    record_.clear_saved_run();
+    record_.clear_purpose();
+    record_ = parse_ledger_record(serialize(record_));
   }
 
   uint32_t launches_ = 0;
@@ -121,8 +133,7 @@ TEST_F(Runs, AVisitThatCommitsLeavesTheRunAsItIs) {
 
 TEST_F(Runs, AnotherCommandResumesOnlyIfThatIsAskedFor) {
   const uint64_t run = save();
-  EXPECT_THAT(why_not_resumable(record_, settings_of(start({1}, kOther, Start::resume)[0])),
-              HasSubstr("`command 7`"));
+  EXPECT_THAT(refusal(start({1}, kOther, Start::resume)), HasSubstr("`command 7`"));
   EXPECT_EQ(admit(start({1, 2}, kOther, Start::resume_changed)), run);
   EXPECT_FALSE(may_join_now({first_[2]}));
   save();
@@ -192,7 +203,7 @@ TEST_F(Runs, OnlyLateHostsThatAreAlikeKeepARunBeforeItsFirstCommit) {
   for (const Start how : {Start::plain, Start::resume}) {
     EXPECT_TRUE(keeps_run(start({4, 5}, kOurs, how)));
     EXPECT_FALSE(keeps_run(start({3, 4}, kOurs, how))) << "the command was run again";
-    EXPECT_FALSE(keeps_run(start({4, 5}, kOurs, how, /*inputs=*/1)));
+    EXPECT_FALSE(keeps_run(start({4, 5}, kOurs, how, /*step=*/2)));
     EXPECT_FALSE(keeps_run(start({4, 5}, kOther, how)));
   }
 }
@@ -204,12 +215,84 @@ TEST_F(Runs, AFirstCommandCannotGoOnWithARunThatAnotherHasResumed) {
   EXPECT_TRUE(is_retired(record_, others[0].launch()));
 }
 
-TEST_F(Runs, TheRunOfAnOlderVersionIsResumedByAnyCommand) {
+TEST_F(Runs, AJobTakesInOnlyItsOwnInputs) {
+  save();
+  const Hosts stray = start({3}, kOurs, Start::plain, /*step=*/2);
+  EXPECT_FALSE(may_join_now(stray));
+  EXPECT_THAT(why_not_joinable(record_, settings_of(stray[0])), HasSubstr("--may-differ 'STEP'"));
+  EXPECT_TRUE(may_join_now(start({3}, kOurs, Start::plain, Inputs::kMayDiffer)));
+}
+
+TEST_F(Runs, OnlyHostsThatStartTogetherWithOneListMayDiffer) {
+  end_job(record_, std::nullopt);
+  for (const uint64_t listed_hosts : {1, 0}) {
+    Hosts hosts = start({1, 2}, kOurs);
+    hosts.push_back(start({3}, kOurs, Start::plain, /*step=*/2, listed_hosts)[0]);
+    admit(hosts);
+    EXPECT_EQ(record_.members_size(), listed_hosts == 0 ? 3 : 2);
+    EXPECT_EQ(may_join_now(start({4}, kOurs, Start::plain, /*step=*/3)), listed_hosts == 0);
+  }
+}
+
+TEST_F(Runs, OtherInputsResumeARunOnlyIfThatIsAskedForOrItHasFailed) {
   const uint64_t run = save();
-  record_.clear_saved_run();
-  record_.clear_purpose();
-  record_ = parse_ledger_record(serialize(record_));
-  EXPECT_EQ(admit(start({1, 2, 3}, kOther, Start::resume)), run);
+  const wire::LedgerRecord stopped = record_;
+  EXPECT_THAT(refusal(start({1}, kOurs, Start::resume, /*step=*/2)), HasSubstr("'STEP'"));
+  Hosts hosts = start({1}, kOurs, Start::plain, /*step=*/2);
+  hosts.push_back(start({2}, kOurs, Start::resume)[0]);
+  EXPECT_TRUE(must_wait(hosts)) << "it must not go along with the one that resumes";
+
+  EXPECT_EQ(admit(start({1, 2}, kOurs, Start::resume_changed, /*step=*/2)), run);
+  EXPECT_FALSE(may_join_now({first_[2]}));
+
+  record_ = stopped;
+  end_job(record_, Cause{ErrorKind::job_failed, "oops"});
+  EXPECT_EQ(admit(start({1, 2}, kOurs, Start::resume, /*step=*/2)), run);
+  EXPECT_EQ(refusal(start({3}, kOurs, Start::resume, /*step=*/2)), "");
+}
+
+TEST_F(Runs, AFinishedRunIsStartedAnewUnlessItsHostsWereOnlyCutShort) {
+  save();
+  end_job(record_, std::nullopt);
+  const auto waits = [&](std::vector<Fate> fates) {
+    Hosts hosts = start({1, 2}, kOurs);
+    for (const int host : {0, 1}) hosts[host].set_fate(static_cast<uint32_t>(fates[host]));
+    return must_wait(hosts);
+  };
+  EXPECT_TRUE(waits({Fate::cut_short, Fate::cut_short}));
+  EXPECT_TRUE(waits({Fate::unknown, Fate::cut_short}));
+  EXPECT_FALSE(waits({Fate::cut_short, Fate::succeeded}));
+  EXPECT_FALSE(waits({Fate::cut_short, Fate::superseded}));
+  EXPECT_FALSE(waits({Fate::unknown, Fate::unknown}));
+}
+
+TEST_F(Runs, AResumeThatFinishesWithoutACommitOutdatesAnUnsavedStart) {
+  const uint64_t run = save();
+  admit(start({1, 2, 3}, kOurs, Start::over));
+  admit(start({1, 2, 3}, kOurs, Start::resume));
+  end_job(record_, std::nullopt);
+  EXPECT_EQ(admit(start({1, 2, 3}, kOurs, Start::resume)), run);
+}
+
+TEST_F(Runs, TheUnfinishedRunOfAnOlderVersionIsLeftAloneUnlessAnOptionSaysOtherwise) {
+  const uint64_t run = save();
+  forget_commands();
+  const wire::LedgerRecord old = record_;
+  for (const Start how : {Start::plain, Start::resume, Start::visit}) {
+    EXPECT_THAT(refusal(start({1}, kOurs, how)), HasSubstr("an older version"));
+  }
+  for (const Start how : {Start::over, Start::resume_changed}) {
+    record_ = old;
+    EXPECT_EQ(admit(start({1, 2, 3}, kOurs, how)) == run, how == Start::resume_changed);
+    EXPECT_EQ(refusal(start({3}, kOurs)), "") << "a host that comes back";
+  }
+}
+
+TEST_F(Runs, TheFinishedRunOfAnOlderVersionIsStartedAnew) {
+  const uint64_t run = save();
+  end_job(record_, std::nullopt);
+  forget_commands();
+  EXPECT_NE(admit(start({1, 2, 3}, kOurs)), run);
 }
 
 }  // namespace

@@ -1,0 +1,14 @@
+# A run that ac2ff59 had stopped could be finished by neither version
+
+**How it showed.** ac2ff59 was stopped in `fof`, `pairs`, `match` or a large periodic `nbody`. `--resume` with this version failed, because those phases
+have changed. By then it had raised the ledger's format, so ac2ff59 refused the store too.
+
+**Cause.** A run without a recorded command was taken up by any `--resume`, and its phases were compared only after the job had begun.
+
+**Fix.** Such a run counts as one of another command. `--resume` is refused before the ledger or a worker's disk is written, and says to finish the run with
+the older version. So is a job that runs `ls`, `verify` or `drop` while the run is unfinished. `--resume-changed` still tries, and the error says what that risks.
+
+**Test.** `Runs.TheUnfinishedRunOfAnOlderVersionIsLeftAloneUnlessAnOptionSaysOtherwise`. By hand, ac2ff59 was stopped in `fof`, on one host and on two.
+This version refused it, and ac2ff59 then finished it.
+
+**Cost.** An older version's run whose phases have not changed needs `--resume-changed` too.

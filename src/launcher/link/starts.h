@@ -1,0 +1,17 @@
+// What has become of the recent launches in a launcher's folder. The ledger can't know whether a
+// program ran to its end after the last barrier, or was started and never got as far as joining.
+#pragma once
+
+#include <filesystem>
+
+#include "launcher/link/job_options.h"
+
+namespace epocharray {
+
+/// Notes the launch of `workers`, and gives them `Settings::earlier_launches`.
+void note_start(const std::filesystem::path& folder, std::vector<Settings>& workers);
+
+/// For a launch whose exit code will be 0.
+void note_success(const std::filesystem::path& folder, const Settings& worker);
+
+}  // namespace epocharray

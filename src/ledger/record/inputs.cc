@@ -1,0 +1,86 @@
+#include "ledger/record/inputs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/hash.h"
+
+namespace epocharray {
+namespace {
+
+using Entries = google::protobuf::RepeatedField<uint64_t>;
+
+uint32_t key_for(const std::string& name) { return checksum(std::as_bytes(std::span(name))); }
+uint32_t key_of(uint64_t entry) { return static_cast<uint32_t>(entry >> 32); }
+uint32_t digest_of(uint64_t entry) { return static_cast<uint32_t>(entry); }
+uint64_t entry_of(uint32_t key, uint32_t digest) { return uint64_t{key} << 32 | digest; }
+
+std::optional<uint32_t> look_up(const Entries& entries, uint32_t key) {
+  const auto found = std::lower_bound(entries.begin(), entries.end(), entry_of(key, 0));
+  if (found == entries.end() || key_of(*found) != key) return std::nullopt;
+  return digest_of(*found);
+}
+
+/// A variable that only one side has is a difference. Such a file is none: the job may have
+/// written it, or only rank 0 may need it.
+std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) {
+  std::set<uint32_t> keys;
+  if (a.variables().empty() || b.variables().empty()) return keys;
+  const auto compare = [&](const Entries& own, const Entries& others, bool is_needed) {
+    for (const uint64_t entry : own) {
+      const uint32_t key = key_of(entry);
+      const std::optional<uint32_t> other = look_up(others, key);
+      if (look_up(own, key) == Inputs::kMayDiffer || other == Inputs::kMayDiffer) continue;
+      if (other ? other != look_up(own, key) : is_needed) keys.insert(key);
+    }
+  };
+  compare(a.variables(), b.variables(), true);
+  compare(b.variables(), a.variables(), true);
+  compare(a.files(), b.files(), false);
+  return keys;
+}
+
+}  // namespace
+
+wire::Inputs encode_inputs(const Inputs& inputs) {
+  wire::Inputs encoded;
+  encoded.set_folders(inputs.folders);
+  const auto encode = [&](const Inputs::Digests& digests, Entries& entries) {
+    for (const auto& [name, digest] : digests) {
+      entries.Add(entry_of(key_for(name), digest));
+      encoded.add_names(name);
+    }
+    std::sort(entries.begin(), entries.end());
+  };
+  encode(inputs.variables, *encoded.mutable_variables());
+  encode(inputs.files, *encoded.mutable_files());
+  return encoded;
+}
+
+bool agree(const wire::Inputs& a, const wire::Inputs& b) { return differing_keys(a, b).empty(); }
+
+std::string differences(const wire::Inputs& a, const wire::Inputs& b) {
+  const std::set<uint32_t> keys = differing_keys(a, b);
+  std::set<std::string> names;
+  for (const wire::Inputs* inputs : {&a, &b}) {
+    for (const std::string& name : inputs->names()) {
+      if (keys.contains(key_for(name))) names.insert(name);
+    }
+  }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+void allow_differences(wire::Inputs& job, const wire::Inputs& host) {
+  for (const uint32_t key : differing_keys(job, host)) {
+    Entries& entries = look_up(job.files(), key) ? *job.mutable_files() : *job.mutable_variables();
+    entries.erase(std::remove_if(entries.begin(), entries.end(),
+                                 [&](uint64_t entry) { return key_of(entry) == key; }),
+                  entries.end());
+    entries.Add(entry_of(key, Inputs::kMayDiffer));
+    std::sort(entries.begin(), entries.end());
+  }
+}
+
+}  // namespace epocharray

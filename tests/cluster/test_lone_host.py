@@ -120,7 +120,7 @@ def test_rot_in_the_last_record_does_not_undo_its_commit(start, folder, damage):
 def test_only_the_spare_manifest_may_be_unreadable(start, folder):
     store = stopped_store_without_ledger(start, folder, machines=2)
     shutil.rmtree(store / "machine-0")
-    spare, in_use = sorted(store.glob("machine-1/worker-3/manifest.?"), key=lambda file: len(frames_of(file)[0]))
+    in_use, spare = (store / f"machine-1/worker-2/manifest.{number}" for number in (0, 1))
 
     def unreadable(file):
         return {"LD_PRELOAD": str(TEST_PROGRAMS / "libfailing_reads.so"), "FAILING_READS": str(store),

@@ -12,6 +12,7 @@ written only once the first is durable, so it never tells of more than the log d
 **Test.** `rot_in_the_last_record_does_not_undo_its_commit[it turns to zeros]` in tests/cluster/test_lone_host.py;
 `ARecordedCommitIsKnownWithoutItsLastRecords` in tests/unit/storage/store/faults_test.cc.
 
-**Cost.** Speed: each sync waits for one more write and fdatasync, on one worker of each machine. The format's number stays, and an older disk is protected from
+**Cost.** Speed: each sync waits for one more write and fdatasync, on one worker of each machine. On a busy host, empty syncs of four workers took 13 to 17 ms both
+before and after, so the cost was below the noise there. The format's number stays, and an older disk is protected from
 its next commit on. On very slow disks the longer wait made a confirming worker look stuck (`MachinesWithSlowDisksAreProbedButNotSuspected`). So a confirmation now has no
 deadline of its own, like a prepare: heartbeats and the peer's watch on its disk bound it.

@@ -15,4 +15,4 @@ with the program `drops_its_last_array`.
 **Cost.** None.
 
 **Independent check.** In 180 random programs, steps dropped and replaced the setup's arrays. No replay missed an array. But a few setups that
-replace an array were [refused](../../tests/known_bugs/setup-without-recover-is-replayed-on-a-later-store) for its later size.
+replace an array were [refused](setup-without-recover-is-replayed-on-a-later-store.md) for its later size.

@@ -7,7 +7,7 @@ later step created it. Another opened an earlier run's array, which a step dropp
 **Cause.** Those lines had nothing to do when the run began, so the saved setup had no edit to pass over. The replay ran them on the last commit.
 
 **Fix.** A `recover` that ends the setup takes back its edits of arrays that steps have created, dropped, replaced or resized since.
-Without that call the edit may be a step's, which is [still open](../../tests/known_bugs/setup-without-recover-is-replayed-on-a-later-store).
+Without that call the edit may be a step's, and is [refused](setup-that-clears-up-undoes-saved-steps.md) unless earlier steps began likewise.
 
 **Test.** `test_a_line_of_the_setup_that_had_nothing_to_do_is_passed_over_too` in tests/python/test_setup.py.
 

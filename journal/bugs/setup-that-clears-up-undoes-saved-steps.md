@@ -6,11 +6,11 @@ saved steps. So did a program whose run had begun without any edit. One that beg
 **Cause.** Those lines had nothing to do when the run began, so the saved setup lacked them. A replay took them for the beginning of
 a step. A run with an empty setup was not replayed at all.
 
-**Fix.** An empty setup is saved like any other. An edit is suspect if it leads back to the catalogue that the setup left: the drop
-of an array that a step has created, or a resize to the setup's size. If the program has not read where it stands, such an edit is
-passed over. Otherwise the sync is refused, unless no `recover` follows the edits and earlier steps of the run have begun with at
-least as many.
+**Fix.** An empty setup is saved like any other. An edit of a replayed setup is suspect if steps have created, resized or dropped
+that array since. A `recover` that ends the setup takes such edits back. Without one, the first sync is refused, unless they are
+drops and resizes and earlier steps of the run have begun with at least as many. A first fix looked only for edits that lead back
+to the setup's catalogue. Random programs then showed a setup that grew a step's array, and one that made a dropped array again.
 
 **Test.** `test_a_setup_that_clears_up_does_not_undo_saved_steps` in tests/python/test_setup.py.
 
-**Cost.** A program that means such an edit on a resume must call `recover` before it, as the error says.
+**Cost.** A program without `recover` that means such an edit on a resume is refused until it has that call, as the error says.

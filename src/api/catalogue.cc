@@ -128,7 +128,10 @@ RawArray detail::Client::open_or_create(const ArrayInfo& info) {
     const std::optional<wire::Array> saved =
         rules_.is_in_setup() ? setup_.pass_over_creation(encode(info, {})) : std::nullopt;
     const wire::Array* found = catalogue.find(info.name);
-    if (saved && (found == nullptr || found->id() == saved->id())) return *saved;
+    // An array that has replaced the saved one will do for it only if it has the same size.
+    if (saved && (!found || found->id() == saved->id() || found->size() != saved->size())) {
+      return *saved;
+    }
     if (found == nullptr)
       return creation.emplace(creation_of(info, catalogue, block_bytes_)).array();
     check_matches(*found, info);

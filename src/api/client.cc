@@ -312,7 +312,7 @@ Results Client::commit_own_epoch(Reads reads) {
   if (runtime_.settings().start != Start::visit) {  // An operator's drop is no step of the run.
     mine.mutable_own_sync()->set_opening_edits(opening_edits_);
     mine.mutable_own_sync()->set_doubt(
-        runtime_.enter([&](Worker&) { return setup_.doubt(epoch()); }));
+        runtime_.enter([&](Worker& worker) { return setup_.doubt(worker.metadata(), epoch()); }));
   }
   wire::Outcome outcome = commit(std::move(mine), reads);
   contribution_.clear();

@@ -50,13 +50,12 @@ bool Setup::was_resized_by_a_step(ArrayId id, const Metadata& metadata) const {
   return then != nullptr && now != nullptr && then->size() != now->size();
 }
 
-/// Whether the edit leads back to the catalogue that the setup left. It may then come from a line
-/// of the setup that had nothing to do when the run began.
-bool Setup::undoes_steps(const wire::Edit& edit, const Metadata& metadata) const {
-  const ArrayId id{edit.array().id()};
-  const wire::Array* then = outcome_.find(id);
-  if (!is_resize(edit)) return then == nullptr;
-  return was_resized_by_a_step(id, metadata) && then->size() == edit.array().size();
+/// An edit of such an array may come from a line of the setup that had nothing to do when the run
+/// began.
+bool Setup::was_changed_by_a_step(const wire::Edit& edit, const Metadata& metadata) const {
+  const std::string& name = edit.array().name();
+  const wire::Array *then = outcome_.find(name), *now = metadata.catalogue().find(name);
+  return then && now ? then->id() != now->id() || then->size() != now->size() : then != now;
 }
 
 void Setup::note_passed_over(const wire::Edit& edit, const Metadata& metadata) {
@@ -91,12 +90,10 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
   const ArrayId id{edit.array().id()};
   const bool is_new = edit.kind() == wire::Edit::CREATE || !metadata.catalogue().find(id);
   if (!is_saved() || is_new) return false;
-  if (saved_.empty() && !undoes_steps(edit, metadata)) return false;
+  const bool was_created_by_a_step = outcome_.find(id) == nullptr;
   // A program that has not even asked where it stands may only be clearing up after earlier runs.
-  if (saved_.empty() && knows_progress_) {
-    undoing_.push_back(edit);
-    return false;
-  }
+  const bool may_clear_up = was_created_by_a_step && !is_resize(edit) && !knows_progress_;
+  if (saved_.empty() && !may_clear_up) return false;
   // Having caught up, the program may take another path. It may now find, and so drop, an array
   // that its setup goes on to create, or that a step has created.
   const auto saved = std::ranges::find_if(saved_, [&](const wire::Edit& each) {
@@ -107,7 +104,6 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     return true;
   }
   const bool has_other_size = is_resize(edit) && saved->array().size() != edit.array().size();
-  const bool was_created_by_a_step = outcome_.find(id) == nullptr;
   if (knows_progress_ || has_other_size || was_created_by_a_step) in_doubt_ = edit;
   note_passed_over(edit, metadata);
   if (saved->kind() != wire::Edit::CREATE) saved_.erase(saved);
@@ -137,33 +133,37 @@ void Setup::end(const Metadata& metadata, Epoch epoch) {
 
 void Setup::end_at_recover(const Metadata& metadata) {
   is_delimited_ = true;
-  const auto was_changed_by_a_step = [&](const wire::Edit& edit) {
-    const std::string& name = edit.array().name();
-    const wire::Array *then = outcome_.find(name), *now = metadata.catalogue().find(name);
-    return then && now ? then->id() != now->id() || then->size() != now->size() : then != now;
-  };
-  if (!is_saved() || std::ranges::none_of(replay_.deferred(), was_changed_by_a_step)) return;
+  const auto is_suspect = [&](const auto& edit) { return was_changed_by_a_step(edit, metadata); };
+  if (!is_saved() || std::ranges::none_of(replay_.deferred(), is_suspect)) return;
   for (const wire::Edit& edit : replay_.take_deferred()) {
-    if (!was_changed_by_a_step(edit)) replay_.defer(edit);
+    if (!is_suspect(edit)) replay_.defer(edit);
   }
 }
 
-std::string Setup::doubt(Epoch epoch) const {
-  if (epoch != joined_in_) return {};
+std::string Setup::doubt(const Metadata& metadata, Epoch epoch) const {
+  if (!is_saved() || epoch != joined_in_) return {};
   if (has_ended_at_step_ && untested_) return unclear(*untested_);
-  // They are taken for a step's only if earlier steps have begun with as many.
-  if (undoing_.size() <= (has_ended_at_step_ ? saved_syncs_.most_opening_edits() : 0)) return {};
-  return fmt::format(
-      "'{}' comes before the program's first step, and would undo what the run's steps have saved. "
-      "Clear up only if no step is saved. If the change is meant, call recover() before it",
-      name_of(undoing_.front()));
+  // Drops and resizes are taken for a step's only if earlier steps have begun with as many.
+  uint32_t allowed = has_ended_at_step_ ? saved_syncs_.most_opening_edits() : 0;
+  for (const wire::Edit& edit : replay_.deferred()) {
+    if (!was_changed_by_a_step(edit, metadata)) continue;
+    const bool is_creation = edit.kind() == wire::Edit::CREATE;
+    // A creation that replaces an array stands or falls with the drop before it.
+    if (is_creation ? metadata.catalogue().find(edit.array().name()) != nullptr : allowed-- > 0)
+      continue;
+    return fmt::format(
+        "'{}' comes before the program's first step, and would undo what the run's steps have "
+        "saved. Call recover() after setting up the arrays, before reading any, and before the "
+        "first step",
+        name_of(edit));
+  }
+  return {};
 }
 
 void Setup::roll_back(const Metadata& metadata, Epoch epoch, bool will_be_retried) {
   was_retried_ = true;
   if (!will_be_retried) {
     // The program may go on to something else, so nothing that was saved may be at stake.
-    undoing_.clear();
     for (const wire::Edit& edit : replay_.take_deferred()) {
       if (edit.kind() != wire::Edit::CREATE) break;
       replay_.defer(edit);

@@ -58,12 +58,12 @@ class Setup {
   void check_is_not_repeated(const wire::Edit& edit) const;
   /// Why this worker can't vouch for the edits of the epoch, or an empty string. Only a worker that
   /// has seen the program go from one step to the next can tell a step's edits from the setup's.
-  std::string doubt(Epoch epoch) const;
+  std::string doubt(const Metadata& metadata, Epoch epoch) const;
 
  private:
   void show_last_commit(const Metadata& metadata, Epoch epoch);
   bool was_resized_by_a_step(ArrayId id, const Metadata& metadata) const;
-  bool undoes_steps(const wire::Edit& edit, const Metadata& metadata) const;
+  bool was_changed_by_a_step(const wire::Edit& edit, const Metadata& metadata) const;
   void note_passed_over(const wire::Edit& edit, const Metadata& metadata);
 
   Replay& replay_;
@@ -75,7 +75,6 @@ class Setup {
   std::optional<wire::Edit> may_follow_setup_;  // The same, unless a saved creation comes after it.
   // It was passed over, and no second step is saved that would show whether it repeats the edit.
   std::optional<wire::Edit> untested_;
-  std::vector<wire::Edit> undoing_;  // They are made, though they undo what steps have saved.
   bool has_ended_at_step_ = false;
   bool has_caught_up_ = false;
   bool knows_progress_ = false;

@@ -144,6 +144,16 @@ def drops_an_earlier_runs_array():
     assert "old" not in job
 
 
+def looks_and_replaces_an_array_twice():
+    assert "y" not in job or "x" in job
+    for size in 1, 4:
+        if "x" in job:
+            job["x"].drop()
+        x = job.array("x", size)
+    job.array("y", 4)
+    take_steps(x, 0, recovers_first=True)
+
+
 def begins_each_step_with_a_new_array():
     for step in range(5):
         if "work" in job:
@@ -204,15 +214,14 @@ def replaces_its_work_first():
 
 def take_snapshots(clear_up):
     job.attrs.get("step")
-    if not os.path.exists("mended"):
-        clear_up()
+    clear_up()
 
     def save(step):
         job.array(f"snapshot {step}", 4)
         if step == 0:
             job["log"].resize(1)
     take_three_steps(lambda: None, save)
-    assert len(list(job)) == 5
+    assert [len(job[name]) for name in sorted(job)] == [1, 4, 4, 4, 1]
 
 
 def drop_snapshots():
@@ -237,6 +246,16 @@ def only_drops_snapshots():
 
 def only_empties_its_log():
     take_snapshots(lambda: job["log"].resize(0))
+
+
+def only_extends_its_first_snapshot():
+    take_snapshots(lambda: "snapshot 0" in job and job["snapshot 0"].resize(8))
+
+
+def only_opens_what_a_step_drops():
+    log = job.array("log", 0)
+    take_three_steps(lambda: None, lambda step: step == 0 and log.drop())
+    assert "log" not in job
 
 
 def only_creates_its_arrays():

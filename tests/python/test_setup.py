@@ -15,7 +15,8 @@ PROGRAMS = ["edits_after_writing", "reads_its_step_first", "starts_afresh_if_its
             "drops_its_last_array", "replaces_its_array", "drops_an_array_by_name",
             "extends_an_array_once", "looks_and_extends_an_array_once",
             "counts_its_steps_by_a_size", "begins_by_dropping_everything",
-            "ends_its_setup_by_dropping_snapshots", "drops_the_last_steps_snapshot"]
+            "ends_its_setup_by_dropping_snapshots", "drops_the_last_steps_snapshot",
+            "looks_and_replaces_an_array_twice"]
 
 
 @pytest.fixture
@@ -76,7 +77,8 @@ def test_a_second_step_is_not_saved_without_the_edit_that_the_first_began_with(r
 
 @pytest.mark.parametrize("program, recovers", [
     ("creates_its_arrays_and_drops_snapshots", False), ("creates_its_arrays_and_drops_snapshots", True),
-    ("only_drops_snapshots", False), ("only_empties_its_log", False)])
+    ("only_drops_snapshots", False), ("only_empties_its_log", False),
+    ("only_extends_its_first_snapshot", False), ("only_opens_what_a_step_drops", False)])
 def test_a_setup_that_clears_up_does_not_undo_saved_steps(run, folder, program, recovers):
     if recovers:
         (folder / "recovers").touch()
@@ -84,9 +86,10 @@ def test_a_setup_that_clears_up_does_not_undo_saved_steps(run, folder, program, 
         run(OWN_LOOPS, "only_creates_its_arrays").succeeds()
     assert run(OWN_LOOPS, program, "raise", 2).wait() == 1
     (folder / "resumed").touch()
-    resumed = run(OWN_LOOPS, program, "raise", 2, options=["--resume"])
-    assert resumed.wait() == 1 and "would undo" in resumed.cause
-    (folder / "mended").touch()
+    if not recovers:
+        resumed = run(OWN_LOOPS, program, "raise", 2, options=["--resume"])
+        assert resumed.wait() == 1 and "would undo" in resumed.cause
+        (folder / "recovers").touch()
     run(OWN_LOOPS, program, "raise", 2, options=["--resume"]).succeeds()
 
 

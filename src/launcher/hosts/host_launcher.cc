@@ -170,6 +170,8 @@ class HostLauncher {
     if (const std::optional<JobEnd> end = supervisor_.own_end(); end && outcome_.exit_code == 0) {
       co_await other_hosts_.record_success(*end);
     }
+    // A host that has only just joined needs the ledger too, to learn that the job has succeeded.
+    if (outcome_.exit_code == 0 && !stopping_) co_await agent_.update_known_hosts();
     stage_ = Stage::lingering;
     if (!stopping_) co_await linger();
     finish();

@@ -586,6 +586,16 @@ void LedgerAgent::end_quarantine() {
   env_.erase_member();
 }
 
+Task<> LedgerAgent::update_known_hosts() {
+  if (self_.binding.member_id == 0) co_return;
+  known_hosts_due_ = {};
+  try {
+    co_await read_known_hosts(env_.etcd(self_.binding));
+  } catch (const std::exception&) {
+    // The list stays as it is.
+  }
+}
+
 Task<> LedgerAgent::read_known_hosts(EtcdApi& etcd) {
   if (loop_.now() < known_hosts_due_) co_return;
   const std::vector<std::string> registered = co_await etcd.registered_hosts();

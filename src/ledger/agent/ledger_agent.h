@@ -49,6 +49,8 @@ class LedgerAgent {
   bool is_needed_by_others() const;
   /// The hosts of --hosts. On a host with a member, also the hosts that have joined since.
   const std::vector<std::string>& known_hosts() const { return known_hosts_; }
+  /// That list is up to two seconds old. This brings it up to date, if the ledger answers.
+  Task<> update_known_hosts();
 
  private:
   using State = LauncherState;

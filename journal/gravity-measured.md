@@ -32,6 +32,21 @@ all 3,300 seeds were done. The same seeds had served to find the faults above, s
 An earlier form of the generator put two points 2e-16 of the box apart, on either side of a face, without softening. The shift to the other image rounded that
 distance, and their force was off by half. That is [mended](bugs/accuracy-missed-for-a-close-pair-across-a-face.md).
 
+## An independent check
+
+It added catalogues in which a few bodies feel almost no force (`Balanced` in the same file): mirrored shapes, odd lattices and even lines, with a body near the centre.
+Every body is compared, and the floor in open space is now only the rounding of float64. They found [five more causes](bugs/accuracy-missed-where-pulls-cancel.md).
+
+| | Catalogues | Missed | Worst, over the setting |
+|---|---|---|---|
+| Balanced, before | 3,000 | 490 | |
+| Balanced, after, at accuracies of 0.1, 0.01, 1e-3 and 1e-5 | 57,917 | 0 | 0.90 |
+| The mixtures again, 1,000 of them in boxes and 155 of the larger kind | 3,155 | 0 | 0.80 |
+
+The balanced seeds, up to 15,000, had served to find those causes, the last of which showed in one catalogue of 10,000. So rarer ones may be left, and the error of all other bodies is still measured on a sample.
+Time ended both runs. Mixture 3166 did not finish in several minutes, before or after these changes.
+The seven catalogues of gravity-errors.md have tests of their own, which pass. The outside check compares with a direct sum, without any floor, and now has a balanced catalogue too.
+
 ## What it costs
 
 CPU seconds on a crowded machine, so they scatter by 20%. Each is a single run, unless two are given.

@@ -1,7 +1,7 @@
 # Two simulated jobs with 10 to 40 faults "hung without saying so"
 
 The simulator gives a job that has lost data 40 failure timeouts after the last fault to say so. Its jobs normally get at most 8 faults.
-With 10 to 40, no seed failed in that way: 6,000 of every severity, and over 8,000 with disks lost at will.
+With 10 to 40, no seed failed in that way: 6,000 of every severity, and 15,000 with disks lost at will.
 
 With the limit lowered to 33, four of 1,500 did. All four were in a bounded wait that they had logged, and then gave the right error. Three
 waited for the start timeout (12 failure timeouts) and then for `--unavailable-timeout` (24). One waited for a worker with the other copy of a

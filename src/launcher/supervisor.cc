@@ -212,7 +212,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       if (rest_ != nullptr && !job_end_) note_job_end(report->text);
       break;
     case Report::Kind::no_ledger:
-      if (rest_ != nullptr && !std::exchange(is_considering_, true)) {
+      if (rest_ != nullptr && !failure_ && !std::exchange(is_considering_, true)) {
         timers_.spawn(consider_giving_up(std::move(report->text)));
       }
       break;

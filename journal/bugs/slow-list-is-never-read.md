@@ -7,7 +7,7 @@ on a busy machine kept five members of etcd occupied with handshakes that they h
 request, so the large one never had more than 2 s. Clients that were turned away all came back after 50 ms.
 
 **Fix.** Large and small calls each have a timeout of their own. A large one may grow to three failure timeouts. So may the small ones of the workers far down
-a large job's list, which also pause longer between tries. The list is [a fifth of its size](ledger-record-outgrows-etcd.md).
+a large job's list, which also pause longer between tries. The list is also [compressed](ledger-record-outgrows-etcd.md).
 
 **Test.** `EtcdLedger.ALongListThatIsSlowToComeIsReadInTheEnd`. tests/cluster/test_large_jobs.py starts stand-ins, and takes them through a view change.
 

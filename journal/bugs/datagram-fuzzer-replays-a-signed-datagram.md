@@ -1,6 +1,6 @@
 # The fuzzer of datagrams failed now and then, on a datagram that was really signed
 
-**How it showed.** `datagram_fuzzer` failed in one run of CI, whose report was cut before the reason. Some 250 more runs of that
+**How it showed.** `datagram_fuzzer` failed in one run of CI, whose report was cut before the reason. Over 200 more runs of that
 length passed. One of two long runs then failed the first check, with an input that held a whole datagram under a good signature.
 Seven inputs that were made by hand from the fuzzer's dictionaries did the same.
 

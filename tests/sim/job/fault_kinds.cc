@@ -8,7 +8,7 @@
 namespace epocharray::sim {
 namespace {
 
-constexpr SimDisk::Faults kSoundDisk;
+const SimDisk::Faults kSoundDisk;
 constexpr bool kMayStay = true;
 
 Duration timeout(const Blow& b) { return b.cluster.scenario.failure_timeout; }

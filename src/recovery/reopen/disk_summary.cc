@@ -75,11 +75,14 @@ DiskSummary in_brief(DiskSummary summary) {
   const auto shorten = [](DiskSummary::State& state) {
     state.clear_written();
     state.clear_catalogue();
+    if (state.has_run()) state.mutable_run()->clear_inputs();
   };
   summary.set_is_brief(true);
   summary.clear_machines();
   summary.mutable_ledger()->clear_identities();
   summary.mutable_ledger()->clear_launches();
+  summary.mutable_ledger()->clear_finished_launches();
+  summary.mutable_ledger()->clear_unsaved_commands();
   shorten(*summary.mutable_committed());
   if (summary.has_prepared()) shorten(*summary.mutable_prepared());
   return summary;

@@ -158,11 +158,14 @@ wire::Incarnation next_incarnation(const Disks& disks, const Disks& chosen, uint
 
 /// The run that made the leader's commit. A disk may have missed its end.
 wire::Run run_of(const Disks& disks, const DiskSummary& leader) {
+  wire::Run run = leader.committed().run();
   for (const DiskSummary* disk : disks) {
-    const wire::Run& run = disk->committed().run();
-    if (committed(*disk) == committed(leader) && run.state() == wire::Run::FINISHED) return run;
+    if (committed(*disk) == committed(leader) &&
+        disk->committed().run().state() == wire::Run::FINISHED) {
+      run.set_state(wire::Run::FINISHED);
+    }
   }
-  return leader.committed().run();
+  return run;
 }
 
 wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_t random,

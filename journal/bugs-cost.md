@@ -21,9 +21,11 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 ## Stores and runs of earlier versions
 
 - The ledger's format is 2. Format 1 is read, and is raised by the first job, after which earlier versions refuse the store. The workers' protocol has version 8, so versions can't be mixed in one job.
-- A run that ac2ff59 stopped is resumed only with `--resume`: a plain start begins it anew, since its command was not recorded.
-- Some such runs are refused, because their phases have changed: `fof`, `pairs`, `match`, an output that was being named, and `nbody` in a nearly uniform box of over 262,144 bodies.
-  That refusal comes after the format was raised, so neither version can then finish the run. Its arrays and snapshots are intact.
+- The launchers also [change the URLs of etcd's members](bugs/another-port-strands-the-ledger.md), so an older store on three hosts or more must run once on its old port.
+- A run that ac2ff59 stopped has no recorded command. So [`--resume` is refused](bugs/old-run-is-closed-to-both-versions.md), and that version can still finish it. On several hosts
+  [a plain start is refused too](bugs/plain-start-repeats-an-old-run.md). `--start-over` begins anew.
+- `--resume-changed` tries to go on with such a run. That fails if its phases have changed, as for `fof`, `pairs`, `match`, an output that was being named, and `nbody` in a nearly uniform box of over
+  262,144 bodies. The format has been raised by then, as the first refusal warns. The arrays and snapshots are intact.
 
 ## What a user will notice
 
@@ -42,3 +44,14 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | `OutOfDisk` comes while up to 256 MiB are free | |
 | A program's first creations, resizes and drops commit with its first sync, and not at once | |
 | Bodies are not taken to be at rest, or to have masses of 1, beside text or unreadable columns | `--velocity 0`, `--mass 1` |
+| A host that joins, or a `--resume`, must have the run's environment, working folder and named files | The printed `--may-differ` |
+| If no host exited with 0 from a finished run, the same command does not begin again by itself | `--resume`, or `--start-over` |
+| A launcher exits with 0 only after the program has ended on rank 0's host | |
+| Two hosts that are cut off from etcd together stop the job at once, and not at its next fault | |
+| An empty `--dir` at another place does not vouch for a host | `--rebuild-ledger` |
+| With an old disk, a job starts only after the other copies of its blocks have been read | |
+| A program that calls `sync` itself may be refused on a resume if it resizes or drops an array before its first step | Call `recover` before the first step |
+| The catalogue with its attributes is limited to 128 MiB | |
+| A compressed chunk of HDF5 that does not fit the cache is refused | The `--cache` that the error names |
+| A piece of a snapshot whose header counts more particles, and no files, is refused | Set its count of files to 1 |
+| A launcher needs about one descriptor for each worker of the job | `ulimit -Hn` |

@@ -308,6 +308,9 @@ class Job : public Accumulating {
   /// Call it after EpochAborted or Fenced. It waits until the job runs again, from the job's last
   /// commit. That commit may be later than the last one that this worker saw. Returns at once if
   /// nothing is wrong.
+  ///
+  /// Also call it once after setting up the arrays, before the first step. Without that, a resume
+  /// can't tell the setup's drops and resizes from a step's, and throws UsageError if it meets one.
   void recover();
 
   // ---- This worker

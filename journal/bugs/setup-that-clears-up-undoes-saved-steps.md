@@ -7,8 +7,8 @@ saved steps. So did a program whose run had begun without any edit. One that beg
 a step. A run with an empty setup was not replayed at all.
 
 **Fix.** An empty setup is saved like any other. An edit of a replayed setup is suspect if steps have created, resized or dropped
-that array since. A `recover` that ends the setup takes such edits back. Without one, the first sync is refused, unless they are
-drops and resizes and earlier steps of the run have begun with at least as many. A first fix looked only for edits that lead back
+that array since. A `recover` that ends the setup takes such edits back. Without one, the first sync is refused.
+A first fix looked only for edits that lead back
 to the setup's catalogue. Random programs then showed a setup that grew a step's array, and one that made a dropped array again.
 
 **Test.** `test_a_setup_that_clears_up_does_not_undo_saved_steps` in tests/python/test_setup.py.

@@ -6,13 +6,13 @@ first. Resumed when one step was saved, it took its second step without that edi
 **Cause.** The first step's edits are saved as the setup, and only a second step shows that they are repeated. Up to then the calls
 and the store equal those of a program that makes the edit once, so no replay can be right for both.
 
-**Fix.** The run counts the program's own syncs. A worker that passes over a drop or resize when just one is saved, and gets no
+**Fix.** A worker that passes over a drop or resize, and gets no
 `recover` before its step, brings a *doubt* to its next sync. The sync is refused, and saves nothing, if every worker has one. A
 worker that has come through the first sync has none, and the sync compares the workers' edits, so a replacement still joins a
-running job. A step of several syncs is still open: tests/known_bugs/step-of-several-syncs-loses-its-opening-edit.
+running job. At first this held only when one sync was saved; see step-of-several-syncs-loses-its-opening-edit.md.
 
 **Test.** `test_a_second_step_is_not_saved_without_the_edit_that_the_first_began_with` in tests/python/test_setup.py.
 
 **Cost.** A right program whose setup resizes or replaces an array is refused too, if it has no `recover` before its first step and
-all its workers restart after exactly one sync. It goes on once that call is added. New optional fields in the metadata and in a
-sync's outcome; a run of an older build is counted from its next sync on.
+all its workers restart. It goes on once that call is added. New optional fields in the metadata and in a
+sync's outcome; a run of an older build saves its setup with its next sync.

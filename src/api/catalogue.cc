@@ -159,7 +159,6 @@ void detail::Client::edit(const wire::Edit& edit) {
     runtime_.enter([&](Worker&) { setup_.check_is_not_repeated(edit); });
     make_setup();
     edit_now(edit);
-    if (edit.kind() != wire::Edit::CREATE && !rules_.has_changes()) ++opening_edits_;
   } else if (!add_to_setup(edit)) {
     return;
   }

@@ -237,7 +237,6 @@ void Client::forget_epoch() {
   rules_.forget_changes();
   has_unsaved_edits_ = false;
   unsaved_drop_.clear();
-  opening_edits_ = 0;
 }
 
 // ---- Loops of phases
@@ -310,7 +309,6 @@ Results Client::commit_own_epoch(Reads reads) {
   wire::Outcome mine = contribution_.outcome();
   mine.set_setup_edits(replay_.deferred().size());
   if (runtime_.settings().start != Start::visit) {  // An operator's drop is no step of the run.
-    mine.mutable_own_sync()->set_opening_edits(opening_edits_);
     mine.mutable_own_sync()->set_doubt(
         runtime_.enter([&](Worker& worker) { return setup_.doubt(worker.metadata(), epoch()); }));
   }

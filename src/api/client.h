@@ -146,7 +146,6 @@ class Client {
   // Outside phases: whether the epoch holds edits, and the name of one that is no creation.
   bool has_unsaved_edits_ = false;
   std::string unsaved_drop_;
-  uint32_t opening_edits_ = 0;  // See wire::OwnSync.
   bool needs_sync_for_drops_ = false;
   std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };

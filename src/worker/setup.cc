@@ -25,7 +25,7 @@ std::string unclear(const wire::Edit& edit) {
 Setup::Setup(Replay& replay, const Metadata& metadata, uint64_t run, Epoch epoch)
     : replay_(replay),
       joined_in_(epoch),
-      saved_syncs_(metadata.own_syncs_of(run)),
+      is_saved_(metadata.has_setup_of(run)),
       outcome_(replay.catalogue()) {
   for (const wire::Edit& edit : metadata.setup_saved_by(run)) {
     saved_.push_back(edit);
@@ -61,7 +61,7 @@ bool Setup::was_changed_by_a_step(const wire::Edit& edit, const Metadata& metada
 void Setup::note_passed_over(const wire::Edit& edit, const Metadata& metadata) {
   const bool could_be_repeated =
       edit.kind() != wire::Edit::CREATE && metadata.catalogue().find(edit.array().name());
-  if (could_be_repeated && saved_syncs_.count() == 1) untested_ = edit;
+  if (could_be_repeated) untested_ = edit;
 }
 
 void Setup::before_telling_size(ArrayId id, const Metadata& metadata, Epoch epoch) {
@@ -143,18 +143,12 @@ void Setup::end_at_recover(const Metadata& metadata) {
 std::string Setup::doubt(const Metadata& metadata, Epoch epoch) const {
   if (!is_saved() || epoch != joined_in_) return {};
   if (has_ended_at_step_ && untested_) return unclear(*untested_);
-  // Drops and resizes are taken for a step's only if earlier steps have begun with as many.
-  uint32_t allowed = has_ended_at_step_ ? saved_syncs_.most_opening_edits() : 0;
   for (const wire::Edit& edit : replay_.deferred()) {
     if (!was_changed_by_a_step(edit, metadata)) continue;
-    const bool is_creation = edit.kind() == wire::Edit::CREATE;
-    // A creation that replaces an array stands or falls with the drop before it.
-    if (is_creation ? metadata.catalogue().find(edit.array().name()) != nullptr : allowed-- > 0)
-      continue;
     return fmt::format(
-        "'{}' comes before the program's first step, and would undo what the run's steps have "
-        "saved. Call recover() after setting up the arrays, before reading any, and before the "
-        "first step",
+        "'{}' comes before the program's first write, and so may be part of its setup, where it "
+        "would undo what the run's steps have saved. Call recover() after setting up the arrays, "
+        "before reading any, and before the first step",
         name_of(edit));
   }
   return {};

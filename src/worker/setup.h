@@ -27,7 +27,7 @@ class Setup {
   Setup(Replay& replay, const Metadata& metadata, uint64_t run, Epoch epoch);
 
   /// Whether the run had saved a setup, if only an empty one, when this worker joined.
-  bool is_saved() const { return saved_syncs_.count() > 0; }
+  bool is_saved() const { return is_saved_; }
   /// The catalogue as the saved setup left it.
   const Catalogue& outcome() const { return outcome_; }
   /// Whether the program sees an earlier point of its setup, and not the last commit.
@@ -68,12 +68,12 @@ class Setup {
 
   Replay& replay_;
   const Epoch joined_in_;
-  const wire::OwnSyncs saved_syncs_;
+  const bool is_saved_;
   std::deque<wire::Edit> saved_;  // Those that the program has not come to yet.
   Catalogue outcome_;
   std::optional<wire::Edit> in_doubt_;  // It was passed over, but may have been meant for a step.
   std::optional<wire::Edit> may_follow_setup_;  // The same, unless a saved creation comes after it.
-  // It was passed over, and no second step is saved that would show whether it repeats the edit.
+  // It was passed over. Only a worker that has seen a step begin knows whether steps repeat it.
   std::optional<wire::Edit> untested_;
   bool has_ended_at_step_ = false;
   bool has_caught_up_ = false;

@@ -24,7 +24,7 @@ def take_steps(x, step, before=lambda _: None, after=lambda _: None, recovers_fi
     """Each step adds 1 to x[0]. The steps go on until a killed worker has been replaced."""
     while True:
         try:
-            if recovers_first:
+            if recovers_first or os.path.exists("recovers"):
                 job.recover()
                 step = job.attrs.get("step", 0)
             if step >= 5 and job.size == 3:
@@ -256,6 +256,20 @@ def only_opens_what_a_step_drops():
     log = job.array("log", 0)
     take_three_steps(lambda: None, lambda step: step == 0 and log.drop())
     assert "log" not in job
+
+
+def clears_up_and_begins_a_step_with_a_drop():
+    create_arrays()
+    job.array("work", 1)
+
+    def begin_step():
+        if job.attrs.get("step") == 1:
+            job["work"].drop()
+    job.attrs.get("step")
+    if "snapshot" in job:
+        job["snapshot"].drop()
+    take_three_steps(begin_step, lambda step: step == 0 and job.array("snapshot", 4))
+    assert "snapshot" in job
 
 
 def only_creates_its_arrays():

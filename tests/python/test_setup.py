@@ -17,6 +17,8 @@ PROGRAMS = ["edits_after_writing", "reads_its_step_first", "starts_afresh_if_its
             "counts_its_steps_by_a_size", "begins_by_dropping_everything",
             "ends_its_setup_by_dropping_snapshots", "drops_the_last_steps_snapshot",
             "looks_and_replaces_an_array_twice"]
+# A resume of these makes the same calls as that of a program which means something else by them.
+UNCLEAR = ["replaces_its_array", "begins_by_dropping_everything", "drops_the_last_steps_snapshot"]
 
 
 @pytest.fixture
@@ -43,9 +45,13 @@ def test_each_step_counts_once_after_a_kill(run, program, step):
 
 
 @pytest.mark.parametrize("program", PROGRAMS)
-def test_each_step_counts_once_after_a_resume(run, program):
+def test_each_step_counts_once_after_a_resume(run, folder, program):
     failed = run(OWN_LOOPS, program, "raise", 3)
     assert failed.wait() == 1 and "out of coffee" in failed.cause
+    if program in UNCLEAR:
+        resumed = run(OWN_LOOPS, program, "raise", 3, options=["--resume"])
+        assert resumed.wait() == 1 and "Call recover()" in resumed.cause
+        (folder / "recovers").touch()
     run(OWN_LOOPS, program, "raise", 3, options=["--resume"]).succeeds()
 
 
@@ -75,10 +81,37 @@ def test_a_second_step_is_not_saved_without_the_edit_that_the_first_began_with(r
         assert resumed.wait() == 1 and "Call recover()" in resumed.cause
 
 
+def test_a_step_of_two_syncs_is_refused_without_its_edit_until_recover_is_added(run, folder):
+    script = textwrap.dedent("""
+        import os, epocharray as ea
+        job = ea.join()
+        steps, log = job.array("steps", 1), job.array("log", 0)
+        # job.recover()
+        while True:
+            log.resize(len(log) + 1)
+            if job.rank == 0:
+                steps[0] += 1
+            job.sync()
+            job.sync()
+            assert os.path.exists("resumed")
+            if steps[0] == 3:
+                break
+        assert len(log) == 3
+        """)
+    (folder / "steps.py").write_text(script)
+    assert run("steps.py").wait() == 1
+    (folder / "resumed").touch()
+    resumed = run("steps.py", options=["--resume"])
+    assert resumed.wait() == 1 and "Call recover()" in resumed.cause
+    (folder / "steps.py").write_text(script.replace("# ", ""))
+    run("steps.py", options=["--resume"]).succeeds()
+
+
 @pytest.mark.parametrize("program, recovers", [
     ("creates_its_arrays_and_drops_snapshots", False), ("creates_its_arrays_and_drops_snapshots", True),
     ("only_drops_snapshots", False), ("only_empties_its_log", False),
-    ("only_extends_its_first_snapshot", False), ("only_opens_what_a_step_drops", False)])
+    ("only_extends_its_first_snapshot", False), ("only_opens_what_a_step_drops", False),
+    ("clears_up_and_begins_a_step_with_a_drop", False)])
 def test_a_setup_that_clears_up_does_not_undo_saved_steps(run, folder, program, recovers):
     if recovers:
         (folder / "recovers").touch()

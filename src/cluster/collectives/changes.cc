@@ -41,7 +41,6 @@ void combine_by_name(List& into, List& other) {
 
 /// Workers that bring the same edits agree, so one that has no doubt vouches for all.
 void combine(wire::OwnSync& into, const wire::OwnSync& other) {
-  into.set_opening_edits(std::min(into.opening_edits(), other.opening_edits()));
   if (other.doubt().empty()) into.clear_doubt();
 }
 

@@ -47,7 +47,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   catalogue_at_run_start_ = Catalogue(parsed.catalogue_at_run_start());
   phases_ = SavedPhases(std::move(*parsed.mutable_saved_phases()));
   setup_.assign(parsed.saved_setup().begin(), parsed.saved_setup().end());
-  own_syncs_ = parsed.own_syncs();
+  has_setup_ = parsed.has_setup();
   for (const wire::CatalogueBetweenPhases& each : parsed.catalogues_between_phases()) {
     between_phases_[each.ordinal()] = Catalogue(each.catalogue());
   }
@@ -62,7 +62,7 @@ std::string Metadata::snapshot() const {
   snapshot.set_run(run_.id());
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
   snapshot.mutable_saved_setup()->Assign(setup_.begin(), setup_.end());
-  if (own_syncs_.count() > 0) *snapshot.mutable_own_syncs() = own_syncs_;
+  snapshot.set_has_setup(has_setup_);
   for (const auto& [ordinal, catalogue] : between_phases_) {
     wire::CatalogueBetweenPhases& each = *snapshot.add_catalogues_between_phases();
     each.set_ordinal(ordinal);
@@ -122,11 +122,11 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
 void Metadata::apply(const wire::Delta& delta) {
   const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
   // A phase after a program's own syncs shows that another program has taken up the run.
-  if (delta.run() != run_.id() || (is_phase && own_syncs_.count() > 0)) {
+  if (delta.run() != run_.id() || (is_phase && has_setup_)) {
     catalogue_at_run_start_ = catalogue_;
     phases_ = {};
     setup_.clear();
-    own_syncs_.Clear();
+    has_setup_ = false;
     between_phases_.clear();
   }
   if (delta.has_changed_run()) run_ = delta.changed_run();
@@ -146,13 +146,11 @@ void Metadata::save_sync(const wire::Outcome& outcome) {
   if (phases_.count() > 0) {
     if (edits.empty() && outcome.attributes().empty()) return;
     between_phases_[phases_.count()] = catalogue_;
-  } else if (outcome.has_own_sync()) {
+  } else if (!has_setup_ && outcome.has_own_sync()) {
     const int64_t in_setup = std::min<int64_t>(outcome.setup_edits(), edits.size());
-    if (own_syncs_.count() == 0) setup_.assign(edits.begin(), edits.begin() + in_setup);
-    own_syncs_.set_count(own_syncs_.count() + 1);
-    own_syncs_.set_most_opening_edits(
-        std::max(own_syncs_.most_opening_edits(), outcome.own_sync().opening_edits()));
-  } else if (own_syncs_.count() == 0) {
+    setup_.assign(edits.begin(), edits.begin() + in_setup);
+    has_setup_ = true;
+  } else if (!has_setup_) {
     catalogue_at_run_start_ = catalogue_;
   }
 }

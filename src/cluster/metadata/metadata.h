@@ -43,9 +43,8 @@ class Metadata {
   std::vector<wire::Edit> setup_saved_by(uint64_t run) const {
     return run == run_.id() ? setup_ : std::vector<wire::Edit>();
   }
-  wire::OwnSyncs own_syncs_of(uint64_t run) const {
-    return run == run_.id() ? own_syncs_ : wire::OwnSyncs();
-  }
+  /// Whether it has saved a setup, if only an empty one.
+  bool has_setup_of(uint64_t run) const { return run == run_.id() && has_setup_; }
   /// The catalogue that the phase of this ordinal began with, if that is not what the phase before
   /// it left: `epocharray drop` changes a store between two phases of a run.
   const Catalogue* catalogue_changed_before(uint64_t ordinal) const;
@@ -71,7 +70,7 @@ class Metadata {
   Catalogue catalogue_at_run_start_;
   SavedPhases phases_;
   std::vector<wire::Edit> setup_;
-  wire::OwnSyncs own_syncs_;
+  bool has_setup_ = false;
   std::map<uint64_t, Catalogue> between_phases_;  // By the ordinal of the next phase.
   wire::LedgerCopy ledger_;
   std::vector<wire::CommitId> same_blocks_as_;

@@ -10,3 +10,5 @@ The silent voter is still removed only once a fourth has a vote, since a name th
 **Test.** `test_a_lost_host_whose_name_is_gone_is_replaced` in tests/cluster/test_etcd_members.py.
 
 **Cost.** None beyond that fix's.
+
+**Independent check.** With a name server that does not answer, the replacement still got no member. [That is mended](slow-name-holds-up-all-lookups.md).

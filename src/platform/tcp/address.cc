@@ -1,7 +1,10 @@
 #include "platform/tcp/address.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <charconv>
+#include <map>
 #include <system_error>
 
 #include "base/files.h"
@@ -16,16 +19,42 @@ struct Lookup {
   ip::tcp::resolver::results_type results;
 };
 
-/// Asio runs getaddrinfo on a thread that it starts at the first use.
-Task<Lookup> look_up(RealLoop& loop, std::string host) {
-  Future<Lookup> lookup(loop);
-  ip::tcp::resolver resolver(loop.context());
-  resolver.async_resolve(
-      host, "", [&loop, report = lookup.callback()](auto error, auto results) mutable {
-        loop.enter([&] { std::exchange(report, nullptr)({error, std::move(results)}); });
+/// The lookup of a lost host's name may wait many seconds for a name server, and can't be
+/// cancelled. It must not hold up those of other names. So lookups run side by side, and all who
+/// ask for one name meanwhile share a thread. A loop's context makes this at the first use, and
+/// owns it.
+class Lookups final : public boost::asio::execution_context::service {
+ public:
+  static inline boost::asio::execution_context::id id;
+  using service::service;
+
+  Task<Lookup> look_up(RealLoop& loop, std::string host) {
+    Future<Lookup> lookup(loop);
+    waiting_[host].push_back(lookup.callback());
+    if (waiting_[host].size() == 1)
+      post(threads_, [this, &loop, &context = loop.context(), host] {
+        Lookup found;
+        found.results = ip::tcp::resolver(threads_).resolve(host, "", found.error);
+        post(context, [this, &loop, host, found] { loop.enter([&] { report(host, found); }); });
       });
-  co_return co_await lookup.get();
-}
+    co_return co_await lookup.get();
+  }
+
+ private:
+  static constexpr size_t kThreads = 16;
+
+  void report(const std::string& host, const Lookup& found) {
+    const auto callers = waiting_.extract(host);
+    for (const auto& tell : callers.mapped()) tell(found);
+  }
+  void shutdown() override {
+    threads_.stop();
+    threads_.join();
+  }
+
+  std::map<std::string, std::vector<std::function<void(Lookup)>>> waiting_;
+  boost::asio::thread_pool threads_{kThreads};
+};
 
 /// Far longer than a round trip within a cluster, so that the order of the addresses counts.
 constexpr Duration kHeadStart = std::chrono::milliseconds(250);
@@ -81,7 +110,9 @@ std::optional<Address> literal_address(const std::string& host) {
 
 Task<std::vector<Address>> resolve(RealLoop& loop, std::string host) {
   if (const auto literal = literal_address(host)) co_return std::vector<Address>(1, *literal);
-  const Lookup lookup = co_await look_up(loop, host);
+  auto& lookups =
+      use_service<Lookups>(static_cast<boost::asio::execution_context&>(loop.context()));
+  const Lookup lookup = co_await lookups.look_up(loop, host);
   if (lookup.error && lookup.error != boost::asio::error::host_not_found) {
     throw std::system_error(lookup.error);
   }

@@ -11,6 +11,9 @@ namespace epocharray {
 namespace {
 
 const std::string kName = "node.invalid";
+/// Its lookups wait for as long as a test holds `name_server`.
+const std::string kLostName = "lost.invalid";
+std::mutex name_server;
 
 std::mutex published_mutex;
 std::vector<std::string> published;
@@ -63,6 +66,14 @@ TEST_F(NamesTest, ASilentOrRefusingAddressDoesNotHideTheNext) {
   EXPECT_EQ(client.call(by_name).head, "hello");
 }
 
+TEST_F(NamesTest, ASlowLookupOfOneNameHoldsUpNoOther) {
+  const std::lock_guard silence(name_server);
+  for (int port = 1; port <= 40; ++port)
+    client.start(kLostName + ":" + std::to_string(port), TrafficClass::control, "");
+  publish({"127.0.0.1"});
+  EXPECT_EQ(client.call(by_name).head, "hello");
+}
+
 }  // namespace
 }  // namespace epocharray
 
@@ -72,6 +83,10 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
                            addrinfo** results) {
   using namespace epocharray;
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (name != nullptr && name == kLostName) {
+    const std::lock_guard answer(name_server);
+    return EAI_NONAME;
+  }
   if (name == nullptr || name != kName) return real(name, service, hints, results);
   const std::lock_guard lock(published_mutex);
   addrinfo numeric = *hints;

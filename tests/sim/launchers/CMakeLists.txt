@@ -6,7 +6,7 @@ set_target_properties(simulate_launchers PROPERTIES
 if(EPOCHARRAY_SANITIZE)
   add_test(NAME simulate_launchers COMMAND simulate_launchers --seeds 10)
 else()
-  add_test(NAME simulate_launchers COMMAND simulate_launchers --seeds 340)
+  add_test(NAME simulate_launchers COMMAND simulate_launchers --seeds 420)
 endif()
 set_tests_properties(simulate_launchers PROPERTIES LABELS computes)
 add_dependencies(computing_tests simulate_launchers)

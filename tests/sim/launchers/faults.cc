@@ -625,6 +625,26 @@ class Faults {
     rebuild_after_a_blackout();
   }
 
+  /// Only two hosts get to join the new ledger. The others, among them most of the old voters, are
+  /// then started on their own, and must not go on with the old one.
+  void split_the_hosts_after_half_a_rebuilding() {
+    const Names rest(machines_.begin() + 2, machines_.end());
+    for (const std::string& host : machines_) hosts_.stop_launcher(host);
+    for (const std::string& host : rest) hosts_.at(host).is_cut_from_etcd = true;
+    launch_to_rebuild();
+    world_.run_for(3s);
+    for (const std::string& host : machines_) hosts_.stop_launcher(host);
+    hosts_.heal_cuts();
+    for (const std::string& host : rest) {
+      hosts_.cut(machines_[0], host);
+      hosts_.cut(machines_[1], host);
+    }
+    launch(machines_, 1s);
+    world_.run_for(60s);
+    hosts_.heal();
+    rebuild_after_a_blackout();
+  }
+
   void expect_advice() {
     const uint64_t epoch = store().epoch;
     launch(machines_, 1s);
@@ -784,6 +804,7 @@ class Faults {
       EA_FAULT(start_with_most_folders_empty, 3),
       EA_FAULT(lose_every_member, 2),
       EA_FAULT(restore_every_member, 2),
+      EA_FAULT(split_the_hosts_after_half_a_rebuilding, 5),
       EA_FAULT(interrupt_a_rebuilding, 2)};
 #undef EA_FAULT
 

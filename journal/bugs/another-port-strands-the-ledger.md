@@ -12,3 +12,6 @@ By hand, a store of ac2ff59 ran a job on its old port, and then one on another.
 
 **Cost.** Raft's messages pass through one more thread. A store of an older version must run once on its old port, when the controller renews its URLs. After that the older version can't run its ledger.
 The way out rests on how etcd's transport treats `unixs://` and `HTTPS_PROXY`, which was run only with etcd 3.4.23.
+
+**Independent check.** Stores of ac2ff59 on two, three and five hosts went on, and then took another port. Stores that had crashed while members were being added went on too. Inherited proxy variables did no harm.
+Another user could not open the tunnel's socket, and garbage on it ended only that connection. Two things broke, and are mended: [a refused store](refused-store-is-lost-to-the-older-version.md) and [long names](long-name-keeps-a-host-out-of-the-ledger.md).

@@ -11,3 +11,5 @@ The controller can replace that only from a round that began afterwards, since i
 
 **Cost.** If such a voter is in fact well, as when only its host's workers have left, that one commit waits for a round of the controller, some 200 ms. A first loss among five voters makes nothing wait.
 The status names the voters that are down.
+
+**Independent check.** Three times in one job of three hosts, a host was wiped and started again while the controller's launcher was paused. It got a new voter each time, and the answer was right.

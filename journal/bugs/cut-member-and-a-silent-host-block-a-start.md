@@ -10,3 +10,6 @@ then includes one that has every commit, so the fourth needs no witnesses. The a
 **Test.** The fault `reboot_with_a_voter_cut_off_and_a_spare_down` of `simulate_launchers`. `reboot_with_a_voter_cut_off` again leaves lost hosts in `--hosts`. `RaftLog.*` reads the log of a real etcd.
 
 **Cost.** The launchers depend on the format of etcd's log, of which they read the newest file, up to 64 MB, after a reboot. A log that they can't read ranks last. Their status shows the log's end in place of the index.
+
+**Independent check.** The launchers found the term and index that etcd had reported, in real logs that had reached their third file, and in one that ended in a received snapshot. `RaftLog.GoesOnInTheNextFile…` now covers both.
+The script passed with each of the five voters as the victim. The simulator fails if the fourth member waits for witnesses again, and finds a commit made twice if members are not ranked.

@@ -10,3 +10,5 @@ could find its own member missing from the list, and would then erase it.
 **Test.** `DamagedMember.DoesNotPassOffAChangedStatus` in tests/unit/ledger/backends/damaged_member_test.cc.
 
 **Cost.** The status has one more field. One that an older version wrote has none, and is read as before.
+
+**Independent check.** The test fails if the checksum is not compared, in the case where the client begins with the damaged member.

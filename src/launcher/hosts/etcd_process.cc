@@ -29,6 +29,8 @@ constexpr const char* kPeerSocket = "peer.socket:0";
 constexpr const char* kWayOutSocket = "out.socket:0";
 /// With this scheme etcd takes its web proxy for a Unix socket too.
 constexpr std::string_view kMemberScheme = "unixs://";
+/// In a member's URL, this comes before a byte in hexadecimal.
+constexpr char kEscape = 'z';
 /// etcd sets aside 64 MB for its next log, in 0.tmp and 1.tmp by turns, and always starts with
 /// 0.tmp. On a full disk it needs the space of the other one for that.
 constexpr const char* kSpareLogFile = "member/wal/1.tmp";
@@ -92,14 +94,23 @@ bool is_fatal_line(std::string_view line) {
 
 /// From the part of a `member_url` after its scheme.
 std::string host_of_member_name(const std::string& name) {
-  return boost::algorithm::unhex(name.substr(0, name.find('.')));
+  std::string host = name.substr(0, name.find('.'));
+  for (size_t at = 0; (at = host.find(kEscape, at)) != std::string::npos; ++at)
+    host.replace(at, 3, boost::algorithm::unhex(host.substr(at + 1, 2)));
+  return host;
 }
 
 }  // namespace
 
-/// In hexadecimal, any name or address is a single label.
+/// Any name or address becomes a single label. It must stay short, since TLS takes no name of more
+/// than 255 bytes.
 std::string member_url(const std::string& host) {
-  return fmt::format("{}{}{}:0", kMemberScheme, boost::algorithm::hex_lower(host), kPeerDomain);
+  std::string label;
+  for (const char letter : host) {
+    const bool is_plain = (letter >= '0' && letter <= '9') || (letter >= 'a' && letter < kEscape);
+    label += is_plain ? std::string(1, letter) : fmt::format("{}{:02x}", kEscape, uint8_t(letter));
+  }
+  return fmt::format("{}{}{}:0", kMemberScheme, label, kPeerDomain);
 }
 
 std::string host_of_member_url(const std::string& url) {

@@ -145,18 +145,20 @@ class RealLedgerEnv::Api final : public EtcdApi {
   }
   Task<std::vector<EtcdMember>> list_members() override {
     const Json list = co_await client_.call("cluster/member/list", Json::object());
-    std::vector<EtcdMember> members;
+    std::vector<EtcdMember> members, with_old_url;
     for (const Json& entry : list.at("members")) {
       const std::string url = entry.at("peerURLs").at(0);
       const EtcdMember member{.id = etcd::number_at(entry, "ID"),
                               .host = host_of_member_url(url),
                               .learner = entry.value("isLearner", false)};
-      if (url != member_url(member.host)) co_await renew_url(member);
+      if (url != member_url(member.host)) with_old_url.push_back(member);
       members.push_back(member);
     }
+    co_await renew_urls(with_old_url);
     co_return members;
   }
 
+  bool may_add_members() const override { return !keeps_old_urls_; }
   Task<> add_learner(std::string host) override {
     const Json urls = Json::array({member_url(host)});
     return change("cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}});
@@ -177,16 +179,26 @@ class RealLedgerEnv::Api final : public EtcdApi {
   void move_on() override { client_.move_past(client_.current_endpoint()); }
 
  private:
-  /// For a member that an older version has added.
-  Task<> renew_url(const EtcdMember& member) {
-    const Json urls = Json::array({member_url(member.host)});
-    return change("cluster/member/update", {{"ID", std::to_string(member.id)}, {"peerURLs", urls}});
+  /// For members that an older version has added. It can't use our URLs, and must be able to finish
+  /// a run that we refuse. So they stay until our workers have written the record.
+  Task<> renew_urls(std::vector<EtcdMember> members) {
+    std::string bytes;
+    if (!members.empty()) bytes = co_await read_etcd_record(client_, prefix_);
+    wire::LedgerRecord record;
+    keeps_old_urls_ = record.ParseFromString(bytes) && record.format() == 1;
+    if (keeps_old_urls_) co_return;
+    for (const EtcdMember& member : members) {
+      const Json request{{"ID", std::to_string(member.id)},
+                         {"peerURLs", Json::array({member_url(member.host)})}};
+      co_await change("cluster/member/update", request);
+    }
   }
   Task<> change(std::string method, Json request) { co_await client_.call_once(method, request); }
 
   RealLedgerEnv& env_;
   EtcdClient client_;
   std::string prefix_;
+  bool keeps_old_urls_ = false;
 };
 
 RealLedgerEnv::RealLedgerEnv(RealLoop& loop, const HostList& hosts,

@@ -187,6 +187,7 @@ MemberHealth Controller::health_of(const EtcdMember& member) {
 
 std::vector<std::string> Controller::find_spares() const {
   std::vector<std::string> spares;
+  if (!etcd_.may_add_members()) return spares;
   for (const std::string& name : setup_.known_hosts) {
     const auto host = hosts_.find(name);
     if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;

@@ -129,6 +129,9 @@ class EtcdApi {
   virtual Task<Probe> probe() = 0;
   virtual Task<std::vector<EtcdMember>> list_members() = 0;
 
+  /// False if the last `list_members` found a ledger that an older version may still want to use.
+  /// That version could not dial a member that this one has added.
+  virtual bool may_add_members() const { return true; }
   virtual Task<> add_learner(std::string host) = 0;
   /// etcd refuses this until the learner has caught up.
   virtual Task<> promote(uint64_t member_id) = 0;

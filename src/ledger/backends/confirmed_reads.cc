@@ -5,6 +5,10 @@ namespace {
 
 using Found = ConfirmedReads::Found;
 
+/// Two members must answer, even while one is down. Our endpoints are all the voters, and any
+/// quorum of several has two. A site's may be only some of them.
+constexpr size_t kSiteEndpointsToConfirm = 3;
+
 /// A transaction that writes nothing is served as a linearizable read, with no disk I/O.
 Json request_for(const std::vector<Json>& ranges) {
   Json request;
@@ -34,10 +38,27 @@ Task<Found> read_ranges(EtcdClient& client, std::vector<Json> ranges) {
   co_return found_in(reply);
 }
 
+/// A lone voter may have gained others at any time. Its list of members comes from its log, and not
+/// from its database.
+Task<bool> ConfirmedReads::has_second_member() {
+  if (!is_ours_) co_return first_.endpoint_count() >= kSiteEndpointsToConfirm;
+  if (first_.endpoint_count() > 1) co_return true;
+  const Json list = co_await first_.call("cluster/member/list", Json::object());
+  std::vector<std::string> voters;
+  for (const Json& member : list.at("members")) {
+    if (!member.value("isLearner", false)) voters.push_back(member.at("clientURLs").at(0));
+  }
+  if (voters.size() < 2) co_return false;
+  first_.set_endpoints(voters);
+  second_.set_endpoints(voters);
+  co_return true;
+}
+
 Task<Found> ConfirmedReads::read(std::vector<Json> ranges) {
   for (size_t pair = 0; pair <= first_.endpoint_count(); ++pair) {
     Found earlier = co_await read_ranges(first_, ranges);
-    if (!has_second_member()) co_return earlier;
+    const bool has_second = co_await has_second_member();
+    if (!has_second) co_return earlier;
     Found later = co_await ask_other_than(earlier.member, ranges);
     if (later.ranges == earlier.ranges) {
       earlier.revision = std::min(earlier.revision, later.revision);

@@ -19,12 +19,12 @@ class ConfirmedReads {
     uint64_t member = 0;
   };
 
-  /// Both clients must have the same endpoints. With fewer than `fewest_endpoints`, one member's
-  /// word is taken.
-  ConfirmedReads(EtcdClient& first, EtcdClient& second, size_t fewest_endpoints)
-      : first_(first), second_(second), fewest_endpoints_(fewest_endpoints) {}
+  /// Both clients must have the same endpoints. `is_ours` is false for a site's etcd.
+  ConfirmedReads(EtcdClient& first, EtcdClient& second, bool is_ours)
+      : first_(first), second_(second), is_ours_(is_ours) {}
 
-  bool has_second_member() const { return first_.endpoint_count() >= fewest_endpoints_; }
+  /// Call it after a member has answered. If there is no second, that one's word is taken.
+  Task<bool> has_second_member();
 
   /// A linearizable read of these requests for "kv/range". Throws as EtcdClient does, and if no two
   /// members agree.
@@ -39,7 +39,7 @@ class ConfirmedReads {
 
   EtcdClient& first_;
   EtcdClient& second_;
-  const size_t fewest_endpoints_;
+  const bool is_ours_;
 };
 
 /// Asks one member for its latest state.

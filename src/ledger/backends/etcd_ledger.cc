@@ -22,11 +22,6 @@ constexpr Duration kLauncherLimit = 2s;
 constexpr Duration kEndpointsRefreshPause = 500ms;
 constexpr Duration kFirstPauseBeforeReturn = 2s;
 constexpr Duration kLongestPauseBeforeReturn = 60s;
-constexpr Duration kLoneVoterPoll = 5s;
-/// Two members must answer, even while one is down. Our endpoints are all the voters, and any
-/// quorum of several has two. A site's may be only some of them.
-constexpr size_t kOurEndpointsToConfirm = 2;
-constexpr size_t kSiteEndpointsToConfirm = 3;
 
 template <class Result>
 Task<Result> catching(Task<Result> task) {
@@ -108,7 +103,7 @@ class EtcdLedger final : public Ledger {
                                         settings.etcd_key_file)),
         etcd_(loop, tls_, [this] { trouble_.notify_all(); }),
         second_(loop, tls_, [this] { trouble_.notify_all(); }),
-        confirmed_(etcd_, second_, is_ours() ? kOurEndpointsToConfirm : kSiteEndpointsToConfirm) {
+        confirmed_(etcd_, second_, is_ours()) {
     for (EtcdClient* client : {&etcd_, &second_}) {
       client->set_endpoints(settings.etcd_endpoints);
       client->require_cluster_id(settings.etcd_cluster_id);
@@ -192,7 +187,8 @@ class EtcdLedger final : public Ledger {
     Swap swap{.won = reply.value("succeeded", false)};
     if (!swap.won) co_return swap;
     swap.version = etcd::number_at(reply.at("header"), "revision");
-    if (confirmed_.has_second_member()) {
+    const bool has_second = co_await confirmed_.has_second_member();
+    if (has_second) {
       const uint64_t member = etcd::number_at(reply.at("header"), "member_id");
       const ConfirmedReads::Found found =
           co_await confirmed_.ask_other_than(member, record_ranges(prefix_, false));
@@ -261,12 +257,7 @@ class EtcdLedger final : public Ledger {
     const Url launcher = Url::parse(launcher_url_);
     const HttpClient::Limits limits{kLauncherLimit, kLauncherLimit};
     while (true) {
-      // A lone voter that gains others causes no trouble, but its word is then no longer enough.
-      if (confirmed_.has_second_member()) {
-        co_await trouble_.wait();
-      } else {
-        co_await trouble_.wait_for(kLoneVoterPoll);
-      }
+      co_await trouble_.wait();
       try {
         const HttpResponse response = co_await http.post(launcher, kEndpointsPath, "{}", limits);
         const std::vector<std::string> endpoints = Json::parse(response.body);

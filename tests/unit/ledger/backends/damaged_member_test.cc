@@ -29,6 +29,12 @@ void set_status(FakeEtcd& etcd, size_t member, const std::string& value) {
   });
 }
 
+Settings begin_with_one_member(const FakeEtcd& etcd) {
+  return {.etcd_endpoints = {etcd.url(0)},
+          .launcher_url = "http://127.0.0.1:1",
+          .secret = generate_secret()};
+}
+
 /// The parameter is the damaged member. Clients begin with member 0.
 class DamagedMember : public testing::TestWithParam<size_t> {
  protected:
@@ -102,12 +108,28 @@ TEST_P(DamagedMember, DoesNotPassOffAChangedStatus) {
 
 INSTANTIATE_TEST_SUITE_P(EachOfThree, DamagedMember, testing::Values(0, 1, 2));
 
+/// The parameter says whether the first call after the growth is a swap.
+class LoneVoter : public testing::TestWithParam<bool> {};
+
+TEST_P(LoneVoter, IsNotBelievedAloneFromTheMomentThatItHasOthers) {
+  FakeEtcd etcd;
+  etcd.set_voters(1);
+  BlockingLedger root(begin_with_one_member(etcd)), other(begin_with_one_member(etcd));
+  const Ledger::Version running = root.swap(0, "running").version;
+  ASSERT_TRUE(other.swap(running, "view change").won);
+  etcd.set_voters(3);
+  etcd.damage(0, lose_last_write);
+  if (GetParam()) {
+    EXPECT_FALSE(root.swap(running, "commit").won);
+  }
+  EXPECT_EQ(root.read(running).record, "view change");
+}
+
+INSTANTIATE_TEST_SUITE_P(ReadOrSwap, LoneVoter, testing::Bool());
+
 TEST(FaultTolerance, RestsOnNoVoterOutsideTheJobThatWasNotSeenSinceItsViewChange) {
   FakeEtcd etcd;
-  const Settings settings{.etcd_endpoints = {etcd.url(0)},
-                          .launcher_url = "http://127.0.0.1:1",
-                          .secret = generate_secret()};
-  BlockingLedger ledger(settings);
+  BlockingLedger ledger(begin_with_one_member(etcd));
   const auto allows_commits_on = [&](const std::set<std::string>& machines) {
     ledger.enter([&](auto& opened) { opened->note_machines(machines); });
     return ledger.allows_commits();

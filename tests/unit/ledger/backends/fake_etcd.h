@@ -47,6 +47,8 @@ class FakeEtcd {
   }
   /// From now on, an answer of more than a few thousand bytes takes this long.
   void delay_large_answers(std::chrono::milliseconds delay) { delay_ = delay; }
+  /// The others are listed as learners.
+  void set_voters(size_t count) { voters_ = count; }
 
  private:
   using Tcp = boost::asio::ip::tcp;
@@ -65,7 +67,9 @@ class FakeEtcd {
       http::request<http::string_body> request;
       http::read(socket, buffer, request, error);
       if (error) return;
-      const Json reply = answer(member, request.target().ends_with("txn"), request.body());
+      const Json reply = request.target().ends_with("member/list")
+                             ? list_members()
+                             : answer(member, request.target().ends_with("txn"), request.body());
       http::response<http::string_body> response;
       response.result(reply.contains("message") ? 400 : 200);
       response.body() = reply.dump();
@@ -73,6 +77,15 @@ class FakeEtcd {
       if (response.body().size() > 4096) std::this_thread::sleep_for(delay_.load());
       http::write(socket, response, error);
     }
+  }
+
+  Json list_members() const {
+    Json list;
+    for (size_t member = 0; member < ports_.size(); ++member) {
+      list["members"].push_back(
+          {{"clientURLs", Json::array({url(member)})}, {"isLearner", member >= voters_}});
+    }
+    return list;
   }
 
   Json answer(size_t member, bool is_transaction, const std::string& body) {
@@ -130,6 +143,7 @@ class FakeEtcd {
   }
 
   std::atomic<std::chrono::milliseconds> delay_{};
+  std::atomic<size_t> voters_ = 3;
   std::mutex mutex_;
   std::vector<Database> databases_{3, Database(1)};
   Json constant_write_ = Json::object();

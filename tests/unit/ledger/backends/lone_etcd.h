@@ -31,6 +31,25 @@ class LoneEtcd {
   }
 
   Settings worker_settings() const { return settings_; }
+  /// Runs `work` on the launcher's loop, again and again until it does not throw.
+  template <class Work>
+  void insist_on(Work work) {
+    std::promise<void> done;
+    const auto repeat = [&]() -> Task<> {
+      for (bool is_done = false; !is_done;) {
+        try {
+          co_await work(loop_, parts_->env.local_etcd(settings_.etcd_cluster_id));
+          is_done = true;
+        } catch (const std::runtime_error&) {
+          // On a busy host a call may run out of time.
+        }
+      }
+      done.set_value();
+    };
+    loop_.enter([&] { parts_->scope.spawn(repeat()); });
+    done.get_future().wait();
+    loop_.enter([] {});  // The task has ended then.
+  }
 
  private:
   struct Parts {

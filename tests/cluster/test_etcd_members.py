@@ -576,6 +576,12 @@ def write(count):
 list(concurrent.futures.ThreadPoolExecutor(11).map(write, [100] * 11))"""
 
 
+def write_many_times(hosts, host):
+    """After 1,000 writes a new member gets a database, and not the whole log."""
+    subprocess.run([*hosts.wrapper(host), sys.executable, "-c", MANY_WRITES, hosts.member_folder(host),
+                    hosts.addresses[host]], check=True, timeout=180)
+
+
 def test_a_damaged_leader_gives_its_database_to_no_new_member(make_job):
     job = make_job(3)
     job.launch(0, 1, 2)
@@ -584,9 +590,7 @@ def test_a_damaged_leader_gives_its_database_to_no_new_member(make_job):
     old_databases = databases_of(job.hosts)
     job.launch(0, 1, 2)
     job.goes_on()
-    # After 1,000 writes a new member gets a database, and not the whole log.
-    subprocess.run([*job.hosts.wrapper(0), sys.executable, "-c", MANY_WRITES, job.hosts.member_folder(0),
-                    job.hosts.addresses[0]], check=True, timeout=180)
+    write_many_times(job.hosts, 0)
     victim, sound, wiped = crash_with_the_leader_ahead(job)
     roll_back_the_database(job, victim, old_databases[victim])
     job.destroy(wiped)

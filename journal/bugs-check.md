@@ -99,3 +99,14 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | 5f4cf09, `test_members_that_sleep_before_the_first_commit…` | Stricter. Both old cases remain, with their timeouts and assertions, and an edited script is a third. |
 | 5f4cf09, `ANewcomerThatCannotRunAlone…` | Stricter. The old case keeps its seeds and times, and a newcomer with another command is added. |
 | 5f4cf09, `client_overlap.cc` and `transitions_test.cc` | Stricter. They only add: a held checkout must not change during a sync, and one new test. |
+
+## Changed tests of the launchers' ledger
+
+| Change | Verdict |
+|---|---|
+| `lose_machines_for_good` allows a wait after two elections | The test was wrong. It asked for more than any document promises, and `cut_two_leaders_off_and_lose_a_third` needs that wait. The exception applied in none of 408 first losses. |
+| `reboot_with_a_young_snapshot_and_a_voter_cut_off` | As strict. It set a field that is gone. If members are not ranked by their logs, it finds a commit made twice within four seeds. |
+| `reboot_with_a_voter_cut_off` | Stricter: lost hosts stay listed. |
+| The cut-member script, with another victim | As strict. It chose its victim by a file that is gone, and now passed with each of the five. At b18f87d it still shows the bug. |
+| `sim/launchers`, the mix of faults | Weaker: 38 kinds for 31, and the planted bug `launcher-new-ledger-before-all-forget` went unseen. **Restored:** 420 seeds for 340, and `split_the_hosts_after_half_a_rebuilding` catches that bug in the first. |
+| `test_etcd_members.py`, shared helpers | As strict. The steps and assertions are the same. |

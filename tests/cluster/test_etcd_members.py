@@ -534,14 +534,20 @@ def databases_of(hosts):
     return [(hosts.member_folder(host) / "member/snap/db").read_bytes() for host in range(3)]
 
 
-def test_new_workers_do_not_believe_a_damaged_leader(make_job):
-    job = make_job(3)
+def run_a_second_job(job):
+    """Returns the databases that the first has left."""
     job.launch(0, 1, 2)
     job.goes_on()
     job.stop()
     old_databases = databases_of(job.hosts)
     job.launch(0, 1, 2)
     job.goes_on()
+    return old_databases
+
+
+def test_new_workers_do_not_believe_a_damaged_leader(make_job):
+    job = make_job(3)
+    old_databases = run_a_second_job(job)
     restart_with_a_damaged_leader(job, old_databases, job.launch)
     job.goes_on()
     job.stop()
@@ -584,12 +590,7 @@ def write_many_times(hosts, host):
 
 def test_a_damaged_leader_gives_its_database_to_no_new_member(make_job):
     job = make_job(3)
-    job.launch(0, 1, 2)
-    job.goes_on()
-    job.stop()
-    old_databases = databases_of(job.hosts)
-    job.launch(0, 1, 2)
-    job.goes_on()
+    old_databases = run_a_second_job(job)
     write_many_times(job.hosts, 0)
     victim, sound, wiped = crash_with_the_leader_ahead(job)
     roll_back_the_database(job, victim, old_databases[victim])

@@ -335,6 +335,10 @@ class Job : public Accumulating {
 
   /// How many threads Phase::for_each uses.
   int threads() const;
+  /// Until the result is destroyed, this worker's loops run on only the first `most` of those
+  /// threads, and on at least one. It is for work that needs much memory for each thread. Make and
+  /// destroy the result outside any for_each. It must not outlive the Job.
+  [[nodiscard]] std::shared_ptr<void> limit_threads(int most);
   std::uint64_t block_bytes() const;
   std::uint64_t cache_bytes() const;
   /// The part of the cache that checkouts and Scratch can use; the rest serves transfers.

@@ -1,6 +1,8 @@
 // The implementation of Job: it runs the program's phases, syncs and recoveries.
 #pragma once
 
+#include <set>
+
 #include "api/accumulators.h"
 #include "api/array_handles.h"
 #include "api/contribution.h"
@@ -32,6 +34,9 @@ class Client {
   uint32_t block_bytes() const { return block_bytes_; }
   Cache& cache() { return cache_; }
   uint64_t pinnable_bytes() const { return cache_.frames() * block_bytes_; }
+  /// See Job::limit_threads.
+  std::multiset<int>& thread_limits() { return thread_limits_; }
+  int loop_threads() const { return *thread_limits_.begin(); }
   Accumulators& accumulators() { return accumulators_; }
   /// Call it before any use of an array's contents, except a cache hit. Throws UsageError if the
   /// program may not do that now.
@@ -138,6 +143,7 @@ class Client {
   Contribution contribution_;
   Accumulators accumulators_;
   Rules rules_;
+  std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;
   /// The last rank that the program was told outside a phase, and so may have acted on for good.
   std::atomic<int> told_rank_ = 0;

@@ -73,7 +73,7 @@ void detail::run_on_threads(Client& client, const std::function<void()>& work,
   std::vector<std::jthread> threads;
   {
     const Finally decide([&] { decided.count_down(); });
-    for (int index = 1; index < client.runtime().settings().threads; ++index) {
+    for (int index = 1; index < client.loop_threads(); ++index) {
       threads.emplace_back([&, index] {
         decided.wait();
         if (have_all_started) run(index);

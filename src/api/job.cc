@@ -117,6 +117,13 @@ uint64_t Job::epoch() const { return raw(client_->ask(&RankInfo::stamp).epoch); 
 uint64_t Job::generation() const { return raw(client_->ask(&RankInfo::stamp).generation); }
 
 int Job::threads() const { return client_->runtime().settings().threads; }
+
+std::shared_ptr<void> Job::limit_threads(int most) {
+  std::multiset<int>& limits = client_->thread_limits();
+  const auto limit = limits.insert(std::max(most, 1));
+  return {&limits, [&limits, limit](void*) { limits.erase(limit); }};
+}
+
 uint64_t Job::block_bytes() const { return client_->block_bytes(); }
 uint64_t Job::cache_bytes() const { return client_->runtime().settings().cache_bytes; }
 uint64_t Job::pinnable_bytes() const { return client_->pinnable_bytes(); }

@@ -36,7 +36,7 @@ LongLoop::LongLoop(Client& client, std::string_view name, const std::function<It
 std::vector<Results> LongLoop::run() {
   if (client_.rules().is_in_phase()) throw UsageError("Job::for_each was called inside a phase");
   check_saved_count();
-  gate_.begin_loop(settings_.threads);
+  gate_.begin_loop(client_.loop_threads());
   const Finally end_loop([this] { gate_.end_loop(); });
   std::future<void> saver;
   const auto start_saver = [&] {
@@ -176,8 +176,8 @@ wire::SavePoll LongLoop::poll(bool has_work) {
   const SaveGate::Times times = gate_.times();
   wire::SavePoll mine;
   mine.set_has_work(has_work);
-  mine.set_threads(settings_.threads);
-  mine.set_cores(settings_.threads * cores_per_thread());
+  mine.set_threads(client_.loop_threads());
+  mine.set_cores(client_.loop_threads() * cores_per_thread());
   mine.set_phase_s(times.phase_s);
   if (settings_.save_interval.count() == 0) {
     mine.set_held_s(times.held_s);
@@ -196,7 +196,7 @@ double LongLoop::cores_per_thread() const {
   const Worker::RankInfo& rank_info = client_.rank_info();
   const int workers =
       rank_info.machine_starts[rank_info.machine + 1] - rank_info.machine_starts[rank_info.machine];
-  return std::min(1.0, 1.0 * settings_.cores / workers / settings_.threads);
+  return std::min(1.0, 1.0 * settings_.cores / workers / client_.loop_threads());
 }
 
 /// Returns false, and does not sync, if this worker has no unfinished items.

@@ -417,7 +417,8 @@ Task<Worker::RankInfo> Worker::recover() {
                      generation_state_->stamp(),
                      generation_state_->run(),
                      roster.member(generation_state_->self()).machine,
-                     roster.machine_starts()};
+                     roster.machine_starts(),
+                     std::ranges::count(ledger_.record().added_launches(), settings.launch) > 0};
 }
 
 bool Worker::holds_checkouts(Reads reads) const {

@@ -141,6 +141,7 @@ class Worker {
     uint64_t run = 0;
     int machine = 0;
     std::vector<int> machine_starts;  ///< As in Roster.
+    bool is_on_added_host = false;    ///< Its launcher came when the job was under way.
   };
 
   /// The generation that has passed the job's last barrier.

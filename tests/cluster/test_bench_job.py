@@ -25,6 +25,12 @@ def test_the_solvers_of_two_threads_keep_the_bound_of_a_small_cache(start):
     assert figures["ok"] and (SANITIZED or figures["rss_over_cache_mib"] <= 32 + 16)
 
 
+def test_many_threads_keep_the_bound_of_a_small_cache(start):
+    figures = start("bench", "job", "--json", "--workers", 2, "--cache", "64MiB", "--threads", 16,
+                    "-n", 2_000_000, "--steps", 1, "--failure-timeout", 30).succeeds(300).result()
+    assert figures["ok"] and (SANITIZED or figures["rss_over_cache_mib"] <= 32 + 16)
+
+
 def test_unkind_points_have_the_same_neighbours_and_another_digest_fails_the_job(start):
     options = (*JOB, "--points", 200_000, "--steps", 2)
     kind = start(*options).succeeds().result()

@@ -150,6 +150,23 @@ def test_a_store_can_be_managed_after_others_have_filled_the_disks(cluster, fold
     succeeds(cluster.run(*generate("more", FEW_POINTS)))
 
 
+def take_inodes(disk, name):
+    with contextlib.suppress(OSError):
+        for index in range(os.statvfs(disk).f_files):
+            os.mknod(disk / f"{name}-{index}")
+    assert os.statvfs(disk).f_favail == 0
+
+
+@pytest.mark.parametrize("cluster", [("ext4", 1), ("ext4", 3)], indirect=True, ids=["one host", "three"])
+def test_a_store_can_be_managed_after_others_have_taken_the_last_inode(cluster, folder):
+    for disk in cluster.disks:
+        take_inodes(disk, "first")
+    succeeds(cluster.run("ls"))
+    for disk in cluster.disks:
+        take_inodes(disk, "second")
+    check_store_can_be_managed(cluster, folder)
+
+
 def test_a_ledger_without_any_room_is_not_taken_for_lost(mount, start, folder):
     cluster = OneHost(start, mount("ext4", folder / "disk"))
     succeeds(cluster.run(*generate("kept", 1000)))

@@ -89,6 +89,45 @@ def half_way(make_hosts, folder):
     return begin
 
 
+# Every worker pins 6 MiB in each phase, for as long as there is a file `hold`.
+PINS = """
+import contextlib, os, time, epocharray
+job = epocharray.join()
+x = job.array("x", 6 << 20, "u1")
+def write(phase):
+    for rows in phase.share(x):
+        x[rows] = 7
+def pin(phase):
+    with contextlib.ExitStack() as pins:
+        phase.max("x", max(int(pins.enter_context(x.read(rows)).max()) for rows in x.blocks()))
+    time.sleep(0.1)
+    phase.max("on", int(os.path.exists("hold")))
+job.phase("write", write)
+while (results := job.phase("pin", pin))["on"]:
+    print("workers", job.size, flush=True)
+print("answer", results["x"], flush=True)
+"""
+
+
+def test_an_added_host_whose_cache_is_too_small_leaves_and_the_job_goes_on(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "pins.py").write_text(PINS)
+    (folder / "hold").touch()
+    words = "--workers-per-host", 2, "--", sys.executable, "pins.py"
+
+    def add(cache):
+        return hosts.launch(2, "--host", hosts.addresses[2], "--cache", cache, *words, among=[0, 1], env=ENV)
+
+    first = hosts.launch_all("--cache", "32MiB", *words, among=[0, 1], env=ENV)
+    first[0].wait_for_output("workers 4")
+    small = add("4MiB")
+    assert small.wait(120) != 0 and "larger --cache" in small.cause
+    large = add("32MiB")
+    large.wait_for_output("workers 6")
+    (folder / "hold").unlink()
+    assert answers(*first.values(), large) == {7}
+
+
 def test_jobs_that_commit_nothing_leave_a_stopped_run_resumable(start, run, stop_at):
     stop_at("hold", *steps())
     assert start("export", "X", "x.npy", "--dir", "store").wait(60) != 0

@@ -18,6 +18,10 @@ constexpr double kMostCacheShareOfSeveral = 0.5;
 constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
 constexpr double kMostReservedShare = 0.375;
 constexpr std::uint64_t kSolverBytesBeside = 5 << 20, kLeastSolverBytes = 1 << 20;
+/// However small its pools are, a solver needs about this much for the cells and lists of one call.
+/// So only as many threads solve as that share pays for, and kSolversBeside more.
+constexpr std::uint64_t kBytesPerCall = 4 << 20;
+constexpr int kSolversBeside = 2;
 /// Where the cache can spare it, a solver gets enough to keep the leaves of the last few batches
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
@@ -63,9 +67,12 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
     return;
   }
-  if (job.pinnable_bytes() >= kLeastCacheToReserveFrom)
-    reservation_.emplace(
-        job, std::min(most_share, kMostReservedShare) * job.pinnable_bytes() / job.threads());
+  std::uint64_t reserved_bytes = 0;
+  if (job.pinnable_bytes() >= kLeastCacheToReserveFrom) {
+    reserved_bytes = std::min(most_share, kMostReservedShare) * job.pinnable_bytes();
+    reservation_.emplace(job, reserved_bytes / job.threads());
+  }
+  thread_limit_ = job.limit_threads(kSolversBeside + reserved_bytes / kBytesPerCall);
   solver_bytes_ = std::max(kLeastSolverBytes, kSolverBytesBeside / job.threads());
 }
 
@@ -77,6 +84,7 @@ TreeForces::~TreeForces() {
 
 void TreeForces::finish() {
   for (std::unique_ptr<PerThread>& thread : threads_) thread.reset();
+  thread_limit_.reset();
   if (std::exchange(mesh_, nullptr)) drop_mesh(job_, tree_);
 }
 

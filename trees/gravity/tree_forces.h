@@ -7,7 +7,8 @@
 
 namespace epocharray::trees::gravity {
 
-/// A solver for each of the worker's threads, for the batches of sweeps over one tree.
+/// A solver for each of the worker's threads, for the batches of sweeps over one tree. In a
+/// small cache, the worker's loops use fewer threads until `finish`.
 class TreeForces {
  public:
   /// Collective: in a periodic box it may run the passes that make a mesh. `tree` has
@@ -32,6 +33,7 @@ class TreeForces {
   std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
   // Otherwise this shrinks the cache. It is never touched.
   std::optional<ThreadScratch> reservation_;
+  std::shared_ptr<void> thread_limit_;
   std::vector<std::unique_ptr<PerThread>> threads_;
 };
 

@@ -196,6 +196,12 @@ void retire() {
   exit_after(Report::Kind::retired);
 }
 
+void exit_as_unfit(const std::string& cause) {
+  std::fflush(nullptr);
+  report_failure(cause);
+  std::_Exit(EXIT_FAILURE);
+}
+
 void report_update(const std::string& line) { send({Report::Kind::update, line}); }
 
 bool launcher_has_caught_up() {

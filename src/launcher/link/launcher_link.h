@@ -72,6 +72,10 @@ void report_exit(int code);
 /// The worker was cut off, or came late, and the others have finished the program.
 [[noreturn]] void retire();
 
+/// This host can't do the job's work. Its launcher fails with `cause`, while the other hosts only
+/// see it go.
+[[noreturn]] void exit_as_unfit(const std::string& cause);
+
 /// Hands the launcher a monitoring::Update, if there is one to hear it.
 void report_update(const std::string& line);
 /// Whether there is a launcher, and it has read every report. A launcher that is paused gets no

@@ -4,6 +4,23 @@
 
 namespace epocharray {
 
+/// Empty files that hold some inodes for the ledger. They are drawn on as a Reserve is.
+class SpareInodes {
+ public:
+  explicit SpareInodes(const std::filesystem::path& folder);
+
+  void adjust();
+  bool is_short() const;
+
+ private:
+  std::filesystem::path file(int index) const;
+  int count() const;
+  void draw_if_short();
+
+  std::filesystem::path folder_;
+  bool has_drawn_ = false;
+};
+
 /// A file that holds some disk space for the ledger. Workers leave the ledger room, but other
 /// programs may not. Nothing here throws: without a reserve, a job fails only if the disk is full.
 ///
@@ -19,9 +36,11 @@ class Reserve {
   bool is_disk_full() const;
 
  private:
+  bool lacks_space() const;
   void draw_if_full();
 
   std::filesystem::path file_;
+  SpareInodes inodes_;
   bool has_drawn_ = false;
 };
 

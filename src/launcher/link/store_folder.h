@@ -3,6 +3,7 @@
 //     shape.json             which pretend machine each worker is on
 //     status.json            what the latest job is doing, or how it ended
 //     launcher.reserve       space for the ledger, should other programs fill the disk
+//     launcher.inodes/       the same for inodes
 //     ledger/                outside every machine, so that losing one never loses it
 //     machine-2/worker-5/    one worker's data
 #pragma once

@@ -386,6 +386,8 @@ void choose_job(Record& record, Registrations registrations, const Settings& fin
     launcher_ids.insert(launcher_id_of(registration.launch()));
   }
   make_present(record, registrations, finisher, random);
+  const auto belongs = [&](uint64_t launch) { return is_of_job(record, launch); };
+  if (std::ranges::none_of(here, belongs)) record.mutable_launches()->Add(here.begin(), here.end());
   for (const uint64_t launch : here) add_launch(record, launch);
 
   // A launch whose folder a later one has locked is dead, and need not be remembered.
@@ -393,13 +395,16 @@ void choose_job(Record& record, Registrations registrations, const Settings& fin
     return !here.contains(launch) && launcher_ids.contains(launcher_id_of(launch));
   };
   erase_launches(*record.mutable_launches(), is_dead);
+  erase_launches(*record.mutable_added_launches(), std::not_fn(belongs));
   if (!record.has_displaced()) return;
   erase_launches(*record.mutable_displaced()->mutable_launches(), is_dead);
   if (record.displaced().launches().empty()) record.clear_displaced();
 }
 
 void add_launch(Record& record, uint64_t launch) {
-  if (!is_of_job(record, launch)) record.add_launches(launch);
+  if (is_of_job(record, launch)) return;
+  record.add_launches(launch);
+  record.add_added_launches(launch);
 }
 
 void retire_job(Record& record) { retire(record, std::exchange(*record.mutable_launches(), {})); }

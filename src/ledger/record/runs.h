@@ -60,6 +60,7 @@ std::vector<wire::Registration> eligible(wire::LedgerRecord record,
 void choose_job(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
                 const Settings& finisher, uint64_t random);
 
+/// For a launch that comes when the job is under way.
 void add_launch(wire::LedgerRecord& record, uint64_t launch);
 /// No worker of the present job's launches can then join a later job, however long it was paused.
 void retire_job(wire::LedgerRecord& record);

@@ -25,10 +25,10 @@ struct Options {
 };
 
 int conclude(const Findings& findings, const Options& options) {
+  // This comes first, since a launcher that has only the result of a killed worker exits with 0.
+  if (!findings["ok"]) report_failure("the store is damaged");
   report_result(options.json ? format_json(findings) : format_findings(findings));
-  if (findings["ok"]) return 0;
-  report_failure("the store is damaged");
-  return 1;
+  return findings["ok"] ? 0 : 1;
 }
 
 }  // namespace

@@ -22,6 +22,12 @@ def run_everywhere(hosts, *program, exit_code=0, options=(), env=None):
     return json.loads(result)
 
 
+def damage_blocks(hosts, host):
+    blocks = next(hosts.folder(host).glob("*/worker-0/blocks"))
+    # A file without its labels would be mended as the job starts, and leave nothing to be found.
+    blocks.write_bytes(blocks.read_bytes()[:LABEL_BYTES].ljust(blocks.stat().st_size, b"?"))
+
+
 def test_the_model_holds_and_the_store_can_be_listed_verified_and_repaired(make_hosts):
     hosts = make_hosts(3)
 
@@ -35,13 +41,22 @@ def test_the_model_holds_and_the_store_can_be_listed_verified_and_repaired(make_
     assert (listing["machines"], listing["copies"]) == (3, 2)
     assert listing["saved_phases"] == listing["epoch"]
 
-    blocks = next(hosts.folder(1).glob("*/worker-0/blocks"))
-    # A file without its labels would be mended as the job starts, and leave nothing to be found.
-    blocks.write_bytes(blocks.read_bytes()[:LABEL_BYTES].ljust(blocks.stat().st_size, b"?"))
+    damage_blocks(hosts, 1)
     damaged = run_everywhere(hosts, EPOCHARRAY, "verify", "--json", exit_code=1)
     assert damaged["corrupt_copies"] > 0 == damaged["blocks_without_a_sound_copy"]
     repaired = run_everywhere(hosts, EPOCHARRAY, "verify", "--json", "--repair")
     assert repaired["ok"] and repaired["corrupt_copies_replaced"] == damaged["corrupt_copies"]
+
+
+def test_a_verify_that_is_killed_after_its_report_does_not_pass_a_damaged_store(make_hosts):
+    hosts = make_hosts(2)
+    for launcher in hosts.launch_all("--", EPOCHARRAY, "generate", "uniform", "-n", 100_000, "--array", "points").values():
+        launcher.succeeds()
+    damage_blocks(hosts, 1)
+    # The launcher hears nothing after the result.
+    script = f"""{EPOCHARRAY} verify 3>&1 >/dev/null | sed -u '/"kind":"result"/q' >&3; kill -KILL $$"""
+    for launcher in hosts.launch_all("--", "sh", "-c", script).values():
+        assert launcher.wait(90) != 0 and "is corrupt" in launcher.stdout
 
 
 PATIENT = "--failure-timeout", 30, "--workers-per-host", 2, "--threads", 1, "--no-machine-sharing"

@@ -75,6 +75,20 @@ TEST(ReopenPlan, NeedsTheLongListsOfTwoDisksOnly) {
             serialize(plan_reopening(whole, 1, 1s).record));
 }
 
+TEST(ReopenPlan, ABriefSummaryTellsOfCopiesOfTheRunsEndAndOfALaterCommit) {
+  DiskSummary leader = disk("a", 3), finished = disk("b", 3), prepared = disk("c", 2);
+  leader.mutable_committed()->clear_held();
+  finished.mutable_committed()->clear_held();
+  finished.mutable_committed()->mutable_run()->set_state(wire::Run::FINISHED);
+  *prepared.mutable_prepared() = disk("c", 3).committed();
+  const ReopenPlan made = plan({leader, in_brief(finished), in_brief(prepared)});
+  EXPECT_EQ(made.record.saved_run().state(), wire::Run::FINISHED);
+  EXPECT_THAT(made.stale_disks, IsEmpty());
+
+  prepared.set_lost_epoch(4);
+  EXPECT_THROW(plan({leader, in_brief(prepared)}), DataUnavailable);
+}
+
 TEST(ReopenPlan, WaitsForTheLongerOfTheOldLeaseAndTheNew) {
   EXPECT_EQ(plan({disk("a", 3)}, 1s).record.old_lease_ms(), 5000);
   EXPECT_EQ(plan({disk("a", 3)}, 9s).record.old_lease_ms(), 9000);

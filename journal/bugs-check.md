@@ -110,3 +110,6 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | The cut-member script, with another victim | As strict. It chose its victim by a file that is gone, and now passed with each of the five. At b18f87d it still shows the bug. |
 | `sim/launchers`, the mix of faults | Weaker: 38 kinds for 31, and the planted bug `launcher-new-ledger-before-all-forget` went unseen. **Restored:** 420 seeds for 340, and `split_the_hosts_after_half_a_rebuilding` catches that bug in the first. |
 | `test_etcd_members.py`, shared helpers | As strict. The steps and assertions are the same. |
+| `cluster/hold_calls.cc` | As strict. The old calls are held on the same files. The new one is held only if a test asks for it. |
+| `unit/ledger/backends/fake_etcd.h`, `empty_etcd` | As strict. The delay is zero, and there are no more flags, unless a test gives them. |
+| `sim/launchers/sim_hosts.cc`, the summaries | Stricter. The plan picks the same disk, but only after a second request, which faults can hit. |

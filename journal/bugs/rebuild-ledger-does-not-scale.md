@@ -11,3 +11,7 @@ just those. Lists of extents are merged by halves. The same case now takes 3 s a
 **Test.** `ReopenPlan.NeedsTheLongListsOfTwoDisksOnly`. Every rebuild in tests/cluster and in the launchers' simulator goes through the second request.
 
 **Cost.** Protocol: launchers have one more page, `/launcher/disks/N`. A rebuild takes up to four more requests.
+
+**Independent check.** The chosen disk's host was killed between its brief summary and its whole one. It came back with the same disk, with an older one, or not at all.
+The first case gave the same data, and the others were refused with the right cause. The unit test caught a plan that skips the second whole summary, but not a brief one
+without its copies or its run. `ReopenPlan.ABriefSummaryTellsOfCopiesOfTheRunsEndAndOfALaterCommit` now catches those.

@@ -12,3 +12,5 @@ sum is not zero travel. The audits are gathered in as many rounds as their size 
 The case of 420 real workers passes.
 
 **Cost.** Two more barriers. Every worker still holds the lists of damage of all disks.
+
+**Independent check.** The unit tests failed for each of three planted faults: a plain sum of the digests, a gather of one round, and no digest dropped.

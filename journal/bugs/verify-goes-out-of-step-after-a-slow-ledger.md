@@ -12,3 +12,6 @@ worker begins again. The audits travel in barriers, which commit nothing. A work
 **Test.** `verify_outlasts_what_happens_while_it_reads_the_disks` in tests/cluster/test_array_on_hosts.py. The read that could be slow is gone.
 
 **Cost.** A failure between the verdict and the job's end makes `verify` read the disks again. `verify` makes one commit fewer.
+
+**Independent check.** The first script passes. On a damaged store, rank 0 was killed before and after each of its reports that follow the last barrier. One of the six cases
+[exited with 0](killed-verify-passes-a-damaged-store.md). A host that came too late to be admitted exited with 1.

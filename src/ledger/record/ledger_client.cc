@@ -80,10 +80,10 @@ Task<> LedgerClient::update(Change change) {
     const Ledger::Swap swap = co_await future.get();
     if (swap.is_too_large) {
       throw RecordTooLarge(fmt::format(
-          "a job of {} workers is too large for the ledger, since etcd refuses their list. Have "
-          "that "
-          "etcd started with a larger --max-request-bytes. Or make a store in another --dir, with "
-          "fewer --workers-per-host and more --threads",
+          "a job of {} workers is too large for the ledger, since etcd refuses their list. If a "
+          "host has just been added, --resume without it. Or have that etcd started with a larger "
+          "--max-request-bytes. Or make a store in another --dir, with fewer --workers-per-host "
+          "and more --threads",
           changed.members_size()));
     }
     write_trouble_ = swap.error;

@@ -6,8 +6,13 @@
 
 **Fix.** The argument itself is made to show a copy of its memory, so every reference to it keeps its values. Each view and slice
 now has a hidden array as its base. If that is still alive afterwards, another slice is in use, and the write is refused like any
-other. A `memoryview` that was taken of the argument earlier still shows the cache.
+other.
 
 **Test.** `views_that_are_written_back_keep_their_values` in tests/python/workers.py.
 
 **Cost.** One more copy of at most a block. A write from a view is refused if a slice of it is kept too.
+
+**Independent check.** No memory dangles. But a `memoryview`, a masked array, a subclass or a sliding window of the argument refers
+to the argument and not to its base. It still showed the cache, and this write and later ones changed it silently. Now the argument
+is moved only if nothing but variables and lists holds it, and otherwise the write is refused. The test is
+`other_kinds_of_view_of_one_that_is_written_back_keep_their_values`.

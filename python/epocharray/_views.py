@@ -11,12 +11,13 @@ refers to the view after the block. So before a sync, such variables are rebound
 view is still alive even then, something else is using it, and the sync is refused. The same happens
 before a write of the view's rows, which would change it.
 """
+import dis
 import gc
 import sys
 import traceback
 import weakref
 from types import FrameType
-from typing import Any, Callable, Mapping, NamedTuple, Optional, cast
+from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -98,8 +99,8 @@ def release_leftovers() -> None:
         _bind_variables_to_copies(frame, lambda value: id(value) in _left_behind)
     for error in _with_causes(sys.exc_info()[1], getattr(sys, "last_value", None)):
         for frame, _ in traceback.walk_tb(error.__traceback__):
-            _bind_variables_to_copies(frame, _is_view_or_slice)
-        if isinstance(error, AttributeError) and _is_view_or_slice(getattr(error, "obj", None)):
+            _bind_variables_to_copies(frame, is_view_or_slice)
+        if isinstance(error, AttributeError) and is_view_or_slice(getattr(error, "obj", None)):
             setattr(error, "obj", None)
 
 
@@ -107,19 +108,42 @@ def release_for_sync() -> None:
     _release(lambda: bool(_left_behind), "outlive the sync")
 
 
-def release_for_write(place: Place, *arguments: Any) -> None:
+def release_for_write(place: Place, arguments: tuple[Any, ...] = ()) -> None:
     """Ends the views that were left behind and show any of these rows. One that is among the write's
     own `arguments` can't end, since the caller holds it, so its memory is replaced by a copy."""
     def endangered() -> set[int]:
         return {number for number, _ in _roots_of(place) if number in _left_behind}
 
-    if not (_left_behind and endangered()):
-        return
-    for argument in arguments:
-        if isinstance(argument, np.ndarray) and id(argument.base) in endangered():
-            _native.move_to_copy(argument)
-            _left_behind[id(argument)] = argument
-    _release(lambda: bool(endangered()), "be changed by this write")
+    def endangered_arguments() -> list[int]:
+        return [index for index, each in enumerate(arguments)
+                if isinstance(each, np.ndarray) and id(each.base) in endangered()]
+
+    def remains() -> bool:
+        for index in range(len(arguments)):
+            if index in endangered_arguments() and not _may_have_alias(arguments, index, writer):
+                _native.move_to_copy(arguments[index])
+        return bool(endangered())
+
+    if _left_behind and endangered():
+        writer = sys._getframe(2)
+        for index in endangered_arguments():
+            _left_behind[id(arguments[index])] = arguments[index]
+        _release(remains, "be changed by this write")
+
+
+def _may_have_alias(arguments: tuple[Any, ...], index: int, writer: FrameType) -> bool:
+    """Whether more than the assignment and lists refer to that argument. A memoryview or a masked
+    array of it does, and would go on showing the cache."""
+    view = arguments[index]
+
+    def count_in(values: Iterable[Any]) -> int:
+        return sum(each is view for each in values)
+    # `view` and the call of getrefcount refer to it. So does `arguments`, and an assignment
+    # statement does so as often. A call of __setitem__ may not.
+    is_statement = writer.f_code.co_code[writer.f_lasti] == dis.opmap["STORE_SUBSCR"]
+    others = sys.getrefcount(view) - 2 - (1 + is_statement) * count_in(arguments)
+    return others > 0 and others > sum(count_in(holder) for holder in gc.get_referrers(view)
+                                       if type(holder) is list)
 
 
 def detached(values: NDArray[Any], place: Place) -> NDArray[Any]:
@@ -155,7 +179,8 @@ def _with_causes(*errors: Optional[BaseException]) -> list[BaseException]:
     return list(found.values())
 
 
-def _is_view_or_slice(value: Any) -> bool:
+def is_view_or_slice(value: Any) -> bool:
+    """Whether it is one that was left behind."""
     return id(value) in _left_behind or (type(value) is np.ndarray and id(value.base) in _left_behind)
 
 

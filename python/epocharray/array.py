@@ -125,7 +125,7 @@ class Array:
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             _views.release_for_write(self._place(range(key, key + 1)))
             return self._native.put([key], np.asarray(value, self.dtype).reshape(1))
-        chosen = select(key, self.shape)
+        chosen = select(key.copy() if _views.is_view_or_slice(key) else key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         place = self._place(chosen.axes[0])
         values = _views.detached(as_values(value, dtype.base), place)
@@ -133,7 +133,7 @@ class Array:
         values = values.reshape(chosen.lengths + dtype.shape)
         if values.size == 0:
             return
-        _views.release_for_write(place, key, value)
+        _views.release_for_write(place, (key, value))
         if self._is_one_run(chosen) and values.dtype == dtype and values.flags.c_contiguous:
             return self._native.put([chosen.axes[0][0] * self._records_per_row], values)
         outer = self._record_axes

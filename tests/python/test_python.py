@@ -29,6 +29,7 @@ def run(start):
                                      "cancelled_writes", "scatters", "accumulating", "errors",
                                      "assignments_from_views", "views_keep_their_values",
                                      "views_that_are_written_back_keep_their_values",
+                                     "other_kinds_of_view_of_one_that_is_written_back_keep_their_values",
                                      "fields_by_name", "accumulating_at_a_tuple"])
 def test_with_little_cache(run, program):
     run(program, options=SMALL_BLOCKS).succeeds()

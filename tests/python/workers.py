@@ -235,6 +235,31 @@ def views_that_are_written_back_keep_their_values(job):
     assert kept.pop().tolist() == [0, 1, 2, 3, 4] and x[:6].tolist() == [7] * 5 + [5]
 
 
+def other_kinds_of_view_of_one_that_is_written_back_keep_their_values(job):
+    x = own_array(job, 9, "i8")
+    for wrap in memoryview, np.ma.array, np.lib.stride_tricks.as_strided:
+        x[:] = np.arange(9)
+        with x.read(0, 5) as before:
+            wrapped = wrap(before)
+        with raises(ea.UsageError, match="copy"):
+            x[1:6] = before
+        with x.read(0, 5) as before:
+            wrapped = wrap(before)
+        with raises(ea.UsageError, match="copy"):
+            x.__setitem__(slice(1, 6), before)
+        with raises(ea.UsageError, match="copy"):
+            x[1] = 7
+        assert wrapped.tolist() == x[:5].tolist() == [0, 1, 2, 3, 4]
+        del wrapped
+    with x.read(0, 5) as before:
+        pass
+    x[before] = before
+    with x.read(0, 5) as before:
+        part = before[1:]
+    x[:4] = part
+    assert part.tolist() == x[:4].tolist() == [1, 2, 3, 4]
+
+
 def fields_by_name(job):
     x = own_array(job, 2, [("mass", "f8"), ("place", [("ra", "f8"), ("dec", "f8")])])
     table = np.array([((-30, 200), 1)] * 2, [("place", [("dec", "f4"), ("ra", "f4")]), ("mass", "i2")])

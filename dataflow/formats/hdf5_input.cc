@@ -146,7 +146,12 @@ class Hdf5Reader : public TableReader {
     rows = dataset.rows();
     Columns added = dataset.columns();
     read_astropy_units(astropy_description(name), added);
-    for (const Column& column : added) columns.emplace_back(column).name = qualified(column.name);
+    Windows::Need need;
+    dataset.add_need(need);
+    for (const Column& column : added) {
+      columns.emplace_back(column).name = qualified(column.name);
+      if (const auto why = windows_->refusal(need, origin)) unreadable[columns.back().name] = *why;
+    }
     for (const std::string& member : dataset.left_out())
       header.left_out.push_back(qualified(member));
     files.insert(dataset.files().begin(), dataset.files().end());
@@ -214,7 +219,7 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
   for (const std::string& part : parts) {
     auto table = concatenate(windows->threads(), paths,
                              std::bind_front(open_one, part, windows, paths.size() == 1));
-    snapshot.check_is_whole(part, *table);
+    snapshot.check_is_whole(part, *table, paths.size() > location.paths.size());
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without coordinates.
     if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;

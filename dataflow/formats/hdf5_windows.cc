@@ -47,16 +47,22 @@ const Windows::Pool::Window& Windows::Pool::add(
 Windows::Windows(Job* job, int threads)
     : job_(job), threads_(threads), limit_bytes_(limit_for(job)) {}
 
+std::optional<std::string> Windows::refusal(const Need& need, const std::string& origin) const {
+  if (job_ == nullptr || need.chunk_bytes == 0 ||
+      need.inflate_bytes <= limit_bytes_ + kInflateBytesBeside) {
+    return std::nullopt;
+  }
+  const std::uint64_t lent = std::max(kLeastCacheToReserveFrom,
+                                      kCacheOverLimit * (need.inflate_bytes - kInflateBytesBeside));
+  return fmt::format(
+      "{}: inflating one of its chunks takes {} MiB, which the cache can't spare. Give a --cache "
+      "of {}MiB or more, or write the file with smaller chunks (h5repack does that)",
+      origin, need.inflate_bytes >> 20, (lent + lent / 2) >> 20);
+}
+
 Windows::Grant Windows::grant(const Need& need, const std::string& origin) {
   if (need.chunk_bytes == 0) return {};
-  if (job_ != nullptr && need.inflate_bytes > limit_bytes_ + kInflateBytesBeside) {
-    const std::uint64_t lent = std::max(
-        kLeastCacheToReserveFrom, kCacheOverLimit * (need.inflate_bytes - kInflateBytesBeside));
-    throw UsageError(fmt::format(
-        "{}: inflating one of its chunks takes {} MiB, which the cache can't spare. Give a --cache "
-        "of {}MiB or more, or write the file with smaller chunks (h5repack does that)",
-        origin, need.inflate_bytes >> 20, (lent + lent / 2) >> 20));
-  }
+  if (const auto why = refusal(need, origin)) throw UsageError(*why);
   // One more set than there are threads, so that a thread's next windows replace its own last ones.
   const std::uint64_t ample = (threads_ + 1) * need.chunk_bytes;
   const std::uint64_t wanted = std::min(limit_bytes_, ample + need.inflate_bytes);

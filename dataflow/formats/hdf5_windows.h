@@ -55,8 +55,10 @@ class Windows {
   Windows(Job* job, int threads);
 
   int threads() const { return threads_; }
-  /// Thread-safe. It may wait for the cache, so don't call it under `lock()`. Throws UsageError,
-  /// which begins with `origin`, if the cache is too small to inflate a chunk.
+  /// A message that begins with `origin`, if the cache is too small to inflate a chunk.
+  std::optional<std::string> refusal(const Need& need, const std::string& origin) const;
+  /// Thread-safe. It may wait for the cache, so don't call it under `lock()`. Throws a refusal as
+  /// UsageError.
   Grant grant(const Need& need, const std::string& origin);
   /// Gives the memory back, once no read uses it. Thread-safe.
   void release();

@@ -71,13 +71,17 @@ double total_of(hid_t file, std::size_t type) {
          0x1p32 * ((low < 0) + value_at(header_numbers(file, "NumPart_Total_HighWord"), type));
 }
 
-/// A kind of which the file has some particles, but fewer than its header's total.
-std::optional<std::size_t> partial_kind(hid_t file) {
+/// The kinds for which the file has coordinates, but fewer than its header's total, perhaps none.
+std::vector<std::size_t> partial_kinds(hid_t file) {
+  std::vector<std::size_t> types;
   for (std::size_t type = 0; type < header_numbers(file, "NumPart_Total").size(); ++type) {
-    const double rows = particles_in(file, type);
-    if (rows > 0 && rows < total_of(file, type)) return type;
+    const std::string name = group_of(int(type)) + "/" + kCoordinates;
+    if (H5Lexists(file, name.c_str(), H5P_DEFAULT) > 0 &&
+        particles_in(file, type) < total_of(file, type)) {
+      types.push_back(type);
+    }
   }
-  return std::nullopt;
+  return types;
 }
 
 /// The name of another file of a snapshot, or nothing if `path` is not named NAME.NUMBER.EXTENSION.
@@ -91,12 +95,13 @@ std::string sibling_of(const std::string& path, int number) {
 /// Whoever splits or merges a snapshot leaves the run's parameters as they were. So the header
 /// comes first, unless it calls a piece the only file.
 double file_count_of(hid_t file) {
+  const bool is_piece = !partial_kinds(file).empty();
   for (const char* name : {"NumFilesPerSnapshot", "NumFiles"}) {
     const std::vector<double> values = header_numbers(file, name);
-    if (!values.empty() && (values[0] > 1 || !partial_kind(file))) return std::max(1.0, values[0]);
+    if (!values.empty() && (values[0] > 1 || !is_piece)) return std::max(1.0, values[0]);
   }
   const double count = parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(0);
-  return count >= 1 ? count : partial_kind(file) ? 0 : 1;
+  return count >= 1 ? count : is_piece ? 0 : 1;
 }
 
 /// The codes give a box to an isolated system too.
@@ -362,9 +367,10 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
   }
 }
 
-void Snapshot::check_is_whole(std::string_view part, const TableReader& table) const {
+void Snapshot::check_is_whole(std::string_view part, const TableReader& table,
+                              bool has_found_more) const {
   const std::size_t type = type_of(part);
-  if (file_count_ == 1 || type >= total_.size()) return;
+  if ((file_count_ == 1 && !has_found_more) || type >= total_.size()) return;
   // Not every code that gives only the low 32 bits of the total gives the others too.
   if (std::fmod(total_[type] - static_cast<double>(table.rows), 0x1p32) == 0) return;
   throw UsageError(fmt::format(
@@ -374,6 +380,8 @@ void Snapshot::check_is_whole(std::string_view part, const TableReader& table) c
           ? fmt::format(
                 " in {} files. Name one file, without wildcards, to read the whole snapshot",
                 file_count_)
+      : has_found_more
+          ? ". Is one of the snapshot's files missing?"
           : ". Name all of the snapshot's files, with a wildcard. If this is a cut-out, set "
             "NumFilesPerSnapshot in its Header to 1"));
 }
@@ -399,21 +407,22 @@ std::vector<std::string> Snapshot::files(const std::string& path) const {
 }
 
 /// The files that are numbered like `path` are its snapshot if they have its header, and their
-/// particles add up to its total. Otherwise it stands alone.
+/// particles of some kind add up to its total. Otherwise it stands alone.
 std::vector<std::string> Snapshot::uncounted_files(const std::string& path) const {
-  const std::optional<std::size_t> type = partial_kind(file_);
-  if (!type) return {path};
-  std::vector<std::string> paths;
-  double lacking = total_of(file_, *type);
-  for (std::error_code ignored; lacking >= 0;) {
-    const std::string next = sibling_of(path, int(paths.size()));
-    if (!std::filesystem::exists(next, ignored)) break;
-    const Handle file = open_for_reading(next);
-    if (Snapshot(*file).header_ != header_) break;
-    lacking -= particles_in(*file, *type);
-    paths.push_back(next);
+  for (const std::size_t type : partial_kinds(file_)) {
+    std::vector<std::string> paths;
+    double lacking = total_of(file_, type);
+    for (std::error_code ignored; lacking >= 0;) {
+      const std::string next = sibling_of(path, int(paths.size()));
+      if (!std::filesystem::exists(next, ignored)) break;
+      const Handle file = open_for_reading(next);
+      if (Snapshot(*file).header_ != header_) break;
+      lacking -= particles_in(*file, type);
+      paths.push_back(next);
+    }
+    if (lacking == 0 && std::ranges::count(paths, path) > 0) return paths;
   }
-  return lacking == 0 && std::ranges::count(paths, path) > 0 ? paths : std::vector{path};
+  return {path};
 }
 
 std::vector<std::string> Snapshot::groups() const {

@@ -47,8 +47,9 @@ class Snapshot {
   /// Sets the box, the units and the cosmology of `table`, which was read from `part` of this file.
   void annotate(std::string_view part, TableReader& table) const;
   /// Throws UsageError if the snapshot has several files, and the table has fewer or more particles
-  /// than the header says.
-  void check_is_whole(std::string_view part, const TableReader& table) const;
+  /// than the header says. `has_found_more` is whether `files` has added to the file that was
+  /// named.
+  void check_is_whole(std::string_view part, const TableReader& table, bool has_found_more) const;
   /// Throws UsageError if the table has fewer particles than the header says that this file has.
   void check_has_all(std::string_view part, const TableReader& table) const;
 

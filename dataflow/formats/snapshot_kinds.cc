@@ -70,6 +70,7 @@ class Stack : public TableReader {
       header.kinds[i].rows = table.rows;
       ranges_.add(table.rows);
       files.insert(table.files.begin(), table.files.end());
+      unreadable.insert(table.unreadable.begin(), table.unreadable.end());
     }
     rows = ranges_.rows();
     if (kind_tables.size() > 1) {

@@ -27,6 +27,7 @@ class Concatenation : public TableReader {
       if (!file) continue;
       adopt_columns(*file);
       files.insert(file->files.begin(), file->files.end());
+      unreadable.insert(file->unreadable.begin(), file->unreadable.end());
     }
     if (columns.empty()) throw UsageError(paths_[0] + ": none of these files has that part");
     origin += fmt::format(" and {} more files", paths_.size() - 1);

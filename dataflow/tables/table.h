@@ -137,6 +137,8 @@ class TableReader {
   TableHeader header;
   /// For a column whose type was inferred to be text: where its first value is that is no number.
   std::map<std::string, std::string> first_text;
+  /// For a column that `read` is known to refuse: why.
+  std::map<std::string, std::string> unreadable;
   /// The files that hold the rows. A format need only list the files that its inputs link to:
   /// open_file adds those that the user named.
   std::set<std::string> files;

@@ -162,6 +162,34 @@ def test_pieces_that_no_header_counts_are_found_by_their_total(start, run, folde
         assert command.wait() == 2 and "the header says 300" in command.stderr
 
 
+@pytest.mark.parametrize("count", [{}, {"NumFilesPerSnapshot": 1}])
+def test_uncounted_pieces_may_hold_none_of_a_kind(start, run, folder, count):
+    """The gas has been taken out of all of them."""
+    for number, rows in enumerate([(0, 0, 0), (0, 100, 0), (0, 0, 30), (0, 0, 20)]):
+        with h5py.File(folder / f"snap.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update(NumPart_Total=[9, 100, 50], NumPart_ThisFile=rows, **count)
+            for kind, length in enumerate(rows):
+                file[f"PartType{kind}/Coordinates"] = np.random.default_rng(number).random((length, 3))
+    for name in "snap.0.hdf5", "snap.1.hdf5":
+        run("knn", name, "-k", 1, "-o", "out.npy")
+        assert len(np.load(folder / "out.npy")) == 150
+    (folder / "snap.3.hdf5").unlink()
+    command = start("knn", "snap.2.hdf5", "-k", 1, "-o", "out.npy", *CLUSTER)
+    assert command.wait() == 2 and "the header says 50" in command.stderr
+
+
+@pytest.mark.parametrize("output", ["end.hdf5", "end.npy"])
+def test_a_kept_column_that_cannot_be_inflated_is_refused_before_the_first_step(start, run, folder, output):
+    write_files(folder, particles(), 2, {})
+    for number, chunk in enumerate([100, 1 << 22]):
+        with h5py.File(folder / f"snap.{number}.hdf5", "a") as file:
+            file["PartType1"].create_dataset("Age", (150,), "f8", maxshape=(None,), chunks=(chunk,), compression="gzip")
+    step = ("nbody", "snap.0.hdf5:PartType1", "--G", 1, "--dt", 1e-6, "-o", output)
+    command = start(*step, *CLUSTER)
+    assert command.wait() == 2 and "Give a --cache" in command.stderr and "step 0" not in command.stdout
+    run(*step, "--keep", "none")
+
+
 @pytest.mark.parametrize("write, options", [
     (functools.partial(write_gadget, a=1), ["--static"]), (functools.partial(write_swift, a=0.5), ["--open", "--G", 43]),
     (lambda *arguments: write_files(*arguments, 1, {"BoxSize": BOX, "Time": 0.0, "Omega0": 0.3}) or "snap.hdf5", ["--G", 43])])

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 
 #include <cstring>
 
@@ -119,6 +120,11 @@ void BodyRows::add_forces(const PointDecoder& input, const TableHeader& header,
 
 void BodyRows::copy(std::size_t index) {
   columns_.push_back(source_->columns[index]);
+  // It is first read when the output is written, which may be after days.
+  if (const auto why = source_->unreadable.find(columns_.back().name);
+      why != source_->unreadable.end()) {
+    throw UsageError(fmt::format("the output can't keep '{}'. {}", why->first, why->second));
+  }
   origins_.push_back({Value::copied, offset_of(source_->columns, index)});
   wanted_[index] = true;
 }

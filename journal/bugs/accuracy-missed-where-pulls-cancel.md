@@ -18,3 +18,7 @@ tests/outside/tools/test_answers.py.
 **Cost.** A body at an exact centre of symmetry costs two or more direct sums over all bodies, in one thread, in each
 step until the symmetry is broken. An `--accuracy` of 0.1 is only as fast as 0.006 was. The main job's step on 2 million
 points gave the same bits. Periodic boxes keep their floor.
+
+**Independent check.** 700 new catalogues of up to 14,000 bodies went through the command, at accuracies of 0.1 to 1e-5, against direct sums on all bodies: hollow
+shells, neutral points, rings, stacks, heavy central bodies, close pairs and clouds of tracers. None missed; before the fix, 16 of 85 did. All were in open space,
+with Plummer's kernel.

@@ -14,3 +14,6 @@ that it needs.
 
 **Cost.** With a small cache a chunk is inflated several times: that test took 16 s for 4 s. SWIFT's shuffled chunks of
 24 MiB need a cache of about 150 MiB, and a dataset that is one huge chunk needs up to eight times its size.
+
+**Independent check.** Of 78 random tables, with mixed chunks and filters, in one file, several or a virtual one, at caches of 8 to 128 MiB and with workers killed,
+75 were read rightly and three refused. One refusal [came too late](kept-column-is-refused-after-the-last-step.md). SWIFT's chunks were read with the default options.

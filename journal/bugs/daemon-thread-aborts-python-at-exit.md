@@ -16,3 +16,5 @@ It does not wait in `leave` or `fail`, which a callback may call while another t
 **Independent check.** A daemon thread that caught the error and called again still crashed the worker, mostly with SIGSEGV. Raising the error ran a
 function written in Python, where the thread could give up the GIL and be ended. It now runs none. The test's program `monitored_stubbornly` shows it.
 Six kinds of call and three ways to end then passed.
+
+A second check had four daemon threads fail in six more kinds of call, after `leave`. No worker crashed.

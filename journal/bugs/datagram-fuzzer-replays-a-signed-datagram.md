@@ -14,3 +14,6 @@ time are unchanged. The fuzzers also print no progress, which had pushed the rea
 **Test.** The fuzzer itself. Those eight inputs now pass.
 
 **Cost.** None.
+
+**Independent check.** The old fuzzer failed once more by itself, and that input fails it on sound code too, in its first check. Of seven bugs planted in the signer, the old and the new
+fuzzer found the same four. It now also flips one bit, and sets the cookie and the answerer, and so finds six. The seventh, a missing check of the length, lets no datagram through.

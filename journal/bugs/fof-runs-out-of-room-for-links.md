@@ -13,3 +13,6 @@ again, with room for the largest item.
 with the new `Settings::links_per_point`.
 
 **Cost.** One more sweep in that case, and nothing otherwise.
+
+**Independent check.** 45 runs of `fof` on up to 500,000 points near percolation, in open space and in a box, had their room lowered so that the second sweep ran. In most, a worker
+or the launcher was killed at a random time. All gave the groups of SciPy, with the numbers and centres of a run that had room.

@@ -19,3 +19,7 @@ connections a second, phases of 30 ms took 78 ms at most.
 
 **Independent check.** Two of three hosts got 20,000 to 40,000 connections each in 25 s, on the launcher's, etcd's, the workers' and the metrics' ports: garbled
 ClientHellos, empty records, huge trailers and lengths, pipelined requests, and resets. Workers were killed meanwhile. The job gave the right answer, with and without `--tls`.
+
+**Workers' own ports.** These are still served by the worker's loop, so a second check flooded those of one of three hosts, on a crowded machine, with `--failure-timeout 2`. It sent up to 700,000 datagrams or
+48,000 greetings a second, both forged and replayed. Commits fell from 17 a second to between 1 and 7, the longest pause was 1.4 s, and nobody was taken for dead. But when a worker was killed during a flood
+of TCP, its peers could not open *new* connections to the flooded ones, at the default timeout too. That is open: tests/known_bugs/flood-of-a-workers-port-holds-up-a-recovery.

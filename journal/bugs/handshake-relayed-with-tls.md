@@ -11,3 +11,6 @@ refused requests that were meant for another. But the caller blamed the wrong th
 **Test.** `WiretapTest.AHandshakeIsNotPassedOnToAnotherWorker` in `tcp_test`.
 
 **Cost.** One more HMAC at each end of a new connection. It is part of protocol version 8.
+
+**Independent check.** Jobs with `--tls` ran with hosts named by short, full and upper-case names, by IPv6 addresses in several spellings and a mapped IPv4 one, and alone as `localhost`,
+`::1` and `0.0.0.0`. No handshake was refused. A NAT was not tried.

@@ -12,3 +12,6 @@ Omega_m. The outputs record both.
 **Test.** `test_the_cosmology_that_monofonic_leaves_to_swift_is_asked_for` in tests/cluster/test_science.py.
 
 **Cost.** One more option.
+
+**Independent check.** A resume with another `--cosmology` is refused, as are bad values. Outputs in HDF5 and FITS carry it on. For a header in GADGET's units the given h is not
+used or recorded, since it cancels. Nothing gave a wrong answer.

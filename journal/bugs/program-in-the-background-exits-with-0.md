@@ -18,3 +18,6 @@ what was left in the worker's process group.
 pipe to the launcher. Now a live process in the worker's group counts too, as does one that has the worker's standard output or error open
 (`test_so_does_a_python_script_that_does_not_wait`). One that has left the group and closed all three can't be seen. A dozen ways of the shell were
 caught, or ran rightly.
+
+A second check found one more cost: a Python script that never joins, and has used `multiprocessing` with `spawn`, fails, since its helper outlives it. Scripts that join, with a `tee` or
+other children beside them, exit with 0.

@@ -12,3 +12,6 @@ again on a connection.
 **Test.** `SmallReadsTest.AnAnswerThatAStrangerBringsFromAnotherWorkerIsNotUsed` in `tcp_test`.
 
 **Cost.** Four bytes in each datagram, in protocol version 8.
+
+**Independent check.** By reading, an answer must match both the number of the call and the address that was called, under the signature. Replays of a recorded datagram, 700,000 a second, changed no
+read. The fuzzer never set the new field; now it does, and it finds a `decode` that drops it.

@@ -12,7 +12,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const Datagram datagram{.call = input.ConsumeIntegral<uint64_t>(),
                           .head = input.ConsumeRandomLengthString(100),
-                          .payload = input.ConsumeRandomLengthString(100)};
+                          .payload = input.ConsumeRandomLengthString(100),
+                          .cookie = input.ConsumeIntegral<uint64_t>(),
+                          .answerer = input.ConsumeIntegral<uint32_t>()};
   const std::string sent = signer.encode(datagram);
   std::string received = sent;
   if (input.ConsumeBool()) {
@@ -23,5 +25,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::optional<Datagram> decoded = signer.decode(received);
   EA_CHECK(decoded.has_value() == (received == sent));
   EA_CHECK(!decoded || signer.encode(*decoded) == sent);
+  // One changed bit, anywhere. The fuzzer seldom finds so small a change by the way above.
+  std::string flipped = sent;
+  flipped[std::hash<std::string>()(sent) % sent.size()] ^= 1;
+  EA_CHECK(!signer.decode(flipped));
   return 0;
 }

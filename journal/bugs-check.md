@@ -113,3 +113,15 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | `cluster/hold_calls.cc` | As strict. The old calls are held on the same files. The new one is held only if a test asks for it. |
 | `unit/ledger/backends/fake_etcd.h`, `empty_etcd` | As strict. The delay is zero, and there are no more flags, unless a test gives them. |
 | `sim/launchers/sim_hosts.cc`, the summaries | Stricter. The plan picks the same disk, but only after a second request, which faults can hit. |
+
+## Changed tests of the science commands and the network
+
+| Change | Verdict |
+|---|---|
+| `test_snapshots.py`, "the code's own header says all else" | As strict: it names the one attribute exactly, which that output needs since it lacks the gas. No case was left that has none. **Restored:** `test_an_output_of_all_kinds_needs_only_the_codes_own_header`. |
+| `accuracy_test.cc` | Stricter: the floor in open space fell from 1e-4 of the pulls to at most 1e-9. It now passes over a force that no float32 holds, which a run refuses. |
+| `outside/tools/test_answers.py` | Stricter: it only adds a catalogue. It had not changed since its first commit, and has no exception for pulls that cancel, so there was nothing to restore. "Where a check made us promise less" has rightly left docs/guarantees.md; docs/nbody.md still tells of the sample, and of the floor in a box. |
+| `test_science.py`, the missing gas; `test_python.py`, the daemon thread | Stricter: each keeps its case and adds one. |
+| `datagram_fuzzer.cc` | As strict, by planted bugs, and now stricter: [the details](bugs/datagram-fuzzer-replays-a-signed-datagram.md). |
+| `handshake_fuzzer.cc`, `raw_socket.h` | As strict. They only pass the new argument. |
+| `simulate_launchers`, 340 seeds for 200 | Stricter: the first 200 remain. They passed, in 20 s of one core. |

@@ -162,6 +162,13 @@ def test_pieces_that_no_header_counts_are_found_by_their_total(start, run, folde
         assert command.wait() == 2 and "the header says 300" in command.stderr
 
 
+@pytest.mark.parametrize("write", [write_gadget, write_swift])
+def test_an_output_of_all_kinds_needs_only_the_codes_own_header(run, folder, write):
+    run("nbody", write(folder, particles(), a=0.25) + ":all", "--dt", 0.01, "-o", "end.hdf5")
+    with h5py.File(folder / "end.hdf5") as file:
+        assert not file.attrs
+
+
 @pytest.mark.parametrize("count", [{}, {"NumFilesPerSnapshot": 1}])
 def test_uncounted_pieces_may_hold_none_of_a_kind(start, run, folder, count):
     """The gas has been taken out of all of them."""

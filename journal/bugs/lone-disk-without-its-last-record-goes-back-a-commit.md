@@ -16,3 +16,8 @@ written only once the first is durable, so it never tells of more than the log d
 before and after, so the cost was below the noise there. The format's number stays, and an older disk is protected from
 its next commit on. On very slow disks the longer wait made a confirming worker look stuck (`MachinesWithSlowDisksAreProbedButNotSuspected`). So a confirmation now has no
 deadline of its own, like a prepare: heartbeats and the peer's watch on its disk bound it.
+
+**Independent check.** A worker that died between the two records never wrote the second, and yet confirmed the commit by registering with it. The loss of its last record then
+undid that commit. It now writes the second before it registers, if only one frame names the commit and the manifest is sound
+(`Disks.AWorkerThatDiesBetweenTheTwoRecordsOfACommitWritesTheSecondLater`). A disk that hangs at any of the four requests of a confirmation holds no sync up for good
+(`Disks.ASyncDoesNotWaitForADiskThatHangsWhileItConfirms`).

@@ -11,3 +11,6 @@ and takes [its shape from its folders](grown-store-cannot-lose-its-shape-file.md
 **Test.** `a_damaged_file_is_named_and_its_host_goes_on` in tests/cluster/test_hosts.py. It replaces a test that expected the host to refuse.
 
 **Cost.** Format: one more key, which older versions ignore. A file that an older version wrote has none, and is believed until it is next written.
+
+**Independent check.** `ledger.json` was cut short on some and on all of one to three hosts, which were rebooted and given `--new`. None made a new store. If most of the ledger's
+members had a damaged file, the job asked for `--rebuild-ledger`, which lost nothing. A host with both files damaged did not vouch for the other's old disk.

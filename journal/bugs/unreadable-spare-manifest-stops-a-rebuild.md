@@ -11,3 +11,5 @@ in use it is still an error, since one that passes would cost records. The messa
 tests/unit/storage/store/faults_test.cc.
 
 **Cost.** None.
+
+**Independent check.** Each manifest of a lone machine was made unreadable in turn. With a store of ac2ff59, the fix had [a bug of its own](unreadable-manifest-of-an-old-store-passes-for-the-spare.md).

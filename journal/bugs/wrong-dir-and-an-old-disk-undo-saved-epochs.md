@@ -14,3 +14,5 @@ If the other disk is really lost, or another empty one is mounted in its place, 
 
 **Cost.** Availability: on two or three hosts, if one gets a new, empty `--dir` and the others were rebooted too, the job needs `--rebuild-ledger`, and says so. Format and protocol: five bytes for each
 host in the ledger's record, and a field in a launcher's status. A backup that an older version made records no places, and is not protected.
+
+**Independent check.** Stores of two and three hosts were moved to other paths, and their hosts rebooted. They ran, and a disk that was then wiped in its new place needed no operator.

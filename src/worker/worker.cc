@@ -198,6 +198,10 @@ Task<> Worker::start_view_change(Cause cause, WorkerId self) {
 
 Task<bool> Worker::check_disk(const wire::LedgerRecord& record) {
   const bool has_commit = durable_state_->reconcile(record);
+  // To register with the commit confirms it. The last process may have died between its two
+  // records.
+  if (has_commit && record.state() == wire::LedgerRecord::OPEN)
+    durable_state_->store().adopt_commit();
   const Stamp commit = durable_state_->store().committed();
   const bool is_confirmed = shows_confirmed(record, commit, context_.settings.machine);
   const Generation generation{record.generation()};

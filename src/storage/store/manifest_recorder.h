@@ -20,6 +20,8 @@ class ManifestRecorder {
   Task<> resume(const Replayed& found, std::span<const uint64_t> file_bytes,
                 const ManifestBytes& files) {
     repeated_ = found.committed;
+    // Any write to a damaged manifest would cut off what lies past the damage.
+    inherits_one_record_ = found.is_named_once && found.damage.empty();
     return manifest_.resume(found, file_bytes, files);
   }
   FolderGuard& guard() { return guard_; }
@@ -55,6 +57,9 @@ class ManifestRecorder {
   Task<> record_outcome_and_wait();
   /// Like that, but a commit that this process has made is then named in both files.
   Task<> record_commit();
+  void adopt_commit() {
+    if (std::exchange(inherits_one_record_, false)) repeated_ = {};
+  }
 
   Task<Store::ManifestCheck> check_next_record() { return manifest_.check_next_record(); }
   bool wants_checkpoint() const;
@@ -118,6 +123,7 @@ class ManifestRecorder {
   bool has_unsynced_blocks_ = false;
   bool last_checkpoint_had_room_ = true;
   bool has_mended_blocks_ = false;
+  bool inherits_one_record_ = false;
   Stamp repeated_;  ///< The last commit that needs no record in the spare file.
 
   // The work, in the order in which it is taken up.

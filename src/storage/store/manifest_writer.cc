@@ -43,6 +43,7 @@ record::Record head_of(const ManifestPosition& position,
   record.mutable_head()->set_sequence(position.sequence);
   record.mutable_head()->set_block_bytes(checkpoint.block_bytes);
   record.mutable_head()->set_log_offset(position.log_offset);
+  record.mutable_head()->set_repeats_commits(true);
   return record;
 }
 

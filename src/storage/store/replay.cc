@@ -51,6 +51,7 @@ std::optional<Replayed> read_head(const Frame& frame, FileId file) {
   store.block_bytes = block_bytes;
   store.committed = frame.label.stamp;
   store.blocks_label = record->blocks_label();
+  store.repeats_commits = head.repeats_commits();
   store.position = {file, head.sequence(), frame.label.salt, head.log_offset(), frame.end_offset};
   return store;
 }
@@ -201,21 +202,23 @@ bool read_body(std::string_view bytes, Replayed& store, DamageReport& damage) {
 }
 
 /// Looks at every page, so that it also finds the frames that damage has cut off from their head.
-Stamp latest_named_in(const ManifestBytes& files, StoreId store) {
-  Stamp latest;
+void note_named_commits(Replayed& store, const ManifestBytes& files) {
+  int naming_frames = 0;
   for (const std::string_view file : files) {
     for (uint64_t offset = 0; offset < file.size(); offset += kPageBytes) {
       const auto frame = decode_frame(file, offset);
-      if (!frame || (store != StoreId::none && frame->label.store != store)) continue;
-      if (frame->label.stamp.epoch > latest.epoch) latest = frame->label.stamp;
+      if (!frame || (store.id != StoreId::none && frame->label.store != store.id)) continue;
+      const Stamp named = frame->label.stamp;
+      if (named.epoch > store.latest_named.epoch) store.latest_named = named;
+      naming_frames += named == store.committed;
     }
   }
-  return latest;
+  store.is_named_once = naming_frames == 1;
 }
 
 /// Takes account of the frames that the replay did not reach.
 void note_later_frames(Replayed& store, const ManifestBytes& files, DamageReport& damage) {
-  store.latest_named = latest_named_in(files, store.id);
+  note_named_commits(store, files);
   const Epoch latest = store.latest_named.epoch;
   if (store.id == StoreId::none || latest <= store.committed.epoch) return;
   if (store.prepared && latest == store.prepared->epoch) return;
@@ -241,7 +244,7 @@ Replayed replay(const ManifestBytes& files, std::string_view whose) {
 void mark_unreadable(const Buffer& page) { std::ranges::fill(page.span(), std::byte{0xff}); }
 
 bool is_spare(FileId file, const Replayed& store) {
-  return store.id != StoreId::none && file != store.position.file &&
+  return store.repeats_commits && file != store.position.file &&
          store.latest_named.epoch <= store.prepared.value_or(store.committed).epoch;
 }
 

@@ -31,6 +31,9 @@ struct Replayed : Contents {
   /// The latest commit that a frame of either file is known to name. It is later than `committed`
   /// if records have been lost, or if a checkpoint was interrupted.
   Stamp latest_named;
+  /// Whether `committed` would be forgotten if one frame were lost.
+  bool is_named_once = false;
+  bool repeats_commits = false;  ///< As in the head.
   ManifestPosition position;
   uint64_t blocks_label = 0;
 };
@@ -43,6 +46,7 @@ Replayed replay(const ManifestBytes& files, std::string_view whose);
 /// Makes a page that can't be read count as corrupt. Only the spare file may have such pages: in
 /// the file in use, an error that passes would cost records that are still there.
 void mark_unreadable(const Buffer& page);
+/// What an older version wrote does not tell whether the unreadable file has taken over from it.
 bool is_spare(FileId file, const Replayed& store);
 
 /// Applies the prepared epoch to `store` if it was `committed`, and otherwise discards it.

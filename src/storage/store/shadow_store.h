@@ -54,6 +54,7 @@ class ShadowStore final : public Store {
   Task<> confirm_copies() override;
   Task<> quiesce() override { return recorder_.quiesce(); }
   void commit() override;
+  void adopt_commit() override { recorder_.adopt_commit(); }
   Task<> record_commit() override { return recorder_.record_commit(); }
   void rollback() override;
   Task<> give_back_space() override;

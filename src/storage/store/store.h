@@ -174,6 +174,8 @@ class Store {
   /// is then named in both of its files, so the loss of a last record does not undo it. Without
   /// this call, the next prepare records the commit, or else a separate record a moment later.
   virtual Task<> record_commit() = 0;
+  /// Lets the commit that was found on the disk count as new, if only one record names it.
+  virtual void adopt_commit() = 0;
   /// Forgets what is staged or prepared. Call `quiesce` first.
   virtual void rollback() = 0;
   /// Returns all unused space to the file system. A damaged or suspect store keeps it, because it

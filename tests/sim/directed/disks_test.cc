@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/directed/script.h"
+#include "storage/store/replay.h"
 
 namespace epocharray::sim {
 namespace {
@@ -83,6 +84,44 @@ TEST(Disks, AWorkerExitsForAHungDiskThatNobodyWaitsFor) {
     script.faults.abort_from_program(*script.machine(0).nodes[0]);
     script.cluster.world.run_for(7s);
     EXPECT_EQ(script.cluster.report.counts["sim.exits_for_disk"], 1);
+    return script.finish();
+  });
+}
+
+// A confirmation has no deadline of its own. It takes two writes and two syncs.
+TEST(Disks, ASyncDoesNotWaitForADiskThatHangsWhileItConfirms) {
+  for (const uint64_t requests : {0, 1, 2, 3}) {
+    with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, rewrite, rewrite, computing_for(15s)});
+      script.moments.at(Moment::commit, 1, [&](Machine&) {
+        script.faults.set(script.machine(1).nodes[0]->disk.faults.requests_until_hang, requests,
+                          SimDisk::kNever, 16s);
+      });
+      script.run_until([&] { return !script.moments.is_waiting(); });
+      script.cluster.world.run_for(15s);
+      EXPECT_EQ(script.cluster.oracle.last_commit().stamp.epoch, Epoch{3});
+      return script.finish();
+    });
+  }
+}
+
+TEST(Disks, AWorkerThatDiesBetweenTheTwoRecordsOfACommitWritesTheSecondLater) {
+  with_many_seeds({1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), computing_for(1s)});
+    Node& node = *script.machine(1).nodes[0];
+    const auto replayed = [](const SimDisk& disk) {
+      return store::replay({disk.contents("manifest.0"), disk.contents("manifest.1")}, "");
+    };
+    // The first view change after a commit writes a checkpoint, which would name the commit too.
+    script.run_until([&] { return script.attempts.contains({node.name, 1}); });
+    script.faults.abort_from_program(node);
+    script.run_until([&] { return replayed(node.disk).committed.epoch == Epoch{2}; });
+    script.faults.crash(node, 1ms);
+    script.run_until([&] { return script.attempts.contains({node.name, 2}); });
+    SimDisk rotten = node.disk;
+    const store::ManifestPosition end = replayed(rotten).position;
+    rotten.punch_hole(store::name_of(end.file), end.last_offset, kPageBytes);
+    EXPECT_EQ(replayed(rotten).latest_named.epoch, Epoch{2});
     return script.finish();
   });
 }

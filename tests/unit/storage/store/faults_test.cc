@@ -374,6 +374,21 @@ TEST_F(StoreFaults, AStoreOpensWithoutItsSpareManifestButNotWithoutTheOneInUse) 
   EXPECT_EQ(read(0), 2);
 }
 
+// As ac2ff59 left it: nothing in manifest.0 tells that manifest.1 has taken over.
+TEST_F(StoreFaults, AnOlderVersionsSpareIsNotTakenForAnUnreadableManifestInUse) {
+  commit_numbered(1);
+  wait(store->replace_snapshot("in manifest.1"));
+  commit_numbered(2);
+  const std::string spare(disk.contents("manifest.0"));
+  const Frame frame = decode_frame(spare, 0).value();
+  record::Record head;
+  ASSERT_TRUE(head.ParseFromString(std::string(frame.body)));
+  head.mutable_head()->clear_repeats_commits();
+  overwrite(FileId{0}, 0, encode_frame(frame.label, head));
+  disk.faults.unreadable_file = "manifest.1";
+  EXPECT_THROW(restart(), DiskFailure);
+}
+
 TEST_F(StoreFaults, AReadThatFailsOnceIsTriedAgain) {
   write_extents(0, 1, 7);
   disk.faults.block_reads_to_fail = 1;

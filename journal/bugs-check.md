@@ -125,3 +125,13 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | `datagram_fuzzer.cc` | As strict, by planted bugs, and now stricter: [the details](bugs/datagram-fuzzer-replays-a-signed-datagram.md). |
 | `handshake_fuzzer.cc`, `raw_socket.h` | As strict. They only pass the new argument. |
 | `simulate_launchers`, 340 seeds for 200 | Stricter: the first 200 remain. They passed, in 20 s of one core. |
+
+## Changed tests of the disks
+
+| Change | Verdict |
+|---|---|
+| `a_damaged_file_is_named_and_its_host_goes_on`, and P87 | Stricter. The file must still be named. The host must now go on with its folder and after a reboot, the file must be made again, and a flipped bit is a new case. P87 gave up a refusal for a repair, and has got back its words that no data is erased. |
+| `outside/aimed_disks.py`, `silently` | As strict. The same damage is drawn, and the waits are the same. With plain writes the next sync would find it, and the scrub would go untested. |
+| `failing_reads.cc` | Stricter: `pread` of the same file fails too. |
+| `SimDisk` | As strict. The new fault is off unless a test names a file, and draws no random number. |
+| `rot_in_the_last_record…`, `a_blocks_file_that_is_put_back_in_one_place…` | Stricter. Each keeps its old case and adds one. |

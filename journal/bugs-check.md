@@ -135,3 +135,9 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | `failing_reads.cc` | Stricter: `pread` of the same file fails too. |
 | `SimDisk` | As strict. The new fault is off unless a test names a file, and draws no random number. |
 | `rot_in_the_last_record…`, `a_blocks_file_that_is_put_back_in_one_place…` | Stricter. Each keeps its old case and adds one. |
+
+## Changed tests of setups, views and claims
+
+| Change | Verdict |
+|---|---|
+| `test_setup.py`, `own_loops.py`, `workers.py`, `large_calls.cc`, `long_loops.cc`, `changes_test.cc`, up to 7f25997 | Stricter. They only add cases. |

@@ -14,3 +14,7 @@ need no change. A count that comes from arrays follows from the saved phases, an
 
 **Cost.** A replay calls `describe` once more, outside a phase, and ignores an exception from it. A replacement worker is refused
 too if the count has changed under a running job. Reads in `describe` take the slow path. A loop that ac2ff59 saved is not checked.
+
+**Independent check.** `knn`, `fof`, `match` and `nbody` were each stopped and resumed about 20 times, with more workers and other
+threads and caches. No count was refused. A count that comes both from arrays and from outside the store is still not checked. The
+contents that `describe` read are gone by then, and on later ones a right program may get another count.

@@ -13,3 +13,7 @@ of the catalogue that a run keeps count toward its limit for replay, which the s
 `LargeCalls.ThousandsOfSeparateBlocksAreDiscarded` takes the discards through several pieces, but is too small to fail without them.
 
 **Cost.** The two limits are new. A store whose attributes are larger already can still be read, and can shrink.
+
+**Independent check.** The simulator passed 600 seeds with pieces of one discard, one extent, one run of stolen items and three
+updates, and with the changed blocks cut to 12 bytes. A test that fails without those four kinds of piece needs a list of 16 MiB, and
+none was added.

@@ -11,3 +11,6 @@ writing one block at a time was tried: it is simpler, but a long put was about 4
 **Test.** `LargeCalls.APutNeedsOnlyOneFreeFrame`.
 
 **Cost.** A put of a few blocks enters the loop twice more.
+
+**Independent check.** Twelve threads put at once while checkouts held up to 160 of 229 frames, and all was right. With fewer free
+frames than threads, they got `CacheExhausted`. The test ran clean under ASan and TSan.

@@ -14,3 +14,6 @@ to the setup's catalogue. Random programs then showed a setup that grew a step's
 **Test.** `test_a_setup_that_clears_up_does_not_undo_saved_steps` in tests/python/test_setup.py.
 
 **Cost.** A program without `recover` that means such an edit on a resume is refused until it has that call, as the error says.
+
+**Independent check.** A setup's drop was still accepted if some step had begun with a drop of another array. That exception is gone:
+step-of-several-syncs-loses-its-opening-edit.md.

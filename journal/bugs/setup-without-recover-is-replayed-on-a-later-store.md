@@ -15,3 +15,6 @@ and 13 were refused.
 `looks_and_replaces_an_array_twice`.
 
 **Cost.** More programs without `recover` are told to call it.
+
+**Independent check.** No wrong answer in 36 random programs of each style. A run of ac2ff59 whose setup replaces its array was
+refused by `--resume`, and finished rightly with `--resume-changed`.

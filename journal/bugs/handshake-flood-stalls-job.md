@@ -22,4 +22,4 @@ ClientHellos, empty records, huge trailers and lengths, pipelined requests, and 
 
 **Workers' own ports.** These are still served by the worker's loop, so a second check flooded those of one of three hosts, on a crowded machine, with `--failure-timeout 2`. It sent up to 700,000 datagrams or
 48,000 greetings a second, both forged and replayed. Commits fell from 17 a second to between 1 and 7, the longest pause was 1.4 s, and nobody was taken for dead. But when a worker was killed during a flood
-of TCP, its peers could not open *new* connections to the flooded ones, at the default timeout too. That is open: tests/known_bugs/flood-of-a-workers-port-holds-up-a-recovery.
+of TCP, its peers could not open *new* connections to the flooded ones, at the default timeout too. That has [a fix of its own](flood-of-a-workers-port-holds-up-a-recovery.md).

@@ -1,13 +1,16 @@
 #include "platform/tcp/socket.h"
 
+#include <linux/filter.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
+#include <boost/endian/conversion.hpp>
 #include <fstream>
 #include <limits>
 #include <system_error>
 
+#include "platform/tcp/address.h"
 #include "platform/tcp/round_trip.h"
 #include "platform/tcp/tls_session.h"
 
@@ -100,24 +103,64 @@ std::shared_ptr<Socket> Socket::connect(RealLoop& loop, const Endpoint& endpoint
 
 std::shared_ptr<Socket> Socket::listen(RealLoop& loop, const Endpoint& endpoint) {
   auto socket = open(loop, endpoint);
-  if (endpoint.address().is_v6()) socket->set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  socket->listen_at(endpoint);
+  return socket;
+}
+
+void Socket::listen_at(const Endpoint& endpoint) {
+  if (endpoint.address().is_v6()) set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   // Accepted sockets inherit these. A machine that is gone never closes its idle connections.
   constexpr int kIdleSecondsBeforeProbes = 600;
-  socket->set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbes);
-  if (::bind(socket->descriptor(), endpoint.data(), endpoint.size()) != 0) throw_socket_error();
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbes);
+  if (::bind(descriptor(), endpoint.data(), endpoint.size()) != 0) throw_socket_error();
   constexpr int kLongestBacklog = std::numeric_limits<int>::max();  // The kernel lowers it.
-  if (::listen(socket->descriptor(), kLongestBacklog) != 0) throw_socket_error();
-  socket->delay_first_acks();  // Not before `listen`, which would undo it.
-  return socket;
+  if (::listen(descriptor(), kLongestBacklog) != 0) throw_socket_error();
+  delay_first_acks();  // Not before `listen`, which would undo it.
+}
+
+bool Socket::is_crowded() {
+  tcp_info info{};
+  socklen_t bytes = sizeof info;
+  // For a listener, these two fields hold the queue's length and its limit.
+  return getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &bytes) == 0 &&
+         info.tcpi_unacked > info.tcpi_sacked / 2;
+}
+
+std::shared_ptr<Socket> Socket::listen_again() {
+  const Endpoint endpoint = local_endpoint();
+  auto second = open(*loop_, endpoint);
+  for (Socket* each : {this, second.get()}) each->set_option(SOL_SOCKET, SO_REUSEPORT, 1);
+  second->listen_at(endpoint);
+  return second;
+}
+
+/// The program returns a listener's number. It compares only the last four bytes of an address.
+void Socket::divert(std::span<const Address> sources) {
+  constexpr auto kIpHeader = static_cast<uint32_t>(SKF_NET_OFF);
+  std::vector<sock_filter> program = {
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kIpHeader),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, 0x60, 2, 0),     // The version of IP.
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIpHeader + 12),  // The source in IPv4,
+      BPF_STMT(BPF_JMP | BPF_JA, 1),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIpHeader + 20)};  // or its end in IPv6.
+  for (const Address& source : sources) {
+    const uint32_t end = boost::endian::load_big_u32(&pack({source, 0}).address[12]);
+    program.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, end, 0, 1));
+    program.push_back(BPF_STMT(BPF_RET | BPF_K, 1));
+  }
+  program.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
+  set_option(SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+             sock_fprog{static_cast<uint16_t>(program.size()), program.data()});
 }
 
 /// Linux acknowledges a connection's first packets at once. But ours begin with a handshake of
 /// requests and replies, which can carry those acknowledgements.
 void Socket::delay_first_acks() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
-std::shared_ptr<Socket> Socket::accept() {
-  const int accepted = accept4(descriptor(), nullptr, nullptr, kFlags);
+std::shared_ptr<Socket> Socket::accept(Endpoint& caller) {
+  auto size = static_cast<socklen_t>(caller.capacity());
+  const int accepted = accept4(descriptor(), caller.data(), &size, kFlags);
   if (accepted >= 0) return std::make_shared<Socket>(*loop_, accepted);
   if (errno != EAGAIN && errno != ECONNABORTED) throw_socket_error();
   return nullptr;

@@ -45,8 +45,15 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   RealLoop& loop() const { return *loop_; }
 
-  /// Null if no connection is pending.
-  std::shared_ptr<Socket> accept();
+  /// Null if no connection is pending. It tells the caller's endpoint even if that has hung up.
+  std::shared_ptr<Socket> accept(Endpoint& caller);
+  /// Whether over half of a listener's queue in the kernel is taken. A full queue drops calls.
+  bool is_crowded();
+  /// Gives a listener's port a second listener, with a queue of its own. No other process can have
+  /// the port for that, since they all bind it without SO_REUSEPORT first.
+  std::shared_ptr<Socket> listen_again();
+  /// Has the kernel queue calls from these addresses at the second listener, and all others here.
+  void divert(std::span<const boost::asio::ip::address> sources);
   Endpoint local_endpoint();
   Endpoint remote_endpoint();
   uint16_t local_port() { return local_endpoint().port(); }
@@ -96,6 +103,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
  private:
   static std::shared_ptr<Socket> open(RealLoop& loop, const Endpoint& endpoint);
+  void listen_at(const Endpoint& endpoint);
   template <class T>
   void set_option(int level, int name, T value);
   void delay_first_acks();

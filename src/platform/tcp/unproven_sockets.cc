@@ -8,6 +8,11 @@ namespace {
 
 constexpr int kAcceptsPerTurn = 16;
 constexpr Duration kPauseWithoutDescriptors = std::chrono::milliseconds(10);
+/// Under half of the shortest usual queue, which holds 128.
+constexpr int kCallsOfFlood = 48;
+constexpr size_t kMaxCountedSources = 4096;
+/// The kernel limits the size of the program that tells them apart.
+constexpr size_t kMaxDivertedSources = 256;
 
 /// Any user of this host can call from each of loopback's millions of addresses. They count as one.
 Address source_of(Socket& socket) {
@@ -18,16 +23,18 @@ Address source_of(Socket& socket) {
   return plain.is_loopback() ? Address() : plain;
 }
 
-}  // namespace
+using OnConnection = std::function<void(std::shared_ptr<Socket>)>;
 
-Task<> accept_forever(RealLoop& loop, Socket& listener,
-                      std::function<void(std::shared_ptr<Socket>)> on_connection) {
+Task<> accept_from(RealLoop& loop, Socket& listener, OnConnection on_connection,
+                   std::function<void(const Endpoint&)> on_caller) {
   while (true) {
     co_await listener.until(Socket::Event::readable);
     try {
       for (int accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
-        std::shared_ptr<Socket> socket = listener.accept();
+        Endpoint caller;
+        std::shared_ptr<Socket> socket = listener.accept(caller);
         if (!socket) break;
+        on_caller(caller);
         on_connection(std::move(socket));
       }
       continue;
@@ -36,6 +43,49 @@ Task<> accept_forever(RealLoop& loop, Socket& listener,
     }
     co_await sleep(loop, kPauseWithoutDescriptors);
   }
+}
+
+/// Moves the sources that crowd a listener's queue to a second queue. Both are served alike, so a
+/// real peer that is moved loses nothing.
+class Overflow {
+ public:
+  Overflow(RealLoop& loop, Socket& listener, OnConnection on_connection)
+      : loop_(loop), listener_(listener), on_connection_(std::move(on_connection)) {}
+
+  void note(const Endpoint& caller) try {
+    if (!listener_.is_crowded()) return;
+    const Address source = caller.address();
+    if (std::ranges::count(sources_, source) > 0) return;
+    if (calls_.size() > kMaxCountedSources) calls_.clear();
+    if (++calls_[source] < kCallsOfFlood) return;
+    calls_.erase(source);
+    if (!second_) {
+      second_ = listener_.listen_again();
+      scope_.spawn(accept_from(loop_, *second_, on_connection_, [](const Endpoint&) {}));
+    }
+    if (sources_.size() == kMaxDivertedSources) sources_.erase(sources_.begin());
+    sources_.push_back(source);
+    listener_.divert(sources_);
+  } catch (const std::system_error&) {
+    // Without a second queue, all go on sharing the first.
+  }
+
+ private:
+  RealLoop& loop_;
+  Socket& listener_;
+  const OnConnection on_connection_;
+  std::map<Address, int> calls_;  // Those that were accepted while the queue was crowded.
+  std::vector<Address> sources_;
+  std::shared_ptr<Socket> second_;
+  Scope scope_;
+};
+
+}  // namespace
+
+Task<> accept_forever(RealLoop& loop, Socket& listener, OnConnection on_connection) {
+  Overflow overflow(loop, listener, on_connection);
+  const std::function<void(const Endpoint&)> note = std::bind_front(&Overflow::note, &overflow);
+  co_await accept_from(loop, listener, on_connection, note);
 }
 
 UnprovenSockets::Entry::Entry(UnprovenSockets& set, Socket& socket)

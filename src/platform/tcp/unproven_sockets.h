@@ -9,7 +9,8 @@
 namespace epocharray::tcp {
 
 /// Passes on each new connection. It takes a few at a time, so other sockets get their turn, and it
-/// waits when there are no descriptors.
+/// waits when there are no descriptors. An address that calls faster than that gets another queue
+/// in the kernel, so that it can't fill the one in which the others wait.
 Task<> accept_forever(RealLoop& loop, Socket& listener,
                       std::function<void(std::shared_ptr<Socket>)> on_connection);
 

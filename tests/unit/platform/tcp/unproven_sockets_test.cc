@@ -1,9 +1,11 @@
 // A worker faced with strangers, garbage and other jobs.
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <cstring>
 
+#include "base/files.h"
 #include "platform/tcp/unproven_sockets.h"
 #include "unit/platform/tcp/hidden_ports.h"
 #include "unit/platform/tcp/raw_socket.h"
@@ -221,6 +223,50 @@ TEST(UnprovenSockets, AFloodFromOneHostNeitherDisplacesNorDelaysAnother) {
   EXPECT_TRUE(eventually([&] { return loop.enter([&] { return scope.empty(); }); }));
   loop.enter([&] { set.reset(); });
   EXPECT_THAT(served, testing::ElementsAre(100, 0, 99, 98));
+}
+
+/// Whether the kernel takes a call from 127.0.0.`host` into a listener's queue. The caller hangs
+/// up.
+bool is_queued(uint16_t port, uint8_t host, std::chrono::milliseconds patience) {
+  const Descriptor caller(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  const tcp::Endpoint from(boost::asio::ip::address_v4({127, 0, 0, host}), 0);
+  const tcp::Endpoint to(boost::asio::ip::address_v4::loopback(), port);
+  const linger by_reset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(caller.get(), SOL_SOCKET, SO_LINGER, &by_reset, sizeof by_reset);
+  EXPECT_EQ(::bind(caller.get(), from.data(), from.size()), 0);
+  std::ignore = ::connect(caller.get(), to.data(), to.size());
+  pollfd connected{.fd = caller.get(), .events = POLLOUT};
+  return poll(&connected, 1, static_cast<int>(patience.count())) == 1 &&
+         connected.revents == POLLOUT;
+}
+
+TEST(UnprovenSockets, AHostThatFillsTheKernelsQueueKeepsNoOtherOut) {
+  RealLoop loop;
+  std::shared_ptr<tcp::Socket> listener;
+  Scope scope;
+  uint16_t port = 0;
+  size_t calls = 0, accepted = 0;
+  const auto flood = [&] {  // On the loop, so that nothing is accepted meanwhile.
+    while (is_queued(port, 2, 3s)) ++calls;
+  };
+  loop.enter([&] {
+    listener = tcp::Socket::listen(loop, {boost::asio::ip::address_v4::loopback(), 0});
+    port = listener->local_port();
+    scope.spawn(tcp::accept_forever(loop, *listener, [&](const auto&) { ++accepted; }));
+    flood();
+  });
+  const auto all_are_accepted = [&] { return loop.enter([&] { return accepted >= calls; }); };
+  EXPECT_TRUE(eventually(all_are_accepted));
+  loop.enter([&] {
+    flood();
+    EXPECT_TRUE(is_queued(port, 3, 10s));
+  });
+  EXPECT_TRUE(eventually(all_are_accepted));
+  loop.enter([&] {
+    EXPECT_THROW(tcp::Socket::listen(loop, listener->local_endpoint()), std::system_error);
+    scope.clear();
+    listener.reset();
+  });
 }
 
 /// Lets a test stand between two workers, as a router does.

@@ -141,3 +141,12 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | Change | Verdict |
 |---|---|
 | `test_setup.py`, `own_loops.py`, `workers.py`, `large_calls.cc`, `long_loops.cc`, `changes_test.cc`, up to 7f25997 | Stricter. They only add cases. |
+
+## Changed tests of the job's end on several hosts
+
+| Change | Verdict |
+|---|---|
+| `test_a_host_whose_rank_0_is_killed_before_it_tells_of_leaving_fails` | Stricter: both launchers must fail, and each must give the advice. |
+| `test_members_do_not_wait_for_a_host_that_has_begun_the_next_job` | As strict. Four members' programs still go on, and all five members must leave while the next job waits. |
+| `test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends` | As strict. All four hosts have members, so the second stands in for the first. It also passed with three hosts' programs going on. |
+| `outside`, `kill_a_hosts_workers_once_they_have_left` | Weaker: it spared rank 0's host. **Restored** as the job `aimed-answer-small`, in which every launcher must fail. |

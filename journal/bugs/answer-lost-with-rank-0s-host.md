@@ -15,3 +15,6 @@ A launcher that has been handed the job's result, as by the built-in commands, d
 
 **Cost.** Launchers stay until the program has ended on rank 0, and up to a second longer. They exit with 1 if they are cut off from
 the ledger until that has gone, although the job may have succeeded. One more field in the ledger's record, and one more key in etcd.
+
+**Independent check.** The ledger lost its quorum while rank 0 worked on after the job. Rank 0's host exited with 0 and a warning, and the other with 1, in time.
+The outside check kills rank 0's workers after the last barrier again (`aimed-answer-small`), and every launcher failed, as it should.

@@ -11,3 +11,6 @@ It would not be safe to skip the wait for a worker whose name another has taken:
 
 **Cost.** With a failure timeout above 20 s, checkouts wait sooner for a root that is paused. A longer lease that an earlier version
 has granted is still waited out once, since its holder may be alive, but the log now says so.
+
+**Independent check.** By reading only. The holder and the commit that waits take the lease's length from the same record, and a rebuild still takes the
+longest that any disk records, so the cap allows no stale read.

@@ -13,3 +13,8 @@ A worker that waits for a ledger which is out of reach now says so after 5 s too
 **Test.** `Leases.ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError` and `Leases.ARootThatIsCutFromTheLedgerDoesNotEndTheJob` in `tests/sim/directed`.
 
 **Cost.** None.
+
+**Independent check.** One machine with a slow link ended the whole job, since the ledger was slow from there. Now, on three machines or more,
+such a worker stays out until a read is fast, as if it were cut off. If all do, the job ends after a second `--unavailable-timeout`, and names the delay.
+Workers whose own read is fast wait for the root to speak first. The tests are `Leases.TheJobGoesOnWithoutAMachineWhoseLinkIsSlowerThanALease` and
+`Leases.MachinesThatAllStayOutForASlowLedgerSayWhy`. A ledger that is just faster than a lease still makes the job crawl, with warnings.

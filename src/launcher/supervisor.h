@@ -78,6 +78,7 @@ class Supervisor {
   bool job_is_over() const { return job_left_ || failure_; }
   /// Whether the job is under way here, and no worker here finds the ledger out of reach.
   bool is_at_work() const;
+  bool lacks_ledger() const;
   /// Nothing unless the job has passed its last barrier with rank 0 on this host.
   std::optional<JobEnd> own_end() const;
   /// When the last worker of this host reached the last barrier. No host can have finished the job
@@ -130,7 +131,6 @@ class Supervisor {
   /// Whether only another host can tell if the program's end has run on rank 0.
   bool relies_on_other_host() const;
   Task<> consider_giving_up(std::string trouble);
-  bool lacks_ledger() const;
   /// How the program ended, given how the worker's process did, which may be a script around it.
   static Exit exit_of_program(const Heard& heard, Exit exit);
   /// Why the job has failed, or nothing if it has succeeded. For when no worker is left.

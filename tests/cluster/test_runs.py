@@ -4,6 +4,7 @@ import re
 import shlex
 import shutil
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -274,6 +275,26 @@ def test_a_host_rejoins_after_a_cut_that_outlasts_the_unavailable_timeout(half_w
     hosts.heal()
     launchers[2].wait_for_output("workers 3", times=before + 1, timeout_s=120)
     (folder / "hold").unlink()
+    assert answers(*launchers.values()) == {6}
+
+
+def test_hosts_that_reach_each_other_give_up_when_most_are_silent(half_way):
+    hosts, launchers = half_way(5, "--unavailable-timeout", 15)
+    for host in 0, 1, 2:
+        hosts.isolate(host)
+    for host in 3, 4:
+        assert launchers[host].wait(120) == 1 and "--resume" in launchers[host].cause
+
+
+def test_the_ledger_stays_for_a_host_that_has_yet_to_learn_of_the_success(half_way, folder):
+    hosts, launchers = half_way(3, "--unavailable-timeout", 600)
+    hosts.block_port(2, "{ 14701, 14702 }")
+    launchers[2].wait_for_output("Waiting for it")
+    (folder / "hold").unlink()
+    launchers[0].wait_for_output("answer 6")
+    with pytest.raises(subprocess.TimeoutExpired):
+        launchers[0].wait(12)  # For any other host it would stay 9 s.
+    hosts.heal()
     assert answers(*launchers.values()) == {6}
 
 

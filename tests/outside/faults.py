@@ -69,6 +69,20 @@ def kill_a_hosts_workers_once_they_have_left(cluster, *hosts):
     (cluster.folder / f"die-at-the-end-{host.address}").touch()
 
 
+@aimed
+def kill_rank_0s_workers_once_they_have_left(cluster, *hosts):
+    """Nobody has given the answer then, so no launcher may succeed."""
+    marks = [cluster.folder / f"die-at-the-end-{cluster.hosts[0].address}", cluster.folder / "stop"]
+    with cluster.failing("JobFailed", "rank 0 at the job's end"):
+        for mark in marks:
+            mark.touch()
+    for mark in marks:
+        mark.unlink()
+    cluster.run += "+"
+    for host in hosts:
+        host.launch()
+
+
 @fault
 def kill_etcd_everywhere(cluster, *hosts):
     send([pid for host in hosts for pid in host.pids("etcd")], signal.SIGKILL)

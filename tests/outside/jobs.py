@@ -117,6 +117,7 @@ def aimed_jobs(seed):
              for group, (shapes, faults) in LATER_GROUPS.items() for shape in shapes]
     jobs += [Job(f"aimed-first-{shape}", 0, shape, ["pause_two_members_after_a_restart"] * 2,
                  "two_members_pause") for shape in ("five", "eight")]
+    jobs += [Job("aimed-answer-small", 0, "small", ["kill_rank_0s_workers_once_they_have_left"])]
     return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
 
 

@@ -9,6 +9,7 @@ namespace {
 constexpr int kRenewalsPerLease = 10;
 constexpr int kOtherMachinesAsked = 2;
 constexpr int kMachinesToSpareOne = 3;
+constexpr int kTimeoutsForRoot = 4;
 constexpr Duration kQuietWait = std::chrono::seconds(5);
 
 double seconds_in(Duration time) { return std::chrono::duration<double>(time).count(); }
@@ -71,11 +72,18 @@ Task<> Lease::ping_other_machine(size_t index) {
   extend_from_ledger();
 }
 
+/// Whether the job could do without a machine that has trouble with the ledger. One that is a
+/// folder is the same for all.
+bool Lease::can_spare_machine() const {
+  return peers_.roster().machines() >= kMachinesToSpareOne &&
+         context_.settings.ledger_folder.empty();
+}
+
 Task<> Lease::check_reach_of_ledger() {
   const Roster& roster = peers_.roster();
-  // The root writes to the ledger anyway, and one that is a folder can't be cut off.
+  // The root writes to the ledger anyway.
   if (roster.place_on_machine(peers_.self()) != 0 || !roster.parent(peers_.self()) ||
-      roster.machines() < kMachinesToSpareOne || !context_.settings.ledger_folder.empty()) {
+      !can_spare_machine()) {
     co_return;
   }
   std::optional<Time> failing_since;
@@ -177,12 +185,20 @@ Task<> Lease::limit_lapses() {
       context_.log(LogLevel::warning, describe_lapse() + ". Waiting for one");
     }
   }
-  // Unless the ledger is slow for this worker too, another generation may do without the culprit.
   const Time asked = context_.loop.now();
   const bool reached = co_await ledger_.try_refresh();
   ledger_delay_ = reached ? context_.loop.now() - asked : Duration::zero();
-  if (is_ledger_slow()) co_return abort_({ErrorKind::data_unavailable, describe_lapse()});
-  abort_({ErrorKind::epoch_aborted, describe_lapse(), WorkerId::none, Cause::Origin::worker});
+  const std::string lapse = describe_lapse();
+  if (!is_ledger_slow()) {
+    // If the ledger is slow for the root, that needs longer to find out, and should speak first.
+    co_await sleep(context_.loop, kTimeoutsForRoot * context_.settings.failure_timeout);
+  } else if (can_spare_machine()) {
+    // It may be slow from here alone. So this worker stays out, as if it were cut off.
+    ledger_.refuse_answers_slower_than(length_ / 2, lapse);
+  } else {
+    co_return abort_({ErrorKind::data_unavailable, lapse});
+  }
+  abort_({ErrorKind::epoch_aborted, lapse, WorkerId::none, Cause::Origin::worker});
 }
 
 std::string Lease::describe_lapse() const {

@@ -45,6 +45,7 @@ class Lease {
   Task<> renew_from_ledger(bool is_root);
   Task<> ping_other_machine(size_t index);
   void extend_from_ledger();
+  bool can_spare_machine() const;
   bool has_failed_for_long(Time asked, std::optional<Time>& failing_since) const;
   std::string describe_trouble() const;
   Task<> limit_lapses();

@@ -192,15 +192,18 @@ class HostLauncher {
   Task<> linger() {
     const Time since = loop_.now();
     // If only this host's workers were lost, the job may go on for hours.
-    const Time deadline = supervisor_.job_is_over()
-                              ? since + 2 * options_.worker.failure_timeout + kLingerMargin
-                              : Time::max();
+    Time deadline = supervisor_.job_is_over()
+                        ? since + 2 * options_.worker.failure_timeout + kLingerMargin
+                        : Time::max();
+    // A silent host may only be cut off, perhaps for a moment.
+    const Duration timeout = options_.worker.unavailable_timeout;
+    const Duration patience = supervisor_.job_is_over() ? kLingerMargin : timeout;
     // Another host's workers may exit, and the next job may start there, well before this host's
     // workers have exited. A launcher that started after this time belongs to the next job.
     const Time next_job_from =
         supervisor_.job_is_over() ? supervisor_.last_seen_running().value_or(since) : since;
     std::vector<std::string> unchecked = agent_.known_hosts();
-    std::map<std::string, Time> last_heard;
+    std::map<std::string, Time> may_be_silent_until;
     while (!unchecked.empty() && agent_.is_needed_by_others() && loop_.now() < deadline) {
       const auto batch = unchecked.end() - std::min(std::ssize(unchecked), kLingerBatch);
       const std::vector<std::string> asked(batch, unchecked.end());
@@ -210,22 +213,20 @@ class HostLauncher {
       const std::vector<LauncherStatus> answers = co_await env_.poll(asked, options);
       const size_t before = unchecked.size();
       for (const LauncherStatus& answer : answers) {
-        last_heard[answer.host] = asked_at;
         // Don't wait for a launcher of the next job, which is itself waiting for this host.
         const bool shares_ledger = answer.binding.ledger == agent_.binding().ledger;
         const Time too_young = shares_ledger ? next_job_from : *workers_started_;
-        if (answer.busy && asked_at - answer.age_ms * 1ms < too_young) {
-          unchecked.push_back(answer.host);
-        }
+        if (!answer.busy || asked_at - answer.age_ms * 1ms >= too_young) continue;
+        unchecked.push_back(answer.host);
+        // Only the ledger can tell that host that the job has succeeded.
+        const bool awaits_news = shares_ledger && answer.lacks_ledger && outcome_.exit_code == 0;
+        if (awaits_news) deadline = std::max(deadline, since + timeout);
+        may_be_silent_until[answer.host] = asked_at + (awaits_news ? timeout : patience);
       }
-      // While the job may be running, a silent host may only be cut off.
       for (const std::string& host : asked) {
-        const Duration silence = asked_at - last_heard.try_emplace(host, since).first->second;
-        const bool is_silent = std::ranges::count(answers, host, &LauncherStatus::host) == 0;
-        if (is_silent && !supervisor_.job_is_over() && !env_.has_refused(host) &&
-            silence < options_.worker.unavailable_timeout) {
+        const Time limit = may_be_silent_until.try_emplace(host, since + patience).first->second;
+        if (find_host(answers, host) == nullptr && !env_.has_refused(host) && asked_at < limit)
           unchecked.push_back(host);
-        }
       }
       if (unchecked.size() > before) co_await sleep(loop_, kLingerPoll);
     }
@@ -256,6 +257,7 @@ class HostLauncher {
     LauncherStatus status = agent_.status(path.starts_with(kLauncherWithDisksPath), whole_disk);
     status.busy = stage_ < Stage::lingering;
     status.is_at_work = stage_ == Stage::working && supervisor_.is_at_work();
+    status.lacks_ledger = stage_ == Stage::working && supervisor_.lacks_ledger();
     status.job_is_over = supervisor_.job_is_over();
     if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
     return {encode_status(status)};

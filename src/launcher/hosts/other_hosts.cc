@@ -86,33 +86,39 @@ std::vector<std::string> OtherHosts::witnesses() const {
   const std::vector<std::string>& known = agent_.known_hosts();
   const size_t step = (known.size() + kSampledHosts - 1) / kSampledHosts;
   for (size_t index = 0; index < known.size(); index += step) hosts.push_back(known[index]);
-  hosts.push_back(settings_.host);
   std::ranges::sort(hosts);
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   return hosts;
 }
 
-/// The job may be going on if another host says so, or if most hosts are silent: it is then
-/// likelier that this one is cut off. Once that ends, the ledger gets the whole timeout again.
-Task<std::optional<std::string>> OtherHosts::why_give_up(std::string trouble) {
-  std::vector<std::string> silent = witnesses();
-  const size_t asked = silent.size();
-  std::erase(silent, settings_.host);
+Task<OtherHosts::Survey> OtherHosts::ask_others(std::vector<std::string> hosts) {
+  std::erase(hosts, settings_.host);
   const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
-  const std::vector<LauncherStatus> answers = co_await env_.poll(silent, options);
-  std::erase_if(silent, [&](const std::string& host) {
-    return find_host(answers, host) != nullptr || env_.has_refused(host);
+  const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  Survey survey;
+  for (const LauncherStatus& other : answers) {
+    if (shares_ledger(other) && other.is_at_work) survey.at_work = other.host;
+  }
+  std::ranges::copy_if(hosts, std::back_inserter(survey.silent), [&](const std::string& host) {
+    return find_host(answers, host) == nullptr && !env_.has_refused(host);
   });
-  const auto at_work = std::ranges::find_if(answers, [this](const LauncherStatus& other) {
-    return shares_ledger(other) && other.is_at_work;
-  });
-  if (at_work != answers.end() || 2 * silent.size() > asked) {
+  // Of two hosts, neither can go on alone.
+  survey.is_alone = hosts.size() >= 2 && survey.silent.size() == hosts.size();
+  co_return survey;
+}
+
+/// The job may be going on if another host says so, or if this one is cut off from all. It can't
+/// do without several hosts at once, so those that reach each other give up. After a cut, the
+/// ledger gets the whole timeout again.
+Task<std::optional<std::string>> OtherHosts::why_give_up(std::string trouble) {
+  Survey survey = co_await ask_others(witnesses());
+  if (survey.is_alone && agent_.known_hosts().size() > kSampledHosts)
+    survey = co_await ask_others(agent_.known_hosts());
+  if (survey.is_alone || !survey.at_work.empty()) {
     if (loop_.now() >= patient_until_) {
       const std::string where =
-          at_work != answers.end()
-              ? fmt::format("The job goes on, on {} among others", at_work->host)
-              : fmt::format("No answer comes from {}, where the job may be going on",
-                            fmt::join(silent, ", "));
+          survey.is_alone ? "No other host answers, and the job may be going on there"
+                          : fmt::format("The job goes on, on {} among others", survey.at_work);
       monitoring::announce(
           LogLevel::warning,
           fmt::format("{}. {}. This host keeps trying to rejoin, until you stop it", trouble,
@@ -125,6 +131,7 @@ Task<std::optional<std::string>> OtherHosts::why_give_up(std::string trouble) {
     co_return std::nullopt;
   }
   const std::vector<std::string> members = hosts_of(agent_.binding().members);
+  std::vector<std::string>& silent = survey.silent;
   std::erase_if(silent, [&](const auto& host) { return std::ranges::count(members, host) == 0; });
   if (silent.empty() || 2 * silent.size() < members.size()) co_return trouble;
   co_return fmt::format("{}. {} {}", trouble, kSilentMembers, fmt::join(silent, ", "));

@@ -25,6 +25,12 @@ class OtherHosts final : public Supervisor::RestOfJob {
   /// Nothing if the ledger is out of reach.
   Task<std::optional<bool>> has_succeeded(JobEnd end);
   std::vector<std::string> witnesses() const;
+  struct Survey {
+    std::string at_work;  ///< A host whose workers are running the job, if any says so.
+    std::vector<std::string> silent;
+    bool is_alone = false;
+  };
+  Task<Survey> ask_others(std::vector<std::string> hosts);
   bool shares_ledger(const LauncherStatus& other) const {
     return other.binding.ledger == agent_.binding().ledger;
   }

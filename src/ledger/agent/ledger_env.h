@@ -98,6 +98,8 @@ struct LauncherStatus {
   bool busy = true;
   /// Its workers are running the job, and have the ledger in reach.
   bool is_at_work = false;
+  /// One of its workers is waiting for the ledger to answer.
+  bool lacks_ledger = false;
   /// It knows that its job has ended or failed, though its workers may still be running.
   bool job_is_over = false;
   /// Since the launcher was started, and since it first started its workers (or else 0).

@@ -47,6 +47,7 @@ void LedgerClient::take(wire::LedgerRecord record, Ledger::Version version) {
 Task<bool> LedgerClient::try_refresh() {
   Future<Ledger::Reading> future(context_.loop);
   const Ledger::Version known = version_;
+  const Time asked = context_.loop.now();
   ledger_.read(known, future.callback());
   const Ledger::Reading reading = co_await future.get();
   trouble_ = reading.error;
@@ -59,7 +60,17 @@ Task<bool> LedgerClient::try_refresh() {
     }
     take(std::move(record), reading.version);
   }
-  co_return true;
+  if (context_.loop.now() - asked <= longest_delay_) {
+    longest_delay_ = Duration::max();
+    co_return true;
+  }
+  trouble_ = why_too_slow_;
+  co_return false;
+}
+
+void LedgerClient::refuse_answers_slower_than(Duration delay, std::string why) {
+  longest_delay_ = delay;
+  why_too_slow_ = std::move(why);
 }
 
 Task<> LedgerClient::refresh() {

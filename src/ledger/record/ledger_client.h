@@ -28,6 +28,8 @@ class LedgerClient {
   /// Brings `record` up to date. Throws UsageError for an unknown format, and Fenced if the
   /// ledger is now that of another incarnation of the store.
   Task<bool> try_refresh();
+  /// Until a read is as fast as this, the ledger counts as out of reach, with `why` as the trouble.
+  void refuse_answers_slower_than(Duration delay, std::string why);
   /// The same, for as long as it takes.
   Task<> refresh();
 
@@ -59,7 +61,9 @@ class LedgerClient {
   wire::LedgerRecord record_;
   Time generation_seen_at_{};
   uint64_t generation_of_machines_ = 0;  // The ledger was last told the machines of this one.
-  std::string trouble_;                  // The error of the last read.
+  Duration longest_delay_ = Duration::max();
+  std::string why_too_slow_;
+  std::string trouble_;  // The error of the last read.
   // The error of the last swap or use of the registrations. It is kept until the record changes.
   std::string write_trouble_;
 };

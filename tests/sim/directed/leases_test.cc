@@ -89,14 +89,14 @@ TEST(Leases, ALongFailureTimeoutDoesNotHoldUpTheJobThatComesNext) {
   });
 }
 
-// With the shorter delay the root's lease is valid for a moment, which its children mostly miss.
-TEST(Leases, ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError) {
-  with_many_seeds({2, 2}, [](const Scenario& scenario) {
+void slow_down_ledger(const std::vector<int>& shape, Duration for_odd_seeds, ErrorKind expected) {
+  with_many_seeds(shape, [=](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(2s), read_all, read_all});
     script.run_to_epoch(1);
-    script.cluster.links.set_extra_delay(kLedgerMachine, scenario.seed % 2 == 0 ? 550ms : 480ms);
-    const auto names_the_cause = [](const Error& error) {
-      return error.kind() == ErrorKind::data_unavailable &&
+    script.cluster.links.set_extra_delay(kLedgerMachine,
+                                         scenario.seed % 2 == 0 ? 550ms : for_odd_seeds);
+    const auto names_the_cause = [expected](const Error& error) {
+      return error.kind() == expected &&
              testing::Value(error.what(), testing::ContainsRegex("has had no lease.*the ledger"));
     };
     script.run_until([&] {
@@ -104,6 +104,31 @@ TEST(Leases, ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError) {
     });
     script.cluster.links.set_extra_delay(kLedgerMachine, {});
     return script.finish();
+  });
+}
+
+// With the shorter delay the root's lease is valid for a moment, which its children mostly miss.
+TEST(Leases, ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError) {
+  slow_down_ledger({2, 2}, 480ms, ErrorKind::data_unavailable);
+}
+
+TEST(Leases, MachinesThatAllStayOutForASlowLedgerSayWhy) {
+  slow_down_ledger({2, 1, 1, 1}, 800ms, ErrorKind::fenced);
+}
+
+// Machine 0 has the root, so that nobody has a lease.
+TEST(Leases, TheJobGoesOnWithoutAMachineWhoseLinkIsSlowerThanALease) {
+  with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(2s), read_all, computing_for(20s)});
+    script.run_to_epoch(1);
+    const MachineId slow{int(scenario.seed % 2)};
+    script.cluster.links.set_extra_delay(slow, 550ms);
+    script.run_to_epoch(3);
+    EXPECT_EQ(script.cluster.oracle.ledger().members_size(), 3);
+    script.cluster.links.set_extra_delay(slow, {});
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return counts;
   });
 }
 

@@ -14,4 +14,4 @@ the same way, neither it nor `HttpClient` ever got past a silent first address o
 **Cost.** One more lookup after a dial that was given up.
 
 **Independent check.** Workers and launchers got past two silent addresses for each name. The members of etcd, which dial for themselves, did not:
-see `tests/known_bugs/silent-address-keeps-a-host-out-of-the-ledger`.
+see [the later fix](silent-address-keeps-a-host-out-of-the-ledger.md).

@@ -7,7 +7,7 @@ joined the running job, and six steps that each add 1 gave 303, with exit code 0
 
 **Fix.** A job and its run record a digest for each input: each variable, the working folder, the program and each named file (`Inputs`). A host that
 joins, and a `--resume`, must agree with them, or end with an error that names what differs. Left out are the variables of logins and batch systems,
-outputs, and whatever differed among the hosts that started the job together. A run that failed by its own error is resumed with any inputs.
+outputs, and whatever differed among the hosts that started the job together. A run that failed by its own error may be mended first.
 
 **Test.** `test_a_host_comes_back_from_another_login_but_not_with_another_parameter` and `test_a_resume_is_held_to_the_inputs_of_its_run` in
 `tests/cluster/test_runs.py`, `Runs.AHostWithAnotherVariableIsRefusedWhileTheJobGoesOn` in the simulator, and the table in `runs_test.cc`.
@@ -15,3 +15,10 @@ outputs, and whatever differed among the hosts that started the job together. A 
 **Cost.** A harmless difference is refused too, until the printed `--may-differ` is added: a variable of the site's own login scripts, a script that was
 edited after a stop, a named output that existed before the run, or a host's own setting if the job began on one host alone. Format and protocol:
 the record has the inputs twice and the disks once, at some 30 bytes each, and a new launch's registrations have 8 bytes for each.
+
+**Independent check.** Jobs that had worked were refused: one that labels each host in a variable, once it grew from one host, and one that counts its
+rebuilds in a variable. So were a program above 1 MiB that was built again, and a login with other notes of modules or conda, or a new token. These now pass,
+while `COLUMNS=x,y`, `WINDOW` and `LSB_CUT`, which were taken for a login's, are compared. No check can tell that count from a parameter, so `--rebuild-ledger --resume`
+takes new values with a warning, unless an earlier launch has tried them. A failed run was resumed by a study's next value, with a wrong answer; that is now refused.
+Tests, in `test_runs.py`: `test_a_resume_tells_what_tools_set_from_what_a_study_sets`, `test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them` and
+`test_a_failed_run_is_resumed_once_mended_but_not_with_another_parameter`. `launcher.starts` has a fourth column.

@@ -19,7 +19,7 @@ chosen.
 --resume` gave the first run's answer with exit code 0. The disks' copy of the ledger now has the present job's run and command, and a reopening notes
 that start as one that saved nothing (`test_a_rebuilt_ledger_knows_of_a_start_that_saved_nothing`). The oracle had also lost its rule that a job keeps
 its run id before its first commit. It has it again, for jobs of one command.
-If that start had not joined, or another job came after it, the old answer is
-[still given](../../tests/known_bugs/rebuilt-ledger-forgets-a-start-that-saved-nothing).
+If that start had not joined, or another job came after it, the old answer was
+given [until a later fix](rebuilt-ledger-forgets-a-start-that-saved-nothing.md).
 
 **A second check.** Each of its four tests fails once its part of the fix is taken out.

@@ -13,3 +13,7 @@ in the launcher's notes as superseded. So a resume asks one thing, with any ledg
 in `tests/cluster/test_runs.py`.
 
 **Cost.** Format: two more lists in the disks' copy of the ledger, and a third column in `launcher.starts`.
+
+**Independent check.** The old answer was still given in two cases. On several hosts, a stopped resume of the finished run hid the plain start after it, which now
+supersedes that resume too (`test_a_stopped_resume_does_not_hide_the_start_after_it`). On one host, a start that found the ledger lost was not noted
+(`test_a_rebuilt_ledger_does_not_resume_the_run_before_a_start_that_found_it_lost`).

@@ -16,4 +16,4 @@ all of these.
 of a file, those members end with `another has begun` and must be started again.
 
 **Independent check.** Two tasks of a job array still merged, since no variable of Slurm counted. `SLURM_ARRAY_TASK_ID` now does (the case `the task
-of an array`). A changed file in a named folder is [still open](../../tests/known_bugs/second-try-with-a-changed-folder-merges).
+of an array`). A changed file in a named folder was [fixed later](second-try-with-a-changed-folder-merges.md).

@@ -17,4 +17,4 @@ with both another `--hosts` and another `--dir` than the job's.
 
 **Independent check.** Jobs of one program still merged if their folders ended in the hosts' names, or if neither launcher had heard from another host of
 its own job. Both are mended: `test_jobs_whose_folders_end_in_the_hosts_names_stay_apart` and `test_a_lone_host_does_not_join_the_same_program_on_another_lone_host`.
-Jobs that differ only in their hosts and their environment still merge (tests/known_bugs/two-jobs-with-the-same-words-merge).
+Jobs that differ only in their hosts and their environment merged too, [until inputs were compared](two-jobs-with-the-same-words-merge.md).

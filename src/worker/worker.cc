@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/free_space.h"
+#include "ledger/record/inputs.h"
 #include "ledger/record/transitions.h"
 
 namespace epocharray {
@@ -377,6 +378,10 @@ void Worker::announce_run() {
   } else if (asks_to_resume(context_.settings.start)) {
     context_.log(LogLevel::info, fmt::format("--resume has found {} saved phases",
                                              metadata().phases_saved_by(run)));
+    const std::string names = differences(saved.inputs(), ledger_.record().purpose().inputs());
+    if (saved.id() == run && !names.empty()) {
+      context_.log(LogLevel::warning, "the saved phases were made with other inputs: " + names);
+    }
   }
 }
 

@@ -55,9 +55,8 @@ def die_at_fsync(count):
 
 
 def files_of(folder):
-    """All but those in which every launcher tells of itself."""
     return {path: path.read_bytes() for path in folder.rglob("*")
-            if path.is_file() and path.name not in ("status.json", "launcher.starts")}
+            if path.is_file() and path.name != "status.json"}
 
 
 def test_two_hosts_lose_the_one_with_the_member_and_the_printed_command_goes_on(make_hosts, start):
@@ -148,7 +147,10 @@ def test_a_refusal_changes_nothing(make_hosts, folder):
     are_refused(launch(hosts, [0], REBUILD), "'kept'")
     are_refused(launch(hosts, [0, 1, 2], REBUILD, *IMPATIENT, only=[0, 1]),
                 f"{hosts.addresses[2]} takes no part")
-    assert files_of(hosts.folder(0)) == before
+    # A start is noted even if it is refused, so that a --resume does not pass over it.
+    after, starts = files_of(hosts.folder(0)), hosts.folder(0) / "launcher.starts"
+    before[starts] += b"".join(after[starts].splitlines(keepends=True)[-2:])
+    assert after == before
     passes(launch(hosts, list(running), "--start-over", expect=1))
 
 

@@ -206,6 +206,76 @@ def test_a_resume_is_held_to_the_inputs_of_its_run(run, stop_at, folder, name):
     assert answers(run("--resume", "--may-differ", name, *words)) == {6}
 
 
+def test_a_rebuilt_ledger_does_not_resume_the_run_before_a_start_that_found_it_lost(run, folder):
+    assert answers(run(*steps())) == {6}
+    shutil.rmtree(folder / "store/ledger")
+    assert run(*steps()).wait(60) != 0
+    refused = run(REBUILD, "--resume", *steps())
+    assert refused.wait(60) != 0 and "nothing to resume" in refused.cause
+
+
+def test_a_stopped_resume_does_not_hide_the_start_after_it(make_hosts, folder):
+    hosts = make_hosts(2)
+
+    def launch(*options):
+        return hosts.launch_all(*OPTIONS, *options, *steps(), env=ENV).values()
+
+    assert answers(*launch()) == {6}
+    for place, options in ("afterwards", ["--resume"]), ("import", []):
+        (folder / place).touch()
+        for launcher in launch(*options):
+            launcher.wait_for_output(f"at {place}")
+        hosts.crash(0, 1)
+        (folder / place).unlink()
+    shutil.rmtree(hosts.member_folder(0))
+    refused, _ = launch(REBUILD, "--resume")
+    assert refused.wait(90) != 0 and "nothing to resume" in refused.stderr
+
+
+def test_a_failed_run_is_resumed_once_mended_but_not_with_another_parameter(start, folder):
+    def run(**variables):
+        return start("run", "--dir", "store", "--workers", 1, *OPTIONS, "--resume", *steps(),
+                     env=ENV | variables)
+
+    (folder / "steps.py").write_text(STEPS.replace('print("at hold", flush=True)', "1 / 0"))
+    assert run(N="1", TRACE="1").wait(60) != 0
+    (folder / "steps.py").write_text(STEPS)
+    refused = run(N="2")
+    assert refused.wait(60) != 0 and refused.cause.endswith("--may-differ 'N'")
+    mended = run(N="1", DEBUG="1")
+    assert answers(mended) == {6} and "other inputs: DEBUG,TRACE,steps.py" in mended.stderr
+
+
+def test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them(start, folder):
+    def run(*options, **variables):
+        return start("run", "--dir", "store", "--workers", 2, "--machines", 2, *OPTIONS, *options,
+                     "--resume", *steps(), env=ENV | variables)
+
+    run(N="1").succeeds()
+    shutil.rmtree(folder / "store/ledger")
+    assert run(N="2").wait(60) != 0
+    for variables in {"N": "2"}, {}:
+        refused = run(REBUILD, **variables)
+        assert refused.wait(60) != 0 and refused.cause.endswith("--may-differ 'N'")
+    rebuilt = run(REBUILD, N="3")
+    assert answers(rebuilt) == {6} and "other inputs: N" in rebuilt.stderr
+
+
+def test_a_resume_tells_what_tools_set_from_what_a_study_sets(start, folder):
+    def run(**variables):
+        (folder / "rebuilt").write_text('#!/bin/sh\nexec "$@"\n' + "#" * (2 << 20))
+        (folder / "rebuilt").chmod(0o755)
+        return start("run", "--dir", "store", "--workers", 1, *OPTIONS, "--resume", "--",
+                     "./rebuilt", *steps()[1:], env=ENV | variables)
+
+    run().succeeds()
+    study = {"COLUMNS": "x,y", "LSB_CUT": "24", "M_HOST": "1e12"}
+    refused = run(**study)
+    assert refused.wait(60) != 0 and "COLUMNS,LSB_CUT,M_HOST" in refused.cause
+    assert answers(run(STY="1.pts", WINDOW="5", COLUMNS="80", CONDA_SHLVL="2", LOADEDMODULES="vim",
+                       LOGIN_HOST="node7", ARCHIVE_TOKEN="t", SGE_ROOT="/", JOB_ID="9")) == {6}
+
+
 @pytest.mark.parametrize("options", [(), ("--start-over",)], ids=["plain", "start over"])
 def test_hosts_that_come_back_wait_for_a_paused_one(half_way, folder, options):
     hosts, launchers = half_way(3, *options)

@@ -23,6 +23,8 @@ constexpr size_t kMaxShownBytes = 300;
 constexpr size_t kMaxNameBytes = 100;
 /// A file up to this size is compared by its bytes, and a larger one by its size and time.
 constexpr uintmax_t kMaxReadBytes = 1 << 20;
+/// The same for a program, which is often built again, or copied to each host.
+constexpr uintmax_t kMaxProgramBytes = 128 << 20;
 /// Beyond these numbers, the rest count as one.
 constexpr size_t kMaxVariables = 512;
 constexpr size_t kMaxFiles = 64;
@@ -30,26 +32,50 @@ constexpr size_t kMaxFiles = 64;
 constexpr size_t kMaxListed = 4096;
 
 /// Patterns for what logins, terminals and batch systems set, and for what only steers the library.
-/// In place of PATH, the program that it leads to is compared.
+/// In place of PATH, the program that it leads to is compared, and in place of the notes of modules
+/// and conda, the variables that they set. Credentials expire, and even their digests are not kept.
 constexpr std::string_view kVariablesOfLogins =
-    "_ BASH_* BROWSER CHARSET COLORTERM COLUMNS DBUS_* DEBUGINFOD_URLS DISPLAY EDITOR ENV "
-    "EPOCHARRAY_* GPG_* HIST[CFIST]* HOME HOST HOSTNAME HOSTTYPE INFOPATH INPUTRC INVOCATION_ID "
-    "JOURNAL_STREAM KRB5* LANG LANGUAGE LC_[ACIMNPT]* LESS* LINES LOGNAME LS_COLORS LSCOLORS MAIL "
-    "MANPATH MOTD_SHOWN NO_COLOR OLDPWD PAGER PATH PROMPT_COMMAND PS[124] PWD SHELL SHLVL SSH_* "
-    "STY SUDO_* SYSTEMD_* TERM TERM_* TERMCAP TERMINFO TMPDIR TMUX* TZ USER USERNAME VISUAL "
-    "VSCODE_* VTE_* WINDOW WINDOWID XAUTHORITY XDG_* "
-    "*_VISIBLE_DEVICES __LMOD_* __MODULES_* _ModuleTable* ENVIRONMENT GPU_DEVICE_ORDINAL HFI_NO_* "
-    "HYDRA_* I_MPI_HYDRA_* IPATH_NO_* LSB_* LSF_* OMPI_* ORTE_* PBS_* PMI_* PMIX_* PRTE_* "
-    "SBATCH_* SLURM* SRUN_* ZE_AFFINITY_MASK";
+    "_ BASH_* BROWSER CHARSET COLORTERM DBUS_* DEBUGINFOD_URLS DISPLAY EDITOR ENV "
+    "EPOCHARRAY_* GPG_* HISTCONTROL HISTFILE* HISTIGNORE HISTSIZE HISTTIMEFORMAT HOME HOSTNAME "
+    "HOSTTYPE INFOPATH INPUTRC INVOCATION_ID JOURNAL_STREAM KRB5* LANG LANGUAGE LC_[ACIMNPT]* "
+    "LESS* LOGNAME LS_COLORS LSCOLORS MAIL MAILTO MANPATH MOTD_SHOWN NO_COLOR OLDPWD PAGER PATH "
+    "PROMPT_COMMAND PS[124] PWD SELINUX_* SHELL SHLVL SSH_* STY SUDO_* SYSTEMD_* TERM TERM_* "
+    "TERMCAP TERMINFO TMPDIR TMUX* TZ USER USERNAME VISUAL VSCODE_* VTE_* WAYLAND_DISPLAY WINDOWID "
+    "XAUTHORITY XDG_* "
+    "__LMOD_* __MODULES_* _CE_* _LMFILES_ _ModuleTable* CONDA_EXE CONDA_PREFIX_* "
+    "CONDA_PROMPT_MODIFIER CONDA_PYTHON_EXE CONDA_SHLVL LMOD_* LOADEDMODULES MODULEPATH* "
+    "MODULES_CMD MODULESHOME VIRTUAL_ENV_PROMPT "
+    "*_API_KEY *_ACCESS_KEY* *PASSWORD *_SECRET *_TOKEN "
+    "*_VISIBLE_DEVICES ENVIRONMENT GPU_DEVICE_ORDINAL HFI_NO_* HYDRA_* I_MPI_HYDRA_* IPATH_NO_* "
+    "OMPI_* ORTE_* PBS_* PMI_* PMIX_* PRTE_* SBATCH_* SLURM* SRUN_* ZE_AFFINITY_MASK";
+/// A study could use these names too. So each is left out only where the variable before it shows
+/// that screen, LSF or Grid Engine has set it.
+constexpr std::pair<const char*, std::string_view> kVariablesOfTools[] = {
+    {"STY", "WINDOW"},
+    {"LSF_ENVDIR", "LS_EXEC* LS_JOBPID LS_SUBCWD LSB_* LSF_*"},
+    {"SGE_ROOT", "JOB_ID JOB_NAME JOB_SCRIPT PE_HOSTFILE QUEUE REQUEST RESTARTED SGE_* TMP"}};
+/// And these only with such values: a host's name, and a terminal's size.
+constexpr std::string_view kSettingsOfLogins =
+    "HOST=* REMOTEHOST=* *_HOST=[a-z]* *_HOSTNAME=* COLUMNS=[1-9][0-9] COLUMNS=[1-9][0-9][0-9] "
+    "LINES=[1-9][0-9] LINES=1[0-9][0-9]";
 /// These are among them, but the tasks of a job array take their parameters from them.
 constexpr std::string_view kVariablesOfTasks =
-    "SLURM_ARRAY_TASK_ID PBS_ARRAY_INDEX PBS_ARRAYID LSB_JOBINDEX";
+    "SLURM_ARRAY_TASK_ID PBS_ARRAY_INDEX PBS_ARRAYID LSB_JOBINDEX SGE_TASK_ID";
 constexpr std::string_view kOptionsOfOutputs = "-o --out --out[-_dfp]* --log --log[-_df]*";
 
 bool matches(const std::string& name, std::string_view patterns) {
   const std::vector<std::string> list = absl::StrSplit(std::string(patterns), ' ');
   return std::ranges::any_of(
       list, [&](const std::string& each) { return fnmatch(each.c_str(), name.c_str(), 0) == 0; });
+}
+
+bool is_input(const std::string& name, const std::string& value) {
+  const auto is_of_tool = [&](const auto& tool) {
+    return getenv(tool.first) != nullptr && matches(name, tool.second);
+  };
+  if (matches(name, kVariablesOfTasks)) return true;
+  if (!matches(value, "*=*") && matches(name + '=' + value, kSettingsOfLogins)) return false;
+  return !matches(name, kVariablesOfLogins) && std::ranges::none_of(kVariablesOfTools, is_of_tool);
 }
 
 /// Messages have one line.
@@ -100,7 +126,8 @@ std::string size_and_time(const fs::path& file) {
 std::string state_of_file(const fs::path& file) {
   std::error_code error;
   const uintmax_t size = fs::file_size(file, error);
-  if (size > kMaxReadBytes) return size_and_time(file);
+  const bool is_program = access(file.c_str(), X_OK) == 0;
+  if (size > (is_program ? kMaxProgramBytes : kMaxReadBytes)) return size_and_time(file);
   std::string bytes(size, '\0');
   std::ifstream(file, std::ios::binary).read(bytes.data(), std::streamsize(size));
   return short_digest(bytes);
@@ -122,9 +149,7 @@ States variables_of(const JobOptions& options) {
   const auto assign = [&](const std::string& text) {
     const auto [name, value] =
         std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits('=', 1)));
-    if (!matches(name, kVariablesOfLogins) || matches(name, kVariablesOfTasks)) {
-      variables[name] = value;
-    }
+    if (is_input(name, value)) variables[name] = value;
   };
   for (char** each = environ; *each != nullptr; ++each) assign(*each);
   bool follows_env = false;
@@ -160,7 +185,10 @@ States files_of(const std::vector<std::string>& words) {
   States files;
   std::error_code ignored;
   for (const std::string& path : paths_in(words)) {
-    if (fs::is_regular_file(path, ignored)) files[path] = state_of_file(path);
+    // /dev/stdout may lead to the launcher's own log.
+    if (fs::is_regular_file(path, ignored) && !matches(path, "/dev/stdout /dev/stderr")) {
+      files[path] = state_of_file(path);
+    }
   }
   files = at_most(kMaxFiles, std::move(files), "more-files");
   files[words.front()] = state_of_file(find_program(words.front()));

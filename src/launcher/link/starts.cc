@@ -6,47 +6,70 @@
 #include <span>
 
 #include "base/files.h"
+#include "base/hash.h"
 
 namespace epocharray {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// Each line has a command's `resume_digest`, a launch and its fate. The latest line comes last.
+/// The latest line comes last.
 constexpr const char* kStartsFile = "launcher.starts";
 constexpr size_t kMaxLines = 256;
 
-std::string line_for(uint64_t command, uint64_t launch, Fate fate) {
-  return fmt::format("{} {} {}\n", command, launch, static_cast<uint32_t>(fate));
+struct Line {
+  uint64_t command = 0;  // Its `resume_digest`.
+  uint64_t launch = 0;
+  Fate fate = Fate::unknown;
+  uint32_t variables = 0;  // A checksum of their digests.
+
+  std::string text() const {
+    return fmt::format("{} {} {} {}\n", command, launch, static_cast<uint32_t>(fate), variables);
+  }
+};
+
+Line line_for(const Settings& worker, Fate fate) {
+  std::string variables;
+  for (const auto& [name, digest] : worker.inputs.variables) {
+    variables += fmt::format("{}={},", name, digest);
+  }
+  return {worker.command.resume_digest, worker.launch, fate,
+          checksum(std::as_bytes(std::span(variables)))};
 }
 
 }  // namespace
 
-void note_start(const fs::path& folder, std::vector<Settings>& workers) {
-  const Settings& now = workers.front();
+void note_start(const fs::path& folder, const JobOptions& options, std::vector<Settings>& workers) {
+  const Line now = line_for(workers.front(), Fate::cut_short);
   std::vector<std::string> lines;
-  std::vector<EarlierLaunch> earlier;
+  std::vector<Line> earlier;
   std::ifstream file(folder / kStartsFile);
-  uint64_t command = 0;
-  uint64_t launch = 0;
-  for (uint32_t fate = 0; file >> command >> launch >> fate;) {
-    if (command != now.command.resume_digest) {
-      lines.push_back(line_for(command, launch, Fate{fate}));
+  Line line;
+  for (uint32_t fate = 0; file >> line.command >> line.launch >> fate >> line.variables;) {
+    line.fate = Fate{fate};
+    if (line.command != now.command) {
+      lines.push_back(line.text());
       continue;
     }
-    if (Fate{fate} == Fate::succeeded) earlier.clear();
-    earlier.push_back({launch, Fate{fate}});
+    if (line.fate == Fate::succeeded) earlier.clear();
+    earlier.push_back(line);
   }
-  for (Settings& worker : workers) worker.earlier_launches = earlier;
+  const bool are_tried = std::ranges::count(earlier, now.variables, &Line::variables) != 0;
+  for (Settings& worker : workers) {
+    for (const Line& each : earlier) worker.earlier_launches.push_back({each.launch, each.fate});
+    worker.vouches_for_values = options.rebuild_ledger && !are_tried;
+  }
 
-  for (const EarlierLaunch& each : earlier) {
-    // After a launch that was cut short, a plain start may only mean to bring the host back.
-    const bool begins_anew =
-        now.start == Start::over || (now.start == Start::plain && each.fate == Fate::succeeded);
-    lines.push_back(line_for(now.command.resume_digest, each.launch,
-                             begins_anew ? Fate::superseded : each.fate));
+  // A plain start may only mean to bring the host back, unless just resumes have followed a
+  // success.
+  const Start start = workers.front().start;
+  const bool has_succeeded = std::ranges::count(earlier, Fate::succeeded, &Line::fate) != 0;
+  const bool begins_anew = start == Start::over || (start == Start::plain && has_succeeded);
+  for (Line& each : earlier) {
+    if (begins_anew) each.fate = Fate::superseded;
+    lines.push_back(each.text());
   }
-  lines.push_back(line_for(now.command.resume_digest, now.launch, Fate::cut_short));
+  lines.push_back(now.text());
   const auto kept = std::span(lines).last(std::min(lines.size(), kMaxLines));
   try {
     replace_file(folder / kStartsFile, fmt::to_string(fmt::join(kept, "")), Durability::synced);
@@ -58,7 +81,7 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
 // The line is not synced. Without it, the next start only asks the operator what is meant.
 void note_success(const fs::path& folder, const Settings& worker) {
   std::fstream(folder / kStartsFile, std::ios::in | std::ios::out | std::ios::ate)
-      << line_for(worker.command.resume_digest, worker.launch, Fate::succeeded);
+      << line_for(worker, Fate::succeeded).text();
 }
 
 }  // namespace epocharray

@@ -8,8 +8,10 @@
 
 namespace epocharray {
 
-/// Notes the launch of `workers`, and gives them `Settings::earlier_launches`.
-void note_start(const std::filesystem::path& folder, std::vector<Settings>& workers);
+/// Notes the launch of `workers`, and gives them `Settings::earlier_launches` and
+/// `vouches_for_values`.
+void note_start(const std::filesystem::path& folder, const JobOptions& options,
+                std::vector<Settings>& workers);
 
 /// For a launch whose exit code will be 0.
 void note_success(const std::filesystem::path& folder, const Settings& worker);

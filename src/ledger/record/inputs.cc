@@ -42,6 +42,14 @@ std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) 
   return keys;
 }
 
+void let_differ(Entries& entries, uint32_t key) {
+  entries.erase(std::remove_if(entries.begin(), entries.end(),
+                               [&](uint64_t entry) { return key_of(entry) == key; }),
+                entries.end());
+  entries.Add(entry_of(key, Inputs::kMayDiffer));
+  std::sort(entries.begin(), entries.end());
+}
+
 }  // namespace
 
 wire::Inputs encode_inputs(const Inputs& inputs) {
@@ -72,14 +80,18 @@ std::string differences(const wire::Inputs& a, const wire::Inputs& b) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
+std::string changed_values(wire::Inputs a, const wire::Inputs& b) {
+  a.clear_files();
+  for (const uint32_t key : differing_keys(a, b)) {
+    if (look_up(a.variables(), key) && look_up(b.variables(), key)) continue;
+    let_differ(*a.mutable_variables(), key);
+  }
+  return differences(a, b);
+}
+
 void allow_differences(wire::Inputs& job, const wire::Inputs& host) {
   for (const uint32_t key : differing_keys(job, host)) {
-    Entries& entries = look_up(job.files(), key) ? *job.mutable_files() : *job.mutable_variables();
-    entries.erase(std::remove_if(entries.begin(), entries.end(),
-                                 [&](uint64_t entry) { return key_of(entry) == key; }),
-                  entries.end());
-    entries.Add(entry_of(key, Inputs::kMayDiffer));
-    std::sort(entries.begin(), entries.end());
+    let_differ(look_up(job.files(), key) ? *job.mutable_files() : *job.mutable_variables(), key);
   }
 }
 

@@ -15,6 +15,9 @@ bool agree(const wire::Inputs& a, const wire::Inputs& b);
 /// What differs, as a value for --may-differ. Empty if they agree.
 std::string differences(const wire::Inputs& a, const wire::Inputs& b);
 
+/// The same, for only the variables that both have. That is how a study changes its parameter.
+std::string changed_values(wire::Inputs a, const wire::Inputs& b);
+
 /// From now on, `job` holds nobody to that in which `host` differs from it.
 void allow_differences(wire::Inputs& job, const wire::Inputs& host);
 

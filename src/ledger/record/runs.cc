@@ -74,6 +74,17 @@ bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
   return fits && (saved.state() != wire::Run::FINISHED || !has_begun_unsaved(record, command));
 }
 
+/// The inputs that keep this worker from resuming the run, as a value for --may-differ.
+std::string obstacles_to_resume(const wire::Run& saved, const wire::Inputs& own,
+                                const Settings& settings) {
+  const std::string values = changed_values(saved.inputs(), own);
+  // A program that has failed is resumed once it is mended, but not by a study's next turn.
+  const std::string names =
+      saved.state() == wire::Run::FAILED ? values : differences(saved.inputs(), own);
+  const bool has_moved = ("," + values + ",").find(",PWD,") != std::string::npos;
+  return settings.vouches_for_values && names == values && !has_moved ? "" : names;
+}
+
 /// The finisher's purpose. Hosts that come back without --resume go along with any that have it.
 wire::Purpose common_purpose(const Record& record, Registrations registrations,
                              const Settings& finisher) {
@@ -331,11 +342,11 @@ std::string why_refused(const Record& record, const Settings& settings) {
   }
   if (settings.start != Start::resume) return "";
   if (goes_on) {
-    // A program that has failed is resumed once something has been mended.
-    if (saved.state() == wire::Run::FAILED || agree(saved.inputs(), purpose.inputs())) return "";
+    const std::string names = obstacles_to_resume(saved, purpose.inputs(), settings);
+    if (names.empty()) return "";
     return "this job is not like the run that it would continue. Nothing was changed. Leave out "
            "--resume to start from the first phase. To go on, give it " +
-           same_inputs_advice("run", differences(saved.inputs(), purpose.inputs()));
+           same_inputs_advice("run", names);
   }
   if (has_begun_unsaved(record, purpose.command())) return "";
   if (!saved.has_command()) return kRunOfOlderVersion;

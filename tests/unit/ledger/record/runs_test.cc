@@ -234,7 +234,7 @@ TEST_F(Runs, OnlyHostsThatStartTogetherWithOneListMayDiffer) {
   }
 }
 
-TEST_F(Runs, OtherInputsResumeARunOnlyIfThatIsAskedForOrItHasFailed) {
+TEST_F(Runs, OtherValuesResumeARunOnlyIfThatIsAskedFor) {
   const uint64_t run = save();
   const wire::LedgerRecord stopped = record_;
   EXPECT_THAT(refusal(start({1}, kOurs, Start::resume, /*step=*/2)), HasSubstr("'STEP'"));
@@ -247,8 +247,8 @@ TEST_F(Runs, OtherInputsResumeARunOnlyIfThatIsAskedForOrItHasFailed) {
 
   record_ = stopped;
   end_job(record_, Cause{ErrorKind::job_failed, "oops"});
-  EXPECT_EQ(admit(start({1, 2}, kOurs, Start::resume, /*step=*/2)), run);
-  EXPECT_EQ(refusal(start({3}, kOurs, Start::resume, /*step=*/2)), "");
+  EXPECT_THAT(refusal(start({1}, kOurs, Start::resume, /*step=*/2)), HasSubstr("'STEP'"));
+  EXPECT_EQ(admit(start({1, 2}, kOurs, Start::resume)), run);
 }
 
 TEST_F(Runs, AFinishedRunIsStartedAnewUnlessItsHostsWereOnlyCutShort) {

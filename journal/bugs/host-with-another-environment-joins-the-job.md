@@ -22,3 +22,5 @@ while `COLUMNS=x,y`, `WINDOW` and `LSB_CUT`, which were taken for a login's, are
 takes new values with a warning, unless an earlier launch has tried them. A failed run was resumed by a study's next value, with a wrong answer; that is now refused.
 Tests, in `test_runs.py`: `test_a_resume_tells_what_tools_set_from_what_a_study_sets`, `test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them` and
 `test_a_failed_run_is_resumed_once_mended_but_not_with_another_parameter`. `launcher.starts` has a fourth column.
+The bug itself still showed if the launcher was killed before the job had formed, since its next value passed for the host's own. A host that has left the others'
+variables behind now stays out (`test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others`). That is not seen if the hosts also differ in a variable of their own.

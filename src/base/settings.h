@@ -47,6 +47,9 @@ struct Inputs {
   /// Of what is in the folders that the command names. Jobs write their logs and results there, so
   /// this counts only for late hosts, before a run's first commit.
   uint64_t folders = 0;
+  /// A checksum of all variables, and those of the command's last few launches on this host.
+  uint32_t values = 0;
+  std::vector<uint32_t> tried_values;
 };
 
 /// What has become of a launch, as far as its own host knows. Files and messages hold these

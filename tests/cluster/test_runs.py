@@ -397,6 +397,23 @@ def test_a_host_comes_back_from_another_login_but_not_with_another_parameter(mak
     assert answers(*job) == {6}
 
 
+def test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "import").touch()
+    words = *OPTIONS, "--start-timeout", 3, *steps()
+    job = hosts.launch_all(*words, env=ENV | {"STEP": "1"})
+    for launcher in job.values():
+        launcher.wait_for_output("at import")
+    hosts.crash(2)
+    job[2] = hosts.launch(2, *words, env=ENV | {"STEP": "100"})
+    job[2].wait_for_output("at import")
+    (folder / "hold").touch()
+    (folder / "import").unlink()
+    wait_until(lambda: any("another job" in each.stderr or "workers 3" in each.stdout
+                           for each in job.values()), "its fate")
+    assert all("workers 3" not in each.stdout for each in job.values())
+
+
 def test_a_job_with_the_same_words_and_other_variables_stays_out(make_hosts, folder):
     hosts = make_hosts(3)
     (folder / "hold").touch()

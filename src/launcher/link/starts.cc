@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 /// The latest line comes last.
 constexpr const char* kStartsFile = "launcher.starts";
 constexpr size_t kMaxLines = 256;
+constexpr size_t kMaxTriedValues = 16;
 
 struct Line {
   uint64_t command = 0;  // Its `resume_digest`.
@@ -57,6 +58,10 @@ void note_start(const fs::path& folder, const JobOptions& options, std::vector<S
   const bool are_tried = std::ranges::count(earlier, now.variables, &Line::variables) != 0;
   for (Settings& worker : workers) {
     for (const Line& each : earlier) worker.earlier_launches.push_back({each.launch, each.fate});
+    worker.inputs.values = now.variables;
+    for (const Line& each : std::span(earlier).last(std::min(earlier.size(), kMaxTriedValues))) {
+      worker.inputs.tried_values.push_back(each.variables);
+    }
     worker.vouches_for_values = options.rebuild_ledger && !are_tried;
   }
 

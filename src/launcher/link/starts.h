@@ -8,8 +8,7 @@
 
 namespace epocharray {
 
-/// Notes the launch of `workers`, and gives them `Settings::earlier_launches` and
-/// `vouches_for_values`.
+/// Notes the launch of `workers`, and gives them what their settings tell of earlier ones.
 void note_start(const std::filesystem::path& folder, const JobOptions& options,
                 std::vector<Settings>& workers);
 

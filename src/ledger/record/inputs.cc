@@ -55,6 +55,8 @@ void let_differ(Entries& entries, uint32_t key) {
 wire::Inputs encode_inputs(const Inputs& inputs) {
   wire::Inputs encoded;
   encoded.set_folders(inputs.folders);
+  encoded.set_values(inputs.values);
+  encoded.mutable_tried_values()->Add(inputs.tried_values.begin(), inputs.tried_values.end());
   const auto encode = [&](const Inputs::Digests& digests, Entries& entries) {
     for (const auto& [name, digest] : digests) {
       entries.Add(entry_of(key_for(name), digest));
@@ -87,6 +89,11 @@ std::string changed_values(wire::Inputs a, const wire::Inputs& b) {
     let_differ(*a.mutable_variables(), key);
   }
   return differences(a, b);
+}
+
+bool are_out_of_step(const wire::Inputs& a, const wire::Inputs& b) {
+  return a.values() != b.values() && (std::ranges::count(a.tried_values(), b.values()) != 0 ||
+                                      std::ranges::count(b.tried_values(), a.values()) != 0);
 }
 
 void allow_differences(wire::Inputs& job, const wire::Inputs& host) {

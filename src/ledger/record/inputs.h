@@ -18,6 +18,10 @@ std::string differences(const wire::Inputs& a, const wire::Inputs& b);
 /// The same, for only the variables that both have. That is how a study changes its parameter.
 std::string changed_values(wire::Inputs a, const wire::Inputs& b);
 
+/// Whether one host has left behind the variables that the other has now. Then they are not each
+/// host's own: a study's loop has gone on there.
+bool are_out_of_step(const wire::Inputs& a, const wire::Inputs& b);
+
 /// From now on, `job` holds nobody to that in which `host` differs from it.
 void allow_differences(wire::Inputs& job, const wire::Inputs& host);
 

@@ -233,7 +233,8 @@ void learn_what_differs(Record& record, Registrations registrations, const wire:
   for (const wire::Registration& each : registrations) {
     const wire::Purpose& other = each.purpose();
     if (other.listed_hosts() == purpose.listed_hosts() && other.start() == purpose.start() &&
-        is_same(other.command(), purpose.command())) {
+        is_same(other.command(), purpose.command()) &&
+        !are_out_of_step(other.inputs(), purpose.inputs())) {
       allow_differences(*record.mutable_purpose()->mutable_inputs(), other.inputs());
     }
   }

@@ -150,3 +150,13 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | `test_members_do_not_wait_for_a_host_that_has_begun_the_next_job` | As strict. Four members' programs still go on, and all five members must leave while the next job waits. |
 | `test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends` | As strict. All four hosts have members, so the second stands in for the first. It also passed with three hosts' programs going on. |
 | `outside`, `kill_a_hosts_workers_once_they_have_left` | Weaker: it spared rank 0's host. **Restored** as the job `aimed-answer-small`, in which every launcher must fail. |
+
+## Changed tests of runs and their inputs
+
+| Change | Verdict |
+|---|---|
+| `test_a_refusal_changes_nothing` passed over `launcher.starts` | Weaker. **Restored:** the file must keep its bytes, and gain only a line for each refused start. On one host, a refused rebuild still changes nothing. |
+| `TheRunOfAnOlderVersionIsResumedByAnyCommand` was replaced | It asked for the bug. Its successor makes the same check with `--resume-changed`, and adds the refusals. |
+| `programs.environment`, `outside/cluster.py` and the fault of failing reads declare what may differ | As strict. They name only variables that steer the test, and no assertion, limit or fault has changed. |
+| `harness.py` blanks `PYTEST_CURRENT_TEST` | As strict. No program reads it. |
+| `STEPS` and `GATED` | Stricter. Each keeps its phases. `STEPS` can also be stopped after it has left, and `GATED` compares what the workers have read. |

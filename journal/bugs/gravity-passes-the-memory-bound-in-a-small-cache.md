@@ -8,7 +8,7 @@
 **Fix.** Such solvers now share 5 MiB, and the cache gives up three eighths for several of them. Their pools are only
 caches of opened cells: one takes more from the heap while more cells are pinned, and the forces are the same bit for
 bit. Each thread still needs some MiB, so many threads with under 8 MiB of cache each pass the bound:
-tests/known_bugs/many-threads-in-a-small-cache-pass-the-memory-bound.
+see [the later fix](many-threads-in-a-small-cache-pass-the-memory-bound.md).
 
 **Test.** `test_the_solvers_of_two_threads_keep_the_bound_of_a_small_cache` in tests/cluster/test_bench_job.py.
 

@@ -79,10 +79,8 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   check_is_for_one_host(options.folder);
   state_ = std::make_unique<State>(options.folder);
   std::vector<Settings> workers = lay_out_workers(state_->folder, options);
-  // A start that finds the ledger lost is noted for the rebuild. A refused rebuild changes nothing.
-  if (options.rebuild_ledger) prepare_local_ledger(options, workers);
+  prepare_local_ledger(options, workers);
   if (!options.folder.empty()) note_start(state_->folder.path(), options, workers);
-  if (!options.rebuild_ledger) prepare_local_ledger(options, workers);
   if (!options.quiet) announce_shape(workers, state_->folder);
   if (options.announces_resources) announce_resources(workers, state_->folder);
   state_->loop.enter([&] {

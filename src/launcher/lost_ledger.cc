@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/secret.h"
+#include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/backends/ledger_folder.h"
 #include "ledger/record/runs.h"
@@ -241,6 +242,9 @@ void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>
   if (has_record(folder)) return;
   for (const DiskSummary& disk : summarize_workers(workers)) {
     if (disk.store() == 0) continue;
+    // The resume that follows the rebuild must know of this start.
+    std::vector<Settings> refused = workers;
+    note_start(folder.parent_path(), options, refused);
     throw UsageError(
         fmt::format("{} belongs to a store, but the ledger is empty; nothing was erased. {}",
                     disk.name(), rebuild_advice(options, workers)));

@@ -148,7 +148,8 @@ def test_a_refusal_changes_nothing(make_hosts, folder):
     are_refused(launch(hosts, [0, 1, 2], REBUILD, *IMPATIENT, only=[0, 1]),
                 f"{hosts.addresses[2]} takes no part")
     # A start is noted even if it is refused, so that a --resume does not pass over it.
-    after, starts = files_of(hosts.folder(0)), hosts.folder(0) / "launcher.starts"
+    after = files_of(hosts.folder(0))
+    [starts] = hosts.folder(0).rglob("launcher.starts")
     before[starts] += b"".join(after[starts].splitlines(keepends=True)[-2:])
     assert after == before
     passes(launch(hosts, list(running), "--start-over", expect=1))

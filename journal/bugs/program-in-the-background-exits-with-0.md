@@ -19,5 +19,6 @@ pipe to the launcher. Now a live process in the worker's group counts too, as do
 (`test_so_does_a_python_script_that_does_not_wait`). One that has left the group and closed all three can't be seen. A dozen ways of the shell were
 caught, or ran rightly.
 
-A second check found one more cost: a Python script that never joins, and has used `multiprocessing` with `spawn`, fails, since its helper outlives it. Scripts that join, with a `tee` or
+A second check found that a Python script that never joins, and has used `multiprocessing` with `spawn` or `forkserver`, now failed, since that module's servers
+outlive it for a moment. The launcher now waits for those before it looks (`test_the_servers_of_multiprocessing_are_not_taken_for_such_a_program`). Scripts that join, with a `tee` or
 other children beside them, exit with 0.

@@ -1,5 +1,6 @@
 #include "launcher/process.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
@@ -12,6 +13,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "epocharray/errors.hpp"
 #include "platform/loop/awaitable.h"
@@ -27,6 +29,7 @@ constexpr size_t kMaxLineBytes = 1 << 20;
 constexpr size_t kPipeBytes = 64 << 10;
 /// Above the descriptors that a child is given, and those that shell scripts pick.
 constexpr int kLifelineDescriptor = 19;
+constexpr Duration kLongestWaitForServers = 10s;
 
 struct Pipe {
   Pipe() {
@@ -108,18 +111,28 @@ void arm(const Pipe& lifeline, pid_t group) {
            fcntl(end, F_SETFL, O_ASYNC) == 0);
 }
 
-/// Whether `leader`, which has ended, has left a live process in its group.
-bool has_survivor_in_group(pid_t leader) {
-  std::error_code error, gone;
+/// The command lines of the live processes in the group of `leader`, which has ended. That of a
+/// process which is just starting or ending is empty.
+std::vector<std::string> survivors_of(pid_t leader) {
+  std::vector<std::string> commands;
+  std::error_code error;
   for (std::filesystem::directory_iterator each("/proc", error), end; !error && each != end;
        each.increment(error)) {
     const auto pid = pid_t(strtol(each->path().filename().c_str(), nullptr, 10));
-    // A zombie has no `exe`.
-    if (pid > 0 && pid != leader && getpgid(pid) == leader && exists(each->path() / "exe", gone)) {
-      return true;
-    }
+    if (pid <= 0 || pid == leader || getpgid(pid) != leader) continue;
+    std::string status, command;
+    std::getline(std::ifstream(each->path() / "cmdline"), command);
+    std::getline(std::ifstream(each->path() / "stat"), status);
+    const size_t name_end = status.rfind(") ");
+    if (name_end != std::string::npos && status[name_end + 2] != 'Z') commands.push_back(command);
   }
-  return false;
+  return commands;
+}
+
+/// Python's multiprocessing has servers that end only after the script has.
+bool is_about_to_end(const std::string& command) {
+  return command.empty() || absl::StrContains(command, "resource_tracker import main") ||
+         absl::StrContains(command, "forkserver import main");
 }
 
 double seconds(const timeval& time) { return double(time.tv_sec) + double(time.tv_usec) / 1e6; }
@@ -210,8 +223,13 @@ Task<Exit> Process::wait() {
   while (!has_ended()) co_await sleep(loop_, 100ms);  // Kernels before 5.3 have no pidfd.
   // Python's subprocess passes on only the standard outputs, and perhaps not even those.
   const bool is_silent = !readers_.empty() && readers_.back()->has_read_nothing();
+  for (const auto deadline = loop_.now() + kLongestWaitForServers;
+       is_silent && loop_.now() < deadline &&
+       std::ranges::any_of(survivors_of(pid_), is_about_to_end);) {
+    co_await sleep(loop_, 20ms);
+  }
   const bool left_children = std::ranges::any_of(readers_, &LineReader::has_writer) ||
-                             (is_silent && has_survivor_in_group(pid_));
+                             (is_silent && !survivors_of(pid_).empty());
   Exit exit = reap();
   exit.left_children = left_children;
   for (const auto& reader : readers_) reader->finish();

@@ -151,6 +151,14 @@ Popen(["tail", f"--pid={{os.getppid()}}", "-f", "/dev/null"], {how})""")
     assert job.wait(60) == 1 and "in the background" in job.cause
 
 
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_the_servers_of_multiprocessing_are_not_taken_for_such_a_program(start, method):
+    start("run", "--workers", 2, "--", sys.executable, "-c", f"""
+import multiprocessing
+with multiprocessing.get_context("{method}").Pool(1) as pool:
+    assert pool.map(abs, [-1]) == [1]""").succeeds()
+
+
 @pytest.mark.parametrize("source, code", [
     ("job.fail('bad rows')", 1),
     ("job.leave(); job.fail('bad rows')", 1),

@@ -13,3 +13,6 @@ neighbours and of the motion are the same as before.
 **Test.** `tests/cluster/test_bench_job.py`, `many_threads_keep_the_bound_of_a_small_cache`.
 
 **Cost.** With less than about 11 MiB of cache for each thread, gravity may leave some threads idle. `Job` has one more call.
+
+**Independent check.** `bench job` with 8 threads in 32 MiB, with a machine killed in each of three steps, gave the digest of the motion that a clean
+run gives, here and at b18f87d.

@@ -14,3 +14,6 @@ rebuild of the ledger.
 
 **Cost.** A store's folder has 129 more inodes. A store of an earlier version has none spare until a job has run on it. A quota on a user's
 inodes is not looked at.
+
+**Independent check.** On one host, `ls`, `export`, `drop` and `verify` worked on XFS with no inode left, and on ext4 with neither an inode nor a block.
+Another's file in `launcher.inodes` stayed.

@@ -10,3 +10,5 @@ A sound host was left out of the job for some 20 s, and the lost host's replacem
 **Test.** `NamesTest.ASlowLookupOfOneNameHoldsUpNoOther` in tests/unit/platform/tcp/names_test.cc. In the first case the replacement now had its vote 15 s after its start.
 
 **Cost.** A loop that looks up names has 16 idle threads for one. Sixteen names that are slow at once still delay the others.
+
+**Independent check.** On three hosts that were listed by name, Python workers forked, used `multiprocessing`, and exited with 0. The new threads take no signals.

@@ -191,9 +191,9 @@ std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body
 /// cause was the failure of a machine, this worker's exception may only be a consequence of it.
 bool Client::abort_for_current_exception(std::string_view phase) {
   Cause cause = cause_of_current_exception();
-  // The job began without this host. If the error is the program's, the other hosts will have it
-  // too.
-  if (cause.kind == ErrorKind::cache_exhausted && rank_info_.is_on_added_host) {
+  // The work was not planned for so small a cache. If the error is the program's, the other hosts
+  // will have it too.
+  if (cause.kind == ErrorKind::cache_exhausted && rank_info_.has_less_cache) {
     exit_as_unfit(fmt::format(
         "this host's cache is too small for phase '{}', so it leaves the job to the other hosts. "
         "Add it again with a larger --cache or fewer --threads ({})",

@@ -427,7 +427,7 @@ Task<Worker::RankInfo> Worker::recover() {
                      generation_state_->run(),
                      roster.member(generation_state_->self()).machine,
                      roster.machine_starts(),
-                     std::ranges::count(ledger_.record().added_launches(), settings.launch) > 0};
+                     has_less_cache_than_job(ledger_.record(), settings)};
 }
 
 bool Worker::holds_checkouts(Reads reads) const {

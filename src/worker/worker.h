@@ -141,7 +141,7 @@ class Worker {
     uint64_t run = 0;
     int machine = 0;
     std::vector<int> machine_starts;  ///< As in Roster.
-    bool is_on_added_host = false;    ///< Its launcher came when the job was under way.
+    bool has_less_cache = false;      ///< Than any of the workers that began the job.
   };
 
   /// The generation that has passed the job's last barrier.

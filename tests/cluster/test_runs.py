@@ -129,6 +129,42 @@ def test_an_added_host_whose_cache_is_too_small_leaves_and_the_job_goes_on(make_
     assert answers(*first.values(), large) == {7}
 
 
+def test_hosts_that_all_come_back_with_too_small_a_cache_do_not_leave_the_job_to_each_other(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "pins.py").write_text(PINS)
+    (folder / "hold").touch()
+    words = "--workers-per-host", 1, "--", sys.executable, "pins.py"
+    hosts.launch_all("--cache", "32MiB", *words, env=ENV)[0].wait_for_output("workers 3")
+    hosts.crash(0, 1, 2)
+    for launcher in hosts.launch_all("--resume", "--cache", "4MiB", *words, env=ENV).values():
+        assert launcher.wait() != 0 and "leaves the job" not in launcher.cause
+
+
+# A phase that pins too much is caught, so the program goes on without it.
+CATCHES = PINS.replace("while (results", """
+while job.phase("hold", lambda p: (time.sleep(0.1), p.max("on", int(os.path.exists("hold")))))["on"]:
+    print("workers", job.size, flush=True)
+with contextlib.suppress(epocharray.CacheExhausted, epocharray.JobFailed):
+    job.phase("pin", pin)
+    raise SystemExit("the cache was large enough")
+def pin(phase):
+    phase.max("x", x[0]), phase.max("on", 0)
+while (results""")
+
+
+def test_hosts_with_as_much_cache_as_the_job_began_with_may_catch_its_exhaustion(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "catches.py").write_text(CATCHES)
+    (folder / "hold").touch()
+    words = "--cache", "4MiB", "--threads", 1, "--workers-per-host", 1, "--", sys.executable, "catches.py"
+    first = hosts.launch_all(*words, among=[0, 1], env=ENV)
+    first[0].wait_for_output("workers 2")
+    added = hosts.launch(2, "--host", hosts.addresses[2], *words, among=[0, 1], env=ENV)
+    added.wait_for_output("workers 3")
+    (folder / "hold").unlink()
+    assert answers(*first.values(), added) == {7}
+
+
 def test_jobs_that_commit_nothing_leave_a_stopped_run_resumable(start, run, stop_at):
     stop_at("hold", *steps())
     assert start("export", "X", "x.npy", "--dir", "store").wait(60) != 0

@@ -240,6 +240,17 @@ void learn_what_differs(Record& record, Registrations registrations, const wire:
   }
 }
 
+/// For hosts that begin a job, or that go on with it when none of its own is left.
+void learn_least_cache(wire::Purpose& job, Registrations registrations, const wire::Purpose& own) {
+  job.set_cache_bytes(own.cache_bytes());
+  job.set_thread_cache_bytes(own.thread_cache_bytes());
+  for (const wire::Registration& each : registrations) {
+    const wire::Purpose& other = each.purpose();
+    job.set_cache_bytes(std::min(job.cache_bytes(), other.cache_bytes()));
+    job.set_thread_cache_bytes(std::min(job.thread_cache_bytes(), other.thread_cache_bytes()));
+  }
+}
+
 void make_present(Record& record, Registrations registrations, const Settings& finisher,
                   uint64_t random) {
   const Choice choice = choose(record, registrations, finisher);
@@ -251,6 +262,10 @@ void make_present(Record& record, Registrations registrations, const Settings& f
   if (choice == Choice::begin || choice == Choice::wait) begin_run(record, purpose, random);
   if (choice == Choice::relieve) record.set_late_generation(record.generation());
   if (record.launches().empty()) learn_what_differs(record, registrations, purpose);
+  const auto belongs = [&](const auto& each) { return is_of_job(record, each.launch()); };
+  if (std::ranges::none_of(registrations, belongs)) {
+    learn_least_cache(*record.mutable_purpose(), registrations, purpose);
+  }
   add_launch(record, finisher.launch);
   // The job goes by its bare command, so that other hosts may have other wrappers.
   for (const wire::Registration& each : registrations) {
@@ -289,8 +304,16 @@ wire::Purpose purpose_of(const Settings& settings) {
   command.set_words(settings.command.words);
   *purpose.mutable_inputs() = encode_inputs(settings.inputs);
   purpose.set_listed_hosts(settings.listed_hosts);
+  purpose.set_cache_bytes(settings.cache_bytes);
+  purpose.set_thread_cache_bytes(settings.cache_bytes / std::max(settings.threads, 1));
   purpose.set_start(static_cast<uint32_t>(settings.start));
   return purpose;
+}
+
+bool has_less_cache_than_job(const Record& record, const Settings& settings) {
+  const wire::Purpose own = purpose_of(settings);
+  return own.cache_bytes() < record.purpose().cache_bytes() ||
+         own.thread_cache_bytes() < record.purpose().thread_cache_bytes();
 }
 
 bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpose) {
@@ -398,8 +421,6 @@ void choose_job(Record& record, Registrations registrations, const Settings& fin
     launcher_ids.insert(launcher_id_of(registration.launch()));
   }
   make_present(record, registrations, finisher, random);
-  const auto belongs = [&](uint64_t launch) { return is_of_job(record, launch); };
-  if (std::ranges::none_of(here, belongs)) record.mutable_launches()->Add(here.begin(), here.end());
   for (const uint64_t launch : here) add_launch(record, launch);
 
   // A launch whose folder a later one has locked is dead, and need not be remembered.
@@ -407,16 +428,13 @@ void choose_job(Record& record, Registrations registrations, const Settings& fin
     return !here.contains(launch) && launcher_ids.contains(launcher_id_of(launch));
   };
   erase_launches(*record.mutable_launches(), is_dead);
-  erase_launches(*record.mutable_added_launches(), std::not_fn(belongs));
   if (!record.has_displaced()) return;
   erase_launches(*record.mutable_displaced()->mutable_launches(), is_dead);
   if (record.displaced().launches().empty()) record.clear_displaced();
 }
 
 void add_launch(Record& record, uint64_t launch) {
-  if (is_of_job(record, launch)) return;
-  record.add_launches(launch);
-  record.add_added_launches(launch);
+  if (!is_of_job(record, launch)) record.add_launches(launch);
 }
 
 void retire_job(Record& record) { retire(record, std::exchange(*record.mutable_launches(), {})); }

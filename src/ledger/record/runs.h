@@ -60,7 +60,9 @@ std::vector<wire::Registration> eligible(wire::LedgerRecord record,
 void choose_job(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
                 const Settings& finisher, uint64_t random);
 
-/// For a launch that comes when the job is under way.
+/// Whether this worker, or each of its threads, has less cache than any that began the present job.
+bool has_less_cache_than_job(const wire::LedgerRecord& record, const Settings& settings);
+
 void add_launch(wire::LedgerRecord& record, uint64_t launch);
 /// No worker of the present job's launches can then join a later job, however long it was paused.
 void retire_job(wire::LedgerRecord& record);

@@ -18,3 +18,6 @@ three.
 
 **Cost.** One more system call for each accepted connection, and one more descriptor for a port that has been flooded. Up to 256
 addresses are kept apart.
+
+**Independent check.** Two strangers filled the queues of a worker's port and of the launcher's three, over IPv4 and IPv6. A third
+caller got in each time. A second job was still refused the ports, and a restarted worker and launcher got theirs back.

@@ -160,3 +160,11 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | `programs.environment`, `outside/cluster.py` and the fault of failing reads declare what may differ | As strict. They name only variables that steer the test, and no assertion, limit or fault has changed. |
 | `harness.py` blanks `PYTEST_CURRENT_TEST` | As strict. No program reads it. |
 | `STEPS` and `GATED` | Stricter. Each keeps its phases. `STEPS` can also be stopped after it has left, and `GATED` compares what the workers have read. |
+
+## Changed tests of the last fixes
+
+| Change | Verdict |
+|---|---|
+| `test_each_step_counts_once_after_a_resume` | As strict about answers, and weaker about availability. Three programs that resumed rightly must now be refused, and then give the same answer with `recover`. Programs that make the same calls got wrong answers, so the old test could not hold together with their fix. |
+| `test_etcd_members.py`, `crash_with_the_leader_ahead` and two more helpers | As strict. They are the old steps, moved. |
+| `FakeEtcd`, the list of members | As strict. It lists three voters unless a test says otherwise. |

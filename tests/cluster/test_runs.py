@@ -450,6 +450,20 @@ def test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others(make_hosts
     assert all("workers 3" not in each.stdout for each in job.values())
 
 
+def test_a_host_is_added_through_one_whose_list_of_hosts_no_other_has(make_hosts, folder):
+    hosts = make_hosts(4)
+    (folder / "hold").touch()
+    job = hosts.launch_all(*OPTIONS, *steps(), among=[0, 1], env=ENV)
+    job[0].wait_for_output("workers 2")
+    for host, listed in (2, [0, 1, 2]), (3, [2, 3]):
+        job[host] = hosts.launch(host, *OPTIONS, *steps(), among=listed, env=ENV)
+        wait_until(lambda: "another job" in job[host].stderr or f"workers {host + 1}" in job[host].stdout,
+                   "its fate")
+        assert "another job" not in job[host].stderr
+    (folder / "hold").unlink()
+    assert answers(*job.values()) == {6}
+
+
 def test_a_job_with_the_same_words_and_other_variables_stays_out(make_hosts, folder):
     hosts = make_hosts(3)
     (folder / "hold").touch()

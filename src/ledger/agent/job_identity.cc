@@ -10,7 +10,7 @@ bool could_be_a_folder_of(const JobIdentity& job, const std::string& folder) {
 }  // namespace
 
 void JobIdentity::learn_from(const JobIdentity& other) {
-  if (other.command != command || other.hosts != hosts) return;
+  if (other.command != command) return;
   if (!has_compared_folders) common_start = common_ending = folder;
   has_compared_folders = true;
   while (!other.folder.starts_with(common_start)) {

@@ -19,7 +19,7 @@ struct JobIdentity {
   std::string common_ending;
   bool has_compared_folders = false;
 
-  /// Shortens the common parts to fit another host, if that has the same command and hosts.
+  /// Shortens the common parts to fit another host of the job, if that has the same command.
   void learn_from(const JobIdentity& other);
 };
 

@@ -163,7 +163,7 @@ Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> host
   std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   some_were_silent_ = answers.size() < hosts.size();
   for (const LauncherStatus& answer : answers) {
-    if (answer.host != self_.host) self_.job.learn_from(answer.job);
+    if (answer.host != self_.host && !is_foreign(self_, answer)) self_.job.learn_from(answer.job);
   }
   co_return peers_.update(hosts, std::move(answers), asked_at, self_);
 }

@@ -50,8 +50,12 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Two hosts that are cut off from etcd together stop the job at once, and not at its next fault | |
 | An empty `--dir` at another place does not vouch for a host | `--rebuild-ledger` |
 | With an old disk, a job starts only after the other copies of its blocks have been read | |
-| A program that calls `sync` itself may be refused on a resume if it resizes or drops an array before its first step | Call `recover` before the first step |
+| A program that calls `sync` itself is refused on a resume if it resizes or drops an array before its first step | Call `recover` before the first step |
 | The catalogue with its attributes is limited to 128 MiB | |
 | A compressed chunk of HDF5 that does not fit the cache is refused | The `--cache` that the error names |
 | A piece of a snapshot whose header counts more particles, and no files, is refused | Set its count of files to 1 |
 | A launcher needs about one descriptor for each worker of the job | `ulimit -Hn` |
+| An added host whose cache is too small for the work leaves, and the job goes on | A larger `--cache` there |
+| Gravity leaves threads idle if each has under about 11 MiB of cache | A larger `--cache` |
+| A host that hears from no other keeps trying, and does not end by itself | Stop it |
+| Writing back a Python view is refused while a memoryview or a masked array still shows it | Write a copy |

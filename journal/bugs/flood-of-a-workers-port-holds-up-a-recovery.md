@@ -9,7 +9,8 @@ a peer's call like any other, and repeated it only after 1, 3 and 7 s. Our fairn
 were accepted.
 
 **Fix.** An address that keeps calling while the queue is over half full is given a second queue: another listener on the same
-port, which the kernel chooses by the source (`Overflow`). Both are served alike, so it does no harm to move a real peer. That
+port, which the kernel chooses by the source (`Overflow`). Both are served alike.
+A real peer with 48 calls in a crowded queue is moved too, for good, and then fares as before this fix. That
 holds for every port, the launchers' too. A flood from one of the job's own hosts still slows that host's new connections, as
 docs/operations.md says.
 

@@ -45,8 +45,8 @@ Task<> accept_from(RealLoop& loop, Socket& listener, OnConnection on_connection,
   }
 }
 
-/// Moves the sources that crowd a listener's queue to a second queue. Both are served alike, so a
-/// real peer that is moved loses nothing.
+/// Moves the sources that crowd a listener's queue to a second queue. Both are served alike. A real
+/// peer that calls very often meanwhile is moved too, and then fares as it would with one queue.
 class Overflow {
  public:
   Overflow(RealLoop& loop, Socket& listener, OnConnection on_connection)

@@ -24,3 +24,7 @@ Tests, in `test_runs.py`: `test_a_resume_tells_what_tools_set_from_what_a_study_
 `test_a_failed_run_is_resumed_once_mended_but_not_with_another_parameter`. `launcher.starts` has a fourth column.
 The bug itself still showed if the launcher was killed before the job had formed, since its next value passed for the host's own. A host that has left the others'
 variables behind now stays out (`test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others`). That is not seen if the hosts also differ in a variable of their own.
+
+A second check found that this also kept a host out if only its own variable had changed after a job that had succeeded everywhere
+(`test_a_host_with_another_build_is_named`). Hosts that repeat their own success no longer count as behind. By the code, hosts that exchange their own values
+between two jobs still need `--may-differ`. Three kinds of parameter pass a resume, with a wrong answer: `tests/known_bugs/resume-takes-some-changed-parameters`.

@@ -56,13 +56,16 @@ void note_start(const fs::path& folder, const JobOptions& options, std::vector<S
     earlier.push_back(line);
   }
   const bool are_tried = std::ranges::count(earlier, now.variables, &Line::variables) != 0;
+  // A host that repeats its own success is neither behind the others in a loop, nor ahead.
+  const bool repeats_success = are_tried && earlier.back().fate == Fate::succeeded;
   for (Settings& worker : workers) {
     for (const Line& each : earlier) worker.earlier_launches.push_back({each.launch, each.fate});
+    worker.vouches_for_values = options.rebuild_ledger && !are_tried;
+    if (repeats_success) continue;
     worker.inputs.values = now.variables;
     for (const Line& each : std::span(earlier).last(std::min(earlier.size(), kMaxTriedValues))) {
       worker.inputs.tried_values.push_back(each.variables);
     }
-    worker.vouches_for_values = options.rebuild_ledger && !are_tried;
   }
 
   // A plain start may only mean to bring the host back, unless just resumes have followed a

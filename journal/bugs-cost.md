@@ -4,16 +4,16 @@ Each bug's file has its own cost. This page adds them up, and lists what a user 
 
 ## Time
 
-ac2ff59 and 4cd2c12 ran in turn, three times each, on 32 quiet cores. The figures are medians, with their ranges.
+ac2ff59 and cb6bf25 ran in turn, three times each, on 32 quiet cores. The figures are medians, with their ranges.
 
-| | ac2ff59 | 4cd2c12 | |
+| | ac2ff59 | cb6bf25 | |
 |---|---|---|---|
-| `epocharray bench job`, s | 23.5 [21.1, 24.2] | 30.3 [29.8, 31.5] | 1.29 times |
-| Its CPU time, s | 347 [335, 347] | 453 [437, 453] | 1.30 times |
-| `epocharray bench sync`, median in ms | 9.9 [9.7, 10.1] | 11.7 [10.8, 12.0] | 1.19 times |
-| Its 99th percentile, ms | 15.2 [14.9, 15.6] | 17.7 [17.0, 18.9] | 1.16 times |
+| `epocharray bench job`, s | 22.1 [20.4, 22.2] | 28.9 [28.0, 28.9] | 1.31 times |
+| Its CPU time, s | 324 [323, 335] | 429 [427, 429] | 1.32 times |
+| `epocharray bench sync`, median in ms | 9.7 [9.7, 9.9] | 11.7 [11.7, 12.0] | 1.22 times |
+| Its 99th percentile, ms | 14.9 [14.9, 17.0] | 17.3 [17.0, 18.9] | 1.16 times |
 
-Nearly all of the job's extra time is in the steps of gravity, which now [measure their error](gravity-measured.md). The sync's is mostly in the prepare, which checks the worker's files.
+Nearly all of the job's extra time is in the steps of gravity, which now [measure their error](gravity-measured.md). The sync's is in the prepare, which checks the worker's files, and in the [second record of the commit](bugs/lone-disk-without-its-last-record-goes-back-a-commit.md).
 
 Both ran on one host. Between hosts, [signing each frame](bugs/stranger-relays-the-handshake.md) about doubles the CPU time of a block that is sent without `--tls`.
 No job was timed on separate machines. The figures in docs/benchmarks.md and docs/scaling.md are from before the fixes.

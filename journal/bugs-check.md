@@ -86,6 +86,32 @@ A third independent check ran the saved check and its added kinds, unchanged, at
 No commit was lost, and no read was wrong. In the job of seed 11108 a full disk ended the job, and four of five hosts did not say why:
 [full-disk-is-named-on-one-host-only](bugs/full-disk-is-named-on-one-host-only.md). The two open bugs of hosts that are cut off happened not to show.
 
+## After the later fixes
+
+A fourth independent check ran the saved check and its added kinds, unchanged, and then five more kinds, at loads of up to 141. In each run of the usual jobs the judge caught all 21 falsified records.
+
+| Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|---|
+| be937d7 | the usual ones | 12000 | 26 | 144 | 2,573 | 609,347 | 2 |
+| be937d7 | the added kinds | 12100 | 11 | 187 | 2,039 | 429,160 | 0 |
+| be937d7 | the five more | 12200 | 6 | 60 | 1,236 | 168,857 | 0 |
+| 7fdbb03 | the two that had failed | 12005, 12012 | 2 | 17 | 360 | 85,987 | 0 |
+| 7fdbb03 | jobs that grow and shrink | 12300 | 8 | 72 | 1,352 | 311,161 | 0 |
+| 7fdbb03 | the usual ones | 12400 | 26 | 194 | 1,909 | 466,635 | 0 |
+| 7fdbb03 | the five more, and four jobs of the added kinds | 12500 | 10 | 147 | 2,121 | 394,481 | 0 |
+| d4d7eca | the usual ones | 12600 | 26 | 160 | 1,277 | 340,612 | 0 |
+
+No commit was lost, and no read was wrong. Both breaches were of one bug, which 7fdbb03 mends: [added-host-is-taken-for-another-job](bugs/added-host-is-taken-for-another-job.md).
+The usual jobs pass only because two of their variables are let through, which is itself an open bug: [resume-takes-some-changed-parameters](../tests/known_bugs/resume-takes-some-changed-parameters).
+
+| The five more | What must hold | How often |
+|---|---|---|
+| A cut of two to three times `--unavailable-timeout`, from all or from etcd alone | The others commit, and the host rejoins unaided | 3 and 13 |
+| A cut from etcd alone, and then a second host is cut off or wiped | The other three commit | 7 |
+| One host, or all on a resume, have another value of a variable | They commit nothing and fail, and the job goes on | 13 and 6 |
+| Another `--port` after SIGTERM, or after a power loss and a wiped disk | The run resumes | 32 |
+| Rank 0's host loses power after `leave` | No launcher exits with 0, and a resume gives the answer | 12 |
+
 ## Changes of tests, read by someone who did not make them
 
 | Change | Verdict |
@@ -168,3 +194,12 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 | `test_each_step_counts_once_after_a_resume` | As strict about answers, and weaker about availability. Three programs that resumed rightly must now be refused, and then give the same answer with `recover`. Programs that make the same calls got wrong answers, so the old test could not hold together with their fix. |
 | `test_etcd_members.py`, `crash_with_the_leader_ahead` and two more helpers | As strict. They are the old steps, moved. |
 | `FakeEtcd`, the list of members | As strict. It lists three voters unless a test says otherwise. |
+
+## Changed tests of the mends that followed
+
+| Change | Verdict |
+|---|---|
+| `OtherValuesResumeARunOnlyIfThatIsAskedFor` | Stricter about answers: the old test asked that a failed run take another value. It no longer has a third host join the mended run. |
+| `test_a_refusal_changes_nothing` | Stricter: `launcher.starts` must keep its bytes, and may gain only two lines. |
+| `ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError` | As strict. Its shape, its delays and the error are the same. |
+| `test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them`, which is new | Its last step asks for a case of `resume-takes-some-changed-parameters`, and must go with that bug. |

@@ -16,3 +16,5 @@ other.
 to the argument and not to its base. It still showed the cache, and this write and later ones changed it silently. Now the argument
 is moved only if nothing but variables and lists holds it, and otherwise the write is refused. The test is
 `other_kinds_of_view_of_one_that_is_written_back_keep_their_values`.
+A second check wrote a view back in 17 ways, each beside 15 kinds of alias or holder and with none, on Python 3.11 only. No value changed. A chained assignment,
+`operator.setitem` and a wrapper's `__setitem__` are refused even without an alias, with the advice to keep a copy.

@@ -88,7 +88,7 @@ No commit was lost, and no read was wrong. In the job of seed 11108 a full disk 
 
 ## After the later fixes
 
-A fourth independent check ran the saved check and its added kinds, unchanged, and then five more kinds, at loads of up to 141. In each run of the usual jobs the judge caught all 21 falsified records.
+A fourth independent check ran the saved check and its added kinds, unchanged, and then five more kinds, at loads of 38 to 386. In each run of the usual jobs the judge caught all 21 falsified records.
 
 | Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
 |---|---|---|---|---|---|---|---|

@@ -102,7 +102,8 @@ A fourth independent check ran the saved check and its added kinds, unchanged, a
 | d4d7eca | the usual ones | 12600 | 26 | 160 | 1,277 | 340,612 | 0 |
 
 No commit was lost, and no read was wrong. Both breaches were of one bug, which 7fdbb03 mends: [added-host-is-taken-for-another-job](bugs/added-host-is-taken-for-another-job.md).
-The usual jobs pass only because two of their variables are let through, which is itself an open bug: [resume-takes-some-changed-parameters](../tests/known_bugs/resume-takes-some-changed-parameters).
+Those jobs passed only because 66cf17f let two of the check's own variables through, and parameters with them. That was then undone. The check now needs
+`EPOCHARRAY_MAY_DIFFER=CHECK_HOST,CHECK_ERA`, and without it [meets refusals](../tests/known_bugs/added-host-with-its-own-variable-is-refused).
 
 | The five more | What must hold | How often |
 |---|---|---|
@@ -202,4 +203,4 @@ The usual jobs pass only because two of their variables are let through, which i
 | `OtherValuesResumeARunOnlyIfThatIsAskedFor` | Stricter about answers: the old test asked that a failed run take another value. It no longer has a third host join the mended run. |
 | `test_a_refusal_changes_nothing` | Stricter: `launcher.starts` must keep its bytes, and may gain only two lines. |
 | `ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError` | As strict. Its shape, its delays and the error are the same. |
-| `test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them`, which is new | Its last step asks for a case of `resume-takes-some-changed-parameters`, and must go with that bug. |
+| `test_a_rebuild_takes_new_values_only_if_they_may_differ`, which is new | Its last step asked for a wrong answer. It now expects the refusal. |

@@ -17,14 +17,15 @@ edited after a stop, a named output that existed before the run, or a host's own
 the record has the inputs twice and the disks once, at some 30 bytes each, and a new launch's registrations have 8 bytes for each.
 
 **Independent check.** Jobs that had worked were refused: one that labels each host in a variable, once it grew from one host, and one that counts its
-rebuilds in a variable. So were a program above 1 MiB that was built again, and a login with other notes of modules or conda, or a new token. These now pass,
-while `COLUMNS=x,y`, `WINDOW` and `LSB_CUT`, which were taken for a login's, are compared. No check can tell that count from a parameter, so `--rebuild-ledger --resume`
-takes new values with a warning, unless an earlier launch has tried them. A failed run was resumed by a study's next value, with a wrong answer; that is now refused.
-Tests, in `test_runs.py`: `test_a_resume_tells_what_tools_set_from_what_a_study_sets`, `test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them` and
+rebuilds in a variable. [They still are](../../tests/known_bugs/added-host-with-its-own-variable-is-refused), since no check can tell those from a parameter.
+So were a program above 1 MiB that was built again, and a login with other notes of modules or conda, or a new token. These now pass,
+while `COLUMNS=x,y`, `WINDOW` and `LSB_CUT`, which were taken for a login's, are compared. A failed run was resumed by a study's next value, with a wrong answer; that is now refused.
+Tests, in `test_runs.py`: `test_a_resume_tells_what_tools_set_from_what_a_study_sets`, `test_a_rebuild_takes_new_values_only_if_they_may_differ` and
 `test_a_failed_run_is_resumed_once_mended_but_not_with_another_parameter`. `launcher.starts` has a fourth column.
 The bug itself still showed if the launcher was killed before the job had formed, since its next value passed for the host's own. A host that has left the others'
 variables behind now stays out (`test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others`). That is not seen if the hosts also differ in a variable of their own.
 
 A second check found that this also kept a host out if only its own variable had changed after a job that had succeeded everywhere
 (`test_a_host_with_another_build_is_named`). Hosts that repeat their own success no longer count as behind. By the code, hosts that exchange their own values
-between two jobs still need `--may-differ`. Three kinds of parameter pass a resume, with a wrong answer: `tests/known_bugs/resume-takes-some-changed-parameters`.
+between two jobs still need `--may-differ`. Exceptions for the first two jobs let parameters pass a resume too, with a wrong answer, and were removed.
+One such case is left: `tests/known_bugs/resume-after-a-failure-takes-a-changed-file`.

@@ -14,3 +14,5 @@ and takes [its shape from its folders](grown-store-cannot-lose-its-shape-file.md
 
 **Independent check.** `ledger.json` was cut short on some and on all of one to three hosts, which were rebooted and given `--new`. None made a new store. If most of the ledger's
 members had a damaged file, the job asked for `--rebuild-ledger`, which lost nothing. A host with both files damaged did not vouch for the other's old disk.
+
+The first script chose its victim by a file `progress`, which [is gone](cut-member-and-a-silent-host-block-a-start.md). It holds with each of the three hosts as the victim.

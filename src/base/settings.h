@@ -90,9 +90,6 @@ struct Settings {
   Start start = Start::plain;
   /// Those of this command in this folder, from the last one that succeeded on.
   std::vector<EarlierLaunch> earlier_launches;
-  /// Whether the operator vouches for the values of the variables, in a resume. That is so with
-  /// --rebuild-ledger, unless one of those launches has tried them, as a study's loop would have.
-  bool vouches_for_values = false;
   /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.
   /// If not, an epoch that changes no block also commits when there is no room for those copies.
   bool leaves_two_copies = true;

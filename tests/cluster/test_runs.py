@@ -282,7 +282,7 @@ def test_a_failed_run_is_resumed_once_mended_but_not_with_another_parameter(star
     assert answers(mended) == {6} and "other inputs: DEBUG,TRACE,steps.py" in mended.stderr
 
 
-def test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them(start, folder):
+def test_a_rebuild_takes_new_values_only_if_they_may_differ(start, folder):
     def run(*options, **variables):
         return start("run", "--dir", "store", "--workers", 2, "--machines", 2, *OPTIONS, *options,
                      "--resume", *steps(), env=ENV | variables)
@@ -290,11 +290,10 @@ def test_a_rebuild_takes_new_values_only_if_no_launch_has_tried_them(start, fold
     run(N="1").succeeds()
     shutil.rmtree(folder / "store/ledger")
     assert run(N="2").wait(60) != 0
-    for variables in {"N": "2"}, {}:
+    for variables in {"N": "2"}, {}, {"N": "3"}:
         refused = run(REBUILD, **variables)
         assert refused.wait(60) != 0 and refused.cause.endswith("--may-differ 'N'")
-    rebuilt = run(REBUILD, N="3")
-    assert answers(rebuilt) == {6} and "other inputs: N" in rebuilt.stderr
+    assert answers(run(REBUILD, "--may-differ", "N", N="3")) == {6}
 
 
 def test_a_resume_tells_what_tools_set_from_what_a_study_sets(start, folder):
@@ -305,11 +304,11 @@ def test_a_resume_tells_what_tools_set_from_what_a_study_sets(start, folder):
                      "./rebuilt", *steps()[1:], env=ENV | variables)
 
     run().succeeds()
-    study = {"COLUMNS": "x,y", "LSB_CUT": "24", "M_HOST": "1e12"}
+    study = {"COLUMNS": "x,y", "HALO_HOST": "m31", "LSB_CUT": "24", "M_HOST": "1e12"}
     refused = run(**study)
-    assert refused.wait(60) != 0 and "COLUMNS,LSB_CUT,M_HOST" in refused.cause
+    assert refused.wait(60) != 0 and "COLUMNS,HALO_HOST,LSB_CUT,M_HOST" in refused.cause
     assert answers(run(STY="1.pts", WINDOW="5", COLUMNS="80", CONDA_SHLVL="2", LOADEDMODULES="vim",
-                       LOGIN_HOST="node7", ARCHIVE_TOKEN="t", SGE_ROOT="/", JOB_ID="9")) == {6}
+                       REMOTEHOST="node7", ARCHIVE_TOKEN="t", SGE_ROOT="/", JOB_ID="9")) == {6}
 
 
 @pytest.mark.parametrize("options", [(), ("--start-over",)], ids=["plain", "start over"])

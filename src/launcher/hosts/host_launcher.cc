@@ -305,7 +305,7 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
   if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
   std::vector<Settings> workers = lay_out_host(folder, hosts, options);
-  if (!options.folder.empty()) note_start(folder.path(), options, workers);
+  if (!options.folder.empty()) note_start(folder.path(), workers);
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
     monitoring::announce(

@@ -56,7 +56,7 @@ constexpr std::pair<const char*, std::string_view> kVariablesOfTools[] = {
     {"SGE_ROOT", "JOB_ID JOB_NAME JOB_SCRIPT PE_HOSTFILE QUEUE REQUEST RESTARTED SGE_* TMP"}};
 /// And these only with such values: a host's name, and a terminal's size.
 constexpr std::string_view kSettingsOfLogins =
-    "HOST=* REMOTEHOST=* *_HOST=[a-z]* *_HOSTNAME=* COLUMNS=[1-9][0-9] COLUMNS=[1-9][0-9][0-9] "
+    "HOST=* REMOTEHOST=* COLUMNS=[1-9][0-9] COLUMNS=[1-9][0-9][0-9] "
     "LINES=[1-9][0-9] LINES=1[0-9][0-9]";
 /// These are among them, but the tasks of a job array take their parameters from them.
 constexpr std::string_view kVariablesOfTasks =

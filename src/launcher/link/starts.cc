@@ -40,7 +40,7 @@ Line line_for(const Settings& worker, Fate fate) {
 
 }  // namespace
 
-void note_start(const fs::path& folder, const JobOptions& options, std::vector<Settings>& workers) {
+void note_start(const fs::path& folder, std::vector<Settings>& workers) {
   const Line now = line_for(workers.front(), Fate::cut_short);
   std::vector<std::string> lines;
   std::vector<Line> earlier;
@@ -60,7 +60,6 @@ void note_start(const fs::path& folder, const JobOptions& options, std::vector<S
   const bool repeats_success = are_tried && earlier.back().fate == Fate::succeeded;
   for (Settings& worker : workers) {
     for (const Line& each : earlier) worker.earlier_launches.push_back({each.launch, each.fate});
-    worker.vouches_for_values = options.rebuild_ledger && !are_tried;
     if (repeats_success) continue;
     worker.inputs.values = now.variables;
     for (const Line& each : std::span(earlier).last(std::min(earlier.size(), kMaxTriedValues))) {

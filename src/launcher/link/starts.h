@@ -9,8 +9,7 @@
 namespace epocharray {
 
 /// Notes the launch of `workers`, and gives them what their settings tell of earlier ones.
-void note_start(const std::filesystem::path& folder, const JobOptions& options,
-                std::vector<Settings>& workers);
+void note_start(const std::filesystem::path& folder, std::vector<Settings>& workers);
 
 /// For a launch whose exit code will be 0.
 void note_success(const std::filesystem::path& folder, const Settings& worker);

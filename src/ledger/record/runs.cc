@@ -75,14 +75,10 @@ bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
 }
 
 /// The inputs that keep this worker from resuming the run, as a value for --may-differ.
-std::string obstacles_to_resume(const wire::Run& saved, const wire::Inputs& own,
-                                const Settings& settings) {
-  const std::string values = changed_values(saved.inputs(), own);
+std::string obstacles_to_resume(const wire::Run& saved, const wire::Inputs& own) {
   // A program that has failed is resumed once it is mended, but not by a study's next turn.
-  const std::string names =
-      saved.state() == wire::Run::FAILED ? values : differences(saved.inputs(), own);
-  const bool has_moved = ("," + values + ",").find(",PWD,") != std::string::npos;
-  return settings.vouches_for_values && names == values && !has_moved ? "" : names;
+  return saved.state() == wire::Run::FAILED ? changed_values(saved.inputs(), own)
+                                            : differences(saved.inputs(), own);
 }
 
 /// The finisher's purpose. Hosts that come back without --resume go along with any that have it.
@@ -366,7 +362,7 @@ std::string why_refused(const Record& record, const Settings& settings) {
   }
   if (settings.start != Start::resume) return "";
   if (goes_on) {
-    const std::string names = obstacles_to_resume(saved, purpose.inputs(), settings);
+    const std::string names = obstacles_to_resume(saved, purpose.inputs());
     if (names.empty()) return "";
     return "this job is not like the run that it would continue. Nothing was changed. Leave out "
            "--resume to start from the first phase. To go on, give it " +

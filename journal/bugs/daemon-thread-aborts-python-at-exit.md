@@ -18,3 +18,6 @@ function written in Python, where the thread could give up the GIL and be ended.
 Six kinds of call and three ways to end then passed.
 
 A second check had four daemon threads fail in six more kinds of call, after `leave`. No worker crashed.
+
+**Later.** The test failed once on a crowded machine. Leaving at exit made the threads raise, and one still held the lock of `stderr` for its traceback when Python
+ended, which aborts. A daemon thread now ends without a traceback if the exit has caused its error, and the test requires that. A program that calls `leave` itself must stop its threads first.

@@ -6,6 +6,7 @@ import operator
 import os
 import pickle
 import sys
+import threading
 import time
 from typing import Callable, Iterator, Optional, Sequence, TypeVar, Union
 
@@ -52,6 +53,7 @@ def _is_at_prompt() -> bool:
 
 
 def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
+    _let_daemons_end_quietly()
     error = getattr(sys, "last_value", None)
     if error is not None and error is not earlier_error and not _is_at_prompt():
         return job._fail_for(error)
@@ -62,6 +64,17 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
         with contextlib.suppress(Exception):
             sys.stdout.flush()
         os._exit(1)
+
+
+def _let_daemons_end_quietly() -> None:
+    """Their calls raise once the job is left. One that printed that while the interpreter ends would
+    abort the process."""
+    report = threading.excepthook
+
+    def report_others(failure: "threading.ExceptHookArgs") -> None:
+        if not (threading.current_thread().daemon and isinstance(failure.exc_value, UsageError)):
+            report(failure)
+    threading.excepthook = report_others
 
 
 def _wait_for_calls(job: "Job") -> None:

@@ -82,7 +82,8 @@ def test_one_workers_exit_code_after_the_last_phase_is_the_jobs(run):
 
 @pytest.mark.parametrize("program", ["monitored", "monitored_stubbornly"])
 def test_a_daemon_thread_that_is_in_the_library_does_not_spoil_the_end(run, program):
-    assert "signal" not in run(program).succeeds().stderr
+    said = run(program).succeeds().stderr
+    assert "signal" not in said and "Traceback" not in said
 
 
 def test_a_sync_lets_other_threads_run_and_ends_at_ctrl_c(run):

@@ -100,6 +100,7 @@ A fourth independent check ran the saved check and its added kinds, unchanged, a
 | 7fdbb03 | the usual ones | 12400 | 26 | 194 | 1,909 | 466,635 | 0 |
 | 7fdbb03 | the five more, and four jobs of the added kinds | 12500 | 10 | 147 | 2,121 | 394,481 | 0 |
 | d4d7eca | the usual ones | 12600 | 26 | 160 | 1,277 | 340,612 | 0 |
+| 974264e | the usual ones, with their two variables declared | 13000 | 26 | 175 | 1,248 | 323,745 | 0 |
 
 No commit was lost, and no read was wrong. Both breaches were of one bug, which 7fdbb03 mends: [added-host-is-taken-for-another-job](bugs/added-host-is-taken-for-another-job.md).
 Those jobs passed only because 66cf17f let two of the check's own variables through, and parameters with them. That was then undone. The check now needs

@@ -9,6 +9,7 @@ exist, or asked for more machines. The two sound hosts waited for it, and gave u
 and takes [its shape from its folders](grown-store-cannot-lose-its-shape-file.md). No operator is needed, unless that host had the ledger's only member.
 
 **Test.** `a_damaged_file_is_named_and_its_host_goes_on` in tests/cluster/test_hosts.py. It replaces a test that expected the host to refuse.
+`a_crashed_run_goes_on_whichever_host_has_a_flipped_digit` in tests/cluster/test_runs.py damages each host of a run that has crashed.
 
 **Cost.** Format: one more key, which older versions ignore. A file that an older version wrote has none, and is believed until it is next written.
 

@@ -90,6 +90,28 @@ def half_way(make_hosts, folder):
     return begin
 
 
+# The members whose logs are longest must start first, and any host may be among them.
+@pytest.mark.parametrize("victim", range(3))
+def test_a_crashed_run_goes_on_whichever_host_has_a_flipped_digit(half_way, folder, victim):
+    hosts, _ = half_way(3)
+    hosts.crash(0, 1, 2)
+    for host in range(3):
+        hosts.erase_marks(host)
+    damage = {hosts.launcher_folder(victim) / "ledger.json": b'"host":"10.42.',
+              hosts.launcher_folder((victim + 1) % 3) / "shape.json": b"["}
+    for file, before_a_digit in damage.items():
+        data = bytearray(file.read_bytes())
+        data[data.index(before_a_digit) + len(before_a_digit)] ^= 1
+        file.write_bytes(data)
+    launchers = hosts.launch_all(*OPTIONS, "--resume", *steps(), env=ENV).values()
+    for launcher in launchers:
+        launcher.wait_for_output("workers 3")
+    (folder / "hold").unlink()
+    assert answers(*launchers) == {6}
+    for file in damage:
+        assert any(f"{file} is damaged" in launcher.stderr for launcher in launchers)
+
+
 # Every worker pins 6 MiB in each phase, for as long as there is a file `hold`.
 PINS = """
 import contextlib, os, time, epocharray

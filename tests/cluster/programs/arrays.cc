@@ -102,6 +102,19 @@ TEST(Arrays, WhatAShrinkCutsOffComesBackAsZeros) {
   }
 }
 
+TEST(Arrays, OneThatHasShrunkGrowsOnlyAfterTheSync) {
+  Job job = Job::join();
+  const Words array = array_of_extents(job, "a", 2);
+  job.sync();
+  array.resize(10);
+  EXPECT_THAT([&] { array.resize(11); }, throws<UsageError>("'a'", "has shrunk"));
+  job.sync();
+  EXPECT_EQ(array.size(), 10);
+  array.resize(11);
+  job.sync();
+  EXPECT_EQ(array.size(), 11);
+}
+
 TEST(Arrays, DiscardAndDropGiveTheDiskBack) {
   Job job = Job::join();
   job.sync();

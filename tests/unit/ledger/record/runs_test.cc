@@ -249,6 +249,9 @@ TEST_F(Runs, OtherValuesResumeARunOnlyIfThatIsAskedFor) {
   end_job(record_, Cause{ErrorKind::job_failed, "oops"});
   EXPECT_THAT(refusal(start({1}, kOurs, Start::resume, /*step=*/2)), HasSubstr("'STEP'"));
   EXPECT_EQ(admit(start({1, 2}, kOurs, Start::resume)), run);
+  const Hosts third = start({3}, kOurs, Start::resume);
+  EXPECT_EQ(refusal(third), "");
+  EXPECT_TRUE(may_join_now(third));
 }
 
 TEST_F(Runs, AFinishedRunIsStartedAnewUnlessItsHostsWereOnlyCutShort) {

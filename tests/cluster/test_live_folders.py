@@ -147,6 +147,19 @@ def test_a_job_ends_if_its_ledger_is_removed_or_replaced(make_store, folder, acc
     assert job.wait(60) == 1 and "ledger was removed or replaced" in job.cause
 
 
+def test_a_start_on_a_ledger_that_lacks_the_last_commit_leaves_that_commit_whole(make_store, folder):
+    """The job dies at once after its sync, when only each machine's first worker has recorded it."""
+    store = make_store(workers=6, machines=2)
+    job = wait_for_accident(store, folder, 0)
+    shell(folder, "cp -a store/ledger backup; touch 'step 3.flag'")
+    job.wait_for_output("done")
+    job.kill()
+    shell(folder, "rm -r store/ledger; mv backup store/ledger")
+    refused = store.run("Driven.CheckAndWrite", expect=2, words=WORDS)
+    assert refused.wait() != 0 and "restored from a backup" in refused.cause
+    store.passes("Driven.CheckAndWrite", "--rebuild-ledger", expect=2, words=WORDS)
+
+
 def test_the_launcher_makes_its_own_files_again_and_keeps_other_jobs_out(make_store, folder):
     store = make_store(workers=2, machines=2)
     job = wait_for_accident(store, folder, 0)

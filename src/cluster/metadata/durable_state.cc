@@ -54,13 +54,19 @@ bool DurableState::reconcile(const wire::LedgerRecord& record) {
     store_->rollback();
   } else if (!has_last_commit(record)) {
     // The prepared epoch may be one that was committed. A disk that is behind keeps all it has.
-  } else if (raw(prepared->generation) < record.generation() ||
+  } else if ((raw(prepared->generation) < record.generation() && !is_inherited_) ||
              incarnation().id() != record.incarnation().id()) {
-    // Only now is it certain that the old root's swap will never land.
-    context_.counters.add(Counter::prepares_dropped);
-    store_->rollback();
+    // Only now is it certain that the old root's swap will never land. But while no worker ran, the
+    // ledger may have been put back to before that swap, which only other disks can tell. So what
+    // an earlier process has prepared stays until `catch_up`.
+    drop_prepared();
   }
   return has_last_commit(record);
+}
+
+void DurableState::drop_prepared() {
+  context_.counters.add(Counter::prepares_dropped);
+  store_->rollback();
 }
 
 bool DurableState::has_last_commit(const wire::LedgerRecord& record) const {
@@ -90,7 +96,7 @@ Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata
     co_await store_->skip_to(wire::last_commit(record), metadata_.snapshot());
     co_return co_await give_back_inherited_space();
   }
-  has_inherited_space_ = false;
+  is_inherited_ = false;
   co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),
                                     wire::last_commit(record), metadata_.snapshot());
 }
@@ -106,8 +112,10 @@ Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {
 }
 
 Task<> DurableState::give_back_inherited_space() {
-  if (has_inherited_space_) co_await store_->give_back_space();
-  has_inherited_space_ = false;
+  if (!is_inherited_) co_return;
+  if (store_->prepared()) drop_prepared();
+  co_await store_->give_back_space();
+  is_inherited_ = false;
 }
 
 Task<> DurableState::finish_run() {

@@ -34,8 +34,9 @@ class DurableState {
   /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
   /// After a reopening, this is what moves the disk to the new incarnation.
   Task<> copy_ledger(const wire::LedgerRecord& record);
-  /// For a disk at the last commit: frees what an earlier process left unused. That is the space of
-  /// its last epoch, and holes that would otherwise be filled without a look at the free space.
+  /// For a disk at the last commit, in a generation that can run: frees what an earlier process
+  /// left unused. That is its last epoch, prepared or not, and holes that would otherwise be filled
+  /// without a look at the free space.
   Task<> give_back_inherited_space();
   /// Durably notes that the last commit's run has finished. A ledger that is rebuilt needs to know.
   Task<> finish_run();
@@ -56,6 +57,7 @@ class DurableState {
  private:
   const wire::Incarnation& incarnation() const { return metadata_.ledger().incarnation(); }
   void check_belongs_to(const wire::LedgerRecord& record) const;
+  void drop_prepared();
 
   Context& context_;
   std::unique_ptr<Store> store_;
@@ -64,7 +66,7 @@ class DurableState {
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
   bool is_confirmed_ = false;
-  bool has_inherited_space_ = true;
+  bool is_inherited_ = true;  ///< Until the disk has first caught up with a generation.
   bool is_ledger_copy_durable_ = true;
 };
 

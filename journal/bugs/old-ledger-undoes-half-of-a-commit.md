@@ -1,0 +1,15 @@
+# A start on an old ledger undid half of the last commit
+
+**How it showed.** A job of four workers on two machines died just after a sync had returned, and its ledger was put back to a backup from the epoch before.
+The next start ended, rightly, with "Was the ledger restored from a backup? Nothing was erased". But the printed `--rebuild-ledger` then found no copy
+of half of the records, in six tries of six, and the store could not be opened again.
+
+**Cause.** Only each machine's first worker records a commit before the sync returns. The others have prepared it, and record it up to 200 ms later.
+At the next start the first workers refused the ledger. Meanwhile the others believed it, and recorded a rollback.
+
+**Fix.** What an earlier process has prepared is dropped only when its disk catches up with a generation that can run. By then the members have
+all of the ledger's commit, and none of their disks has contradicted the ledger. After a reopening, which has compared the disks already, it is dropped at once as before.
+
+**Test.** `a_start_on_a_ledger_that_lacks_the_last_commit_leaves_that_commit_whole` in tests/cluster/test_live_folders.py.
+
+**Cost.** None. The space of such an epoch was given back at that moment before, too.

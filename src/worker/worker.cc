@@ -225,7 +225,10 @@ void Worker::set_abort_cause(bool has_commit) {
   if (admission_.job_is_over()) return;
   const wire::LedgerRecord& record = ledger_.record();
   Cause abort_cause = last_cause(record).value_or(Cause());
-  if (!has_commit) {
+  const bool is_own_generations = record.generation() == raw(served_) + 1;
+  // A disk that had no room to catch up lacks the commit, though the job has not gone on.
+  const bool lacked_room = is_own_generations && abort_cause.kind == ErrorKind::out_of_disk;
+  if (!has_commit && !lacked_room) {
     abort_cause = {ErrorKind::fenced,
                    fmt::format("the job has gone on to epoch {} without worker {}",
                                record.commit_epoch(), context_.settings.name)};
@@ -233,7 +236,7 @@ void Worker::set_abort_cause(bool has_commit) {
     context_.counters.add(Counter::aborts);
     // If later generations have ended too, the recorded cause is theirs. It is no reason not to
     // retry the epoch of this generation.
-    if (record.generation() != raw(served_) + 1) abort_cause.kind = ErrorKind::epoch_aborted;
+    if (!is_own_generations) abort_cause.kind = ErrorKind::epoch_aborted;
   }
   interrupt(std::move(abort_cause));
 }

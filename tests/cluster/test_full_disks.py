@@ -176,6 +176,13 @@ def test_a_ledger_without_any_room_is_not_taken_for_lost(mount, start, folder):
     check_out_of_disk([start("drop", "kept", "--dir", folder / "disk/store", "--unavailable-timeout", 1)])
 
 
+def test_a_host_that_has_no_room_for_its_first_manifest_says_so_too(mount, make_hosts):
+    hosts = make_hosts(2)
+    cluster = SeveralHosts(hosts, [hosts.folder(0), mount("ext4", hosts.folder(1))])
+    fill(cluster.disks[1], leaving=MIB)
+    check_out_of_disk(cluster.run(*generate("kept", 1000)))
+
+
 def check_room_can_be_made_after_a_loss(cluster, folder, options=()):
     """The disks that are left have room for two copies of 'kept', but not beside 'scratch'."""
     def run(*command):

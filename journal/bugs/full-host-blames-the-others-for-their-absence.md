@@ -1,0 +1,12 @@
+# A host whose disk was full from the start blamed the others
+
+**How it showed.** One of three hosts had no room for its worker's first manifest. The other two ended with `OutOfDisk`, and named that worker. Its own host said "the job has gone on
+to epoch 0 without worker", waited for `--unavailable-timeout`, and ended with "only machine ... is here", or with "can't reach the ledger".
+
+**Cause.** A worker whose disk lacks the last commit after an abort took itself for left behind, and replaced the abort's cause. This one had only failed to catch up.
+
+**Fix.** If its own generation has ended for lack of room, the worker gets that cause.
+
+**Test.** `a_host_that_has_no_room_for_its_first_manifest_says_so_too` in tests/cluster/test_full_disks.py.
+
+**Cost.** None.

@@ -183,9 +183,11 @@ std::string with_advice(std::string cause, const JobOptions& options,
                         const std::vector<Settings>& workers) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
   if (options.folder.empty()) return cause;
-  // A ledger of several hosts may be sound, though it is out of reach from here.
+  // A store of several hosts may have a sound ledger that is out of reach, or a newer one
+  // elsewhere.
+  const bool seems_lost = is_named(kLedgerOutOfReach) || is_named("with a newer ledger");
   if (std::ranges::any_of(kLedgerTroubles, is_named) ||
-      (is_named(kLedgerOutOfReach) && !options.is_on_several_hosts)) {
+      (seems_lost && !options.is_on_several_hosts)) {
     return fmt::format("{}. {}", cause, rebuild_advice(options, workers));
   }
   if (is_named(kUnfinishedRun)) {

@@ -347,6 +347,15 @@ def test_a_ledger_that_is_lost_or_older_than_the_disks_stops_the_start(store, fo
     store.passes(PROGRAM, expect=2, words=WORDS)
 
 
+def test_a_ledger_from_before_a_reopening_is_refused_with_the_remedy(store, folder):
+    shutil.copytree(store.path / "ledger", folder / "old")
+    store.passes(PROGRAM, "--rebuild-ledger", expect=1, write=2, words=WORDS)
+    swap(store.path / "ledger", folder / "old")
+    job = store.run(PROGRAM, expect=2, words=WORDS)
+    assert job.wait() != 0 and "--rebuild-ledger" in job.cause
+    store.passes(PROGRAM, "--rebuild-ledger", expect=2, words=WORDS)
+
+
 def test_another_block_size_is_refused(store):
     job = store.command("run", "--block-size", "8KiB", "--", EPOCHARRAY, "ls")
     assert job.wait() != 0 and "blocks of 4096 bytes" in job.cause

@@ -205,3 +205,60 @@ Those jobs passed only because 66cf17f let two of the check's own variables thro
 | `test_a_refusal_changes_nothing` | Stricter: `launcher.starts` must keep its bytes, and may gain only two lines. |
 | `ALedgerThatIsSlowerThanALeaseLeadsToProgressOrToAnError` | As strict. Its shape, its delays and the error are the same. |
 | `test_a_rebuild_takes_new_values_only_if_they_may_differ`, which is new | Its last step asked for a wrong answer. It now expects the refusal. |
+
+## At fcb688c
+
+6 January 2027. A fifth independent check ran the saved check, unchanged, and a copy with more kinds of fault, at loads of 23 to 220. No run was repeated.
+In each run of the usual jobs the judge caught all 21 falsified records.
+
+| Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|---|
+| fcb688c | the usual ones, with their two variables declared | 20000 | 26 | 132 | 1,236 | 364,553 | 0 |
+| fcb688c | the usual ones, with nothing declared | 20100 | 26 | 101 | 906 | 229,570 | **5** |
+| fcb688c | silent hosts, lasting faults, long cuts, unconfirmed commits; declared | 20200 | 16 | 122 | 1,482 | 139,749 | 0 |
+| fcb688c | the kinds below | 21000 | 12 | 96 | 1,234 | 129,492 | **1** |
+| fcb688c | the kinds below, but the last | 21100 | 11 | 286 | 2,841 | 375,549 | **1** |
+| fcb688c | some of them, mostly second jobs | 21300 | 10 | 130 | 1,220 | 188,434 | **2** |
+| ac2ff59, to see that they find something | the kinds below | 21200 | 14 | 59 | 1,032 | 111,346 | 13 |
+
+At fcb688c no commit was lost, and no read was wrong. The nine breaches were of three bugs.
+
+| Seeds | What the record showed | Bug |
+|---|---|---|
+| 20105, 20107, 20115, 20116, 20125 | An added host, or a resume with `--rebuild-ledger`, was refused for a harmless variable | `added-host-with-its-own-variable-is-refused` |
+| 21011 | Two of five hosts behind one cut exited with 1 | `two-hosts-behind-one-cut-do-not-rejoin` |
+| 21108, 21303, 21308 | Two hosts of a second job were refused, but had become voters. When they left, a sound job of two hosts lost its ledger, and needed `--rebuild-ledger`. | New |
+
+| Kind | What must hold | How often, at fcb688c |
+|---|---|---|
+| Another program takes all blocks or inodes of some disks | The job goes on, or says why it ends, and resumes | 52 |
+| A live worker's files are put back, replaced, removed or damaged, and another disk is wiped as the next sync returns | No commit is lost | 30 |
+| Files refuse writes; a cut from etcd and then a wipe | The job goes on | 21 |
+| The old disk of one of two hosts; a clone of another host's disk; a disk from a copy of the store; a wrong `--dir` | No commit is lost | 77 |
+| A second job lists one of the hosts; a host returns with another argument or variable, or with `ls` | It takes no part, and the job goes on | 38 |
+| A stop amid `Job::loop` or `Job::for_each`; then `ls`, `verify`, a failed export, refused or killed resumes, or another port | Each step and item counts once | 41 |
+| Two of five hosts reach only each other for longer than `--unavailable-timeout` | They rejoin | 2 |
+
+Every such job also scatters from a read checkout of the same rows, and is resumed once more after its end. At ac2ff59 they showed wrong reads, jobs that merged, and
+jobs that stood still or failed. Old, cloned and full disks showed no breach of their own in their few faults there, so their passing says less.
+Python, the science commands, file formats and strangers' traffic were again no part of these runs.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 20a2a72, the daemon thread | Stricter: it keeps its assertion, and forbids a traceback too. The system was changed, and not the test's workload. |
+| 974264e, `test_a_rebuild_takes_new_values…` | Stricter: one more value is refused, and the right answer is still required, with `--may-differ`. |
+| 974264e, `test_a_resume_tells_what_tools_set…` | Stricter about answers: `HALO_HOST` must be refused. Weaker about availability: `LOGIN_HOST` no longer has to pass. The two can't both hold, and that loss is `added-host-with-its-own-variable-is-refused`. |
+| 974264e, two cases left a known bug's script | Both were fixed, and the two tests above hold them. |
+| fcb688c, the script of the added host | As strict. The host is added as docs/operations.md says, and the verdict is the same. |
+| 66cf17f, `OtherValuesResumeARunOnlyIfThatIsAskedFor` | Weaker: no third host joined the resumed run. **Restored,** and it must now be let in, and not only not refused. |
+| `a_damaged_file_is_named_and_its_host_goes_on`, against the script that first showed its bug | Stricter in what it asks, but weaker in its case: the job had ended, and the victim was always one host. **Restored:** `a_crashed_run_goes_on_whichever_host_has_a_flipped_digit`, which fails at ac2ff59. |
+| 5f4cf09 | Judged above already. A second reading agrees. |
+
+### The promises
+
+[tests/promises.md](../tests/promises.md) has all 139 promises of ac2ff59, and 18 more. Only P87 has other words: a repair in place of a refusal. Every test that it names exists.
+P43 had none, and now has one. P100, P131 and P141 have none.
+
+docs/guarantees.md keeps the four promises word for word. It asks for more of the operator, or assumes more, in four places. One was in that list's last table, and the other three now are.

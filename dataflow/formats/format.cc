@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "dataflow/formats/csv.h"
 #include "dataflow/formats/fits.h"
 #include "dataflow/formats/hdf5.h"
@@ -32,6 +34,12 @@ std::vector<Placement> places_in_rows(std::uint64_t offset, const Columns& colum
     offset += column.bytes();
   }
   return places;
+}
+
+void sort_by_numbers(std::vector<std::string>& paths) {
+  std::ranges::sort(paths, [](const std::string& a, const std::string& b) {
+    return strverscmp(a.c_str(), b.c_str()) < 0;
+  });
 }
 
 void check_has_no_part(const Location& location) {

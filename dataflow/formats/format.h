@@ -21,6 +21,9 @@ inline constexpr std::uint64_t kPageBytes = 4096;
 /// For a file that has whole rows, one after another, from `offset` on.
 std::vector<Placement> places_in_rows(std::uint64_t offset, const Columns& columns);
 
+/// In the order of `ls -v`, which puts part.10 after part.9.
+void sort_by_numbers(std::vector<std::string>& paths);
+
 /// Checks that several formats share.
 void check_has_no_part(const Location& location);
 void check_not_truncated(const std::string& origin, std::uint64_t data_bytes,

@@ -219,7 +219,7 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
   for (const std::string& part : parts) {
     auto table = concatenate(windows->threads(), paths,
                              std::bind_front(open_one, part, windows, paths.size() == 1));
-    snapshot.check_is_whole(part, *table, paths.size() > location.paths.size());
+    snapshot.check_is_whole(part, *table, paths);
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without coordinates.
     if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <numbers>
 
+#include "dataflow/formats/format.h"
 #include "dataflow/tables/units.h"
 
 namespace epocharray::dataflow::hdf5 {
@@ -71,31 +72,48 @@ double total_of(hid_t file, std::size_t type) {
          0x1p32 * ((low < 0) + value_at(header_numbers(file, "NumPart_Total_HighWord"), type));
 }
 
-/// The kinds for which the file has coordinates, but fewer than its header's total, perhaps none.
-std::vector<std::size_t> partial_kinds(hid_t file) {
-  std::vector<std::size_t> types;
+/// Whether the file has coordinates for some kind, but fewer than its header's total, perhaps none.
+bool lacks_particles(hid_t file) {
   for (std::size_t type = 0; type < header_numbers(file, "NumPart_Total").size(); ++type) {
     const std::string name = group_of(int(type)) + "/" + kCoordinates;
     if (H5Lexists(file, name.c_str(), H5P_DEFAULT) > 0 &&
         particles_in(file, type) < total_of(file, type)) {
-      types.push_back(type);
+      return true;
     }
   }
-  return types;
+  return false;
 }
 
 /// The name of another file of a snapshot, or nothing if `path` is not named NAME.NUMBER.EXTENSION.
 std::string sibling_of(const std::string& path, int number) {
   const std::string extension = std::filesystem::path(path).extension();
-  const std::size_t dot = path.find_last_not_of("0123456789", path.size() - extension.size() - 1);
-  if (dot == std::string::npos || path[dot] != '.') return "";
+  const std::size_t end = path.size() - extension.size();
+  const std::size_t dot = path.find_last_not_of("0123456789", end - 1);
+  if (dot == std::string::npos || path[dot] != '.' || dot + 1 >= end) return "";
   return fmt::format("{}.{}{}", path.substr(0, dot), number, extension);
+}
+
+/// The files whose names differ from `path` at most in the number, in the order of `ls -v`.
+std::vector<std::string> numbered_like(const std::string& path) {
+  const std::string first = sibling_of(path, 0);
+  if (first.empty()) return {path};
+  const std::string folder = path.substr(0, path.rfind('/') + 1);
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(folder + ".", error)) {
+    std::string other = folder + entry.path().filename().string();
+    if (sibling_of(other, 0) == first) paths.push_back(std::move(other));
+  }
+  if (error)
+    throw UsageError(fmt::format("{}: its folder can't be listed: {}", path, error.message()));
+  sort_by_numbers(paths);
+  return paths;
 }
 
 /// Whoever splits or merges a snapshot leaves the run's parameters as they were. So the header
 /// comes first, unless it calls a piece the only file.
 double file_count_of(hid_t file) {
-  const bool is_piece = !partial_kinds(file).empty();
+  const bool is_piece = lacks_particles(file);
   for (const char* name : {"NumFilesPerSnapshot", "NumFiles"}) {
     const std::vector<double> values = header_numbers(file, name);
     if (!values.empty() && (values[0] > 1 || !is_piece)) return std::max(1.0, values[0]);
@@ -368,26 +386,36 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
 }
 
 void Snapshot::check_is_whole(std::string_view part, const TableReader& table,
-                              bool has_found_more) const {
+                              const std::vector<std::string>& paths) const {
+  constexpr char kNameOne[] = "Name one file, without wildcards, to read them all";
   const std::size_t type = type_of(part);
-  if ((file_count_ == 1 && !has_found_more) || type >= total_.size()) return;
+  if (type >= total_.size()) {
+    if (file_count_ <= 1 || static_cast<double>(paths.size()) == file_count_) return;
+    throw UsageError(fmt::format("{}: these are {} files, but the header says {}. {}", table.origin,
+                                 paths.size(), file_count_, kNameOne));
+  }
   // Not every code that gives only the low 32 bits of the total gives the others too.
   if (std::fmod(total_[type] - static_cast<double>(table.rows), 0x1p32) == 0) return;
-  throw UsageError(fmt::format(
-      "{}: these files have {} such particles, but the header says {:.0f}{}", table.origin,
-      table.rows, total_of(file_, type),
-      file_count_ > 1
-          ? fmt::format(
-                " in {} files. Name one file, without wildcards, to read the whole snapshot",
-                file_count_)
-      : has_found_more
-          ? ". Is one of the snapshot's files missing?"
-          : ". Name all of the snapshot's files, with a wildcard. If this is a cut-out, set "
-            "NumFilesPerSnapshot in its Header to 1"));
+  const auto refuse = [&](const std::string& advice) {
+    throw UsageError(
+        fmt::format("{}: these files have {} such particles, but the header says {:.0f}{}",
+                    table.origin, table.rows, total_of(file_, type), advice));
+  };
+  if (file_count_ > 1) refuse(fmt::format(" in {} files. {}", file_count_, kNameOne));
+  if (uncounted_files(paths[0]).size() > 1) {
+    refuse(
+        ". Is one of the snapshot's files missing? If they are cut-outs, name them otherwise than "
+        "NAME.NUMBER");
+  }
+  if (file_count_ == 1) return;  // A cut-out.
+  refuse(
+      ". Name all of the snapshot's files, with a wildcard. If this is a cut-out, set "
+      "NumFilesPerSnapshot in its Header to 1");
 }
 
 void Snapshot::check_has_all(std::string_view part, const TableReader& table) const {
-  const double expected = value_at(here_, type_of(part));
+  const double expected =
+      value_at(here_.empty() && file_count_ == 1 ? total_ : here_, type_of(part));
   if (static_cast<double>(table.rows) >= expected) return;
   throw UsageError(fmt::format(
       "{}: it has {} rows, but the header says {:.0f}: its last parts are missing or can't be read",
@@ -397,32 +425,24 @@ void Snapshot::check_has_all(std::string_view part, const TableReader& table) co
 std::vector<std::string> Snapshot::files(const std::string& path) const {
   const double count = file_count_;
   if (!(count > 1)) return uncounted_files(path);
-  if (sibling_of(path, 0).empty() || count > kMaxFiles) {
-    throw UsageError(fmt::format("{}: it is one of {} files, but is not named NAME.NUMBER{}", path,
-                                 count, std::filesystem::path(path).extension().string()));
-  }
   std::vector<std::string> paths;
-  for (int index = 0; index < count; ++index) paths.push_back(sibling_of(path, index));
-  return paths;
+  for (int index = 0; index < count && count <= kMaxFiles; ++index)
+    paths.push_back(sibling_of(path, index));
+  if (std::ranges::count(paths, path) > 0) return paths;
+  throw UsageError(fmt::format(
+      "{}: it is one of {} files, but is not named NAME.NUMBER{}, with a number from 0 to {}. Name "
+      "them all, with a wildcard",
+      path, count, std::filesystem::path(path).extension().string(), count - 1));
 }
 
-/// The files that are numbered like `path` are its snapshot if they have its header, and their
-/// particles of some kind add up to its total. Otherwise it stands alone.
+/// A file that lacks particles stands for all that are numbered like it and have its header.
 std::vector<std::string> Snapshot::uncounted_files(const std::string& path) const {
-  for (const std::size_t type : partial_kinds(file_)) {
-    std::vector<std::string> paths;
-    double lacking = total_of(file_, type);
-    for (std::error_code ignored; lacking >= 0;) {
-      const std::string next = sibling_of(path, int(paths.size()));
-      if (!std::filesystem::exists(next, ignored)) break;
-      const Handle file = open_for_reading(next);
-      if (Snapshot(*file).header_ != header_) break;
-      lacking -= particles_in(*file, type);
-      paths.push_back(next);
-    }
-    if (lacking == 0 && std::ranges::count(paths, path) > 0) return paths;
-  }
-  return {path};
+  if (!lacks_particles(file_)) return {path};
+  std::vector<std::string> paths = numbered_like(path);
+  std::erase_if(paths, [&](const std::string& other) {
+    return other != path && Snapshot(*open_for_reading(other)).header_ != header_;
+  });
+  return std::ranges::count(paths, path) > 0 ? paths : std::vector{path};
 }
 
 std::vector<std::string> Snapshot::groups() const {

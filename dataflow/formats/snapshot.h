@@ -46,10 +46,11 @@ class Snapshot {
   double common_mass(std::string_view group) const;
   /// Sets the box, the units and the cosmology of `table`, which was read from `part` of this file.
   void annotate(std::string_view part, TableReader& table) const;
-  /// Throws UsageError if the snapshot has several files, and the table has fewer or more particles
-  /// than the header says. `has_found_more` is whether `files` has added to the file that was
-  /// named.
-  void check_is_whole(std::string_view part, const TableReader& table, bool has_found_more) const;
+  /// Throws UsageError if the snapshot has several files, and the table, which was read from
+  /// `paths`, has fewer or more particles than the header says. Of a part whose rows the header
+  /// does not count, the files are counted. The first path is this file's, or that of a sibling.
+  void check_is_whole(std::string_view part, const TableReader& table,
+                      const std::vector<std::string>& paths) const;
   /// Throws UsageError if the table has fewer particles than the header says that this file has.
   void check_has_all(std::string_view part, const TableReader& table) const;
 

@@ -17,4 +17,5 @@ set that count to 1.
 
 **Independent check.** A piece with empty datasets was still read alone, as 0 or 100 of 150 particles. And if the headers said 1, pieces that were found by one
 kind could lack some of another. Both exited with 0, and are mended (`test_uncounted_pieces_may_hold_none_of_a_kind`). Pieces whose headers say 1, and
-which have a gap, or are numbered from 1 or with leading zeros, are still taken for cut-outs.
+which have a gap, or are numbered from 1 or with leading zeros, were still taken for cut-outs:
+[mended since](pieces-that-claim-to-be-alone-are-read-short.md).

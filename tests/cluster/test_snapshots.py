@@ -2,6 +2,7 @@
 import contextlib
 import functools
 import os
+import shutil
 import signal
 
 import h5py
@@ -156,10 +157,40 @@ def test_pieces_that_no_header_counts_are_found_by_their_total(start, run, folde
         assert len(np.load(folder / "out.npy")) == 375
     (folder / "snap.5.hdf5").unlink()
     command = start("knn", "snap.2.hdf5:PartType1", "-k", 1, "-o", "out.npy", *CLUSTER)
-    if count:  # Nothing tells it from a cut-out now.
-        assert command.wait() == 0 and len(np.load(folder / "out.npy")) == 50
-    else:
+    assert command.wait() == 2 and "the header says 300" in command.stderr
+
+
+@pytest.mark.parametrize("numbers", [("0", "2", "10"), ("1", "2", "3"), ("008", "009", "010")])
+def test_pieces_that_each_claim_to_be_alone_are_found_however_they_are_numbered(start, run, folder, numbers):
+    kinds = particles()
+    write_files(folder, kinds, 3, {"NumFilesPerSnapshot": 1})
+    names = [f"run.{number}.hdf5" for number in numbers]
+    for index, name in enumerate(names):
+        (folder / f"snap.{index}.hdf5").rename(folder / name)
+    run("import", names[1], "x", "--dir", "store")
+    run("export", "x", "out.npy", "--dir", "store")
+    assert_array_equal(np.load(folder / "out.npy")["Coordinates"], joined(kinds, "Coordinates"))
+    (folder / names[1]).rename(folder / "cut_out.1.hdf5")
+    for name in names[2], "run.*.hdf5":
+        command = start("knn", name, "-k", 1, "-o", "out.npy", *CLUSTER)
         assert command.wait() == 2 and "the header says 300" in command.stderr
+    run("knn", "cut_out.1.hdf5:PartType1", "-k", 1, "-o", "out.npy")
+    assert len(np.load(folder / "out.npy")) == 100
+
+
+def test_a_catalogue_of_haloes_needs_just_the_files_that_it_counts(start, run, folder):
+    def refused(name, message):
+        command = start("import", f"{name}:Group", "y", "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and message in command.stderr
+    for number in range(3):
+        with h5py.File(folder / f"fof.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs["NumFiles"] = 3
+            file["Group/GroupMass"] = np.full(10, number)
+    assert "stored 30 rows" in run("import", "fof.*.hdf5:Group", "x", "--dir", "store").stdout
+    shutil.copy(folder / "fof.1.hdf5", folder / "fof.7.hdf5")
+    refused("fof.7.hdf5", "a number from 0 to 2")
+    refused("fof.*.hdf5", "these are 4 files")
+    refused("fof.[02].hdf5", "these are 2 files")
 
 
 @pytest.mark.parametrize("write", [write_gadget, write_swift])

@@ -46,6 +46,7 @@ class Storage {
   void add_pattern(const std::string& file, const std::string& name, hid_t here, hid_t there);
   void add_source(const std::string& file, const std::string& name, Handle here, hid_t there);
   void check_has_no_gap(hid_t creation);
+  void check_was_written(hid_t in_file) const;
   std::optional<std::string> find_file(const std::string& name) const;
   std::shared_ptr<const Storage> open(const std::string& path, const std::string& name) const;
 

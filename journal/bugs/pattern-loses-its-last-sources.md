@@ -12,3 +12,9 @@ part was never written.
 **Test.** `test_the_last_part_of_a_pattern_is_missed` in tests/cluster/test_formats.py.
 
 **Cost.** A dataset that was made at its final length is refused until all of its sources are written.
+
+**Independent check.** The loss of the last one, two or all three sources was refused, for a group and for one dataset.
+It passed if the dataset was made empty and the header had only `NumPart_Total` and a count of 1 file. That total now
+counts, and the test has this case. A last source that was never written gave zeros:
+[mended](unwritten-part-of-a-virtual-dataset-reads-as-zeros.md). One limit remains: a program that opens the virtual
+dataset for writing while sources are missing makes HDF5 save the shorter shape.

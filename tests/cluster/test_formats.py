@@ -225,7 +225,8 @@ def test_a_pattern_does_not_end_at_a_run_of_missing_parts(folder, refused, file_
     refused(f"{file_name}:{name}".replace("%b", "1"), "import", "whole.h5", "x")
 
 
-@pytest.mark.parametrize("rows, header, message", [(300, {}, "part2.h5"), (0, {"NumPart_ThisFile": [0, 300]}, "says 300")])
+@pytest.mark.parametrize("rows, header, message", [(300, {}, "part2.h5"), (0, {"NumPart_ThisFile": [0, 300]}, "says 300"),
+                                                   (0, {"NumPart_Total": [0, 300], "NumFilesPerSnapshot": 1}, "says 300")])
 def test_the_last_part_of_a_pattern_is_missed(folder, imported, refused, rows, header, message):
     values = RANDOM.random((300, 3))
     write_parts(folder, values, 3)
@@ -238,6 +239,30 @@ def test_the_last_part_of_a_pattern_is_missed(folder, imported, refused, rows, h
     assert_array_equal(imported("whole.h5:PartType1")[0]["Coordinates"], values)
     (folder / "part2.h5").unlink()
     refused(message, "import", "whole.h5:PartType1", "x")
+
+
+@pytest.mark.parametrize("chunks, written, row", [(None, np.s_[:0], 0), ((30, 2), np.s_[:90], 90), ((30, 2), np.s_[:, :2], 0)])
+def test_a_part_that_was_created_but_never_written_is_refused(folder, imported, refused, chunks, written, row):
+    values = RANDOM.random((200, 3))
+    write_parts(folder, values, 2)
+    space, creation = h5py.h5s.create_simple((0, 3), (h5py.h5s.UNLIMITED, 3)), h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    space.select_hyperslab((0, 0), (h5py.h5s.UNLIMITED, 1), (100, 1), (100, 3))
+    creation.set_virtual(space, b"part%b.h5", b"data", h5py.h5s.create_simple((100, 3)))
+    with h5py.File(folder / "pattern.h5", "w") as file:
+        h5py.h5d.create(file.id, b"data", h5py.h5t.NATIVE_DOUBLE, space, creation)
+    write_virtual(folder / "listed.h5", {"part0.h5": slice(100), "part1.h5": slice(100, None)}, 200)
+
+    def write_last_part(rows, **options):
+        with h5py.File(folder / "part1.h5", "w") as file:
+            dataset = file.create_dataset("data", (100, 3), "f8", chunks=chunks, **options)
+            dataset[rows] = values[100:][rows]
+            return np.concatenate([values[:100], dataset])
+    write_last_part(written)
+    for name in "pattern.h5", "listed.h5":
+        refused(f"part1.h5:data: its row {row} was never written", "import", name, "x")
+    for rows, options in (written, {"fillvalue": -7}), (np.s_[:], {}):
+        expected = write_last_part(rows, **options)
+        assert_array_equal(imported("pattern.h5")[0], expected)
 
 
 def test_compressed_chunks_are_inflated_within_the_cache(start, refused, folder):

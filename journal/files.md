@@ -38,8 +38,8 @@ that was replaced between two phases of a load gave points from both versions.
 
 A phase saves that stamp before the file is opened, and every worker compares it when it replays, and after
 its last read in each phase. So a phase that read another version can't commit, abort or no abort. Hosts
-that hold a copy each see other times: all their stamps are saved, and a digest of 16 pages must agree
-between them. That digest also stands in, weakly, where a file system's clock is coarse.
+that hold a copy each see other times: all their stamps are saved, and a digest of all bytes must agree
+between them. A digest of 16 pages stands in, weakly, where a file system's clock is coarse.
 
 ## CSV
 

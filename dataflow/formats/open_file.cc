@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <glob.h>
 
-#include <cstring>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,21 +24,25 @@ namespace {
 class InputStamp {
  public:
   /// Collective: a small phase. Throws UsageError on a worker that replays it and finds the files
-  /// changed, and if the hosts' own copies of them visibly differ.
+  /// changed, and if the hosts' own copies of them differ.
   InputStamp(Job& job, std::vector<std::string> paths);
 
   /// Throws UsageError if they have changed since.
   void check() const;
 
  private:
+  void compare_copies(Job& job, bool speaks_for_its_copy) const;
   std::string describe() const;
 
   std::vector<std::string> paths_;
   std::uint64_t stamp_;
 };
 
+constexpr char kCopiesDiffer[] =
+    " is not the same for all workers: copy it to each host again, or share one file";
 constexpr std::uint64_t kSampledPages = 16;
 constexpr std::uint64_t kPageBytes = 4096;
+constexpr std::uint64_t kBytesPerRead = 1 << 20;
 
 /// Each file is opened, since that makes NFS ask its server instead of its cache of attributes.
 std::uint64_t stamp_of(const std::vector<std::string>& paths) {
@@ -67,16 +71,36 @@ std::int64_t digest_of(const std::vector<std::string>& paths) {
   return static_cast<std::int64_t>(digest);
 }
 
+std::uint64_t digest_of_all_bytes(const std::vector<std::string>& paths) {
+  std::uint64_t digest = 0;
+  std::vector<std::byte> bytes;
+  for (const std::string& path : paths) {
+    const File file(path, O_RDONLY);
+    const std::uint64_t size = file.size();
+    digest = scramble(digest + size + 1);
+    for (std::uint64_t offset = 0; offset < size; offset += bytes.size()) {
+      bytes.resize(std::min(kBytesPerRead, size - offset));
+      file.read(offset, bytes);
+      digest = scramble(digest + checksum(bytes));
+    }
+  }
+  return digest;
+}
+
 InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     : paths_(std::move(paths)), stamp_(stamp_of(paths_)) {
   const std::int64_t digest = digest_of(paths_);
+  const std::string first_rank = fmt::format("first_rank.{:x}", stamp_);
   const Results saved = job.phase("stamp the input", [&](Phase& phase) {
     phase.gather("stamps", job.rank(), stamp_);
+    phase.min(first_rank, job.rank());
+    phase.min("least_stamp", static_cast<std::int64_t>(stamp_));
+    phase.max("greatest_stamp", static_cast<std::int64_t>(stamp_));
     phase.min("least_digest", digest);
     phase.max("greatest_digest", digest);
   });
   if (saved.integer("least_digest") != saved.integer("greatest_digest")) {
-    throw UsageError(describe() + " is not the same for all workers");
+    throw UsageError(describe() + kCopiesDiffer);
   }
   // If each host has a copy of its own, their times differ. So this worker's stamp need only match
   // that of any one worker.
@@ -86,6 +110,29 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
                      " has changed, or is not the input of the run that it continues: start again "
                      "without --resume");
   }
+  if (saved.integer("least_stamp") != saved.integer("greatest_stamp"))
+    compare_copies(job, saved.integer(first_rank) == job.rank());
+}
+
+/// One worker reads the whole of each copy. If that one has left, each other worker that uses its
+/// copy reads it afterwards.
+void InputStamp::compare_copies(Job& job, bool speaks_for_its_copy) const {
+  struct Copy {
+    std::uint64_t stamp, digest;
+  };
+  std::optional<Copy> known;
+  const auto own = [&] {
+    return known ? *known : known.emplace(Copy{stamp_, digest_of_all_bytes(paths_)});
+  };
+  const Results saved = job.phase("compare the copies of the input", [&](Phase& phase) {
+    if (speaks_for_its_copy) phase.gather("copies", job.rank() + 1, own());
+    // So that there is one to compare with, whoever leaves.
+    phase.for_each(1, [&](std::uint64_t) { phase.gather("copies", 0, own()); });
+  });
+  std::vector<Copy> copies = saved.gathered<Copy>("copies");
+  if (std::ranges::count(copies, stamp_, &Copy::stamp) == 0) copies.push_back(own());
+  if (std::ranges::count(copies, copies[0].digest, &Copy::digest) != std::ssize(copies))
+    throw UsageError(describe() + kCopiesDiffer);
 }
 
 void InputStamp::check() const {
@@ -98,7 +145,6 @@ std::string InputStamp::describe() const {
   return fmt::format("{} or one of {} more files", paths_[0], paths_.size() - 1);
 }
 
-/// In the order of `ls -v`, which puts part.10 after part.9.
 std::vector<std::string> expand(const std::string& pattern) {
   std::error_code ignored;
   if (pattern.find_first_of("*?[") == std::string::npos ||
@@ -110,9 +156,7 @@ std::vector<std::string> expand(const std::string& pattern) {
   std::vector<std::string> paths(found.gl_pathv, found.gl_pathv + found.gl_pathc);
   globfree(&found);
   if (status != 0) throw UsageError(pattern + ": no readable files match");
-  std::ranges::sort(paths, [](const std::string& a, const std::string& b) {
-    return strverscmp(a.c_str(), b.c_str()) < 0;
-  });
+  sort_by_numbers(paths);
   return paths;
 }
 

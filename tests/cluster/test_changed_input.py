@@ -6,7 +6,7 @@ import h5py
 import numpy as np
 import pytest
 
-from harness import wait_until
+from harness import EPOCHARRAY, wait_until
 
 STORE = ("--workers", 3, "--cache", "16MiB", "--threads", 1, "--dir", "store")
 POINTS = np.random.default_rng(1).random((50_000, 3))
@@ -82,3 +82,20 @@ def test_a_file_that_changes_while_it_is_read_ends_the_job(start, folder, comman
     assert job.wait() != 0 and "in.npy has changed" in job.stderr
     assert not (folder / "out.npy").exists()
     assert start("export", "x", "x.npy", *STORE).wait() != 0
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_the_copies_that_hosts_have_of_an_input_are_compared_in_full(make_hosts, folder, is_corrected):
+    """Each host sees a folder of its own as `local`. On one, a user has corrected a row."""
+    hosts = make_hosts(2)
+    (folder / "local").mkdir()
+    for host in range(2):
+        (folder / f"disk{host}").mkdir()
+        with h5py.File(folder / f"disk{host}" / "in.h5", "w") as file:
+            file.create_dataset("points", data=POINTS, track_times=False)[1000] += host * is_corrected
+    on_the_host = hosts.wrapper
+    hosts.wrapper = lambda host: [*on_the_host(host), "sh", "-c", f'mount --bind disk{host} local && exec "$@"', "-"]
+    launchers = hosts.launch_all("--workers-per-host", 2, "--threads", 1, "--cache", "16MiB", "--",
+                                 EPOCHARRAY, "import", "local/in.h5:points", "x").values()
+    assert [launcher.wait() != 0 for launcher in launchers] == [is_corrected] * 2
+    assert any("is not the same for all workers" in launcher.stderr for launcher in launchers) == is_corrected

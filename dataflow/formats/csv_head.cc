@@ -20,12 +20,36 @@ constexpr std::uint32_t kMaxListLength = 1 << 12;
 
 bool is_text(std::string_view field) { return !is_missing(field) && !is_number(field); }
 
+/// As R, astropy and databases write one. In a row it makes text of its column.
+bool is_word_for_missing(std::string_view field) {
+  constexpr std::string_view kWords[] = {"NA", "N/A", "n/a", "<NA>", "None", "NULL", "\\N", "--"};
+  return std::ranges::count(kWords, field) > 0;
+}
+
+bool is_integer(std::string_view field) {
+  return is_number(field) && field.find_first_not_of("+-0123456789") == std::string_view::npos;
+}
+
+/// Whether the line that `lines` is at holds the numbers 0, 1, 2, ... that pandas writes above a
+/// plain array, perhaps after the empty name of its index. Above other integers it may be a row.
+bool has_column_numbers(Lines lines) {
+  const std::size_t count = lines.fields().size(), first = lines.fields()[0].empty() ? 1 : 0;
+  for (std::size_t i = first; i < count; ++i) {
+    if (lines.fields()[i] != std::to_string(i - first)) return false;
+  }
+  std::uint32_t rows = 0;
+  for (; rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == count; ++rows) {
+    if (std::ranges::any_of(std::span(lines.fields()).subspan(first), is_integer)) return false;
+  }
+  return rows > 0 && count - first >= 3;
+}
+
 /// Whether the line that `lines` is at holds names rather than values. Text above a column of
 /// numbers must be a name. Otherwise the line is a row if it has a number, or a missing value above
 /// a column of numbers. An empty first field does not count as a missing value, since pandas and R
 /// leave the name of their index column empty.
 bool has_names(Lines lines) {
-  const std::vector<std::string_view> first = lines.fields();
+  std::vector<std::string_view> first = lines.fields();
   std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
   for (std::uint32_t rows = 0;
        rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == first.size(); ++rows) {
@@ -34,6 +58,8 @@ bool has_names(Lines lines) {
       if (is_text(lines.fields()[i])) has_text[i] = true;
     }
   }
+  if (std::ranges::any_of(first, is_number))
+    std::ranges::replace_if(first, is_word_for_missing, "");
   bool any_text = false, any_value = false;
   for (std::size_t i = 0; i < first.size(); ++i) {
     const bool heads_numbers = has_number[i] && !has_text[i];
@@ -138,18 +164,13 @@ Head read_head(const InputFile& file) {
   head.dialect.separator = separator_of(path, head.comments);
   const std::string original = text;  // `lines` rewrites quoted fields.
   Lines lines(std::span<char>{text}.subspan(start), head.dialect);
-  bool has_line = lines.next();
-  // Lines of tabs are rows, unless they lie above the names.
-  while (has_line && head.dialect.separator == '\t' && !lines.fields().empty() &&
-         std::ranges::all_of(lines.fields(), &std::string_view::empty)) {
-    has_line = lines.next();
-  }
-  if (!has_line || lines.fields().empty()) {
+  if (!lines.next() || lines.fields().empty()) {
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
-  const bool is_named = head.comments.starts_with("# %ECSV") || has_names(lines);
+  const bool is_numbered = has_column_numbers(lines);
+  const bool is_named = head.comments.starts_with("# %ECSV") || (!is_numbered && has_names(lines));
   head.columns = named_by(lines, is_named, path);
-  if (is_named) {
+  if (is_named || is_numbered) {
     take_viziers_units(std::string_view(original).substr(text.size() - lines.bytes_left()), lines,
                        head);
     head.data.begin = text.size() - lines.bytes_left();
@@ -158,6 +179,7 @@ Head read_head(const InputFile& file) {
     const std::vector<std::string> names = names_in_comment(head.comments, head.columns.size());
     for (std::size_t i = 0; i < names.size(); ++i) head.columns[i].name = names[i];
   }
+  if (head.dialect.separator == '\t') head.dialect.tabs_in_row = std::ssize(head.columns) - 1;
   read_astropy_units(head.comments, head.columns);
   expand_lists(head);
   return head;

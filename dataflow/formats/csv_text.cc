@@ -16,6 +16,20 @@ constexpr int kExactBitsOfDouble = 53, kMoreThanAnyInteger = 65;
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
 
+/// What Excel and its like write for a cell whose formula has no value.
+bool is_error_of_spreadsheet(std::string_view field) {
+  constexpr std::string_view kErrors[] = {"#N/A",  "#DIV/0!", "#VALUE!", "#REF!",  "#NAME?",
+                                          "#NUM!", "#NULL!",  "#SPILL!", "#CALC!", "#ERROR!"};
+  return field.starts_with('#') && std::ranges::count(kErrors, field) > 0;
+}
+
+bool is_comment(std::string_view line, char separator) {
+  if (!line.starts_with('#')) return false;
+  line = line.substr(0, line.find(separator));
+  while (is_blank(line.back())) line.remove_suffix(1);
+  return !is_error_of_spreadsheet(line);
+}
+
 template <class T>
 std::optional<T> number_in(std::string_view field) {
   if (field.starts_with('+') && !field.starts_with("+-")) field.remove_prefix(1);
@@ -87,9 +101,9 @@ std::string read_lines(const InputFile& file, Range range) {
 }
 
 bool Lines::next() {
-  // In a TSV file, a line of tabs is a row of missing values.
-  const auto is_nothing = [this](char c) {
-    return is_blank(c) && (c == ' ' || c != dialect_->separator);
+  const auto is_nothing = [tabs = dialect_->tabs_in_row](std::string_view line) {
+    return std::ranges::all_of(line, is_blank) &&
+           (tabs == 0 || std::ranges::count(line, '\t') != tabs);
   };
   while (!rest_.empty()) {
     const std::string_view text(rest_.data(), rest_.size());
@@ -97,7 +111,7 @@ bool Lines::next() {
     char *const start = rest_.data(), *const end = start + length;
     rest_ = rest_.subspan(std::min(length + 1, text.size()));
     ++count_;
-    if (std::all_of(start, end, is_nothing) || *start == '#') continue;
+    if (is_nothing({start, end}) || is_comment({start, end}, dialect_->separator)) continue;
     split(start, end);
     return true;
   }
@@ -162,7 +176,9 @@ std::string Evidence::type() const {
   return fmt::format("|S{}", width);
 }
 
-bool is_missing(std::string_view field) { return field.empty() || field == "null"; }
+bool is_missing(std::string_view field) {
+  return field.empty() || field == "null" || is_error_of_spreadsheet(field);
+}
 
 bool is_number(std::string_view field) { return number_in<double>(field).has_value(); }
 

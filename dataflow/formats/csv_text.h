@@ -17,9 +17,11 @@ struct Dialect {
   /// For each field of a line, whether it is a list. It may be empty if none is. ECSV writes a
   /// vector as "[1,2,3]", which then counts as three fields.
   std::vector<bool> is_list;
+  /// In a TSV file, a line of just this many tabs is a row of missing values, and is not blank.
+  std::ptrdiff_t tabs_in_row = 0;
 };
 
-/// Goes through lines, and passes over those that are blank or start with '#'. A quoted field can't
+/// Goes through lines, and passes over those that are blank or comments. A quoted field can't
 /// span lines: otherwise no chunk of a file could be read without all that comes before it.
 class Lines {
  public:

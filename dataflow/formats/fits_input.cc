@@ -38,6 +38,28 @@ std::optional<std::array<double, 3>> box_keyword(fitsfile* file) {
                                    : std::nullopt;
 }
 
+/// The YAML in which astropy keeps what FITS can't express, such as a unit with h, or nothing. It
+/// is in comments, and one that ends in a backslash goes on in the next.
+std::string astropy_description(fitsfile* file) {
+  constexpr std::string_view kComment = "COMMENT ";
+  int status = 0, cards = 0;
+  fits_get_hdrspace(file, &cards, nullptr, &status);
+  std::string text;
+  bool has_begun = false;
+  for (int number = 1; number <= cards; ++number) {
+    char card[FLEN_CARD] = "";
+    fits_read_record(file, number, card, &status);
+    std::string_view line = card;
+    if (!line.starts_with(kComment)) continue;
+    line.remove_prefix(kComment.size());
+    if (line == "--END-ASTROPY-SERIALIZED-COLUMNS--") break;
+    const bool goes_on = line.ends_with('\\');
+    if (has_begun) text.append(line.substr(0, line.size() - goes_on)).append(goes_on ? "" : "\n");
+    has_begun |= line == "--BEGIN-ASTROPY-SERIALIZED-COLUMNS--";
+  }
+  return text;
+}
+
 Handle open_for_reading(const std::string& path) {
   fitsfile* file = nullptr;
   int status = 0;
@@ -145,6 +167,10 @@ class FitsReader : public TableReader {
     check(status == 0 && count > 0 && stored_row_bytes_ == 0 ? BAD_ROW_WIDTH : status, origin);
     for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL, unread);
     if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
+    const auto units = astropy_property(astropy_description(file_.get()), columns, "unit");
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (columns[index].unit.empty()) columns[index].unit = tidy_unit(units[index]);
+    }
     decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);
     rows = row_count;
     check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes_, rows);

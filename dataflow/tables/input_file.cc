@@ -61,6 +61,17 @@ class GzipReader::Cursor {
   }
 
  private:
+  /// Zeros may pad a file. If anything follows them, they are a hole in it.
+  bool has_only_padding_left() const {
+    std::vector<std::byte> bytes;
+    for (std::uint64_t at = state_.consumed; at < file_.size(); at += bytes.size()) {
+      bytes.resize(std::min(kInputBytes, file_.size() - at));
+      file_.read(at, bytes);
+      if (std::ranges::count(bytes, std::byte{0}) != std::ssize(bytes)) return false;
+    }
+    return true;
+  }
+
   /// Returns false at the end of the file. The file may be several gzip members in a row, as bgzip
   /// and `cat` make them.
   bool inflate_some(std::span<std::uint8_t>& room) {
@@ -68,7 +79,7 @@ class GzipReader::Cursor {
     input_.resize(std::min(kInputBytes, file_.size() - state_.consumed));
     file_.read(state_.consumed, std::as_writable_bytes(std::span(input_)));
     if (inflater.block_state == ISAL_BLOCK_FINISH) {
-      if (input_.empty() || input_[0] == 0) return false;  // Zeros may pad it.
+      if (input_.empty() || (input_[0] == 0 && has_only_padding_left())) return false;
       state_.start_member();
     }
     inflater.next_in = input_.data();

@@ -92,11 +92,17 @@ std::optional<std::size_t> find_column(const Columns& columns, const std::string
 }
 
 std::optional<std::size_t> mask_of(const Columns& columns, const Column& column) {
-  std::optional<std::size_t> index = find_column(columns, column.name + ".mask");
-  if (const std::size_t end = column.name.rfind('_'); !index && end != std::string::npos) {
-    index = find_column(columns, std::string(column.name).insert(end, ".mask"));
+  constexpr std::string_view kMask = ".mask";
+  for (const std::size_t end : {column.name.size(), column.name.rfind('_')}) {
+    if (end == std::string::npos) break;
+    const auto index = find_column(columns, std::string(column.name).insert(end, kMask));
+    if (!index || columns[*index].shape != column.shape) continue;
+    // The mask of a redshift z is not that of Z.
+    const auto owner =
+        find_column(columns, std::string(columns[*index].name).erase(end, kMask.size()));
+    if (!owner || columns[*owner].name == column.name) return index;
   }
-  return index && columns[*index].shape == column.shape ? index : std::nullopt;
+  return std::nullopt;
 }
 
 std::size_t column_named(const TableReader& table, const std::string& name) {

@@ -9,7 +9,7 @@ belonged to the wrong row.
 
 **Test.** `test_a_line_of_tabs_is_a_row` in tests/cluster/test_formats.py.
 
-**Cost.** A stray line of tabs in a TSV file is now a bad row, and is named.
+**Cost.** A stray line with all the tabs of a row is now a bad row, and is named.
 
 **Independent check.** A line of tabs above the names had become the first row, and the names the second. It is skipped
 again: `test_a_line_of_tabs_above_the_names_is_no_row`. CRLF files, and a tab in a CSV file, are read rightly.

@@ -1,8 +1,10 @@
 """Columns, units and headers: an input is understood as its author meant it, or it is refused."""
+import gzip
 import os
 import shutil
 import subprocess
 import sys
+import warnings
 
 import astropy.units as u
 import h5py
@@ -10,6 +12,7 @@ import numpy as np
 import pytest
 from astropy.constants import G
 from astropy.coordinates import SkyCoord
+from astropy.cosmology.units import littleh, with_H0
 from astropy.io import fits
 from astropy.table import QTable, Table
 from numpy.testing import assert_allclose, assert_array_equal
@@ -490,6 +493,62 @@ def test_a_column_that_is_chosen_keeps_its_mask(run, refused, folder):
     refused("row 7 ", "knn", "x", "-o", "nearest.h5", *STORE)
     run("nbody", "in.fits", "--position", "x,z,m", "--velocity", 0, "--mass", 1, "--steps", 0, "--keep", "y", "-o", "out.npy")
     assert np.load(folder / "out.npy")["y.mask"][7]
+
+
+def test_the_mask_of_a_redshift_is_not_that_of_a_coordinate(run, folder):
+    table = Table([*POSITION.T, MASS], names=[*"XYZz"], masked=True)
+    table["z"].mask[7] = True
+    table.write(folder / "in.h5", path="stars", serialize_meta=True)
+    run("knn", "in.h5", "-k", 1, "--skip-bad", "-o", "out.npy")
+    assert_array_equal(np.load(folder / "out.npy")["ids"], cKDTree(POSITION).query(POSITION, [2])[1])
+
+
+@pytest.mark.parametrize("error, names", [("#N/A", "x,y,z\r\n"), ("#DIV/0!", "")])
+def test_a_row_that_begins_with_an_error_of_a_spreadsheet_is_no_comment(run, refused, folder, error, names):
+    (folder / "in.csv").write_bytes(f"\ufeff{names}{error},0,0\r\n1,0,0\r\n#N/A means none\r\n#2,0,0\r\n3,0,0\r\n".encode())
+    refused("row 0 ", "knn", "in.csv", "-k", 1, "-o", "out.npy")
+    run("knn", "in.csv", "-k", 1, "--skip-bad", "-o", "out.npy")
+    assert np.load(folder / "out.npy")["ids"].astype("i8").ravel().tolist() == [-1, 2, 1]
+
+
+@pytest.mark.parametrize("name, text, rows", [
+    ("pandas.csv", "0,1,2\n0.5,1.0,2.5\n", 1), ("indexed.csv", ",0,1,2\n0,0.5,1.0,2.5\n", 1),
+    ("lattice.csv", "0,1,2\n0.5,1,2\n", 2), ("alone.csv", "0,1,2\n", 1),
+    ("r.csv", "1.5,NA,2.5\n1,2,3\n", 2), ("sodium.csv", "name,NA\nVega,2\n", 1),
+    ("stray.tsv", "x\ty\tz\n1\t2\t3\n\t\t\n\t\n", 2)])
+def test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names(run, folder, name, text, rows):
+    (folder / name).write_text(text)
+    assert f"stored {rows} rows" in run("import", name, "x", *STORE).stdout
+
+
+def test_a_column_that_is_named_1_is_not_taken_for_the_number(run, folder):
+    """Those are the names that pandas gives."""
+    np.save(folder / "in.npy", np.rec.fromarrays(POSITION.T, names=[*"012"]))
+    np.save(folder / "weighted.npy", np.rec.fromarrays([*POSITION.T, MASS], names=[*"xyzw"]))
+    assert "all velocities 0; all masses 1" in run("nbody", "in.npy", "--position", "0,1,2", "--steps", 0).stdout
+    for sets in (("weighted.npy", "--weight", "w", "--reference", "in.npy", "--reference-position", "0,1,2"),
+                 ("in.npy", "--position", "0,1,2", "--reference", "weighted.npy", "--reference-weight", "w")):
+        assert "0, 1, 2; all weights 1" in run("pairs", *sets, "--edges", "0,9").stdout
+
+
+def test_zeros_within_a_gzipped_file_are_not_its_end(run, refused, folder):
+    """A download in parts has left a hole in a file of several members."""
+    first, second = gzip.compress(b"x,y,z\n1,2,3\n"), gzip.compress(b"4,5,6\n")
+    (folder / "in.csv.gz").write_bytes(first + bytes(100_000) + second)
+    refused("it is damaged", "import", "in.csv.gz", "x", *STORE)
+    (folder / "in.csv.gz").write_bytes(first + second + bytes(100_000))
+    assert "stored 2 rows" in run("import", "in.csv.gz", "x", *STORE).stdout
+
+
+def test_a_unit_that_astropy_keeps_in_the_comments_of_fits_is_read(run, refused, folder):
+    """FITS has no h. The long name makes astropy break the line within the unit."""
+    name = "position_of_the_most_bound_particle_at_the_last_time"
+    for file, unit in ("in.fits", u.Mpc / littleh), ("kpc.fits", u.kpc / littleh), ("plain.fits", u.Mpc):
+        with warnings.catch_warnings(action="ignore"):
+            QTable({name: (POSITION * u.Mpc / littleh).to_value(unit, with_H0(70 * u.km / u.s / u.Mpc)) * unit}).write(folder / file)
+    run("knn", "in.fits", "--reference", "kpc.fits", "-k", 1, "-o", "out.npy")
+    assert np.load(folder / "out.npy")["distances"].max() < 1e-12
+    refused("can't be converted", "knn", "in.fits", "--reference", "plain.fits", "-o", "out.npy")
 
 
 def test_a_blank_field_of_a_scaled_column_is_no_coordinate(refused, folder):

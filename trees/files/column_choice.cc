@@ -215,7 +215,7 @@ Doubts choose_dynamics(const TableReader& table, ColumnChoice& chosen, bool may_
           table.origin, chosen.mass, columns[*index].unit));
     }
     doubts.mass = true;
-    chosen.mass = "1";
+    chosen.mass = as_constant(table, "1");
   }
   const Columns unused = unused_numbers(table, chosen);
   const auto fails = [&](auto check) {
@@ -229,13 +229,18 @@ Doubts choose_dynamics(const TableReader& table, ColumnChoice& chosen, bool may_
   };
   if (chosen.velocity.empty()) {
     doubts.velocity = fails(check_may_be_at_rest);
-    chosen.velocity = {"0"};
+    chosen.velocity = {as_constant(table, "0")};
   }
   if (chosen.mass.empty()) {
     doubts.mass = fails(check_may_have_unit_masses);
-    chosen.mass = "1";
+    chosen.mass = as_constant(table, "1");
   }
   return doubts;
+}
+
+std::string as_constant(const TableReader& table, std::string digits) {
+  while (find_column(table.columns, digits)) digits.insert(0, "0");
+  return digits;
 }
 
 std::optional<double> constant_instead_of_column(const TableReader& table,

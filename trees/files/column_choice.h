@@ -45,4 +45,7 @@ std::optional<double> constant_instead_of_column(const TableReader& table, const
 /// Whether each row has three numbers there.
 bool is_vector(const Column& column);
 
+/// Spells the number so that it is the name of no column.
+std::string as_constant(const TableReader& table, std::string digits);
+
 }  // namespace epocharray::trees

@@ -263,12 +263,13 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
   OpenedInputs inputs{
       .origins = {with_saved_choice(job, points)}, .options = options, .dynamics = dynamics};
   if (!references.name.empty()) inputs.origins.push_back(with_saved_choice(job, references));
-  ColumnChoice& first = inputs.origins[0].columns;
-  if (first.weight.empty() && !references.columns.weight.empty()) first.weight = "1";
+  const std::string& weight = inputs.origins[0].columns.weight;
   for (auto& [name, columns] : inputs.origins) {
     const auto table = open_table(job, name);
-    if (columns.weight.empty() && !first.weight.empty()) {
-      columns.weight = find_column(table->columns, first.weight) ? first.weight : "1";
+    if (columns.weight.empty() && !(weight + references.columns.weight).empty()) {
+      const bool has_it_too = !inputs.sets.empty() && find_column(table->columns, weight) &&
+                              find_column(inputs.points().table().columns, weight);
+      columns.weight = has_it_too ? weight : as_constant(*table, "1");
     }
     inputs.sets.emplace_back(table, columns, dynamics);
   }

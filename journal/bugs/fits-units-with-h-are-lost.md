@@ -1,0 +1,12 @@
+# Units that astropy keeps in the comments of FITS were ignored
+
+**How it showed.** Two QTables in `Mpc/littleh` and `kpc/littleh` were matched as if they had one unit, with exit code
+0. One in plain Mpc was accepted as well.
+
+**Cause.** FITS can't express h. So astropy writes no `TUNIT`, and describes the column in comments.
+
+**Fix.** A column without `TUNIT` takes its unit from that description, as in ECSV and HDF5.
+
+**Test.** `test_a_unit_that_astropy_keeps_in_the_comments_of_fits_is_read` in tests/cluster/test_science.py.
+
+**Cost.** None.

@@ -54,6 +54,10 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | The catalogue with its attributes is limited to 128 MiB | |
 | A compressed chunk of HDF5 that does not fit the cache is refused | The `--cache` that the error names |
 | A piece of a snapshot whose header counts more particles, and no files, is refused | Set its count of files to 1 |
+| Several cut-outs named `NAME.NUMBER.hdf5` that have kept their snapshot's totals are refused | Name them otherwise |
+| A wildcard must name all files of a catalogue of haloes | |
+| A source of a virtual dataset that was never written is refused | Write its zeros |
+| Where each host has its own copy of an input, each copy is read once more | A shared file system |
 | A launcher needs about one descriptor for each worker of the job | `ulimit -Hn` |
 | An added host whose cache is too small for the work leaves, and the job goes on | A larger `--cache` there |
 | Gravity leaves threads idle if each has under about 11 MiB of cache | A larger `--cache` |

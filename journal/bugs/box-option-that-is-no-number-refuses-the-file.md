@@ -11,3 +11,7 @@ would take its space from the header refuses.
 **Test.** `test_a_box_of_unknown_shape_is_asked_for` in tests/cluster/test_science.py.
 
 **Cost.** One more key in the annotations, which older versions ignore.
+
+**Independent check.** It held. `knn` refused `(4/3.)`, `1.5f`, an empty value, NaN, `inf`, 0 and -2. For `(4/3.)`, so
+did `fof` and `pairs`, and `knn` with that file as its reference, or on an export in each of the four formats. An HDF5
+or FITS output of `nbody --box` had the given box, and one of `nbody --open` kept the doubt.

@@ -12,3 +12,7 @@ has masses and velocities. So does a choice of `--columns`, as before.
 
 **Cost.** A `.csv` or `.npy` copy of such a table now begins with our comment, as that of a table with a header does.
 `import` of the copy names those columns again.
+
+**Independent check.** It held through two imports and exports in each of the four formats, also for a name with quotes,
+a backslash, a newline and our own comment's first words, and in FITS for names that fill several cards with quotes and
+`&`. `nbody` refused each copy and named the column, and NumPy loaded the `.npy` copies.

@@ -12,3 +12,7 @@ that it reads.
 **Test.** `test_a_density_that_lacks_the_gas_is_said_to_give_a_wrong_H0` in tests/cluster/test_science.py.
 
 **Cost.** Every command that reads such an output says which kinds it lacks.
+
+**Independent check.** It held. The warning came for outputs in all four formats, their imports and exports, an output
+of such an output, an intermediate snapshot, `:all` and `:PartType1`. It did not come for an output of all kinds that
+was read with `:all`, nor after the gas was copied back by hand.

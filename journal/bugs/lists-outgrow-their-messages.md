@@ -17,3 +17,5 @@ of the catalogue that a run keeps count toward its limit for replay, which the s
 **Independent check.** The simulator passed 600 seeds with pieces of one discard, one extent, one run of stolen items and three
 updates, and with the changed blocks cut to 12 bytes. A test that fails without those four kinds of piece needs a list of 16 MiB, and
 none was added.
+
+**Later.** tests/sim/directed/long_lists_test.cc looks at the longest piece of discards, of a resolution and of stolen items, and so fails without each. The accumulated updates still have no such test.

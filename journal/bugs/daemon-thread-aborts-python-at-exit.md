@@ -21,3 +21,7 @@ A second check had four daemon threads fail in six more kinds of call, after `le
 
 **Later.** The test failed once on a crowded machine. Leaving at exit made the threads raise, and one still held the lock of `stderr` for its traceback when Python
 ended, which aborts. A daemon thread now ends without a traceback if the exit has caused its error, and the test requires that. A program that calls `leave` itself must stop its threads first.
+
+**Independent check.** That change left the exit codes of `sys.exit(3)` and of an uncaught UsageError alone. But it hid an error: a daemon thread that an exit handler waited for could not
+save its output, and nothing said so. And it missed one: a read that waits while the job ends gets Fenced, which still printed a traceback. A daemon thread now reports any of the library's errors at
+the exit in one line, which takes no lock. `test_a_daemon_thread_that_the_exit_cuts_short_says_so_in_one_line` in tests/python/test_setup.py shows both.

@@ -13,3 +13,7 @@ their causes. An AttributeError lets go of a view that it names.
 tests/python/test_setup.py.
 
 **Cost.** None.
+
+**Independent check.** The sync was still refused after seven of nine mistakes at a prompt, such as `np.sum(view, axis=3)`: NumPy's frames hold the view in a tuple, and a loop holds it in an
+iterator or a record. If views remain, the frames that the exception has left now lose their variables, which a debugger will miss. `test_at_a_prompt_a_traceback_may_hold_a_view_in_any_form`
+shows it. A view in the exception's own arguments, or in a generator's frame, may still refuse one sync. Nothing is lost, and the next one works.

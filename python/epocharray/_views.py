@@ -11,8 +11,10 @@ refers to the view after the block. So before a sync, such variables are rebound
 view is still alive even then, something else is using it, and the sync is refused. The same happens
 before a write of the view's rows, which would change it.
 """
+import contextlib
 import dis
 import gc
+import inspect
 import sys
 import traceback
 import weakref
@@ -97,11 +99,22 @@ def release_leftovers() -> None:
         return
     for frame, _ in traceback.walk_stack(sys._getframe(1)):
         _bind_variables_to_copies(frame, lambda value: id(value) in _left_behind)
+    if not _left_behind:
+        return
     for error in _with_causes(sys.exc_info()[1], getattr(sys, "last_value", None)):
         for frame, _ in traceback.walk_tb(error.__traceback__):
+            _forget_variables_if_ended(frame)
             _bind_variables_to_copies(frame, is_view_or_slice)
-        if isinstance(error, AttributeError) and is_view_or_slice(getattr(error, "obj", None)):
+        if isinstance(error, AttributeError):
             setattr(error, "obj", None)
+
+
+def _forget_variables_if_ended(frame: FrameType) -> None:
+    """They may hold a view in any form: in a tuple of NumPy's arguments, an iterator or a record."""
+    may_be_suspended = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+    if not frame.f_code.co_flags & may_be_suspended:
+        with contextlib.suppress(RuntimeError):  # It is still running.
+            frame.clear()
 
 
 def release_for_sync() -> None:

@@ -16,7 +16,7 @@ from numpy.typing import DTypeLike
 from . import _native, _views
 from ._records import Row
 from .array import Array
-from .errors import UsageError, _describe
+from .errors import Error, UsageError, _describe
 from .phase import Phase, Reductions, Results
 
 State = TypeVar("State")
@@ -67,14 +67,19 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
 
 
 def _let_daemons_end_quietly() -> None:
-    """Their calls raise once the job is left. One that printed that while the interpreter ends would
-    abort the process."""
+    """Their calls raise once the job is left. One that held the lock of sys.stderr for a traceback
+    while the interpreter ends would abort the process. So each says one line, which takes no lock."""
     report = threading.excepthook
 
-    def report_others(failure: "threading.ExceptHookArgs") -> None:
-        if not (threading.current_thread().daemon and isinstance(failure.exc_value, UsageError)):
+    def report_briefly(failure: "threading.ExceptHookArgs") -> None:
+        thread = threading.current_thread()
+        if not (thread.daemon and isinstance(failure.exc_value, Error)):
             report(failure)
-    threading.excepthook = report_others
+            return
+        line = f"the daemon thread {thread.name} ended at the exit: {failure.exc_value}\n"
+        with contextlib.suppress(OSError):
+            os.write(2, line.encode(errors="replace"))
+    threading.excepthook = report_briefly
 
 
 def _wait_for_calls(job: "Job") -> None:

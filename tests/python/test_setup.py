@@ -187,6 +187,41 @@ def test_at_a_prompt_a_view_in_the_last_traceback_blocks_no_sync(alone):
     assert done.stdout == "0\n0\n", done.stderr
 
 
+@pytest.mark.parametrize("mistake", ["numpy.sum(view, axis=3)", "[star['mas'] for star in view]",
+                                     "view.view(numpy.recarray).mas"])
+def test_at_a_prompt_a_traceback_may_hold_a_view_in_any_form(alone, mistake):
+    done = alone(f"""
+        import numpy
+        def look():
+            with job.array("x", 4, [("mass", "f8")]).read(0, 4) as view: {mistake}
+
+        look()
+        print(len(job.sync()))
+        """, "-i")
+    assert done.stdout == "0\n", done.stderr
+
+
+def test_a_daemon_thread_that_the_exit_cuts_short_says_so_in_one_line(folder):
+    program = textwrap.dedent("""
+        import atexit, threading, epocharray as ea
+        has_left = threading.Event()
+        atexit.register(lambda: (has_left.set(), [thread.join() for thread in threads]))
+        job = ea.join()
+        def save():
+            has_left.wait()
+            job.counters()
+        def read():
+            has_left.wait()
+            raise ea.Fenced("the job is over")  # As a read does that waits while the job ends.
+        threads = [threading.Thread(target=each, daemon=True) for each in (save, read)]
+        for thread in threads:
+            thread.start()
+        """)
+    said = subprocess.run([sys.executable, "-c", program], cwd=folder, env=os.environ | ENVIRONMENT,
+                          check=True, capture_output=True, text=True, timeout=120).stderr
+    assert "has left the job" in said and "the job is over" in said and "Traceback" not in said
+
+
 def test_a_replay_sees_an_operators_drop_where_the_resumed_run_did(run, start, folder):
     run("-c", "import epocharray as ea; job = ea.join(); job.array('result', 9); job.sync()").succeeds()
     (folder / "program.py").write_text(textwrap.dedent("""

@@ -47,10 +47,12 @@ class Reductions:
 
     Arrays combine element by element. Under one name, all must give integers or all floats.
     Integers are reduced as int64: a sum wraps, and min and max refuse a larger uint64.
+    A masked value contributes nothing, and an array that is masked in part is refused.
     """
 
     def __init__(self, native: _native.Job) -> None:
         self._job = native
+        self._receiver: Union[_native.Job, _native.Phase] = native
         self.attrs = Attributes(native)
 
     def sum(self, name: str, value: ArrayLike) -> None:
@@ -64,7 +66,7 @@ class Reductions:
 
     def gather(self, name: str, key: int, value: object) -> None:
         """Collects whatever can be pickled, in the order of the keys."""
-        self._job.gather(name, key, pickle.dumps(value))
+        self._receiver.gather(name, key, pickle.dumps(value))
 
     def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
         """Collective, and a barrier. Until the sync, every worker may add to any row of the array,
@@ -79,14 +81,20 @@ class Reductions:
         return Accumulator(native, array)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
+        mask = np.ma.getmask(value)  # type: ignore
+        if mask.dtype == bool and mask.any():
+            if mask.all():
+                return
+            raise UsageError(f"'{name}' was given an array with masked elements; say with .filled() "
+                             "what they count as")
         values = np.ravel(value)
         if values.dtype.kind == "f":
-            self._job.reduce_reals(name, how, values.astype(np.float64))
+            self._receiver.reduce_reals(name, how, values.astype(np.float64))
         elif values.dtype.kind in "biu":
             if how != _native.Reduce.sum and values.size > 0 and int(values.max()) >= 2**63:
                 raise UsageError(f"'{name}' was given {values.max()}, but min and max take only "
                                  "what fits in an int64")
-            self._job.reduce_integers(name, how, values.astype(np.int64))
+            self._receiver.reduce_integers(name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
 
@@ -97,6 +105,7 @@ class Phase(Reductions):
     def __init__(self, job: _native.Job, native: _native.Phase) -> None:
         super().__init__(job)
         self._native = native
+        self._receiver = native  # It refuses a thread that has outlived this attempt.
 
     @overload
     def share(self, items: int) -> Iterator[int]: ...

@@ -10,8 +10,12 @@ struct PhaseHandle {
   SessionPtr session;
   Phase* phase = nullptr;
 
-  auto call(auto action) const {
+  std::shared_ptr<Job> job() const {
     if (phase == nullptr) throw UsageError("a phase was used after its body had returned");
+    return session->job();
+  }
+  auto call(auto action) const {
+    job();
     return session->call([&, &attempt = *phase](Job&) { return action(attempt); });
   }
 };
@@ -77,10 +81,21 @@ void run_loop(Session& session, const std::string& name, const py::function& sav
   session.call([&](Job& job) { job.loop(name, loop); });
 }
 
-template <class T>
-void reduce(const Session& session, const std::string& name, Reduce how,
+template <class Handle, class T>
+void reduce(const Handle& handle, const std::string& name, Reduce how,
             const py::array_t<T, py::array::c_style>& values) {
-  session.job()->reduce(name, how, std::span(values.data(), values.size()));
+  handle.job()->reduce(name, how, std::span(values.data(), values.size()));
+}
+
+/// These keep the GIL, so a phase's attempt can't end between the check and the contribution.
+template <class Handle>
+void bind_reductions(py::class_<Handle, std::shared_ptr<Handle>>& handle) {
+  handle.def("reduce_integers", reduce<Handle, std::int64_t>)
+      .def("reduce_reals", reduce<Handle, double>)
+      .def("gather", [](const Handle& self, const std::string& name, std::uint64_t key,
+                        const std::string& bytes) {
+        self.job()->gather_bytes(name, key, std::as_bytes(std::span(bytes)));
+      });
 }
 
 /// For a method that does not wait.
@@ -93,7 +108,9 @@ void bind_phase(py::module_& module) {
   py::class_<ShareHandle>(module, "Share").def("next", [](const ShareHandle& self) {
     return self.phase->call([&](Phase&) { return self.share.next(); });
   });
-  py::class_<PhaseHandle, PhasePtr>(module, "Phase")
+  py::class_<PhaseHandle, PhasePtr> phase_class(module, "Phase");
+  bind_reductions(phase_class);
+  phase_class
       .def("large_chunk_records",
            [](const PhaseHandle& self, const ArrayHandle& over) {
              return self.call([&](Phase& phase) { return phase.large_chunks(over.array).records; });
@@ -171,6 +188,7 @@ void bind_job(py::module_& module) {
   py::class_<Session, SessionPtr> job(module, "Job");
   bind_catalogue(job);
   bind_accumulators(module, job);
+  bind_reductions(job);
   job.def_static("join", Session::join)
       .def("is_open", &Session::is_open)
       .def("calls", [](const Session& self) { return is_forked() ? 0 : self.calls(); })
@@ -186,13 +204,6 @@ void bind_job(py::module_& module) {
       .def("sync", [](Session& self) { return to_dict(self.call(std::mem_fn(&Job::sync))); })
       .def("recover", [](Session& self) { self.call(std::mem_fn(&Job::recover)); })
       .def("counters", [](Session& self) { return self.call(std::mem_fn(&Job::counters)); })
-      .def("reduce_integers", reduce<std::int64_t>)
-      .def("reduce_reals", reduce<double>)
-      .def("gather",
-           [](const Session& self, const std::string& name, std::uint64_t key,
-              const std::string& bytes) {
-             self.job()->gather_bytes(name, key, std::as_bytes(std::span(bytes)));
-           })
       .def("rank", ask(&Job::rank))
       .def("size", ask(&Job::size))
       .def("machines", ask(&Job::machines))

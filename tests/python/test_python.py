@@ -41,6 +41,14 @@ def test_with_the_usual_blocks(run, program):
     assert "signal" not in run(program).succeeds().stderr  # A crash on the way out is survived.
 
 
+def test_a_masked_value_is_not_reduced_as_a_number(run):
+    run("masked_reductions").succeeds()
+
+
+def test_a_task_of_an_aborted_attempt_adds_nothing_to_the_next(run):
+    run("task_that_outlives_its_attempt").succeeds()
+
+
 def test_a_worker_that_was_left_out_of_a_loop_goes_on_from_its_last_state(run):
     job = run("long_loop", options=("--machines", 3, "--failure-timeout", 2))
     job.wait_for_output("step 10 had 2 workers")

@@ -445,6 +445,34 @@ def large_reductions(job):
     assert not job.sync()
 
 
+def masked_reductions(job):
+    mine = np.ma.masked_invalid([12.0, 13.0] if job.rank == 0 else [np.nan, np.nan])
+    job.min("brightest", mine.min())
+    job.sum("each", mine)
+    with raises(ea.UsageError, match="masked elements"):
+        job.sum("each", np.ma.masked_equal([1.0, -999.0], -999))
+    results = job.sync()
+    assert results["brightest"] == 12
+    assert_array_equal(results["each"], [12, 13])
+
+
+def task_that_outlives_its_attempt(job):
+    """As a pool's running tasks do, when the body gets an abort from another task's result."""
+    attempts = []
+
+    def count(phase):
+        attempts.append(phase)
+        if job.rank == 0 and len(attempts) == 1:
+            raise ea.EpochAborted("a machine was lost")
+        for earlier in attempts[:-1]:
+            with raises(ea.UsageError, match="after its body"):
+                earlier.sum("n", 1)
+            with raises(ea.UsageError, match="after its body"):
+                earlier.gather("ranks", job.rank, job.rank)
+        phase.sum("n", 1)
+    assert dict(job.phase("count", count)) == {"n": job.size}
+
+
 def dask(job):
     import dask.array
     x = job.array("x", (300_000, 3))

@@ -1,0 +1,11 @@
+# A masked value was reduced as the number under its mask
+
+**How it showed.** `phase.min("brightest", magnitudes.min())` gave 0 in place of 12, because all magnitudes of one slice were masked. An array that was masked in part added its -999.
+
+**Cause.** The conversion to numbers dropped the mask.
+
+**Fix.** A value that is wholly masked contributes nothing. One that is masked in part gets UsageError, which names `.filled()`.
+
+**Test.** `test_a_masked_value_is_not_reduced_as_a_number` in tests/python/test_python.py.
+
+**Cost.** A name that got only masked values is absent from the results. An assignment and `add` still take the numbers under a mask, as NumPy's do.

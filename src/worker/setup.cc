@@ -87,6 +87,12 @@ bool Setup::pass_over(const wire::Edit& edit, const Metadata& metadata, Epoch ep
     if (saved_.empty()) catch_up(metadata, epoch);
     return true;
   }
+  // Another thread may have made the program catch up while this creation was on its way.
+  if (edit.kind() == wire::Edit::CREATE && !saved_.empty() &&
+      saved_.front().SerializeAsString() == edit.SerializeAsString()) {
+    saved_.pop_front();
+    return true;
+  }
   const ArrayId id{edit.array().id()};
   const bool is_new = edit.kind() == wire::Edit::CREATE || !metadata.catalogue().find(id);
   if (!is_saved() || is_new) return false;

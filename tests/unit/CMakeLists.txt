@@ -55,6 +55,7 @@ ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc DEPENDS e
 ea_test(stealing_test SOURCES data/stealing/assignment_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/save_poll_test.cc
         DEPENDS ea_commit)
+ea_test(setup_test SOURCES worker/setup_test.cc DEPENDS ea_worker)
 ea_test(monitoring_test SOURCES monitoring/monitoring_test.cc DEPENDS ea_display ea_recorder)
 ea_test(fetch_test SOURCES data/fetch/hot_blocks_test.cc data/fetch/relay_tree_test.cc
         DEPENDS ea_fetch ea_ledger_record)

@@ -1,0 +1,11 @@
+# A thread that read an attribute made a replacement worker repeat a creation
+
+**How it showed.** A program that calls `sync` itself had a monitor thread, which read attributes. A worker was killed, and the job ended "out of step": only its replacement wanted to create an array.
+
+**Cause.** The main thread worked out a creation of the saved setup. Before it came to pass over that, the monitor's question made the program catch up, so the creation looked new.
+
+**Fix.** A creation that equals the next saved edit is passed over, whether or not the program has caught up. A new one has a higher id.
+
+**Test.** `SavedSetup.ACreationThatACatchUpOvertakesIsStillPassedOver` in tests/unit/worker/setup_test.cc.
+
+**Cost.** None.

@@ -63,3 +63,5 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Gravity leaves threads idle if each has under about 11 MiB of cache | A larger `--cache` |
 | A host that hears from no other keeps trying, and does not end by itself | Stop it |
 | Writing back a Python view is refused while a memoryview or a masked array still shows it | Write a copy |
+| A thread that gives a reduction or an attribute while another is in a sync gets `UsageError` | Wait for it before the sync |
+| Python refuses to reduce an array that is masked in part | `.filled()` |

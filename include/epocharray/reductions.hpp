@@ -19,7 +19,8 @@ enum class Reduce { sum, min, max };
 
 /// The calls by which Job and Phase contribute to the next sync. The sync combines all workers'
 /// contributions, and returns them as its Results. Any thread may contribute any number of times,
-/// or never. All of one sync's results together may take 4 MiB; larger things belong in an array.
+/// or never. While another thread is in the sync, it gets UsageError. All of one sync's results
+/// together may take 4 MiB; larger things belong in an array.
 class Reductions {
  public:
   /// Combines all contributions of this name, element by element. Integer sums wrap around. The

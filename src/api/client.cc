@@ -116,7 +116,7 @@ void Client::begin_phases(std::string_view call) {
 /// Only its reductions wait for that phase, which has Results to put them in.
 void Client::save_interactive_epoch() {
   if (!rules_.is_interactive() || !(rules_.has_changes() || has_unsaved_edits_)) return;
-  wire::Outcome attributes = contribution_.outcome(), reductions;
+  wire::Outcome attributes = contribution_.close(), reductions;
   reductions.mutable_reductions()->Swap(attributes.mutable_reductions());
   commit(std::move(attributes));
   contribution_.clear();
@@ -126,11 +126,8 @@ void Client::save_interactive_epoch() {
 wire::Outcome Client::phase(std::string_view name, const std::function<void(Phase&)>& body) {
   begin_phases("phase");
   save_interactive_epoch();
-  const Finally exit_phase([this] {
-    rules_.exit_phase();
-    contribution_.clear();
-  });
-  const wire::Outcome given_before = contribution_.outcome();  // Only in an interactive job.
+  const Finally exit_phase([this] { end_phase(); });
+  const wire::Outcome given_before = contribution_.close();  // Only in an interactive job.
   return run_phase(name, [&] {
     contribution_.clear();
     contribution_.add(given_before);
@@ -138,13 +135,18 @@ wire::Outcome Client::phase(std::string_view name, const std::function<void(Phas
     Phase phase(this);
     body(phase);
     rules_.check_no_items_skipped();
-    return contribution_.outcome();
+    return contribution_.close();
   });
+}
+
+void Client::end_phase() {
+  rules_.exit_phase();
+  contribution_.clear();
 }
 
 wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
   runtime_.record([](Recorder& recorder) { recorder.works_through_sync(); });
-  wire::Outcome outcome = commit_phase(name, contribution_.outcome(), reads);
+  wire::Outcome outcome = commit_phase(name, contribution_.close(), reads);
   contribution_.clear();
   return outcome;
 }
@@ -227,6 +229,7 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
                       reads == Reads::go_on ? monitoring::Use::computing : monitoring::Use::sync);
   } catch (const Error&) {
     accumulators_.reopen();
+    contribution_.reopen();
     throw;
   }
   forget_epoch();
@@ -264,7 +267,7 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
   if (!is_entry) loop.step();
   save_interactive_epoch();
   if (!contribution_.outcome().reductions().empty()) throw UsageError(kContributedOutsidePhase);
-  const Finally exit_phase([this] { rules_.exit_phase(); });
+  const Finally exit_phase([this] { end_phase(); });
   const wire::Outcome outcome = run_phase(open.phase_name, [&] {
     contribution_.clear();
     rules_.enter_phase();
@@ -272,8 +275,7 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
       const std::string state = loop.save();
       Phase(this).gather_bytes(kLoopState, 0, std::as_bytes(std::span(state)));
     }
-    wire::Outcome mine = contribution_.outcome();
-    contribution_.clear();
+    wire::Outcome mine = contribution_.close();
     open.mark(mine);
     return mine;
   });
@@ -298,7 +300,16 @@ void Client::retry_between_phases(const std::function<void()>& action) {
       if (rules_.has_left() || !rules_.has_nothing_to_lose()) throw;
       if (!Cause{error.kind()}.worth_retrying()) throw;
     }
+    const Epoch before = epoch();
     set_rank_info(recover_or_retire(runtime_));
+    // A program of phases skips those that it has missed. One that calls `sync` would go on from
+    // what it had read before.
+    const auto syncs = [&](Worker& worker) {
+      return worker.metadata().has_setup_of(rank_info_.run);
+    };
+    if (rules_.is_in_setup() && epoch() != before && runtime_.enter(syncs)) {
+      exit_to_start_again("the job has gone on without this worker, so it starts again");
+    }
   }
 }
 
@@ -314,7 +325,7 @@ Results Client::commit_own_epoch(Reads reads) {
   if (rules_.is_in_setup()) begin_change();
   rules_.choose(Style::own_loop, "sync");
   make_setup();
-  wire::Outcome mine = contribution_.outcome();
+  wire::Outcome mine = contribution_.close();
   mine.set_setup_edits(replay_.deferred().size());
   if (runtime_.settings().start != Start::visit) {  // An operator's drop is no step of the run.
     mine.mutable_own_sync()->set_doubt(

@@ -110,6 +110,7 @@ class Client {
   Epoch epoch() const;
   void set_rank_info(Worker::RankInfo rank_info);
   void begin_phases(std::string_view call);
+  void end_phase();
   void save_interactive_epoch();
   void note_attempt(std::string_view phase);
   wire::Outcome run_phase(std::string_view name, const Body& body);

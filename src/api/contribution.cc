@@ -6,6 +6,7 @@ namespace epocharray {
 
 void Contribution::add(wire::Reduction reduction) {
   const std::lock_guard lock(mutex_);
+  check_is_open();
   if (const auto known = reductions_.find(reduction.name()); known != reductions_.end()) {
     combine(known->second, reduction);
   } else {
@@ -16,6 +17,7 @@ void Contribution::add(wire::Reduction reduction) {
 
 void Contribution::set(wire::Attribute attribute) {
   const std::lock_guard lock(mutex_);
+  check_is_open();
   wire::Attribute& place = attributes_[attribute.name()];
   place = std::move(attribute);
 }
@@ -33,10 +35,31 @@ wire::Outcome Contribution::outcome() const {
   return outcome;
 }
 
+wire::Outcome Contribution::close() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_open_ = false;
+  }
+  return outcome();
+}
+
+void Contribution::reopen() {
+  const std::lock_guard lock(mutex_);
+  is_open_ = true;
+}
+
 void Contribution::clear() {
   const std::lock_guard lock(mutex_);
   reductions_.clear();
   attributes_.clear();
+  is_open_ = true;
+}
+
+void Contribution::check_is_open() const {
+  if (is_open_) return;
+  throw UsageError(
+      "one thread gave a reduction or attribute while another was in a sync. Wait for the threads "
+      "before the sync, or before the phase's body returns");
 }
 
 }  // namespace epocharray

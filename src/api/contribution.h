@@ -17,10 +17,17 @@ class Contribution {
   void set(wire::Attribute attribute);
   void add(wire::Outcome outcome);
   wire::Outcome outcome() const;
+  /// The outcome, for a sync. Whatever came later would be lost, so until `reopen` or `clear` the
+  /// calls that add throw UsageError.
+  wire::Outcome close();
+  void reopen();
   void clear();
 
  private:
+  void check_is_open() const;
+
   mutable std::mutex mutex_;
+  bool is_open_ = true;
   std::map<std::string, wire::Reduction> reductions_;
   std::map<std::string, wire::Attribute> attributes_;
 };

@@ -22,6 +22,16 @@ uint64_t chunks_per_task(const Chunks& chunks, int workers) {
                                      chunks.count() / (workers * kTasksPerWorker))));
 }
 
+/// Workers that cut an array differently may still count as many items, so the sync compares this
+/// too.
+void note_records_per_item(detail::Client& client, const RawArray& array, uint64_t records) {
+  detail::check_not_in_loop("for_each");
+  const uint64_t at_most_all = std::min(records, array.size());
+  client.runtime().in_attempt<void>(monitoring::Use::others, [&](Attempt& attempt) -> Task<> {
+    co_return attempt.work().note_meaning(at_most_all);
+  });
+}
+
 /// The phase must then not commit, even if the program catches the exception.
 auto losing_items_if_it_throws(detail::Client& client, const auto& action) {
   try {
@@ -122,6 +132,7 @@ Share Phase::share(const Items& items) {
 }
 
 Share Phase::share(const Chunks& chunks) {
+  note_records_per_item(*client_, chunks.array, chunks.records);
   return share(Items{chunks.count(),
                      [&](uint64_t chunk) { return chunks.array.home_of(chunks[chunk].begin); }});
 }
@@ -144,6 +155,7 @@ void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& bo
 void Phase::for_each(const Chunks& chunks, const std::function<void(Range)>& body) {
   const uint64_t count = chunks.count();
   const uint64_t per_task = chunks_per_task(chunks, client_->rank_info().size);
+  note_records_per_item(*client_, chunks.array, chunks.records * per_task);
   const Items tasks{(count + per_task - 1) / per_task, [&](uint64_t task) {
                       return chunks.array.home_of(chunks[task * per_task].begin);
                     }};

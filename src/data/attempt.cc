@@ -135,6 +135,13 @@ void Attempt::edit(const wire::Edit& edit) {
                      "' accumulates in this epoch, and can't be resized or dropped until the next");
   }
   check_array_size(edit.array(), block_bytes_);
+  const wire::Array* same_id = catalogue_.find(ArrayId{edit.array().id()});
+  if (edit.kind() == wire::Edit::CREATE && same_id != nullptr &&
+      same_id->SerializeAsString() != edit.array().SerializeAsString()) {
+    throw UsageError("two threads created the arrays '" + same_id->name() + "' and '" +
+                     edit.array().name() +
+                     "' at once. Create arrays from one thread, and not in a loop's items");
+  }
   for (const wire::Edit& earlier : edits_) {
     // The replicas zero the cut-off records only when they prepare the commit, so growing now would
     // bring those records back.

@@ -1,6 +1,7 @@
 """The C++ API on real clusters: arrays, phases, replay and errors."""
 
 import os
+import pathlib
 import re
 import shutil
 import signal
@@ -9,7 +10,7 @@ import subprocess
 import pytest
 
 import programs
-from harness import BUILD, allocated_bytes
+from harness import BUILD, allocated_bytes, wait_until
 from programs import KIB, MIB
 
 
@@ -173,6 +174,21 @@ def test_a_replay_does_not_take_a_phase_that_failed_for_the_next_of_that_name(ma
 
 def test_scratch_can_be_taken_between_phases_in_spite_of_an_abort(make_store):
     assert "restarting it" in make_store().passes("Driven.ScratchBetweenPhases").stderr
+
+
+def test_a_worker_that_missed_steps_before_its_scratch_does_not_go_on_from_an_old_one(make_store):
+    store = make_store(workers=3, machines=3)
+    job = store.run("Driven.ScratchBeforeTheFirstSync", "--failure-timeout", 2, workers=3)
+    job.wait_for_output("victim")
+    job.wait_for_output("saved a step")
+    victim = int(re.search(r"victim (\d+)", job.stdout)[1])
+    wait_until(lambda: ") T " in pathlib.Path(f"/proc/{victim}/stat").read_text(), "the victim to stop")
+    os.kill(victim, signal.SIGCONT)
+    job.succeeds()
+
+
+def test_no_array_is_lost_if_threads_create_them_at_once(make_store):
+    make_store(workers=1, machines=1).passes("Driven.ThreadsCreateArraysAtOnce", "--threads", 4)
 
 
 @pytest.mark.parametrize("how, cause", enumerate([

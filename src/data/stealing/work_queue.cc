@@ -78,6 +78,8 @@ void WorkQueue::open(Assignment assignment) {
   changed_.notify_all();
 }
 
+void WorkQueue::note_meaning(uint64_t number) { digest_ = scramble(digest_ + number); }
+
 void WorkQueue::note_accumulation() {
   ++accumulations_;
   changed_.notify_all();

@@ -14,6 +14,8 @@ class WorkQueue {
 
   /// Begins the epoch's next loop.
   void open(Assignment assignment);
+  /// Adds to the digest a number that decides what a loop's items stand for.
+  void note_meaning(uint64_t number);
   /// How many loops the epoch has begun.
   uint64_t loop() const { return loop_; }
   /// The program has called `accumulate`, and will wait there for all workers. A thief that has not

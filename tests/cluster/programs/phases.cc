@@ -288,6 +288,84 @@ TEST(Driven, ScratchBetweenPhases) {
   job.phase("second", [&](Phase&) { scratch[0] = std::byte{1}; });
 }
 
+/// The last worker stops itself before it has taken its scratch, and the others take steps.
+TEST(Driven, ScratchBeforeTheFirstSync) {
+  Job job = Job::join();
+  const int workers = static_cast<int>(parameter("WORKERS"));
+  if (job.rank() == workers - 1 && is_first_time("fault")) {
+    say(fmt::format("victim {}", getpid()));
+    std::raise(SIGSTOP);
+  }
+  const Scratch scratch = job.scratch(4 * job.block_bytes());
+  while (!job.attribute("all are here")) {
+    try {
+      const uint64_t steps = std::stoull(job.attribute("steps").value_or("0"));
+      ASSERT_EQ(steps, job.epoch());
+      if (job.rank() == 0) job.set_attribute("steps", std::to_string(steps + 1));
+      if (job.size() == workers) job.set_attribute("all are here", "yes");
+      job.sync();
+      say("saved a step");
+    } catch (const EpochAborted&) {
+      job.recover();
+    } catch (const Fenced&) {
+      job.recover();
+    }
+  }
+}
+
+TEST(Phases, WorkersThatCutAnArrayDifferentlyAreRefused) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 1000);
+  const auto refused = throws<UsageError>("different items");
+  const Chunks chunks = array.chunks(334 + job.rank());  // Three on every worker.
+  const auto with_for_each = [&](Phase& phase) { phase.for_each(chunks, [](Range) {}); };
+  const auto with_share = [&](Phase& phase) {
+    for (const Share share = phase.share(chunks); share.next();) continue;
+  };
+  EXPECT_THAT([&] { job.phase("for_each", with_for_each); }, refused);
+  EXPECT_THAT([&] { job.phase("share", with_share); }, refused);
+  job.phase("whole",
+            [&](Phase& phase) { phase.for_each(array.chunks(1000 + job.rank()), [](Range) {}); });
+}
+
+TEST(Phases, WhatAThreadContributesDuringASyncCountsOrIsRefused) {
+  Job job = Job::join();
+  int64_t given = 0, counted = 0;
+  {
+    const std::jthread thread([&](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        try {
+          job.sum("n", 1);
+          ++given;
+        } catch (const UsageError&) {
+        }
+        std::this_thread::sleep_for(std::chrono::microseconds(200));
+      }
+    });
+    for (int step = 0; step < 20; ++step) counted += job.sync().integer("n");
+  }
+  job.sum("given", given);
+  const Results last = job.sync();
+  EXPECT_EQ(counted + last.integer("n"), last.integer("given"));
+}
+
+/// Run it with one worker, since several would differ in the order of their arrays.
+TEST(Driven, ThreadsCreateArraysAtOnce) {
+  Job job = Job::join();
+  for (int round = 0; round < 100; ++round) {
+    const size_t before = job.arrays().size();
+    try {
+      job.phase("create", [&](Phase& phase) {
+        phase.for_each(
+            16, [&](uint64_t item) { job.array<uint64_t>(fmt::format("{}.{}", round, item), 1); });
+      });
+      ASSERT_EQ(job.arrays().size(), before + 16);
+    } catch (const UsageError& error) {
+      ASSERT_THAT(error.what(), testing::HasSubstr("at once"));
+    }
+  }
+}
+
 /// One worker misbehaves in the way that HOW picks, and nobody catches anything.
 TEST(Driven, Misbehaviour) {
   enum How { throws_in_loop, other_phase, other_items, ends_early, throws_between, holds_checkout };

@@ -1,0 +1,11 @@
+# What a thread contributed while another was in a sync was lost
+
+**How it showed.** A thread called `job.sum("n", 1)` again and again, while the main thread synced 50 times. Of 5,069 contributions the syncs returned 10, and no call failed.
+
+**Cause.** A sync copied the worker's contributions at its start, and cleared them at its end.
+
+**Fix.** The sync closes them as it copies them. Until it ends, a reduction or an attribute gets UsageError, as a write does.
+
+**Test.** `Phases.WhatAThreadContributesDuringASyncCountsOrIsRefused` in tests/cluster/programs/phases.cc.
+
+**Cost.** A background thread that contributes at any time now gets errors.

@@ -167,8 +167,8 @@ class Hosts:
                   f"add rule ip ports input tcp dport {port} drop\n"
                   f"add rule ip ports input tcp sport {port} drop\n")
 
-    def heal(self):
-        for host in range(len(self.addresses)):
+    def heal(self, *receivers):
+        for host in receivers or range(len(self.addresses)):
             self._nft(host, "flush ruleset\n")
 
     def _nft(self, host, script):

@@ -413,6 +413,43 @@ def test_hosts_that_reach_each_other_give_up_when_most_are_silent(half_way):
         assert launchers[host].wait(120) == 1 and "--resume" in launchers[host].cause
 
 
+def test_hosts_that_were_lost_in_turn_rejoin_from_behind_one_cut(half_way, folder):
+    hosts, launchers = half_way(5, "--unavailable-timeout", 15)
+    hosts.isolate(4)
+    launchers[3].wait_for_output("workers 4", times=launchers[3].stdout.count("workers 4") + 2)
+    hosts.cut([3], [0, 1, 2])
+    hosts.heal(3, 4)
+    hosts.cut([0, 1, 2], [3, 4])
+    for host in 3, 4:
+        launchers[host].wait_for_output("keeps trying to rejoin", timeout_s=120)
+    before = launchers[3].stdout.count("workers 5")
+    hosts.heal()
+    launchers[3].wait_for_output("workers 5", times=before + 1, timeout_s=120)
+    (folder / "hold").unlink()
+    assert answers(*launchers.values()) == {6}
+
+
+@pytest.mark.parametrize("cut", ["from all", "from the ledger"])
+def test_a_host_that_is_brought_back_during_a_cut_waits_for_its_end(half_way, folder, cut):
+    hosts, launchers = half_way(3)
+    hosts.crash(2)
+    hosts.isolate(2) if cut == "from all" else hosts.block_port(2, "{ 14701, 14702 }")
+    launchers[2] = hosts.launch(2, *OPTIONS, "--unavailable-timeout", 10, *steps(), env=ENV)
+    launchers[2].wait_for_output("keeps trying to rejoin")
+    hosts.heal()
+    launchers[2].wait_for_output("workers 3", timeout_s=120)
+    (folder / "hold").unlink()
+    assert answers(*launchers.values()) == {6}
+
+
+def test_a_wrong_secret_is_not_taken_for_a_cut(half_way):
+    hosts, _ = half_way(3)
+    hosts.crash(2)
+    hosts.secret_file.write_text("0123456789abcdef" * 4)
+    stray = hosts.launch(2, *OPTIONS, "--unavailable-timeout", 1, *steps(), env=ENV)
+    assert stray.wait(120) == 1 and "no ledger to use" in stray.cause
+
+
 def test_the_ledger_stays_for_a_host_that_has_yet_to_learn_of_the_success(half_way, folder):
     hosts, launchers = half_way(3, "--unavailable-timeout", 600)
     hosts.block_port(2, "{ 14701, 14702 }")

@@ -141,6 +141,7 @@ class HostLauncher {
                std::promise<Outcome>& outcome)
       : loop_(loop),
         options_(options),
+        workers_(workers),
         promise_(outcome),
         env_(loop, hosts, workers, folder.path(), options.rebuild_ledger),
         supervisor_(loop, options, folder.path(), workers,
@@ -162,7 +163,10 @@ class HostLauncher {
 
   Task<> run() {
     if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
-    co_await agent_.wait_until_ready();
+    const std::function<Task<bool>()> is_worth_waiting = [this] {
+      return other_hosts_.is_worth_waiting(is_coming_back(workers_));
+    };
+    co_await agent_.wait_until_ready(is_worth_waiting);
     stage_ = Stage::working;
     workers_started_ = loop_.now();
     outcome_ = co_await supervisor_.run(&other_hosts_);
@@ -258,6 +262,9 @@ class HostLauncher {
     status.busy = stage_ < Stage::lingering;
     status.is_at_work = stage_ == Stage::working && supervisor_.is_at_work();
     status.lacks_ledger = stage_ == Stage::working && supervisor_.lacks_ledger();
+    const monitoring::Summary seen(supervisor_.monitor().status());
+    status.generation = seen.foremost.generation;
+    status.epoch = seen.foremost.epoch;
     status.job_is_over = supervisor_.job_is_over();
     if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
     return {encode_status(status)};
@@ -265,6 +272,7 @@ class HostLauncher {
 
   RealLoop& loop_;
   const JobOptions& options_;
+  const std::vector<Settings>& workers_;
   std::promise<Outcome>& promise_;
   std::optional<Time> workers_started_;
   Stage stage_ = Stage::finding_ledger;

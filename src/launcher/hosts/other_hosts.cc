@@ -19,6 +19,12 @@ constexpr Duration kQuietWait = 5s;
 constexpr Duration kAnswerLimit = 2s;
 constexpr size_t kSampledHosts = 16;
 
+/// Whether the workers of `later` have seen the job commit without those of `earlier`.
+bool has_gone_on_without(const LauncherStatus& later, const LauncherStatus& earlier) {
+  return earlier.generation != 0 && earlier.generation < later.generation &&
+         earlier.epoch < later.epoch;
+}
+
 }  // namespace
 
 Task<> OtherHosts::record_success(JobEnd end) {
@@ -91,39 +97,57 @@ std::vector<std::string> OtherHosts::witnesses() const {
   return hosts;
 }
 
-Task<OtherHosts::Survey> OtherHosts::ask_others(std::vector<std::string> hosts) {
-  std::erase(hosts, settings_.host);
+/// This host's launcher is asked like any other.
+Task<OtherHosts::Survey> OtherHosts::ask(std::vector<std::string> hosts) {
+  if (std::ranges::count(hosts, settings_.host) == 0) hosts.push_back(settings_.host);
   const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
   const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   Survey survey;
-  for (const LauncherStatus& other : answers) {
-    if (shares_ledger(other) && other.is_at_work) survey.at_work = other.host;
-  }
   std::ranges::copy_if(hosts, std::back_inserter(survey.silent), [&](const std::string& host) {
-    return find_host(answers, host) == nullptr && !env_.has_refused(host);
+    return host != settings_.host && find_host(answers, host) == nullptr &&
+           !env_.has_refused(host) && !env_.has_other_secret(host);
   });
-  // Of two hosts, neither can go on alone.
-  survey.is_alone = hosts.size() >= 2 && survey.silent.size() == hosts.size();
+  size_t in_reach = hosts.size() - survey.silent.size();
+  for (const LauncherStatus& one : answers) {
+    if (!shares_ledger(one)) continue;
+    if (one.is_at_work && one.host != settings_.host) survey.at_work = one.host;
+    in_reach -= std::ranges::any_of(answers, [&](const LauncherStatus& other) {
+      return shares_ledger(other) && has_gone_on_without(other, one);
+    });
+  }
+  // One machine commits nothing, and the job can't do without several at once.
+  survey.may_go_on_unheard = survey.silent.size() >= 2 && in_reach == 1;
   co_return survey;
 }
 
-/// The job may be going on if another host says so, or if this one is cut off from all. It can't
-/// do without several hosts at once, so those that reach each other give up. After a cut, the
-/// ledger gets the whole timeout again.
+Task<OtherHosts::Survey> OtherHosts::ask_enough_hosts() {
+  Survey survey = co_await ask(witnesses());
+  if (survey.may_go_on_unheard && agent_.known_hosts().size() > kSampledHosts)
+    survey = co_await ask(agent_.known_hosts());
+  co_return survey;
+}
+
+void OtherHosts::explain_wait(const Survey& survey, const std::string& trouble) {
+  const std::string where =
+      survey.at_work.empty() ? "No other host of the job answers, and it may be going on there"
+                             : fmt::format("The job goes on, on {} among others", survey.at_work);
+  monitoring::announce(
+      LogLevel::warning,
+      fmt::format("{}. {}. This host keeps trying to rejoin, until you stop it", trouble, where));
+}
+
+Task<bool> OtherHosts::is_worth_waiting(bool is_coming_back) {
+  Survey survey = co_await ask_enough_hosts();
+  survey.may_go_on_unheard &= is_coming_back;
+  if (survey.may_go_on()) explain_wait(survey, "the ledger does not answer");
+  co_return survey.may_go_on();
+}
+
+/// After a cut, the ledger gets the whole timeout again.
 Task<std::optional<std::string>> OtherHosts::why_give_up(std::string trouble) {
-  Survey survey = co_await ask_others(witnesses());
-  if (survey.is_alone && agent_.known_hosts().size() > kSampledHosts)
-    survey = co_await ask_others(agent_.known_hosts());
-  if (survey.is_alone || !survey.at_work.empty()) {
-    if (loop_.now() >= patient_until_) {
-      const std::string where =
-          survey.is_alone ? "No other host answers, and the job may be going on there"
-                          : fmt::format("The job goes on, on {} among others", survey.at_work);
-      monitoring::announce(
-          LogLevel::warning,
-          fmt::format("{}. {}. This host keeps trying to rejoin, until you stop it", trouble,
-                      where));
-    }
+  Survey survey = co_await ask_enough_hosts();
+  if (survey.may_go_on()) {
+    if (loop_.now() >= patient_until_) explain_wait(survey, trouble);
     patient_until_ = loop_.now() + settings_.unavailable_timeout + 2 * kAnswerLimit;
   }
   if (loop_.now() < patient_until_) {

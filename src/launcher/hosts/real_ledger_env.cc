@@ -26,7 +26,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, member, log_end, has_data, saved_epochs, lineage,
                                    folder_place, obstacle, has_failed, disks, busy, is_at_work,
-                                   lacks_ledger, job_is_over, age_ms, workers_age_ms)
+                                   lacks_ledger, generation, epoch, job_is_over, age_ms,
+                                   workers_age_ms)
 
 namespace {
 
@@ -260,7 +261,7 @@ Task<std::vector<LauncherStatus>> RealLedgerEnv::poll(std::vector<std::string> h
 
 Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
                           std::optional<LauncherStatus>& answer) {
-  bool is_refused = false;
+  std::string failure;
   try {
     const Url url = hosts_.launcher_url(host);
     std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
@@ -272,10 +273,17 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
     if (status.host == host) answer = std::move(status);
   } catch (const std::exception& error) {
     // Down, cut off, not started yet or with another secret: all the same to the agent.
-    is_refused = std::string_view(error.what()).ends_with(strerror(ECONNREFUSED));
+    failure = error.what();
   }
-  refusing_.erase(host);
-  if (is_refused) refusing_.insert(host);
+  last_failures_[host] = std::move(failure);
+}
+
+bool RealLedgerEnv::has_refused(const std::string& host) const {
+  return last_failures_.contains(host) && last_failures_.at(host).ends_with(strerror(ECONNREFUSED));
+}
+
+bool RealLedgerEnv::has_other_secret(const std::string& host) const {
+  return last_failures_.contains(host) && last_failures_.at(host).starts_with("TLS: ");
 }
 
 LedgerBinding RealLedgerEnv::read_binding() const {

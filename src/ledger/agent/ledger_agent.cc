@@ -68,16 +68,24 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
   if (!options_.at_site) scope_.spawn(compare_member_forever());
 }
 
-Task<> LedgerAgent::wait_until_ready() {
+Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waiting) {
+  Duration began{};
   for (Duration explain_at = kGrace; self_.state != State::ready;) {
     const bool expects_store = !options_.rebuild && (self_.has_data || target().ledger != 0);
     const Duration limit =
-        kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
+        began + kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     std::string why = self_.obstacle;
     const bool is_one_store = !hears_a_copy_ && !peers_.is_contested(target().ledger);
     if (expects_store && is_one_store && (!reading_ || age() >= limit))
       why += ". " + options_.rebuild_advice;
     if (age() >= limit && !self_.has_failed) {
+      const bool is_only_silent =
+          self_.state == State::waiting && expects_store && is_one_store && !reading_;
+      if (is_only_silent && is_worth_waiting) {
+        const bool waits = co_await is_worth_waiting();
+        if (waits) began = age();
+        if (waits || self_.state == State::ready) continue;
+      }
       if (self_.state >= State::searching)
         throw std::runtime_error("there is no ledger to use: " + why);
       fail(why);

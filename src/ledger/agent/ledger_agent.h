@@ -40,7 +40,9 @@ class LedgerAgent {
   LedgerAgent(Loop& loop, LedgerEnv& env, Options options);
 
   /// Returns when workers may start. If that takes long it logs why, and in the end it throws.
-  Task<> wait_until_ready();
+  /// If all that is wrong is that this host's ledger does not answer, it first asks
+  /// `is_worth_waiting`, and may then wait as long again.
+  Task<> wait_until_ready(std::function<Task<bool>()> is_worth_waiting = nullptr);
 
   /// The caller fills in the fields that describe its job.
   LauncherStatus status(bool with_disks = false, std::optional<size_t> whole_disk = {}) const;

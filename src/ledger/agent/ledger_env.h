@@ -100,6 +100,9 @@ struct LauncherStatus {
   bool is_at_work = false;
   /// One of its workers is waiting for the ledger to answer.
   bool lacks_ledger = false;
+  /// The latest that its workers have run in, or zeros.
+  uint64_t generation = 0;
+  uint64_t epoch = 0;
   /// It knows that its job has ended or failed, though its workers may still be running.
   bool job_is_over = false;
   /// Since the launcher was started, and since it first started its workers (or else 0).

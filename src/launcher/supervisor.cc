@@ -276,6 +276,13 @@ bool Supervisor::lacks_ledger() const {
   });
 }
 
+bool Supervisor::is_welcome() const {
+  return std::ranges::any_of(monitor_.status().workers, [](const monitoring::WorkerState& worker) {
+    const auto requests = worker.counters.find("join_requests");
+    return worker.generation != 0 || (requests != worker.counters.end() && requests->second != 0);
+  });
+}
+
 bool Supervisor::is_at_work() const {
   const auto has_joined = [](const Worker& worker) {
     return worker.pid != 0 && worker.heard.program != 0;

@@ -79,6 +79,8 @@ class Supervisor {
   /// Whether the job is under way here, and no worker here finds the ledger out of reach.
   bool is_at_work() const;
   bool lacks_ledger() const;
+  /// Whether a worker here has run in the job, or is entitled to and has asked to join.
+  bool is_welcome() const;
   /// Nothing unless the job has passed its last barrier with rank 0 on this host.
   std::optional<JobEnd> own_end() const;
   /// When the last worker of this host reached the last barrier. No host can have finished the job

@@ -491,6 +491,20 @@ def test_a_host_comes_back_from_another_login_but_not_with_another_parameter(mak
     assert answers(*job) == {6}
 
 
+def test_hosts_that_are_refused_take_no_votes_with_them(make_hosts, folder):
+    hosts = make_hosts(4)
+    (folder / "hold").touch()
+    job = hosts.launch_all(*OPTIONS, *steps(), among=[0, 1], env=ENV | {"STEP": "1"})
+    job[0].wait_for_output("workers 2", times=20)  # By then the launchers have heard of it.
+    strays = [hosts.launch(host, *OPTIONS, *steps(), among=[1, 2, 3], env=ENV | {"STEP": "2"})
+              for host in (2, 3)]
+    for stray in strays:
+        assert stray.wait(120) != 0 and "another job" in stray.stderr
+    assert hosts.voters(0) == {0}
+    (folder / "hold").unlink()
+    assert answers(*job.values()) == {6}
+
+
 def test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others(make_hosts, folder):
     hosts = make_hosts(3)
     (folder / "import").touch()

@@ -265,6 +265,7 @@ class HostLauncher {
     const monitoring::Summary seen(supervisor_.monitor().status());
     status.generation = seen.foremost.generation;
     status.epoch = seen.foremost.epoch;
+    status.is_welcome = supervisor_.is_welcome();
     status.job_is_over = supervisor_.job_is_over();
     if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
     return {encode_status(status)};

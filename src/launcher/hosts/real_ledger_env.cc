@@ -26,7 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, member, log_end, has_data, saved_epochs, lineage,
                                    folder_place, obstacle, has_failed, disks, busy, is_at_work,
-                                   lacks_ledger, generation, epoch, job_is_over, age_ms,
+                                   lacks_ledger, generation, epoch, is_welcome, job_is_over, age_ms,
                                    workers_age_ms)
 
 namespace {

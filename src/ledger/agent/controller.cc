@@ -185,13 +185,19 @@ MemberHealth Controller::health_of(const EtcdMember& member) {
   return health;
 }
 
+/// A running job may yet refuse a host that it did not list, which would leave with its vote.
 std::vector<std::string> Controller::find_spares() const {
   std::vector<std::string> spares;
   if (!etcd_.may_add_members()) return spares;
+  const bool job_runs = std::ranges::any_of(hosts_, [](const auto& host) {
+    return host.second.is_welcome && host.second.busy && !host.second.job_is_over;
+  });
   for (const std::string& name : setup_.known_hosts) {
     const auto host = hosts_.find(name);
     if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;
     if (std::ranges::count(status_.members, name, &EtcdMember::host) != 0) continue;
+    if (job_runs && !host->second.is_welcome && std::ranges::count(setup_.listed_hosts, name) == 0)
+      continue;
     spares.push_back(name);
   }
   std::ranges::stable_partition(

@@ -103,6 +103,8 @@ struct LauncherStatus {
   /// The latest that its workers have run in, or zeros.
   uint64_t generation = 0;
   uint64_t epoch = 0;
+  /// Its workers have run in the job, or are entitled to and have asked to join.
+  bool is_welcome = false;
   /// It knows that its job has ended or failed, though its workers may still be running.
   bool job_is_over = false;
   /// Since the launcher was started, and since it first started its workers (or else 0).

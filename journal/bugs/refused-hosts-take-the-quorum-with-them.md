@@ -1,0 +1,13 @@
+# Hosts that a job refused took the ledger's quorum with them
+
+**How it showed.** A job ran on two hosts. Two more started the same command with another variable, and listed one of the first. Their workers were rightly refused.
+But their launchers had been given voters meanwhile, and exited with them. The sound job was left with two voters of four, and ended with `can't reach the ledger`.
+
+**Cause.** The controller took any launcher of the ledger for a spare. Whether a host may join is decided later, by its workers.
+
+**Fix.** While a job runs, a host that the controller's launcher did not list is a spare only once its workers have run in the job, or have found that they may join it.
+
+**Test.** `test_hosts_that_are_refused_take_no_votes_with_them` in tests/cluster/test_runs.py.
+
+**Cost.** An added host gets its voter up to two seconds after its program has called `join`, and no longer before that. The first commit with that host waits for it.
+A listed host, or one that comes before the job's first generation, gets a voter as before. If it is then refused, that counts as the loss of a host.

@@ -138,13 +138,17 @@ void parse_exactly(std::string field, const std::string& null, bool is_scaled,
   }
 }
 
-/// TNULL is a stored value, to which TZERO has yet to be added.
 std::optional<std::int64_t> integer_null(std::string_view keyword, const Column& column) {
-  std::int64_t stored = 0;
+  const auto parse = [&](auto& number) {
+    return std::from_chars(keyword.begin(), keyword.end(), number).ec == std::errc();
+  };
   if (keyword.starts_with('+')) keyword.remove_prefix(1);
-  if (std::from_chars(keyword.begin(), keyword.end(), stored).ec != std::errc())
-    return std::nullopt;
-  return static_cast<std::int64_t>(stored + offset_of_integers(column));
+  const std::uint64_t offset = offset_of_integers(column);
+  // One that is too large to be a stored value has its offset already.
+  if (std::uint64_t null = 0; column.type[1] == 'u' && parse(null) && null >= offset) return null;
+  std::int64_t null = 0;
+  if (!parse(null)) return std::nullopt;
+  return is_astropys_null(null, column) ? null : static_cast<std::int64_t>(null + offset);
 }
 
 class FitsReader : public TableReader {

@@ -56,4 +56,12 @@ inline constexpr ElementType kElementTypes[] = {
     {"u8", TULONGLONG, 'W'},  {"f4", TFLOAT, 'E'}, {"f8", TDOUBLE, 'D'}, {"c8", TCOMPLEX, 'C'},
     {"c16", TDBLCOMPLEX, 'M'}};
 
+/// TNULL is a stored value, without that offset. But astropy writes and reads it with the offset.
+/// This tells its default for an unsigned column, which nobody would choose as a stored value.
+inline bool is_astropys_null(std::int64_t null, const Column& column) {
+  constexpr std::int64_t kDefault = 999999;
+  return column.type[1] == 'u' &&
+         null == (column.element_bytes() == 2 ? kDefault & UINT16_MAX : kDefault);
+}
+
 }  // namespace epocharray::dataflow::fits

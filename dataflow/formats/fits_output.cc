@@ -47,7 +47,9 @@ void add_column(fitsfile* file, int number, const Column& column, std::string na
                        &status);
   }
   if (column.null && (column.type[1] == 'i' || column.type[1] == 'u')) {
-    const auto stored = static_cast<LONGLONG>(*column.null - offset_of_integers(column));
+    const auto stored = is_astropys_null(*column.null, column)
+                            ? *column.null
+                            : static_cast<LONGLONG>(*column.null - offset_of_integers(column));
     fits_write_key_lng(file, fmt::format("TNULL{}", number).c_str(), stored, nullptr, &status);
   }
   check(status, fmt::format("{}: column '{}'", path, name));

@@ -521,6 +521,18 @@ def test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names(run, folder, na
     assert f"stored {rows} rows" in run("import", name, "x", *STORE).stdout
 
 
+@pytest.mark.parametrize("dtype, fill", [("u2", None), ("u4", None), ("u8", None), ("u2", 2**16 - 1), ("u8", 2**64 - 1)])
+def test_what_astropy_masks_in_an_unsigned_column_of_fits_is_missing(run, refused, folder, dtype, fill):
+    table = Table([*POSITION.T, np.ma.masked_equal(np.arange(COUNT, dtype=dtype), 7)], names=[*"xyzw"])
+    table["w"].fill_value = fill
+    table.write(folder / "in.fits")
+    run("import", "in.fits", "x", *STORE)
+    run("export", "x", "out.fits", *STORE)
+    for name in "in.fits", "out.fits":
+        refused("row 7 ", "pairs", name, "--weight", "w", "--edges", "0,1")
+    assert fill or Table.read(folder / "out.fits")["w"].mask[7]
+
+
 def test_a_column_that_is_named_1_is_not_taken_for_the_number(run, folder):
     """Those are the names that pandas gives."""
     np.save(folder / "in.npy", np.rec.fromarrays(POSITION.T, names=[*"012"]))

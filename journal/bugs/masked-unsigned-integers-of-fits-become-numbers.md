@@ -1,0 +1,14 @@
+# What astropy had masked in an unsigned column of FITS was used as a number
+
+**How it showed.** `pairs --weight w` gave a masked row the weight 999999, and exited with 0.
+
+**Cause.** By the standard, `TNULL` is the stored value, to which `TZERO` is added. astropy writes the value after that
+addition, so the two never matched.
+
+**Fix.** A `TNULL` is taken as astropy means it if it is astropy's default, or is too large to be a stored value. An
+export writes that default as astropy does. Any other `TNULL` keeps the standard's meaning: the file does not say who
+wrote it.
+
+**Test.** `test_what_astropy_masks_in_an_unsigned_column_of_fits_is_missing` in tests/cluster/test_science.py.
+
+**Cost.** None.

@@ -524,8 +524,10 @@ def test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names(run, folder, na
 @pytest.mark.parametrize("dtype, fill", [("u2", None), ("u4", None), ("u8", None), ("u2", 2**16 - 1), ("u8", 2**64 - 1)])
 def test_what_astropy_masks_in_an_unsigned_column_of_fits_is_missing(run, refused, folder, dtype, fill):
     table = Table([*POSITION.T, np.ma.masked_equal(np.arange(COUNT, dtype=dtype), 7)], names=[*"xyzw"])
-    table["w"].fill_value = fill
-    table.write(folder / "in.fits")
+    written = fits.table_to_hdu(table.filled(fill) if fill else table)
+    written.header.update({"TNULL4": fill} if fill else {})
+    written.writeto(folder / "in.fits")
+    assert Table.read(folder / "in.fits")["w"].mask[7]
     run("import", "in.fits", "x", *STORE)
     run("export", "x", "out.fits", *STORE)
     for name in "in.fits", "out.fits":

@@ -10,3 +10,6 @@ Had X been another store's folder, its array of that name would have been export
 **Test.** `export_ignores_its_own_dir` in tests/cluster/test_array_on_hosts.py.
 
 **Cost.** None.
+
+**Independent check.** As a job's program, `export` was given the `--dir` of another store that had no ledger and an array of the same name, also with `--back-to-epoch`, and of a missing folder. It wrote
+the job's array each time. `drop` given that `--dir` dropped the job's array, and not the other's. By itself, `export` read the bare disks with its options first, and with `--`.

@@ -11,3 +11,6 @@ the prepared commit. But a rollback's frame names the parent, which may differ f
 **Test.** `NoFlippedBitTurnsARollbackIntoACommit` in tests/unit/storage/store/faults_test.cc.
 
 **Cost.** None beyond that of the second record.
+
+**Independent check.** A real job was made to prepare an epoch and roll it back, at the epochs 3, 5 and 6. With the ledger and the other machine gone, 1,280 bits were flipped in turn in the last frames of both
+manifests, and each frame was zeroed. `ls` showed the true epoch or refused, and never another.

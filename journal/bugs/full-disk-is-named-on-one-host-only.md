@@ -11,3 +11,6 @@ only a failed phase left it a cause to give. The others heard of the job's end b
 **Test.** `test_all_workers_hear_that_a_full_quota_has_ended_a_program_of_syncs` in tests/cluster/test_api.py.
 
 **Cost.** None.
+
+**Independent check.** A Python program of syncs filled a small ext4 on one of three hosts, and all three launchers named it. If the program catches `OutOfDisk` and exits, or raises an error of its own, they name
+only that. A host that was full before its first manifest did not name its own disk, which has [its own fix](full-host-blames-the-others-for-their-absence.md).

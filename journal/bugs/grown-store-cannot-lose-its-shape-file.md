@@ -12,3 +12,6 @@ A worker whose folder is lost too goes to the machine that has the fewest. Such 
 **Test.** `a_store_that_has_grown_gets_its_shape_back_from_its_folders` in tests/cluster/test_live_folders.py.
 
 **Cost.** Removing `shape.json` no longer lets a job start with fewer workers than have data.
+
+**Independent check.** Eight stores of random shapes, most of them grown, lost the file, and all but one also a worker's or a machine's folder. Each was then verified with two intact copies, or the one that it had. The folders can't tell of a
+last machine that is lost, so that needs `--machines` again. In one store that also needed one more worker, as the message said.

@@ -12,3 +12,6 @@ its copies were rebuilt is in no extent's placement, and causes no reading.
 
 **Cost.** Speed: with an old disk, the job starts only after the other copies of its blocks have been read once more. Availability: to drop or rewrite the lost records,
 the operator must first move the old folder away. Protocol: a field in the block report, and one more round in that case.
+
+**Independent check.** The other copy was corrupt, cut short or removed, on two machines, or corrupt on three. The old disk was a whole backup, had only old manifests, or had corrupt heads. `verify --repair`, `export`,
+`drop` and `--rebuild-ledger` all refused, and left its manifests and blocks as they were.

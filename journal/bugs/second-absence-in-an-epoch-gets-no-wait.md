@@ -10,3 +10,6 @@ the job ended at once with `DataUnavailable`, although the machine was away for 
 **Test.** `Disks.ASecondAbsenceInALongEpochIsWaitedForToo` in tests/sim/directed.
 
 **Cost.** None.
+
+**Independent check.** In the simulator, with two workers on each of three machines, one machine's blocks rotted three times in one epoch while the other two were away in turn. All 25 jobs waited each time.
+When the third absence outlasted the timeout, all 25 got `DataUnavailable`, so the wait is still bounded.

@@ -11,3 +11,6 @@ with a note about a corrupt head, and exited with 0. No released version had thi
 **Test.** `AnOlderVersionsSpareIsNotTakenForAnUnreadableManifestInUse` in tests/unit/storage/store/faults_test.cc.
 
 **Cost.** Format: one field in the head, which older versions ignore. An old store's spare must be readable until a job has run on it.
+
+**Independent check.** Stores of ac2ff59 were left as they were, listed by a job of this version, or given more commits by one. The ledger and a machine were removed, and each manifest
+was made unreadable in turn, on one worker and on both. In all 30 cases `ls` showed the last commit or refused.

@@ -9,3 +9,6 @@
 **Test.** `a_users_quota_counts_as_the_size_of_the_disk` in tests/cluster/test_full_disks.py. The kernel at hand had no quotas, so a preloaded library imitates one on a small ext4. **A real quota has not been tried.**
 
 **Cost.** A few more system calls whenever a file grows. Blocks leave up to 256 MiB of a quota free, as they do of a disk.
+
+**Independent check.** With the imitation changed to a group's quota, and to a soft limit whose grace is over, a job on XFS ended with `OutOfDisk`, and `ls`, `export`, `drop` and `verify` worked. This kernel too mounted
+no file system with quotas. Not tried: a job may pass a soft limit during its grace. Once that ends, no file can grow, and the launcher's reserve is probably too small to help.

@@ -17,4 +17,4 @@ The outside check's silent damage now goes through a mapping, so that it still n
 
 **Independent check.** Writes through io_uring were not blamed on others: not for root, a plain user, or in namespaces of users and of processes. A plain user ran 270 workers, more than
 the limits of fanotify and inotify together. But the page cache does tell of an ordinary mapping, so that case is
-[an open bug](../../tests/known_bugs/store-through-an-open-mapping-leaves-one-copy).
+[an open bug](../../tests/known_bugs/store-through-an-open-mapping-leaves-one-copy), whose page says why that sign is not enough.

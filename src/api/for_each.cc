@@ -3,7 +3,8 @@
 
 #include <bit>
 #include <latch>
-#include <thread>
+
+#include "base/threads.h"
 
 namespace epocharray {
 namespace {
@@ -81,13 +82,14 @@ void detail::run_on_threads(Client& client, const std::function<void()>& work,
   std::latch decided(1);
   bool have_all_started = false;
   std::vector<std::jthread> threads;
+  threads.reserve(client.loop_threads());
   {
     const Finally decide([&] { decided.count_down(); });
     for (int index = 1; index < client.loop_threads(); ++index) {
-      threads.emplace_back([&, index] {
+      threads.push_back(start_thread([&, index] {
         decided.wait();
         if (have_all_started) run(index);
-      });
+      }));
     }
     if (on_start) on_start();
     have_all_started = true;

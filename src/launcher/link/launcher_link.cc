@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/threads.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
@@ -84,10 +85,8 @@ bool send(const Report& report) {
 void die_when_unheard() {
   const int pipe = fcntl(kReportDescriptor, F_DUPFD_CLOEXEC, kReportDescriptor + 1);
   if (pipe < 0) throw_errno("copy", "the pipe to the launcher");
-  std::thread([pipe] {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  const NoSignals no_signals;
+  start_thread([pipe] {
     pollfd closed{.fd = pipe};
     while (poll(&closed, 1, -1) < 0) continue;
     if ((closed.revents & POLLERR) != 0) kill(getpid(), SIGKILL);

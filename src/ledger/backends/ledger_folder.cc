@@ -5,7 +5,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/strand.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include <algorithm>
 #include <cinttypes>
@@ -13,6 +12,7 @@
 #include "base/files.h"
 #include "base/hash.h"
 #include "ledger/backends/calls.h"
+#include "platform/loop/thread_pool.h"
 
 namespace epocharray {
 namespace {
@@ -61,17 +61,17 @@ class EmbeddedLedger final : public Ledger {
       : loop_(loop), folder_(folder) {}
 
   void read(Version known, std::function<void(Reading)> done) override {
-    calls_.start(run(threads_.get_executor(), [this, known] { return folder_.read(known); }),
+    calls_.start(run(threads_.executor(), [this, known] { return folder_.read(known); }),
                  std::move(done));
   }
 
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override {
     auto work = [this, expected, record = std::move(record), nonce = loop_.random()] {
       Swap swap = folder_.swap(expected, record, nonce);
-      if (swap.won) asio::post(threads_, [this] { tidy(); });
+      if (swap.won) asio::post(threads_.executor(), [this] { tidy(); });
       return swap;
     };
-    calls_.start(run(threads_.get_executor(), std::move(work)), std::move(done));
+    calls_.start(run(threads_.executor(), std::move(work)), std::move(done));
   }
 
   void post(std::string name, std::string value, std::function<void(std::string)> done) override {
@@ -135,8 +135,8 @@ class EmbeddedLedger final : public Ledger {
   RealLoop& loop_;
   LedgerFolder folder_;
   std::atomic<int> queued_ = 0;
-  asio::thread_pool threads_{kThreads};
-  asio::strand<asio::thread_pool::executor_type> in_order_{threads_.get_executor()};
+  ThreadPool threads_{kThreads};
+  asio::strand<ThreadPool::Executor> in_order_{threads_.executor()};
   Calls calls_{loop_};
 };
 

@@ -59,7 +59,7 @@ class DiskEngine {
   virtual bool stop(std::chrono::milliseconds limit) = 0;
 };
 
-/// Starts threads as they are needed.
+/// Starts threads as they are needed. If it can have none, `start` makes the calls itself.
 std::shared_ptr<DiskEngine> make_thread_engine(boost::asio::io_context& context,
                                                DiskEngine::Finished finished, size_t max_threads);
 

@@ -286,8 +286,8 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
       call.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
     }
-    // `interrupted` means that io_uring did only part of the transfer. The call is queued again,
-    // and the thread engine then repeats it in full.
+    // `interrupted` means that io_uring did only part of the call, or none. The call is queued
+    // again, and the thread engine then repeats it in full.
     if (call.error != std::errc::interrupted) return true;
     queue.waiting.push_front(&call);
     return false;

@@ -23,13 +23,18 @@ class ThreadEngine final : public DiskEngine, public std::enable_shared_from_thi
       : context_(context), finished_(std::move(finished)), max_threads_(max_threads) {}
 
   void start(std::span<DiskCall* const> calls) override {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (stopped_) return;
     for (DiskCall* call : calls) {
       waiting_.push_back(call);
-      if (busy_threads_ + waiting_.size() > threads_ && threads_ < max_threads_) add_thread();
+      if (busy_threads_ + waiting_.size() > threads_ && threads_ < max_threads_)
+        try_to_add_thread();
       has_work_.notify_one();
     }
+    if (threads_ > 0) return;
+    // The system refuses threads, which is no fault of the disk. So this one stands in.
+    ++threads_;
+    work(lock, {});
   }
 
   bool stop(std::chrono::milliseconds limit) override {
@@ -40,23 +45,23 @@ class ThreadEngine final : public DiskEngine, public std::enable_shared_from_thi
   }
 
  private:
-  void add_thread() {
+  void try_to_add_thread() {
     try {
-      std::thread([self = shared_from_this()] { self->work(); }).detach();
+      std::thread([self = shared_from_this()] {
+        pthread_setname_np(pthread_self(), "ea-disk");
+        std::unique_lock lock(self->mutex_);
+        self->work(lock, kIdleLife);
+      }).detach();
       ++threads_;
-    } catch (const std::system_error& refusal) {
-      if (threads_ > 0) return;
-      waiting_.back()->error = refusal.code();
-      report(waiting_.back());
-      waiting_.pop_back();
+    } catch (const std::system_error&) {
+      // The threads that there are do the work.
     }
   }
 
-  void work() {
-    pthread_setname_np(pthread_self(), "ea-disk");
-    std::unique_lock lock(mutex_);
+  /// For a thread that is counted in `threads_`, until it has been idle for `patience`.
+  void work(std::unique_lock<std::mutex>& lock, std::chrono::seconds patience) {
     const auto has_news = [this] { return stopped_ || !waiting_.empty(); };
-    while (has_work_.wait_for(lock, kIdleLife, has_news) && !stopped_) {
+    while (has_work_.wait_for(lock, patience, has_news) && !stopped_) {
       DiskCall* call = waiting_.front();
       waiting_.pop_front();
       ++busy_threads_;

@@ -62,7 +62,9 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
 
   static std::error_code error_of(const DiskCall& call, int result) {
     const bool is_short = result >= 0 && static_cast<uint64_t>(result) != call.bytes;
-    if (is_short || result == -EAGAIN) return std::make_error_code(std::errc::interrupted);
+    // The kernel cancels a call, before it has begun, if it can't start a thread for it.
+    if (is_short || result == -EAGAIN || result == -ECANCELED)
+      return std::make_error_code(std::errc::interrupted);
     return {result < 0 ? -result : 0, std::generic_category()};
   }
 

@@ -7,7 +7,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/intrusive/set.hpp>
-#include <csignal>
 #include <ctime>
 #include <deque>
 #include <mutex>
@@ -15,6 +14,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "base/threads.h"
 
 namespace epocharray {
 namespace {
@@ -150,16 +150,6 @@ uint64_t fresh_seed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-/// A new thread inherits the mask. Signals are the business of the user's threads.
-std::thread start_without_signals(std::function<void()> body) {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  const Finally restore([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
-  return std::thread(std::move(body));
-}
-
 }  // namespace
 
 struct RealLoop::State {
@@ -167,7 +157,7 @@ struct RealLoop::State {
     /// The hint says that one thread runs it. Asio still locks against the others that use it.
     asio::io_context context{1};
     asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
-    std::thread thread;
+    std::jthread thread;
     std::atomic<bool> is_working = false;
     std::atomic<bool> is_asked_for_help = false;
   };
@@ -182,17 +172,25 @@ struct RealLoop::State {
 
 RealLoop::RealLoop(size_t io_threads)
     : recycler_(io_threads), state_(std::make_unique<State>(*this, io_threads)) {
-  for (size_t index = 0; index < io_threads; ++index) {
-    state_->io_threads[index].thread = start_without_signals([this, index] {
-      pthread_setname_np(pthread_self(), "ea-loop");
-      run(index);
-    });
+  const NoSignals no_signals;
+  try {
+    for (size_t index = 0; index < io_threads; ++index) {
+      state_->io_threads[index].thread = start_thread([this, index] {
+        pthread_setname_np(pthread_self(), "ea-loop");
+        run(index);
+      });
+    }
+  } catch (...) {
+    stop_threads();
+    throw;
   }
 }
 
-RealLoop::~RealLoop() {
+RealLoop::~RealLoop() { stop_threads(); }
+
+void RealLoop::stop_threads() {
   for (State::IoThread& each : state_->io_threads) each.context.stop();
-  for (State::IoThread& each : state_->io_threads) each.thread.join();
+  for (State::IoThread& each : state_->io_threads) each.thread = {};
 }
 
 void RealLoop::run(size_t io_thread) {

@@ -122,6 +122,7 @@ class RealLoop final : public Loop {
   using WorkList = std::vector<std::shared_ptr<OffLoopWork>>;
 
   void run(size_t io_thread);
+  void stop_threads();
   bool is_worth_spinning(Time now, size_t io_thread);
   bool try_lock() {
     if (!lock_.try_lock()) return false;

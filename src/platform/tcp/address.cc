@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <charconv>
 #include <map>
 #include <system_error>
 
 #include "base/files.h"
+#include "platform/loop/thread_pool.h"
 
 namespace epocharray::tcp {
 namespace {
@@ -32,9 +32,9 @@ class Lookups final : public boost::asio::execution_context::service {
     Future<Lookup> lookup(loop);
     waiting_[host].push_back(lookup.callback());
     if (waiting_[host].size() == 1)
-      post(threads_, [this, &loop, &context = loop.context(), host] {
+      post(threads_.executor(), [this, &loop, &context = loop.context(), host] {
         Lookup found;
-        found.results = ip::tcp::resolver(threads_).resolve(host, "", found.error);
+        found.results = ip::tcp::resolver(threads_.executor()).resolve(host, "", found.error);
         post(context, [this, &loop, host, found] { loop.enter([&] { report(host, found); }); });
       });
     co_return co_await lookup.get();
@@ -47,13 +47,10 @@ class Lookups final : public boost::asio::execution_context::service {
     const auto callers = waiting_.extract(host);
     for (const auto& tell : callers.mapped()) tell(found);
   }
-  void shutdown() override {
-    threads_.stop();
-    threads_.join();
-  }
+  void shutdown() override { threads_.stop(); }
 
   std::map<std::string, std::vector<std::function<void(Lookup)>>> waiting_;
-  boost::asio::thread_pool threads_{kThreads};
+  ThreadPool threads_{kThreads};
 };
 
 /// Far longer than a round trip within a cluster, so that the order of the addresses counts.

@@ -164,6 +164,21 @@ TEST_P(FileDiskTest, ALimitOnFileSizeIsAFullDisk) {
   EXPECT_THAT(errors, Each(std::errc::no_space_on_device));
 }
 
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They dislike a new user.
+TEST_P(FileDiskTest, ALimitOnThreadsIsNoFaultOfTheDisk) {
+  constexpr uid_t kNobody = 65534;  // The limit does not bind root.
+  const bool was_root = getuid() == 0 && setresuid(kNobody, kNobody, 0) == 0;
+  rlimit before{};
+  getrlimit(RLIMIT_NPROC, &before);
+  const rlimit none{1, before.rlim_max};
+  setrlimit(RLIMIT_NPROC, &none);
+  succeed({{Kind::write, {}, 0, 0, filled(kMiB, 'a')}});
+  succeed({{Kind::sync}});
+  setrlimit(RLIMIT_NPROC, &before);
+  EXPECT_TRUE(!was_root || setresuid(0, 0, 0) == 0);
+}
+#endif
+
 TEST_P(FileDiskTest, DestroyingItDropsCallbacksAndLetsGoOfBuffers) {
   BufferPool pool(loop, 200, kPageBytes);
   std::latch first_done(1);

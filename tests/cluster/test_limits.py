@@ -1,0 +1,27 @@
+"""Jobs under the limits that a site sets for a process."""
+import sys
+
+from harness import BUILD, TEST_PROGRAMS
+
+PROGRAM = """
+import epocharray
+job = epocharray.join()
+x = job.array("x", 100_000, "i8")
+job.phase("write", lambda phase: x.__setitem__(slice(None), 7))
+print("answer", job.phase("look", lambda phase: phase.max("sum", x[:].sum()))["sum"])
+"""
+
+
+def test_a_limit_on_threads_gives_a_clear_error_or_does_no_harm(start):
+    """With the fewest threads that a worker can start with, its disk gets none at all."""
+    env = {"LD_PRELOAD": str(TEST_PROGRAMS / "libfailing_threads.so"), "PYTHONPATH": str(BUILD / "python"),
+           "OPENBLAS_NUM_THREADS": "1"}
+    for threads in range(20):
+        job = start("run", "--dir", f"store-{threads}", "--workers", 1, "--threads", 2, "--cache", "16MiB",
+                    "--", sys.executable, "-c", PROGRAM, env=env | {"THREADS_OF_A_WORKER": str(threads)})
+        code = job.wait(90)
+        assert "restarting" not in job.stderr
+        if code == 0:
+            break
+        assert "can't start a thread" in job.cause and "ulimit -u" in job.cause
+    assert threads > 0 and "answer 700000" in job.stdout

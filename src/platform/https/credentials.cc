@@ -64,6 +64,12 @@ void sign(const Certificate& certificate, const Certificate& issuer, const Key& 
 struct Identity {
   Identity(const std::string& secret, const std::string& host)
       : key(derive_key(secret, "epocharray ledger holder " + host)) {
+    if (host.find('%') != std::string::npos) {
+      throw UsageError(fmt::format(
+          "{} names an interface, which the ledger's addresses can't. In --hosts, give each host's "
+          "name, or an address that is not link-local",
+          host));
+    }
     const Key authority_key = derive_key(secret, "epocharray ledger authority");
     authority = unsigned_certificate(authority_key, "epocharray authority", 0);
     add_extension(authority, NID_basic_constraints, "critical,CA:TRUE");

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "epocharray/errors.hpp"
 #include "platform/https/http_client.h"
 #include "platform/https/http_server.h"
 #include "unit/platform/tcp/raw_socket.h"
@@ -165,6 +166,10 @@ TEST_F(GuardedPortTest, AStrangerCannotChooseACostlyGroup) {
 TEST_F(GuardedPortTest, AReaderWithoutTheSecretTakesNothingOfTheLoop) {
   listen(false);
   EXPECT_THAT(answer_without_the_loop("GET /metrics HTTP/1.1\r\n\r\n"), HasSubstr("page"));
+}
+
+TEST(Credentials, ALinkLocalAddressIsRefused) {
+  EXPECT_THROW(tls_from_secret("the job's secret", "fe80::1%lo"), UsageError);
 }
 
 TEST_F(GuardedPortTest, AHostWithTheLongestNameIsAdmitted) {

@@ -1,0 +1,11 @@
+# A link-local address in `--hosts` ended the launcher with "broken invariant"
+
+**How it showed.** With `--hosts fe80::1%eth0,...` every launcher aborted at its start.
+
+**Cause.** The address goes into the certificate of the host's member of the ledger, which has no place for an interface.
+
+**Fix.** It is refused, with what to give instead.
+
+**Test.** `Credentials.ALinkLocalAddressIsRefused` in `https_test`.
+
+**Cost.** None.

@@ -24,7 +24,9 @@ constexpr std::array kLedgerTroubles = {"the ledger is empty", "than the ledger"
 
 /// The same for a job that can be resumed, each with what has to come first.
 constexpr const char* kMachinesAreBack = "Once the missing machines are back with their disks";
+constexpr const char* kNoDescriptors = "Too many open files";
 constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
+    {kNoDescriptors, "Once the program keeps fewer files open, or with a higher ulimit -n"},
     {"no copy is within reach", kMachinesAreBack},
     {"but only machine", kMachinesAreBack},
     {"can neither work with", kMachinesAreBack},
@@ -192,7 +194,7 @@ std::string with_advice(std::string cause, const JobOptions& options,
   // elsewhere.
   const bool seems_lost = is_named(kLedgerOutOfReach) || is_named("with a newer ledger");
   if (std::ranges::any_of(kLedgerTroubles, is_named) ||
-      (seems_lost && !options.is_on_several_hosts)) {
+      (seems_lost && !options.is_on_several_hosts && !is_named(kNoDescriptors))) {
     return fmt::format("{}. {}", cause, rebuild_advice(options, workers));
   }
   if (is_named(kUnfinishedRun)) {

@@ -22,6 +22,12 @@ TEST(Advice, AJobThatHasWaitedInVainIsToBeResumed) {
   }
 }
 
+TEST(Advice, ALackOfDescriptorsIsNoReasonToRebuildTheLedger) {
+  const std::string cause = "worker a/0 can't reach the ledger: can't write x: Too many open files";
+  EXPECT_THAT(with_advice(cause, {.folder = "store"}, {Settings()}),
+              AllOf(HasSubstr("ulimit -n"), HasSubstr("--resume"), Not(HasSubstr("--rebuild"))));
+}
+
 TEST(Advice, ALedgerWhoseMembersAreSilentMayHaveToBeRebuilt) {
   EXPECT_THAT(advice_for(std::string(kLedgerOutOfReach) + ". " + kSilentMembers + " a, b"),
               AllOf(HasSubstr("--resume"), HasSubstr("--rebuild-ledger")));

@@ -9,7 +9,7 @@ choice, and thousands of those could queue ahead of each heartbeat.
 source addresses in turns, one step of a handshake at a time, and when it has too many connections it drops one of the source that has the most
 (`UnprovenSockets`). The only group is X25519. Under the same flood the job made 396 commits in 40 s, against 11.4 a second before it.
 A flood from one of the job's own hosts still competes with that host's *new* connections: etcd dials its peers itself, so we can't give those a
-cheap proof to show first. A worker's port stays on the worker's loop, since a stranger's greeting costs it only one HMAC: under 65,000 such
+cheap proof to show first. A worker's port stayed on the worker's loop, since a stranger's greeting costs it only one HMAC: under 65,000 such
 connections a second, phases of 30 ms took 78 ms at most.
 
 **Test.** `AStrangersHandshakeTakesNothingOfTheLoop` and `AStrangerCannotChooseACostlyGroup` in `https_test`, and
@@ -20,6 +20,6 @@ connections a second, phases of 30 ms took 78 ms at most.
 **Independent check.** Two of three hosts got 20,000 to 40,000 connections each in 25 s, on the launcher's, etcd's, the workers' and the metrics' ports: garbled
 ClientHellos, empty records, huge trailers and lengths, pipelined requests, and resets. Workers were killed meanwhile. The job gave the right answer, with and without `--tls`.
 
-**Workers' own ports.** These are still served by the worker's loop, so a second check flooded those of one of three hosts, on a crowded machine, with `--failure-timeout 2`. It sent up to 700,000 datagrams or
+**Workers' own ports.** These were served by the worker's loop until [a later fix](flood-takes-a-workers-loop.md), so a second check flooded those of one of three hosts, on a crowded machine, with `--failure-timeout 2`. It sent up to 700,000 datagrams or
 48,000 greetings a second, both forged and replayed. Commits fell from 17 a second to between 1 and 7, the longest pause was 1.4 s, and nobody was taken for dead. But when a worker was killed during a flood
 of TCP, its peers could not open *new* connections to the flooded ones, at the default timeout too. That has [a fix of its own](flood-of-a-workers-port-holds-up-a-recovery.md).

@@ -79,14 +79,15 @@ size_t stripes_for(const RealLoop& loop, const TcpOptions& options) {
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(RealLoop& loop, const TcpOptions& options, const Budget& budget,
-             const std::shared_ptr<tcp::Socket>& listener)
-      : address_(fmt::format("{}:{}", options.host, listener->local_port())),
+             std::shared_ptr<tcp::Socket> listener, uint16_t port)
+      : address_(fmt::format("{}:{}", options.host, port)),
         credentials_{.secret = options.secret, .tls = options.tls},
         client_(loop, credentials_, budget.outgoing, stripes_for(loop, options)),
-        server_(loop, listener, options.host, credentials_, budget.unproven, options.reply_hold) {
+        server_(loop, std::move(listener), options.host, credentials_, budget.unproven,
+                options.reply_hold) {
     if (options.tls) return;  // Datagrams are signed, but not encrypted.
     try {
-      const tcp::Endpoint local = tcp::listening_endpoint(options.host, listener->local_port());
+      const tcp::Endpoint local = tcp::listening_endpoint(options.host, port);
       small_reads_.emplace(loop, local, address_, credentials_, client_);
     } catch (const std::system_error&) {
       // Another program has the UDP port of that number. All calls then use connections.
@@ -148,14 +149,15 @@ std::unique_ptr<Network> listen_tcp(RealLoop& loop, const TcpOptions& options) {
     throw UsageError("a worker that listens beyond loopback needs a secret: use --secret-file");
   }
   const Budget budget = share_descriptors(options, loopback);
+  std::shared_ptr<tcp::Socket> listener;
   try {
-    const auto listener =
-        tcp::Socket::listen(loop, tcp::listening_endpoint(options.host, options.port));
-    return std::make_unique<TcpNetwork>(loop, options, budget, listener);
+    listener = tcp::Socket::listen(loop, tcp::listening_endpoint(options.host, options.port));
   } catch (const std::system_error& error) {
     throw UsageError(
         fmt::format("can't listen on {}:{}: {}", options.host, options.port, error.what()));
   }
+  const uint16_t port = listener->local_port();
+  return std::make_unique<TcpNetwork>(loop, options, budget, std::move(listener), port);
 }
 
 }  // namespace epocharray

@@ -1,5 +1,7 @@
 #include "platform/tcp/server.h"
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <system_error>
 
 #include "platform/tcp/tls_session.h"
@@ -16,16 +18,28 @@ constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 Acceptor::Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, std::string host,
                    const Credentials& credentials, Limits limits, OnPeer on_peer)
     : loop_(loop),
-      listener_(std::move(listener)),
       host_(std::move(host)),
       credentials_(credentials),
       limits_(limits),
-      on_peer_(std::move(on_peer)),
-      unauthenticated_(loop, limits.unauthenticated),
-      challenged_(loop, limits.challenged) {
-  scope_.spawn(accept_forever(loop, *listener_, [this](std::shared_ptr<Socket> socket) {
-    scope_.spawn(admit(std::move(socket)));
-  }));
+      on_peer_(std::make_shared<OnPeer>(std::move(on_peer))),
+      listener_(std::move(listener)),
+      unauthenticated_(std::in_place, door_, limits.unauthenticated),
+      challenged_(std::in_place, door_, limits.challenged) {
+  door_.enter([this] {
+    listener_->move_to(door_);
+    scope_.spawn(accept_forever(door_, *listener_, [this](std::shared_ptr<Socket> socket) {
+      scope_.spawn(admit(std::move(socket)));
+    }));
+  });
+}
+
+Acceptor::~Acceptor() {
+  door_.enter([this] {
+    scope_.clear();
+    challenged_.reset();
+    unauthenticated_.reset();
+    listener_.reset();
+  });
 }
 
 Task<> Acceptor::admit(std::shared_ptr<Socket> socket) {
@@ -38,12 +52,25 @@ Task<> Acceptor::admit(std::shared_ptr<Socket> socket) {
   } catch (const std::system_error&) {
     co_return;  // It hung up, or was dropped.
   }
-  on_peer_({std::move(socket), handshake.frame_signers()}, handshake.traffic_class());
+  let_in({std::move(socket), handshake.frame_signers()}, handshake.traffic_class());
+}
+
+/// It goes through the other loop's own thread. A `dispatch` from here could have this thread run
+/// any of that loop's work, even the destruction of this object.
+void Acceptor::let_in(ProvenSocket proven, TrafficClass traffic_class) {
+  proven.socket->move_to(loop_);
+  auto hand_over = [on_peer = std::weak_ptr(on_peer_), proven = std::move(proven),
+                    traffic_class]() mutable {
+    if (const auto take = on_peer.lock()) (*take)(std::move(proven), traffic_class);
+  };
+  boost::asio::post(loop_.context(), [&loop = loop_, hand_over = std::move(hand_over)]() mutable {
+    loop.dispatch(std::move(hand_over));
+  });
 }
 
 Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
-  const UnprovenSockets::Entry entry(unauthenticated_, socket);
-  const auto deadline = loop_.after(limits_.silence, [&socket] { socket.close(); });
+  const UnprovenSockets::Entry entry(*unauthenticated_, socket);
+  const auto deadline = door_.after(limits_.silence, [&socket] { socket.close(); });
   Greeting greeting{};
   co_await socket.read_all(greeting);
   const HandshakeResult result = handshake.hear(greeting);
@@ -55,7 +82,7 @@ Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
 }
 
 Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
-  const UnprovenSockets::Entry entry(challenged_, socket);
+  const UnprovenSockets::Entry entry(*challenged_, socket);
   handshake.bind_to(socket.remote_endpoint(), socket.local_endpoint(), host_);
   Greeting greeting = handshake.say();
   co_await socket.write_all(greeting);

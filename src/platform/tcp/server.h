@@ -11,7 +11,9 @@
 namespace epocharray::tcp {
 
 /// Accepts connections, and hands over those whose other end proves that it holds the secret. The
-/// others cost a descriptor and a kilobyte for a short while, and their number is bounded.
+/// others cost a descriptor and a kilobyte for a short while, and their number is bounded. Until
+/// then a connection is served by a thread of this object, so that strangers take nothing of
+/// `loop`.
 class Acceptor {
  public:
   struct Limits {
@@ -27,24 +29,30 @@ class Acceptor {
   };
   using OnPeer = std::function<void(ProvenSocket, TrafficClass)>;
 
-  /// Peers know this worker by `host`. The credentials must outlive it. `on_peer` must not destroy
-  /// it.
+  /// Peers know this worker by `host`. The credentials must outlive it. `on_peer` is called on
+  /// `loop`, and must not destroy it.
   Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, std::string host,
            const Credentials& credentials, Limits limits, OnPeer on_peer);
+  ~Acceptor();
 
  private:
   Task<> admit(std::shared_ptr<Socket> socket);
   Task<bool> hear_greeting(Socket& socket, Handshake& handshake);
   Task<bool> challenge(Socket& socket, Handshake& handshake);
+  void let_in(ProvenSocket proven, TrafficClass traffic_class);
 
   RealLoop& loop_;
-  const std::shared_ptr<Socket> listener_;
   const std::string host_;
   const Credentials& credentials_;
   const Limits limits_;
-  const OnPeer on_peer_;
-  UnprovenSockets unauthenticated_;
-  UnprovenSockets challenged_;
+  /// A connection on its way to `loop_` has a weak reference to it.
+  const std::shared_ptr<OnPeer> on_peer_;
+
+  /// What follows it lives on this loop.
+  RealLoop door_;
+  std::shared_ptr<Socket> listener_;
+  std::optional<UnprovenSockets> unauthenticated_;
+  std::optional<UnprovenSockets> challenged_;
   Scope scope_;
 };
 

@@ -53,7 +53,7 @@ class Overflow {
       : loop_(loop), listener_(listener), on_connection_(std::move(on_connection)) {}
 
   void note(const Endpoint& caller) try {
-    if (!listener_.is_crowded()) return;
+    if (!listener_.is_crowded()) return calls_.clear();
     const Address source = caller.address();
     if (std::ranges::count(sources_, source) > 0) return;
     if (calls_.size() > kMaxCountedSources) calls_.clear();
@@ -74,7 +74,7 @@ class Overflow {
   RealLoop& loop_;
   Socket& listener_;
   const OnConnection on_connection_;
-  std::map<Address, int> calls_;  // Those that were accepted while the queue was crowded.
+  std::map<Address, int> calls_;  // Those that were accepted since the queue became crowded.
   std::vector<Address> sources_;
   std::shared_ptr<Socket> second_;
   Scope scope_;

@@ -10,6 +10,9 @@ namespace epocharray::udp {
 namespace {
 
 constexpr size_t kDatagramsPerRead = 16;
+/// That takes about a hundredth of a thread's time.
+constexpr size_t kMaxUselessInPeriod = 256;
+constexpr Duration kPeriod = std::chrono::milliseconds(100);
 constexpr size_t kMaxUnsent = 1024;
 /// For the datagrams that arrive while this worker has no core. The kernel may grant less.
 constexpr int kReceiveBufferBytes = 1 << 20;
@@ -91,22 +94,40 @@ void Port::send_now(Batch& batch) {
 void Port::start_receiving() {
   struct Read {
     Batch batch;
-    bool is_more_waiting = false;
+    size_t count = 0;  // Forged ones included.
   };
   const auto read = std::make_shared<Read>();
-  const auto call = [this, read] { read->is_more_waiting = receive_now(read->batch); };
+  const auto call = [this, read] { read->count = receive_now(read->batch); };
   const auto done = [this, read] {
     receiving_.reset();
-    for (Addressed& each : read->batch) receiver_(each.peer, std::move(each.datagram));
-    if (read->is_more_waiting) return start_receiving();
+    size_t useless = read->count;
+    for (Addressed& each : read->batch) {
+      if (receiver_(each.peer, std::move(each.datagram))) --useless;
+    }
+    if (const Duration rest = rest_after(useless); rest > Duration::zero()) {
+      resting_ = loop_.after(rest, [this] { start_receiving(); });
+      return;
+    }
+    if (read->count == kDatagramsPerRead) return start_receiving();
     watcher_->when_after_turn(tcp::Socket::Event::readable, [this] { start_receiving(); });
   };
   receiving_ = make_recycled<OffLoopWork>(call, done);
   loop_.offload_call(receiving_);
 }
 
-/// Returns whether the batch is full, so that more datagrams may be waiting.
-bool Port::receive_now(Batch& batch) {
+Duration Port::rest_after(size_t useless) {
+  if (useless == 0) return {};
+  const Time now = loop_.now();
+  if (now >= period_end_) {
+    period_end_ = now + kPeriod;
+    useless_in_period_ = 0;
+  }
+  useless_in_period_ += useless;
+  return useless_in_period_ >= kMaxUselessInPeriod ? period_end_ - now : Duration::zero();
+}
+
+/// Returns how many datagrams it has read. The batch gets those that are signed.
+size_t Port::receive_now(Batch& batch) {
   std::array<std::array<char, kMaxDatagramBytes>, kDatagramsPerRead> bytes;
   std::array<Endpoint, kDatagramsPerRead> peers;
   std::array<iovec, kDatagramsPerRead> parts{};
@@ -121,7 +142,7 @@ bool Port::receive_now(Batch& batch) {
       batch.push_back({peers[index], std::move(*datagram)});
     }
   }
-  return count == kDatagramsPerRead;
+  return std::max(count, 0);
 }
 
 }  // namespace epocharray::udp

@@ -10,9 +10,13 @@ using tcp::Endpoint;
 /// A worker's one UDP socket. It signs and verifies datagrams, and moves those of a turn in one
 /// system call, offloaded from the loop. Any datagram may be lost, here or on the way. Use and
 /// destroy it on the loop.
+///
+/// It reads only a few useless datagrams in a period. The kernel drops the rest of a flood, and
+/// with it real datagrams, whose calls are then made on connections.
 class Port {
  public:
-  using Receiver = std::function<void(const Endpoint& from, Datagram)>;
+  /// Returns whether the datagram was of use, which a recorded one that is sent again is not.
+  using Receiver = std::function<bool(const Endpoint& from, Datagram)>;
 
   /// Throws std::system_error if the endpoint can't be bound.
   Port(RealLoop& loop, const Endpoint& local, const tcp::Credentials& credentials,
@@ -31,7 +35,8 @@ class Port {
   void start_sending();
   void send_now(Batch& batch);
   void start_receiving();
-  bool receive_now(Batch& batch);
+  size_t receive_now(Batch& batch);
+  Duration rest_after(size_t useless);
 
   RealLoop& loop_;
   const bool is_ipv6_;
@@ -47,6 +52,10 @@ class Port {
   /// Used only by `sending_` and `receiving_` respectively, which may run at the same time.
   Signer signer_;
   Signer verifier_;
+
+  Time period_end_{};
+  size_t useless_in_period_ = 0;
+  std::unique_ptr<Pending> resting_;
 };
 
 }  // namespace epocharray::udp

@@ -118,16 +118,15 @@ void SmallReads::use_connections() {
   for (const auto& [id, call] : std::exchange(calls_, {})) use_connection(*call);
 }
 
-void SmallReads::receive(const Endpoint& from, Datagram datagram) {
-  if (datagram.kind == Kind::reply || datagram.kind == Kind::declined) {
-    receive_answer(from, std::move(datagram));
-  } else {
-    receive_request(from, std::move(datagram));
-  }
+bool SmallReads::receive(const Endpoint& from, Datagram datagram) {
+  const bool is_answer = datagram.kind == Kind::reply || datagram.kind == Kind::declined;
+  const bool is_of_use = is_answer ? receive_answer(from, std::move(datagram))
+                                   : receive_request(from, std::move(datagram));
   loop_.run_ready();
+  return is_of_use;
 }
 
-void SmallReads::receive_request(const Endpoint& from, Datagram request) {
+bool SmallReads::receive_request(const Endpoint& from, Datagram request) {
   Datagram declined{.kind = Kind::declined,
                     .call = request.call,
                     .host = request.host,
@@ -135,20 +134,23 @@ void SmallReads::receive_request(const Endpoint& from, Datagram request) {
                     .answerer = answerer_};
   if (request.kind != Kind::request || request.cookie != declined.cookie || !handler_ ||
       *open_requests_ >= kMaxOpenRequests) {
-    return port_->send(from, std::move(declined));
+    port_->send(from, std::move(declined));
+    return false;
   }
   auto reply = std::make_unique<Reply>(*this, from, std::move(declined));
   handler_({.head = std::move(request.head)}, std::move(reply));
+  return true;
 }
 
-void SmallReads::receive_answer(const Endpoint& from, Datagram answer) {
+bool SmallReads::receive_answer(const Endpoint& from, Datagram answer) {
   paths_.note_answer(from, answer);
   const auto found = calls_.find(answer.call);
-  if (found == calls_.end()) return;
+  if (found == calls_.end()) return false;
   Call& call = *found->second;
   if (answer.kind == Kind::declined || answer.answerer != answerer_at(call.address) ||
       answer.payload.size() > call.reply_space.size()) {
-    return use_connection(call);
+    use_connection(call);
+    return true;
   }
   calls_.erase(found);
   call.owner = nullptr;
@@ -160,6 +162,7 @@ void SmallReads::receive_answer(const Endpoint& from, Datagram answer) {
     reply.received_checksum = checksum(reply.payload.span());
   }
   std::exchange(call.done, nullptr)({.reply = std::move(reply)});
+  return true;
 }
 
 }  // namespace epocharray::udp

@@ -36,9 +36,10 @@ class SmallReads {
   class Reply;
 
   void use_connection(Call& call);
-  void receive(const Endpoint& from, Datagram datagram);
-  void receive_request(const Endpoint& from, Datagram request);
-  void receive_answer(const Endpoint& from, Datagram answer);
+  /// These return what a Port::Receiver does.
+  bool receive(const Endpoint& from, Datagram datagram);
+  bool receive_request(const Endpoint& from, Datagram request);
+  bool receive_answer(const Endpoint& from, Datagram answer);
 
   RealLoop& loop_;
   const uint32_t answerer_;

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <cstring>
+#include <future>
 
 #include "base/files.h"
 #include "platform/tcp/unproven_sockets.h"
@@ -75,6 +76,18 @@ TEST_F(UnprovenSocketsTest, AnotherVersionIsToldOurs) {
               HasSubstr("version " + std::to_string(tcp::kProtocolVersion) +
                         " and this worker speaks 999"));
   EXPECT_TRUE(socket.is_hung_up_on());
+}
+
+TEST_F(UnprovenSocketsTest, AGreetingTakesNothingOfTheWorkersLoop) {
+  std::future<bool> is_answered;
+  server.loop.enter([&] {
+    is_answered = std::async(std::launch::async, [&] {
+      tcp::Handshake handshake(credentials);
+      return RawSocket(server.port()).greet(handshake);
+    });
+    EXPECT_EQ(is_answered.wait_for(60s), std::future_status::ready);
+  });
+  EXPECT_TRUE(is_answered.get());
 }
 
 TEST_F(UnprovenSocketsTest, GarbageGetsNoAnswer) {
@@ -264,6 +277,36 @@ TEST(UnprovenSockets, AHostThatFillsTheKernelsQueueKeepsNoOtherOut) {
   EXPECT_TRUE(eventually(all_are_accepted));
   loop.enter([&] {
     EXPECT_THROW(tcp::Socket::listen(loop, listener->local_endpoint()), std::system_error);
+    scope.clear();
+    listener.reset();
+  });
+}
+
+TEST(UnprovenSockets, APeerIsNotTakenForAFloodForItsCallsInEarlierCrowds) {
+  RealLoop loop;
+  std::shared_ptr<tcp::Socket> listener;
+  Scope scope;
+  uint16_t port = 0;
+  size_t calls = 0, accepted = 0;
+  loop.enter([&] {
+    listener = tcp::Socket::listen(loop, {boost::asio::ip::address_v4::loopback(), 0});
+    port = listener->local_port();
+    scope.spawn(tcp::accept_forever(loop, *listener, [&](const auto&) { ++accepted; }));
+  });
+  const size_t descriptors = open_descriptors();
+  const auto call_from = [&](uint8_t host, int times) {
+    for (; times > 0; --times, ++calls) ASSERT_TRUE(is_queued(port, host, 10s));
+  };
+  for (int crowd = 0; crowd < 2; ++crowd) {
+    loop.enter([&] {  // So that nothing is accepted meanwhile.
+      call_from(3, 30);
+      while (!listener->is_crowded() && !HasFailure()) call_from(2, 1);
+      call_from(2, 30);
+    });
+    EXPECT_TRUE(eventually([&] { return loop.enter([&] { return accepted >= calls; }); }));
+  }
+  loop.enter([&] {
+    EXPECT_EQ(open_descriptors(), descriptors) << "there is a second queue";
     scope.clear();
     listener.reset();
   });

@@ -188,6 +188,22 @@ uint64_t ask_for_cookie(const RawPort& port, const TestWorker& server) {
   return signer.decode(port.receive()).value().cookie;
 }
 
+TEST(SmallReads, AFloodIsReadOnlyAtABoundedRate) {
+  using namespace std::chrono_literals;
+  TestWorker server;
+  serve_reads(server);
+  const RawPort stranger;
+  const auto began = std::chrono::steady_clock::now();
+  // 4096 datagrams, half of them forged and half of them recorded, are 16 periods' worth.
+  for (int pair = 0; pair < 2048; ++pair) {
+    stranger.send(server.port(), pattern(100));
+    ask_for_cookie(stranger, server);
+  }
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 1400ms);
+  TestWorker client;
+  EXPECT_EQ(client.result_of(start_read(client, server.address, "9")).payload, pattern(9));
+}
+
 TEST(SmallReads, ARecordedRequestGetsNoDataFromAnotherPort) {
   TestWorker server;
   serve_reads(server);

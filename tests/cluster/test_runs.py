@@ -290,18 +290,28 @@ def test_a_stopped_resume_does_not_hide_the_start_after_it(make_hosts, folder):
     assert refused.wait(90) != 0 and "nothing to resume" in refused.stderr
 
 
-def test_a_failed_run_is_resumed_once_mended_but_not_with_another_parameter(start, folder):
-    def run(**variables):
-        return start("run", "--dir", "store", "--workers", 1, *OPTIONS, "--resume", *steps(),
+def test_a_failed_run_is_resumed_once_mended_only_if_that_is_asked_for(start, folder):
+    def run(*options, **variables):
+        return start("run", "--dir", "store", "--workers", 1, *OPTIONS, *options, *steps(), "halo",
                      env=ENV | variables)
 
+    def named_by(refused):
+        assert refused.wait(60) != 0 and "--resume-changed" in refused.cause
+        return re.search(r"--may-differ '(.*)'$", refused.cause)[1]
+
+    (folder / "halo").write_text("mw")
     (folder / "steps.py").write_text(STEPS.replace('print("at hold", flush=True)', "1 / 0"))
     assert run(N="1", TRACE="1").wait(60) != 0
     (folder / "steps.py").write_text(STEPS)
-    refused = run(N="2")
-    assert refused.wait(60) != 0 and refused.cause.endswith("--may-differ 'N'")
-    mended = run(N="1", DEBUG="1")
-    assert answers(mended) == {6} and "other inputs: DEBUG,TRACE,steps.py" in mended.stderr
+    assert named_by(run("--resume", N="1", DEBUG="1")) == "DEBUG,TRACE,steps.py"
+    mended = "--resume", "--may-differ", "steps.py,TRACE"
+    assert named_by(run(*mended, N="2")) == "N"
+    (folder / "halo").write_text("m31")
+    assert named_by(run(*mended, N="1")) == "halo"
+    (folder / "halo").write_text("mw")
+    changed = run("--resume-changed", N="1", DEBUG="1")
+    assert answers(changed) == {6} and "other inputs: DEBUG,TRACE,steps.py" in changed.stderr
+    assert answers(run("--resume", N="1", DEBUG="1")) == {6}
 
 
 def test_a_rebuild_takes_new_values_only_if_they_may_differ(start, folder):

@@ -186,7 +186,8 @@ def test_a_program_that_is_stopped_while_it_writes_a_file_is_resumed_with_an_arr
                                        "ea.nbody(ea.join(), 'in.npy', steps=2, dt=0.01, softening=0.05, output=os.environ['OUT'])")
     program = ("--", "env", f"PYTHONPATH={BUILD / 'python'}", sys.executable, "program.py")
     assert start("run", *STORE, *program, env={**losing(50_000), "OUT": "out.npy"}).wait() != 0
-    start("run", *STORE, "--resume", "--may-differ", "OUT", *program, env={"OUT": "result"}).succeeds()
+    start("run", *STORE, "--resume", "--may-differ", "OUT,LD_PRELOAD,LOST_BYTE", *program,
+          env={"OUT": "result"}).succeeds()
     start("export", "result", "back.npy", *STORE).succeeds()
     assert_array_equal(np.load(folder / "back.npy"), np.load(folder / "clean.npy"))
     assert outputs_in(folder) == []

@@ -104,7 +104,7 @@ def test_a_step_of_two_syncs_is_refused_without_its_edit_until_recover_is_added(
     resumed = run("steps.py", options=["--resume"])
     assert resumed.wait() == 1 and "Call recover()" in resumed.cause
     (folder / "steps.py").write_text(script.replace("# ", ""))
-    run("steps.py", options=["--resume"]).succeeds()
+    run("steps.py", options=["--resume-changed"]).succeeds()
 
 
 @pytest.mark.parametrize("program, recovers", [

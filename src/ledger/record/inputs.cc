@@ -82,15 +82,6 @@ std::string differences(const wire::Inputs& a, const wire::Inputs& b) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-std::string changed_values(wire::Inputs a, const wire::Inputs& b) {
-  a.clear_files();
-  for (const uint32_t key : differing_keys(a, b)) {
-    if (look_up(a.variables(), key) && look_up(b.variables(), key)) continue;
-    let_differ(*a.mutable_variables(), key);
-  }
-  return differences(a, b);
-}
-
 bool are_out_of_step(const wire::Inputs& a, const wire::Inputs& b) {
   return a.values() != b.values() && (std::ranges::count(a.tried_values(), b.values()) != 0 ||
                                       std::ranges::count(b.tried_values(), a.values()) != 0);

@@ -15,9 +15,6 @@ bool agree(const wire::Inputs& a, const wire::Inputs& b);
 /// What differs, as a value for --may-differ. Empty if they agree.
 std::string differences(const wire::Inputs& a, const wire::Inputs& b);
 
-/// The same, for only the variables that both have. That is how a study changes its parameter.
-std::string changed_values(wire::Inputs a, const wire::Inputs& b);
-
 /// Whether one host has left behind the variables that the other has now. Then they are not each
 /// host's own: a study's loop has gone on there.
 bool are_out_of_step(const wire::Inputs& a, const wire::Inputs& b);

@@ -74,13 +74,6 @@ bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
   return fits && (saved.state() != wire::Run::FINISHED || !has_begun_unsaved(record, command));
 }
 
-/// The inputs that keep this worker from resuming the run, as a value for --may-differ.
-std::string obstacles_to_resume(const wire::Run& saved, const wire::Inputs& own) {
-  // A program that has failed is resumed once it is mended, but not by a study's next turn.
-  return saved.state() == wire::Run::FAILED ? changed_values(saved.inputs(), own)
-                                            : differences(saved.inputs(), own);
-}
-
 /// The finisher's purpose. Hosts that come back without --resume go along with any that have it.
 wire::Purpose common_purpose(const Record& record, Registrations registrations,
                              const Settings& finisher) {
@@ -362,10 +355,11 @@ std::string why_refused(const Record& record, const Settings& settings) {
   }
   if (settings.start != Start::resume) return "";
   if (goes_on) {
-    const std::string names = obstacles_to_resume(saved, purpose.inputs());
+    const std::string names = differences(saved.inputs(), purpose.inputs());
     if (names.empty()) return "";
     return "this job is not like the run that it would continue. Nothing was changed. Leave out "
-           "--resume to start from the first phase. To go on, give it " +
+           "--resume to start from the first phase. If you have mended the program, and the saved "
+           "phases are still right, replace --resume by --resume-changed. Otherwise give it " +
            same_inputs_advice("run", names);
   }
   if (has_begun_unsaved(record, purpose.command())) return "";

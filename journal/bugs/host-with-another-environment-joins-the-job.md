@@ -21,11 +21,11 @@ rebuilds in a variable. [They still are](../../tests/known_bugs/added-host-with-
 So were a program above 1 MiB that was built again, and a login with other notes of modules or conda, or a new token. These now pass,
 while `COLUMNS=x,y`, `WINDOW` and `LSB_CUT`, which were taken for a login's, are compared. A failed run was resumed by a study's next value, with a wrong answer; that is now refused.
 Tests, in `test_runs.py`: `test_a_resume_tells_what_tools_set_from_what_a_study_sets`, `test_a_rebuild_takes_new_values_only_if_they_may_differ` and
-`test_a_failed_run_is_resumed_once_mended_only_if_that_is_asked_for`. `launcher.starts` has a fourth column.
+`test_a_failed_run_is_resumed_once_mended_only_if_that_is_asked_for`.
 The bug itself still showed if the launcher was killed before the job had formed, since its next value passed for the host's own. A host that has left the others'
-variables behind now stays out (`test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others`). That is not seen if the hosts also differ in a variable of their own.
+variables behind now stays out (`test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others`).
 
 A second check found that this also kept a host out if only its own variable had changed after a job that had succeeded everywhere
-(`test_a_host_with_another_build_is_named`). Hosts that repeat their own success no longer count as behind. By the code, hosts that exchange their own values
-between two jobs still need `--may-differ`. Exceptions for the first two jobs let parameters pass a resume too, with a wrong answer, and were removed.
+(`test_a_host_with_another_build_is_named`). That mend let values mix again, and [was replaced](loop-after-a-trial-mixes-two-values.md).
+Exceptions for the first two jobs let parameters pass a resume too, with a wrong answer, and were removed.
 So was [the exception for a failed run](resume-after-a-failure-takes-a-changed-file.md).

@@ -41,15 +41,20 @@ struct Command {
 /// and a job that resumes a run, must have the same. Without any variable, nothing is compared.
 struct Inputs {
   using Digests = std::map<std::string, uint32_t>;
+  using Values = std::vector<std::pair<std::string, uint32_t>>;
+  /// Real digests are odd.
   static constexpr uint32_t kMayDiffer = 0;
+  static constexpr uint32_t kAbsent = UINT32_MAX - 1;
   Digests variables;
   Digests files;
   /// Of what is in the folders that the command names. Jobs write their logs and results there, so
   /// this counts only for late hosts, before a run's first commit.
   uint64_t folders = 0;
-  /// A checksum of all variables, and those of the command's last few launches on this host.
-  uint32_t values = 0;
-  std::vector<uint32_t> tried_values;
+  /// What the command's earlier launches on this host had, and this one has not, as in a study's
+  /// loop. The latest comes last.
+  Values left_behind;
+  /// If the launch before this one succeeded, the last generation of its job. Otherwise 0.
+  uint64_t previous_job = 0;
 };
 
 /// What has become of a launch, as far as its own host knows. Files and messages hold these

@@ -98,7 +98,9 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   } catch (const UsageError& unwritten_report) {
     fail_if_successful(outcome, unwritten_report.what());
   }
-  if (outcome.exit_code == 0) note_success(folder_, workers_.front().settings);
+  if (outcome.exit_code == 0) {
+    note_success(folder_, workers_.front().settings, job_end_ ? job_end_->generation : 0);
+  }
   co_return outcome;
 }
 

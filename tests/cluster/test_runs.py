@@ -532,6 +532,33 @@ def test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others(make_hosts
     assert all("workers 3" not in each.stdout for each in job.values())
 
 
+def stay_apart(job, folder):
+    """For launchers with two values of STEP, which wait before they join."""
+    for launcher in job:
+        launcher.wait_for_output("at import")
+    (folder / "hold").touch()
+    (folder / "import").unlink()
+    wait_until(lambda: any("another job" in each.stderr or "workers 2" in each.stdout for each in job),
+               "their fate")
+    assert any(re.search("--may-differ '.*STEP'", each.stderr) for each in job)
+    assert all("workers 2" not in each.stdout for each in job)
+
+
+def test_nor_does_one_after_a_trial_or_with_a_variable_of_its_own(make_hosts, folder):
+    hosts = make_hosts(2)
+
+    def launch(host, step, start_timeout_s=3):
+        return hosts.launch(host, *OPTIONS, "--start-timeout", start_timeout_s, *steps(),
+                            env=ENV | {"STEP": step, "OWN": str(host)})
+
+    assert answers(launch(0, "1", 60), launch(1, "1", 60)) == {6}
+    (folder / "import").touch()
+    job = [launch(0, "1"), launch(1, "1")]
+    job[1].wait_for_output("at import")
+    hosts.crash(1)
+    stay_apart([job[0], launch(1, "100")], folder)
+
+
 def test_a_host_is_added_through_one_whose_list_of_hosts_no_other_has(make_hosts, folder):
     hosts = make_hosts(4)
     (folder / "hold").touch()

@@ -32,7 +32,7 @@ struct nlohmann::adl_serializer<std::chrono::milliseconds> {
 namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, unwrapped, resume_digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, folders, values, tried_values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, folders, left_behind, previous_job)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate)
 
 // Everything but the secret and the command's words. These have variables of their own, so that the

@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <span>
+#include <utility>
 
 #include "base/files.h"
-#include "base/hash.h"
 
 namespace epocharray {
 namespace {
@@ -16,55 +17,97 @@ namespace fs = std::filesystem;
 /// The latest line comes last.
 constexpr const char* kStartsFile = "launcher.starts";
 constexpr size_t kMaxLines = 256;
-constexpr size_t kMaxTriedValues = 16;
+constexpr size_t kMaxLeftBehind = 64;
 
 struct Line {
   uint64_t command = 0;  // Its `resume_digest`.
   uint64_t launch = 0;
   Fate fate = Fate::unknown;
-  uint32_t variables = 0;  // A checksum of their digests.
-
-  std::string text() const {
-    return fmt::format("{} {} {} {}\n", command, launch, static_cast<uint32_t>(fate), variables);
-  }
+  /// The line of a start has these, as in `Inputs`. That of a success has only the `job`.
+  Inputs::Digests inputs;
+  Inputs::Values left_behind;
+  uint64_t job = 0;
 };
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, command, launch, fate, inputs, left_behind, job)
 
-Line line_for(const Settings& worker, Fate fate) {
-  std::string variables;
-  for (const auto& [name, digest] : worker.inputs.variables) {
-    variables += fmt::format("{}={},", name, digest);
+std::string text_of(const Line& line) { return nlohmann::json(line).dump() + '\n'; }
+
+std::vector<Line> read_lines(const fs::path& folder) {
+  std::vector<Line> lines;
+  std::ifstream file(folder / kStartsFile);
+  for (std::string text; std::getline(file, text);) {
+    try {
+      lines.push_back(nlohmann::json::parse(text).get<Line>());
+    } catch (const nlohmann::json::exception&) {
+      // A crash or a full disk has torn it.
+    }
   }
-  return {worker.command.resume_digest, worker.launch, fate,
-          checksum(std::as_bytes(std::span(variables)))};
+  return lines;
+}
+
+Line start_of(const Settings& worker) {
+  Line line{worker.command.resume_digest, worker.launch, Fate::cut_short, worker.inputs.variables,
+            worker.inputs.left_behind};
+  line.inputs.insert(worker.inputs.files.begin(), worker.inputs.files.end());
+  return line;
+}
+
+uint32_t digest_in(const Line& line, const std::string& name) {
+  const auto found = line.inputs.find(name);
+  return found == line.inputs.end() ? Inputs::kAbsent : found->second;
+}
+
+/// Adds to `now` what it has left behind since the last start of its command among `lines`.
+void look_back(const std::vector<Line>& lines, Line& now) {
+  const Line* before = nullptr;
+  bool has_succeeded = false;
+  for (const Line& line : lines) {
+    if (line.command != now.command) continue;
+    has_succeeded = line.inputs.empty();
+    if (!has_succeeded) before = &line;
+  }
+  if (before == nullptr) return;
+  const auto has_changed = [&](const std::string& name) {
+    const uint32_t old = digest_in(*before, name), present = digest_in(now, name);
+    return old != present && old != Inputs::kMayDiffer && present != Inputs::kMayDiffer;
+  };
+  const auto leave = [&](const std::string& name, uint32_t digest) {
+    std::erase(now.left_behind, std::pair(name, digest));
+    if (digest != digest_in(now, name)) now.left_behind.emplace_back(name, digest);
+  };
+  for (const auto& [name, digest] : before->left_behind) {
+    // A value that a host keeps after a success is a setting, and no turn of a loop.
+    if (has_changed(name) || !has_succeeded) leave(name, digest);
+  }
+  for (const Line* line : {before, &std::as_const(now)}) {
+    for (const auto& [name, unused] : line->inputs) {
+      if (has_changed(name)) leave(name, digest_in(*before, name));
+    }
+  }
+  Inputs::Values& all = now.left_behind;
+  all.erase(all.begin(), all.end() - std::ptrdiff_t(std::min(all.size(), kMaxLeftBehind)));
 }
 
 }  // namespace
 
 void note_start(const fs::path& folder, std::vector<Settings>& workers) {
-  const Line now = line_for(workers.front(), Fate::cut_short);
+  const std::vector<Line> found = read_lines(folder);
+  Line now = start_of(workers.front());
+  look_back(found, now);
   std::vector<std::string> lines;
   std::vector<Line> earlier;
-  std::ifstream file(folder / kStartsFile);
-  Line line;
-  for (uint32_t fate = 0; file >> line.command >> line.launch >> fate >> line.variables;) {
-    line.fate = Fate{fate};
+  for (const Line& line : found) {
     if (line.command != now.command) {
-      lines.push_back(line.text());
+      lines.push_back(text_of(line));
       continue;
     }
     if (line.fate == Fate::succeeded) earlier.clear();
     earlier.push_back(line);
   }
-  const bool are_tried = std::ranges::count(earlier, now.variables, &Line::variables) != 0;
-  // A host that repeats its own success is neither behind the others in a loop, nor ahead.
-  const bool repeats_success = are_tried && earlier.back().fate == Fate::succeeded;
   for (Settings& worker : workers) {
     for (const Line& each : earlier) worker.earlier_launches.push_back({each.launch, each.fate});
-    if (repeats_success) continue;
-    worker.inputs.values = now.variables;
-    for (const Line& each : std::span(earlier).last(std::min(earlier.size(), kMaxTriedValues))) {
-      worker.inputs.tried_values.push_back(each.variables);
-    }
+    worker.inputs.left_behind = now.left_behind;
+    worker.inputs.previous_job = earlier.empty() ? 0 : earlier.back().job;
   }
 
   // A plain start may only mean to bring the host back, unless just resumes have followed a
@@ -74,9 +117,9 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
   const bool begins_anew = start == Start::over || (start == Start::plain && has_succeeded);
   for (Line& each : earlier) {
     if (begins_anew) each.fate = Fate::superseded;
-    lines.push_back(each.text());
+    lines.push_back(text_of(each));
   }
-  lines.push_back(now.text());
+  lines.push_back(text_of(now));
   const auto kept = std::span(lines).last(std::min(lines.size(), kMaxLines));
   try {
     replace_file(folder / kStartsFile, fmt::to_string(fmt::join(kept, "")), Durability::synced);
@@ -86,9 +129,12 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
 }
 
 // The line is not synced. Without it, the next start only asks the operator what is meant.
-void note_success(const fs::path& folder, const Settings& worker) {
+void note_success(const fs::path& folder, const Settings& worker, uint64_t job) {
   std::fstream(folder / kStartsFile, std::ios::in | std::ios::out | std::ios::ate)
-      << line_for(worker, Fate::succeeded).text();
+      << text_of({.command = worker.command.resume_digest,
+                  .launch = worker.launch,
+                  .fate = Fate::succeeded,
+                  .job = job});
 }
 
 }  // namespace epocharray

@@ -11,7 +11,7 @@ namespace epocharray {
 /// Notes the launch of `workers`, and gives them what their settings tell of earlier ones.
 void note_start(const std::filesystem::path& folder, std::vector<Settings>& workers);
 
-/// For a launch whose exit code will be 0.
-void note_success(const std::filesystem::path& folder, const Settings& worker);
+/// For a launch whose exit code will be 0. `job` is the last generation of its job, if it knows.
+void note_success(const std::filesystem::path& folder, const Settings& worker, uint64_t job);
 
 }  // namespace epocharray

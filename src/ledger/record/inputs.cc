@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/hash.h"
@@ -42,6 +43,11 @@ std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) 
   return keys;
 }
 
+uint64_t entry_in(const wire::Inputs& inputs, uint32_t key) {
+  const uint32_t file = look_up(inputs.files(), key).value_or(Inputs::kAbsent);
+  return entry_of(key, look_up(inputs.variables(), key).value_or(file));
+}
+
 void let_differ(Entries& entries, uint32_t key) {
   entries.erase(std::remove_if(entries.begin(), entries.end(),
                                [&](uint64_t entry) { return key_of(entry) == key; }),
@@ -55,8 +61,10 @@ void let_differ(Entries& entries, uint32_t key) {
 wire::Inputs encode_inputs(const Inputs& inputs) {
   wire::Inputs encoded;
   encoded.set_folders(inputs.folders);
-  encoded.set_values(inputs.values);
-  encoded.mutable_tried_values()->Add(inputs.tried_values.begin(), inputs.tried_values.end());
+  encoded.set_previous_job(inputs.previous_job);
+  for (const auto& [name, digest] : inputs.left_behind) {
+    encoded.add_left_behind(entry_of(key_for(name), digest));
+  }
   const auto encode = [&](const Inputs::Digests& digests, Entries& entries) {
     for (const auto& [name, digest] : digests) {
       entries.Add(entry_of(key_for(name), digest));
@@ -82,13 +90,23 @@ std::string differences(const wire::Inputs& a, const wire::Inputs& b) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-bool are_out_of_step(const wire::Inputs& a, const wire::Inputs& b) {
-  return a.values() != b.values() && (std::ranges::count(a.tried_values(), b.values()) != 0 ||
-                                      std::ranges::count(b.tried_values(), a.values()) != 0);
-}
+void allow_own_inputs(wire::Inputs& job, std::span<const wire::Inputs* const> hosts) {
+  std::set<uint64_t> previous_jobs, left_behind;
+  for (const wire::Inputs* host : hosts) {
+    previous_jobs.insert(host->previous_job());
+    left_behind.insert(host->left_behind().begin(), host->left_behind().end());
+  }
+  if (previous_jobs.size() == 1 && !previous_jobs.contains(0)) left_behind.clear();
 
-void allow_differences(wire::Inputs& job, const wire::Inputs& host) {
-  for (const uint32_t key : differing_keys(job, host)) {
+  std::map<uint32_t, bool> is_parameter;
+  for (const wire::Inputs* host : hosts) {
+    for (const uint32_t key : differing_keys(job, *host)) {
+      is_parameter[key] |=
+          left_behind.contains(entry_in(job, key)) || left_behind.contains(entry_in(*host, key));
+    }
+  }
+  for (const auto& [key, must_agree] : is_parameter) {
+    if (must_agree) continue;
     let_differ(look_up(job.files(), key) ? *job.mutable_files() : *job.mutable_variables(), key);
   }
 }

@@ -2,6 +2,8 @@
 // base/settings.h).
 #pragma once
 
+#include <span>
+
 #include "base/settings.h"
 #include "rpc/wire/records.pb.h"
 
@@ -15,11 +17,10 @@ bool agree(const wire::Inputs& a, const wire::Inputs& b);
 /// What differs, as a value for --may-differ. Empty if they agree.
 std::string differences(const wire::Inputs& a, const wire::Inputs& b);
 
-/// Whether one host has left behind the variables that the other has now. Then they are not each
-/// host's own: a study's loop has gone on there.
-bool are_out_of_step(const wire::Inputs& a, const wire::Inputs& b);
-
-/// From now on, `job` holds nobody to that in which `host` differs from it.
-void allow_differences(wire::Inputs& job, const wire::Inputs& host);
+/// From now on, `job` holds nobody to that in which the `hosts` that start it differ: it is each
+/// host's own. But if one host has left behind the value that another has now, that is a study's
+/// parameter, and their loops are at different turns. Hosts that all come straight from one job are
+/// at the same turn.
+void allow_own_inputs(wire::Inputs& job, std::span<const wire::Inputs* const> hosts);
 
 }  // namespace epocharray

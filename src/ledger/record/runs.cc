@@ -219,14 +219,15 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
 /// Hosts that start a job together, with one command line, show which of its inputs are each
 /// host's own.
 void learn_what_differs(Record& record, Registrations registrations, const wire::Purpose& purpose) {
+  std::vector<const wire::Inputs*> hosts{&purpose.inputs()};
   for (const wire::Registration& each : registrations) {
     const wire::Purpose& other = each.purpose();
     if (other.listed_hosts() == purpose.listed_hosts() && other.start() == purpose.start() &&
-        is_same(other.command(), purpose.command()) &&
-        !are_out_of_step(other.inputs(), purpose.inputs())) {
-      allow_differences(*record.mutable_purpose()->mutable_inputs(), other.inputs());
+        is_same(other.command(), purpose.command())) {
+      hosts.push_back(&other.inputs());
     }
   }
+  allow_own_inputs(*record.mutable_purpose()->mutable_inputs(), hosts);
 }
 
 /// For hosts that begin a job, or that go on with it when none of its own is left.

@@ -559,6 +559,21 @@ def test_nor_does_one_after_a_trial_or_with_a_variable_of_its_own(make_hosts, fo
     stay_apart([job[0], launch(1, "100")], folder)
 
 
+def test_nor_does_one_whose_loop_takes_another_dir_in_each_turn(make_hosts, start, folder):
+    hosts = make_hosts(2)
+
+    def launch(host, step):
+        return start("run", "--hosts", ",".join(hosts.addresses), "--secret-file", hosts.secret_file,
+                     "--dir", f"store-{step}", "--shared-disk", *OPTIONS, "--start-timeout", 10, *steps(),
+                     wrapper=hosts.wrapper(host), env=ENV | {"STEP": step})
+
+    (folder / "import").touch()
+    launch(1, "1")
+    wait_until((folder / "store-1" / hosts.addresses[1] / "launcher.starts").exists, "its start")
+    hosts.crash(1)
+    stay_apart([launch(0, "1"), launch(1, "100")], folder)
+
+
 def test_a_host_is_added_through_one_whose_list_of_hosts_no_other_has(make_hosts, folder):
     hosts = make_hosts(4)
     (folder / "hold").touch()

@@ -143,9 +143,10 @@ class HostLauncher {
         options_(options),
         workers_(workers),
         promise_(outcome),
+        first_worker_(workers.front()),
         env_(loop, hosts, workers, folder.path(), options.rebuild_ledger),
         supervisor_(loop, options, folder.path(), workers,
-                    [this](Settings& settings) { env_.point_at(agent_.binding(), settings); }),
+                    [this](Settings& settings) { refresh(settings); }),
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
                 [this](std::string_view path) { return answer(path); }),
@@ -167,6 +168,9 @@ class HostLauncher {
       return other_hosts_.is_worth_waiting(is_coming_back(workers_));
     };
     co_await agent_.wait_until_ready(is_worth_waiting);
+    for (const fs::path folder : agent_.folders_of_hosts()) {
+      if (!folder.empty()) recall_starts(folder / first_worker_.host, first_worker_);
+    }
     stage_ = Stage::working;
     workers_started_ = loop_.now();
     outcome_ = co_await supervisor_.run(&other_hosts_);
@@ -179,6 +183,11 @@ class HostLauncher {
     stage_ = Stage::lingering;
     if (!stopping_) co_await linger();
     finish();
+  }
+
+  void refresh(Settings& worker) const {
+    env_.point_at(agent_.binding(), worker);
+    worker.inputs.left_behind = first_worker_.inputs.left_behind;
   }
 
   /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.
@@ -275,6 +284,7 @@ class HostLauncher {
   const JobOptions& options_;
   const std::vector<Settings>& workers_;
   std::promise<Outcome>& promise_;
+  Settings first_worker_;
   std::optional<Time> workers_started_;
   Stage stage_ = Stage::finding_ledger;
   bool stopping_ = false;

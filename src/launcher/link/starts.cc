@@ -128,6 +128,12 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
   }
 }
 
+void recall_starts(const fs::path& folder, Settings& worker) {
+  Line now = start_of(worker);
+  look_back(read_lines(folder), now);
+  worker.inputs.left_behind = now.left_behind;
+}
+
 // The line is not synced. Without it, the next start only asks the operator what is meant.
 void note_success(const fs::path& folder, const Settings& worker, uint64_t job) {
   std::fstream(folder / kStartsFile, std::ios::in | std::ios::out | std::ios::ate)

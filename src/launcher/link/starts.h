@@ -11,6 +11,10 @@ namespace epocharray {
 /// Notes the launch of `workers`, and gives them what their settings tell of earlier ones.
 void note_start(const std::filesystem::path& folder, std::vector<Settings>& workers);
 
+/// Adds to `worker` what it has left behind in another launcher's folder on this host, if there is
+/// one. A study's loop may take another --dir in each turn.
+void recall_starts(const std::filesystem::path& folder, Settings& worker);
+
 /// For a launch whose exit code will be 0. `job` is the last generation of its job, if it knows.
 void note_success(const std::filesystem::path& folder, const Settings& worker, uint64_t job);
 

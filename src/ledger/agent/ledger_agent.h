@@ -47,6 +47,8 @@ class LedgerAgent {
   /// The caller fills in the fields that describe its job.
   LauncherStatus status(bool with_disks = false, std::optional<size_t> whole_disk = {}) const;
   const LedgerBinding& binding() const { return self_.binding; }
+  /// The --dir of each host of the job that has answered.
+  std::set<std::string> folders_of_hosts() const { return peers_.folders(); }
   /// Whether other hosts' workers may depend on this launcher.
   bool is_needed_by_others() const;
   /// The hosts of --hosts. On a host with a member, also the hosts that have joined since.

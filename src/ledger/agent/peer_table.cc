@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 namespace epocharray {
 namespace {
@@ -113,6 +112,14 @@ bool PeerTable::is_contested(uint64_t ledger) const {
   }
   if (others == 0 || own_at_work >= kHostsToCommit) return false;
   return others_at_work >= kHostsToCommit || own <= others + count_unheard();
+}
+
+std::set<std::string> PeerTable::folders() const {
+  std::set<std::string> folders;
+  for (const auto& [host, entry] : entries_) {
+    if (entry.is_believed()) folders.insert(entry.status.job.folder);
+  }
+  return folders;
 }
 
 int PeerTable::count_unheard() const {

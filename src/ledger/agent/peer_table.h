@@ -2,6 +2,8 @@
 // here is concluded from silence.
 #pragma once
 
+#include <set>
+
 #include "ledger/agent/ledger_env.h"
 
 namespace epocharray {
@@ -32,6 +34,8 @@ class PeerTable {
   bool is_contested(uint64_t ledger) const;
   /// In words for the operator, which hosts belong to which store.
   std::string describe_stores() const;
+  /// The --dir of each host that can be believed.
+  std::set<std::string> folders() const;
   /// How many listed hosts have not said which ledger they belong to, if any.
   int count_unheard() const;
 

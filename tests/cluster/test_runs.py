@@ -574,6 +574,31 @@ def test_nor_does_one_whose_loop_takes_another_dir_in_each_turn(make_hosts, star
     stay_apart([launch(0, "1"), launch(1, "100")], folder)
 
 
+def test_a_variable_that_holds_the_dir_is_compared_too(make_hosts, start, folder):
+    hosts = make_hosts(3)
+
+    def launch(host, name):
+        return start("run", "--hosts", ",".join(hosts.addresses), "--secret-file", hosts.secret_file,
+                     "--dir", name, "--shared-disk", *OPTIONS, *steps(),
+                     wrapper=hosts.wrapper(host), env=ENV | {"HALO": name})
+
+    (folder / "hold").touch()
+    job = [launch(host, "mw") for host in range(3)]
+    job[2].wait_for_output("workers 3")
+    hosts.crash(2)
+    stray = launch(2, "m31")
+    wait_until(lambda: "another job" in stray.stderr or "workers" in stray.stdout, "its fate")
+    assert "--may-differ 'HALO'" in stray.stderr
+    (folder / "hold").unlink()
+    assert answers(*job[:2]) == {6}
+
+
+def test_but_it_may_be_set_only_for_the_resume(start, stop_at):
+    stop_at("hold", *steps())
+    assert answers(start("run", "--dir", "store", *OPTIONS, "--resume", *steps(),
+                         env=ENV | {"STORE": "store"})) == {6}
+
+
 def test_a_host_is_added_through_one_whose_list_of_hosts_no_other_has(make_hosts, folder):
     hosts = make_hosts(4)
     (folder / "hold").touch()

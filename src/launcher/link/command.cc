@@ -231,8 +231,11 @@ Inputs describe_inputs(const JobOptions& options, const std::string& host) {
   const auto digest = [](const std::string& state) { return uint32_t(digest_of({&state, 1})) | 1; };
   Inputs inputs{.folders = digest_of_folders(options.program)};
   for (const auto& [name, value] : variables_of(options)) {
-    const bool is_of_launcher = value == host || (!value.empty() && value == options.folder);
-    inputs.variables[name_of_input(name)] = is_of_launcher ? Inputs::kMayDiffer : digest(value);
+    const bool is_dir = !value.empty() && value == options.folder;
+    inputs.variables[name_of_input(name)] =
+        is_dir || value == host ? Inputs::kMayDiffer : digest(value);
+    // It may be set only for a resume. So it is compared as a file is, where both have it.
+    if (is_dir) inputs.files[name_of_input(name)] = digest(value);
   }
   for (const auto& [name, state] : files_of(options.program)) {
     inputs.files[name_of_input(name)] = digest(state);

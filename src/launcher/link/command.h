@@ -8,7 +8,8 @@ namespace epocharray {
 Command describe_command(const JobOptions& options);
 
 /// It leaves out the variables that a login or a batch system sets, and the files that follow an
-/// option such as `--output`. A variable whose value is `host`, or the --dir, may differ.
+/// option such as `--output`. A variable whose value is `host` may differ, and one whose value is
+/// the --dir may be absent.
 Inputs describe_inputs(const JobOptions& options, const std::string& host);
 
 }  // namespace epocharray

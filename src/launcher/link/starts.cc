@@ -46,9 +46,9 @@ std::vector<Line> read_lines(const fs::path& folder) {
 }
 
 Line start_of(const Settings& worker) {
-  Line line{worker.command.resume_digest, worker.launch, Fate::cut_short, worker.inputs.variables,
+  Line line{worker.command.resume_digest, worker.launch, Fate::cut_short, worker.inputs.files,
             worker.inputs.left_behind};
-  line.inputs.insert(worker.inputs.files.begin(), worker.inputs.files.end());
+  line.inputs.insert(worker.inputs.variables.begin(), worker.inputs.variables.end());
   return line;
 }
 

@@ -44,8 +44,8 @@ std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) 
 }
 
 uint64_t entry_in(const wire::Inputs& inputs, uint32_t key) {
-  const uint32_t file = look_up(inputs.files(), key).value_or(Inputs::kAbsent);
-  return entry_of(key, look_up(inputs.variables(), key).value_or(file));
+  const uint32_t variable = look_up(inputs.variables(), key).value_or(Inputs::kAbsent);
+  return entry_of(key, look_up(inputs.files(), key).value_or(variable));
 }
 
 void let_differ(Entries& entries, uint32_t key) {

@@ -264,6 +264,18 @@ def test_a_resume_is_held_to_the_inputs_of_its_run(run, stop_at, folder, name):
     assert answers(run("--resume", "--may-differ", name, *words)) == {6}
 
 
+def test_an_input_may_follow_a_key_or_an_output(run, stop_at, folder):
+    files = "first", "second", "result", "log"
+    for file in files:
+        (folder / file).write_text("1")
+    program = *steps(), "in=first", "out=result", "--log-file=log", "second"
+    stop_at("hold", *program)
+    for file in files:
+        (folder / file).write_text("2")
+    refused = run("--resume", *program)
+    assert refused.wait(60) != 0 and refused.cause.endswith("--may-differ 'first,second'")
+
+
 def test_a_rebuilt_ledger_does_not_resume_the_run_before_a_start_that_found_it_lost(run, folder):
     assert answers(run(*steps())) == {6}
     shutil.rmtree(folder / "store/ledger")

@@ -1,5 +1,6 @@
 #include "launcher/link/command.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
@@ -166,16 +167,19 @@ States variables_of(const JobOptions& options) {
   return variables;
 }
 
-/// The arguments that may name an input. An option's value is the next word, or follows `=`.
+/// The arguments that may name an input. An option's value is the next word, or follows `=`, as in
+/// `--in=FILE` and `in=FILE`.
 std::vector<std::string> paths_in(const std::vector<std::string>& words) {
   std::vector<std::string> paths;
-  for (size_t index = 1; index < words.size(); ++index) {
-    const std::string& word = words[index];
-    const size_t equals = word.starts_with('-') ? word.find('=') : std::string::npos;
+  bool is_output = false;
+  for (const std::string& word : std::span(words).subspan(1)) {
+    if (!is_output) paths.push_back(word);
+    const size_t equals = word.find('=');
     const bool is_joined = equals != std::string::npos;
-    if (!matches(is_joined ? word.substr(0, equals) : words[index - 1], kOptionsOfOutputs)) {
-      paths.push_back(is_joined ? word.substr(equals + 1) : word);
-    }
+    is_output = !is_joined && matches(word, kOptionsOfOutputs);
+    const std::string option =
+        (word.starts_with('-') ? "" : "--") + absl::AsciiStrToLower(word.substr(0, equals));
+    if (is_joined && !matches(option, kOptionsOfOutputs)) paths.push_back(word.substr(equals + 1));
   }
   return paths;
 }

@@ -38,7 +38,7 @@ struct Command {
 };
 
 /// What the program may read besides its arguments, as digests by name. A host that joins a job,
-/// and a job that resumes a run, must have the same. Without any variable, nothing is compared.
+/// and a job that resumes a run, must have the same. Without any variable, only files count.
 struct Inputs {
   using Digests = std::map<std::string, uint32_t>;
   using Values = std::vector<std::pair<std::string, uint32_t>>;

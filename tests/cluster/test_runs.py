@@ -611,6 +611,21 @@ def test_but_it_may_be_set_only_for_the_resume(start, stop_at):
                          env=ENV | {"STORE": "store"})) == {6}
 
 
+def test_nbody_goes_on_when_a_host_comes_back_in_another_working_folder(make_hosts, start, folder):
+    hosts = make_hosts(3)
+    start("generate", "uniform", "-n", 500, "-o", "in.npy").succeeds()
+    words = "--threads", 1, "--cache", "16MiB", "--failure-timeout", 2, "--", \
+        EPOCHARRAY, "nbody", "in.npy", "--steps", 10**7, "--dt", 1e-10, "--softening", 0.01
+    job = hosts.launch_all(*words)
+    job[0].wait_for_output("step 1,")
+    hosts.crash(2)
+    (folder / "elsewhere").mkdir()
+    stray = start("run", "--hosts", ",".join(hosts.addresses), "--secret-file", hosts.secret_file,
+                  "--dir", hosts.folder(2), *words, wrapper=["env", "-C", "elsewhere", *hosts.wrapper(2)])
+    stray.wait_for_output("--may-differ 'PWD'", timeout_s=180)
+    assert job[0].process.poll() is None and job[1].process.poll() is None
+
+
 def test_a_host_is_added_through_one_whose_list_of_hosts_no_other_has(make_hosts, folder):
     hosts = make_hosts(4)
     (folder / "hold").touch()

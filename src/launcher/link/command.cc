@@ -212,6 +212,34 @@ uint64_t digest_of_folders(const std::vector<std::string>& words) {
   return digest_of(files);
 }
 
+uint32_t digest_of_input(const std::string& state) { return uint32_t(digest_of({&state, 1})) | 1; }
+
+Inputs inputs_of_program(const JobOptions& options, const std::string& host) {
+  Inputs inputs{.folders = digest_of_folders(options.program)};
+  for (const auto& [name, value] : variables_of(options)) {
+    const bool is_dir = !value.empty() && value == options.folder;
+    inputs.variables[name_of_input(name)] =
+        is_dir || value == host ? Inputs::kMayDiffer : digest_of_input(value);
+    // It may be set only for a resume. So it is compared as a file is, where both have it.
+    if (is_dir) inputs.files[name_of_input(name)] = digest_of_input(value);
+  }
+  for (const auto& [name, state] : files_of(options.program)) {
+    inputs.files[name_of_input(name)] = digest_of_input(state);
+  }
+  return inputs;
+}
+
+/// Our own commands take nothing from the environment, and check their files themselves. But a host
+/// that looks for those in another working folder would make the whole job fail.
+Inputs inputs_of_own_command(const JobOptions& options) {
+  const auto is_relative_file = [](const std::string& word) {
+    return matches(word.substr(word.find('=') + 1), "[!/]*.[a-zA-Z]*");
+  };
+  if (!options.is_on_several_hosts || std::ranges::none_of(options.command, is_relative_file))
+    return {};
+  return {.files = {{"PWD", digest_of_input(variables_of(options).at("PWD"))}}};
+}
+
 }  // namespace
 
 Command describe_command(const JobOptions& options) {
@@ -230,22 +258,11 @@ Command describe_command(const JobOptions& options) {
 }
 
 Inputs describe_inputs(const JobOptions& options, const std::string& host) {
-  // Our own commands take nothing from the environment, and check their files themselves.
-  if (!options.command.empty() || options.program.empty()) return {};
-  const auto digest = [](const std::string& state) { return uint32_t(digest_of({&state, 1})) | 1; };
-  Inputs inputs{.folders = digest_of_folders(options.program)};
-  for (const auto& [name, value] : variables_of(options)) {
-    const bool is_dir = !value.empty() && value == options.folder;
-    inputs.variables[name_of_input(name)] =
-        is_dir || value == host ? Inputs::kMayDiffer : digest(value);
-    // It may be set only for a resume. So it is compared as a file is, where both have it.
-    if (is_dir) inputs.files[name_of_input(name)] = digest(value);
-  }
-  for (const auto& [name, state] : files_of(options.program)) {
-    inputs.files[name_of_input(name)] = digest(state);
-  }
+  if (options.program.empty()) return {};
+  Inputs inputs =
+      options.command.empty() ? inputs_of_program(options, host) : inputs_of_own_command(options);
   for (const std::string& name : options.may_differ) {
-    inputs.variables[name_of_input(name)] = Inputs::kMayDiffer;
+    if (!inputs.variables.empty()) inputs.variables[name_of_input(name)] = Inputs::kMayDiffer;
     inputs.files.erase(name_of_input(name));
   }
   return inputs;

@@ -28,7 +28,6 @@ std::optional<uint32_t> look_up(const Entries& entries, uint32_t key) {
 /// written it, or only rank 0 may need it.
 std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) {
   std::set<uint32_t> keys;
-  if (a.variables().empty() || b.variables().empty()) return keys;
   const auto compare = [&](const Entries& own, const Entries& others, bool is_needed) {
     for (const uint64_t entry : own) {
       const uint32_t key = key_of(entry);
@@ -37,8 +36,8 @@ std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) 
       if (other ? other != look_up(own, key) : is_needed) keys.insert(key);
     }
   };
-  compare(a.variables(), b.variables(), true);
-  compare(b.variables(), a.variables(), true);
+  compare(a.variables(), b.variables(), !b.variables().empty());
+  compare(b.variables(), a.variables(), !a.variables().empty());
   compare(a.files(), b.files(), false);
   return keys;
 }

@@ -93,7 +93,7 @@ struct Settings {
   /// The worker fills it in itself.
   uint64_t shared_memory = 0;
   Start start = Start::plain;
-  /// Those of this command in this folder, from the last one that succeeded on.
+  /// The recent ones in this folder. Those of this command begin with the last that succeeded.
   std::vector<EarlierLaunch> earlier_launches;
   /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.
   /// If not, an epoch that changes no block also commits when there is no room for those copies.

@@ -668,6 +668,24 @@ def test_hosts_that_crash_after_the_last_barrier_are_given_the_choice(make_hosts
     assert answers(*launch()) == {12}
 
 
+def test_so_are_hosts_that_come_back_with_a_wrapper(make_hosts, folder):
+    hosts = make_hosts(2)
+    (folder / "afterwards").touch()
+    for launcher in hosts.launch_all(*OPTIONS, *steps(), env=ENV).values():
+        launcher.wait_for_output("at afterwards")
+    hosts.crash(0, 1)
+    (folder / "afterwards").unlink()
+    wrapped = hosts.launch_all(*OPTIONS, "--", "nice", *steps()[1:], env=ENV)
+    assert all("--resume" in printed_by(each) for each in wrapped.values())
+
+
+def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
+    assert answers(run(*steps())) == {6}
+    stop_at("import", "--", "nice", *steps()[1:])
+    refused = run("--resume", *steps())
+    assert refused.wait(60) != 0 and "nothing to resume" in refused.cause
+
+
 def test_the_printed_rebuild_command_resumes_an_unfinished_run(half_way, start, folder):
     hosts, _ = half_way(2)
     hosts.crash(0, 1)

@@ -21,6 +21,7 @@ constexpr size_t kMaxLeftBehind = 64;
 
 struct Line {
   uint64_t command = 0;  // Its `resume_digest`.
+  std::vector<uint64_t> unwrapped;
   uint64_t launch = 0;
   Fate fate = Fate::unknown;
   /// The line of a start has these, as in `Inputs`. That of a success has only the `job`.
@@ -28,7 +29,13 @@ struct Line {
   Inputs::Values left_behind;
   uint64_t job = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, command, launch, fate, inputs, left_behind, job)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, command, unwrapped, launch, fate, inputs, left_behind, job)
+
+/// As in the ledger, a command stays the same if a wrapper is put before it.
+bool have_one_command(const Line& a, const Line& b) {
+  return a.command == b.command || std::ranges::count(a.unwrapped, b.command) != 0 ||
+         std::ranges::count(b.unwrapped, a.command) != 0;
+}
 
 std::string text_of(const Line& line) { return nlohmann::json(line).dump() + '\n'; }
 
@@ -46,8 +53,8 @@ std::vector<Line> read_lines(const fs::path& folder) {
 }
 
 Line start_of(const Settings& worker) {
-  Line line{worker.command.resume_digest, worker.launch, Fate::cut_short, worker.inputs.files,
-            worker.inputs.left_behind};
+  Line line{worker.command.resume_digest, worker.command.unwrapped, worker.launch, Fate::cut_short,
+            worker.inputs.files,          worker.inputs.left_behind};
   line.inputs.insert(worker.inputs.variables.begin(), worker.inputs.variables.end());
   return line;
 }
@@ -62,7 +69,7 @@ void look_back(const std::vector<Line>& lines, Line& now) {
   const Line* before = nullptr;
   bool has_succeeded = false;
   for (const Line& line : lines) {
-    if (line.command != now.command) continue;
+    if (!have_one_command(line, now)) continue;
     has_succeeded = line.inputs.empty();
     if (!has_succeeded) before = &line;
   }
@@ -94,18 +101,16 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
   const std::vector<Line> found = read_lines(folder);
   Line now = start_of(workers.front());
   look_back(found, now);
-  std::vector<std::string> lines;
-  std::vector<Line> earlier;
+  std::vector<Line> others, earlier;
   for (const Line& line : found) {
-    if (line.command != now.command) {
-      lines.push_back(text_of(line));
-      continue;
-    }
-    if (line.fate == Fate::succeeded) earlier.clear();
-    earlier.push_back(line);
+    const bool is_own = have_one_command(line, now);
+    if (is_own && line.fate == Fate::succeeded) earlier.clear();
+    (is_own ? earlier : others).push_back(line);
   }
   for (Settings& worker : workers) {
-    for (const Line& each : earlier) worker.earlier_launches.push_back({each.launch, each.fate});
+    for (const std::vector<Line>* lines : {&others, &earlier}) {
+      for (const Line& each : *lines) worker.earlier_launches.push_back({each.launch, each.fate});
+    }
     worker.inputs.left_behind = now.left_behind;
     worker.inputs.previous_job = earlier.empty() ? 0 : earlier.back().job;
   }
@@ -115,6 +120,8 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
   const Start start = workers.front().start;
   const bool has_succeeded = std::ranges::count(earlier, Fate::succeeded, &Line::fate) != 0;
   const bool begins_anew = start == Start::over || (start == Start::plain && has_succeeded);
+  std::vector<std::string> lines;
+  std::ranges::transform(others, std::back_inserter(lines), text_of);
   for (Line& each : earlier) {
     if (begins_anew) each.fate = Fate::superseded;
     lines.push_back(text_of(each));
@@ -138,6 +145,7 @@ void recall_starts(const fs::path& folder, Settings& worker) {
 void note_success(const fs::path& folder, const Settings& worker, uint64_t job) {
   std::fstream(folder / kStartsFile, std::ios::in | std::ios::out | std::ios::ate)
       << text_of({.command = worker.command.resume_digest,
+                  .unwrapped = worker.command.unwrapped,
                   .launch = worker.launch,
                   .fate = Fate::succeeded,
                   .job = job});

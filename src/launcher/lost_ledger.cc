@@ -70,9 +70,12 @@ std::string own_command_with(Start start, const std::string& option, const JobOp
     words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
     start = Start::plain;
   }
-  for (const std::string& flag : {option_for(options.worker.start), option}) {
-    const auto program = std::ranges::find(words, "--");
-    if (!flag.empty()) words.erase(std::remove(words.begin(), program, flag), program);
+  // A rebuild is asked for only once. Hosts that have come since did not take part in it.
+  const std::set<std::string> gone{option_for(options.worker.start), option, "--rebuild-ledger",
+                                   "--back-to-epoch"};
+  for (auto word = words.begin() + 2; word != words.end() && *word != "--";) {
+    const bool goes = word->starts_with("--") && gone.contains(word->substr(0, word->find('=')));
+    word = goes ? words.erase(word, word + (*word == "--back-to-epoch" ? 2 : 1)) : word + 1;
   }
   for (const std::string& flag : {option_for(start), option}) {
     if (!flag.empty()) words.insert(words.begin() + 2, flag);

@@ -716,3 +716,25 @@ def test_the_printed_rebuild_command_does_not_resume_a_finished_run(run, start, 
         record.write_bytes(record.read_bytes()[:-1] + b"?")
     words = printed_by(run("--unavailable-timeout", 1, *steps(increment)))
     assert answers(start(*words, env=ENV)) == {6 + 6 * increment}
+
+
+# In place of holding, it writes 8 MiB that can't be compressed, if there is a file `fill`.
+FILLS = STEPS.replace("def add", """import numpy
+big = job.array("big", 1 << 20, "f8")
+def fill(phase):
+    for rows in phase.share(big) if os.path.exists("fill") else []:
+        big[rows] = numpy.random.random(rows.stop - rows.start)
+def add""").replace('print("at hold", flush=True)', 'job.phase("fill", fill)')
+
+
+def test_the_printed_command_does_not_repeat_a_rebuild(run, start, folder):
+    (folder / "steps.py").write_text(FILLS)
+    assert answers(run(*steps())) == {6}
+    shutil.rmtree(folder / "store/ledger")
+    refused = run(REBUILD, "--back-to-epoch", 0, *steps())
+    assert refused.wait(60) != 0
+    epoch = re.search(r"disks are at epoch (\d+)", refused.cause)[1]
+    (folder / "fill").touch()
+    words = printed_by(run(REBUILD, "--back-to-epoch", epoch, "--disk", "4MiB", *steps()))
+    (folder / "fill").unlink()
+    assert answers(start(*words, env=ENV)) == {12} and REBUILD not in words

@@ -46,6 +46,8 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Bodies are not taken to be at rest, or to have masses of 1, beside text or unreadable columns | `--velocity 0`, `--mass 1` |
 | A host that joins, or a `--resume`, must have the run's environment, working folder and named files | The printed `--may-differ` |
 | A program that has failed is not resumed unasked once it has been mended | `--resume-changed`, or the printed `--may-differ` |
+| A host that has left behind the value that another has now starts no job with it, unless all come straight from a job that has succeeded | The printed `--may-differ` |
+| On several hosts, our own commands are held to their working folder if they name a file by a relative path | `--may-differ PWD` |
 | If no host exited with 0 from a finished run, the same command does not begin again by itself | `--resume`, or `--start-over` |
 | A launcher exits with 0 only after the program has ended on rank 0's host | |
 | Two hosts that are cut off from etcd together stop the job at once, and not at its next fault | |

@@ -1,4 +1,5 @@
 """Jobs under the limits that a site sets for a process."""
+import subprocess
 import sys
 
 from harness import BUILD, TEST_PROGRAMS
@@ -10,6 +11,24 @@ x = job.array("x", 100_000, "i8")
 job.phase("write", lambda phase: x.__setitem__(slice(None), 7))
 print("answer", job.phase("look", lambda phase: phase.max("sum", x[:].sum()))["sum"])
 """
+
+NO_DESCRIPTORS = """
+import resource, time, epocharray
+job = epocharray.join()
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+print("at the limit", flush=True)
+job.phase("wait", lambda phase: time.sleep(600))
+"""
+
+
+def test_a_worker_without_descriptors_says_so(make_hosts):
+    hosts = make_hosts(2)
+    job = hosts.launch_all("--cache", "8MiB", "--", sys.executable, "-c", NO_DESCRIPTORS,
+                           env={"PYTHONPATH": str(BUILD / "python")})
+    job[0].wait_for_output("at the limit")
+    subprocess.run([*hosts.wrapper(1), sys.executable, "-c",
+                    f"import socket; socket.create_connection(('{hosts.addresses[0]}', 14703))"], check=True)
+    job[0].wait_for_output("too many open files to make a connection")
 
 
 def test_a_limit_on_threads_gives_a_clear_error_or_does_no_harm(start):

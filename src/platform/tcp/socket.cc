@@ -10,6 +10,7 @@
 #include <limits>
 #include <system_error>
 
+#include "base/log.h"
 #include "platform/tcp/address.h"
 #include "platform/tcp/round_trip.h"
 #include "platform/tcp/tls_session.h"
@@ -37,6 +38,20 @@ bool may_widen_window() {
 
 [[noreturn]] void throw_socket_error(int error = errno) {
   throw std::system_error(error, std::generic_category());
+}
+
+/// Callers only try again, so to the job it would look as if some peer were silent.
+[[noreturn]] void throw_no_socket(const Loop& loop) {
+  constexpr Duration kWarningPeriod = std::chrono::minutes(1);
+  static std::atomic<Time> next_warning{};
+  const int error = errno;
+  if ((error == EMFILE || error == ENFILE) && loop.now() >= next_warning.load()) {
+    next_warning = loop.now() + kWarningPeriod;
+    write_log_line(LogLevel::warning,
+                   "this process has too many open files to make a connection, so its peers may "
+                   "seem silent. Keep fewer files open, or raise ulimit -n");
+  }
+  throw_socket_error(error);
 }
 
 Endpoint endpoint_of(int descriptor, int (*get_name)(int, sockaddr*, socklen_t*)) {
@@ -79,7 +94,7 @@ void Socket::set_option(int level, int name, T value) {
 
 std::shared_ptr<Socket> Socket::open(RealLoop& loop, const Endpoint& endpoint) {
   const int descriptor = ::socket(endpoint.protocol().family(), SOCK_STREAM | kFlags, 0);
-  if (descriptor < 0) throw_socket_error();
+  if (descriptor < 0) throw_no_socket(loop);
   auto socket = std::make_shared<Socket>(loop, descriptor);
   socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
   // On outgoing sockets too: one of them may be given the port that a restarting worker needs.
@@ -162,7 +177,7 @@ std::shared_ptr<Socket> Socket::accept(Endpoint& caller) {
   auto size = static_cast<socklen_t>(caller.capacity());
   const int accepted = accept4(descriptor(), caller.data(), &size, kFlags);
   if (accepted >= 0) return std::make_shared<Socket>(*loop_, accepted);
-  if (errno != EAGAIN && errno != ECONNABORTED) throw_socket_error();
+  if (errno != EAGAIN && errno != ECONNABORTED) throw_no_socket(*loop_);
   return nullptr;
 }
 

@@ -226,9 +226,12 @@ void Worker::set_abort_cause(bool has_commit) {
   const wire::LedgerRecord& record = ledger_.record();
   Cause abort_cause = last_cause(record).value_or(Cause());
   const bool is_own_generations = record.generation() == raw(served_) + 1;
-  // A disk that had no room to catch up lacks the commit, though the job has not gone on.
-  const bool lacked_room = is_own_generations && abort_cause.kind == ErrorKind::out_of_disk;
-  if (!has_commit && !lacked_room) {
+  // A disk may lack the commit though the job has not gone on: it had no room to catch up, or the
+  // workers of a new store have given up before they could meet.
+  const bool has_job_stayed =
+      abort_cause.kind == ErrorKind::out_of_disk ||
+      (abort_cause.kind == ErrorKind::data_unavailable && record.commit_epoch() == 0);
+  if (!has_commit && !(is_own_generations && has_job_stayed)) {
     abort_cause = {ErrorKind::fenced,
                    fmt::format("the job has gone on to epoch {} without worker {}",
                                record.commit_epoch(), context_.settings.name)};

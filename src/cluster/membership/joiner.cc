@@ -51,9 +51,10 @@ Task<> Joiner::try_links() {
   if (std::exchange(tried_links_in_, generation) != generation) {
     unreached_ = co_await find_silent_machines(context_, network_, ledger_.record());
     if (unreached_.empty()) co_return;
-    context_.log(
-        LogLevel::warning,
-        fmt::format("{} of the job's machines don't answer; joining later", unreached_.size()));
+    context_.log(LogLevel::warning,
+                 fmt::format("{} of the job's machines don't answer; joining later. If that lasts, "
+                             "a firewall may have closed the workers' ports",
+                             unreached_.size()));
   } else {
     if (unreached_.empty() || context_.loop.now() < next_try_of_links_) co_return;
     const Duration limit = shortest_window(ledger_.record(), context_.settings) * 2 / 3;

@@ -163,6 +163,22 @@ TEST(Retries, TwoMachinesThatCannotWorkTogetherEndThePhase) {
   });
 }
 
+TEST(Retries, MachinesBehindFirewallsEndAJobOnANewStore) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, read_all});
+    const auto set_firewalls = [&](bool are_closed) {
+      for (uint16_t machine = 0; machine < 3; ++machine)
+        script.cluster.links.filter(MachineId{machine}).drops_new_connections = are_closed;
+    };
+    set_firewalls(true);
+    script.cluster.world.run_until([&] { return script.was_told(ErrorKind::data_unavailable); },
+                                   2000 * script.timeout());
+    EXPECT_TRUE(script.was_told(ErrorKind::data_unavailable));
+    set_firewalls(false);
+    return script.finish();
+  });
+}
+
 TEST(Retries, ALedgerThatAcceptsNoWritesEndsTheJob) {
   for (const bool is_list_open : {false, true}) {
     with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {

@@ -68,3 +68,4 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Writing back a Python view is refused while a memoryview or a masked array still shows it | Write a copy |
 | A thread that gives a reduction or an attribute while another is in a sync gets `UsageError` | Wait for it before the sync |
 | Python refuses to reduce an array that is masked in part | `.filled()` |
+| A worker has one more thread, and under a flood of datagrams its small reads go by TCP | `ulimit -u` |

@@ -11,3 +11,6 @@ list of its own never did. To a newcomer it then differed in both its hosts and 
 **Test.** `test_a_host_is_added_through_one_whose_list_of_hosts_no_other_has` in `tests/cluster/test_runs.py`.
 
 **Cost.** None.
+
+**Independent check.** A job of three grew to six through hosts that each had their own list and `--dir`, one of which listed only an added host. Two added hosts crashed, and came back with
+other lists. All were let in. A launcher of the same command with another list and another folder did not join a job whose hosts share one `--dir`.

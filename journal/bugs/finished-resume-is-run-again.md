@@ -12,3 +12,6 @@ ledger had forgotten by then, so that it passed for a start that never joined.
 **Test.** `Runs.AResumeThatFinishesWithoutACommitOutdatesAnUnsavedStart`, and `test_a_resume_that_was_stopped_after_the_last_barrier_is_resumed_again` in `tests/cluster/test_runs.py`.
 
 **Cost.** None.
+
+**Independent check.** On one host, 112 random starts were made in eight sequences: plain, `--start-over` or `--resume`, some with `--rebuild-ledger` or after `ls`, and most of them stopped or killed
+before joining, after it, half way or after the last barrier. No resume changed an answer that had been given, and none was refused unless a start had never joined.

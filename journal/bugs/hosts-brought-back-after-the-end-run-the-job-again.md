@@ -13,3 +13,6 @@ If some of the starting hosts were cut short in that job, and none succeeded, th
 
 **Cost.** If no host exited with 0 after the last barrier, or all lost their power within seconds of that, running the command again takes `--start-over`.
 Format: 8 bytes for each host in the record and on the disks. A launcher with `--resume` now also writes and syncs one small file at its start.
+
+**Independent check.** At fcb688c, three hosts were still refused after SIGTERM, a crash of rank 0 alone, a resume that crashed too, an earlier success, a refusal, `ls`, `verify`, an emptied disk and
+a rebuilt ledger. Two ways did run the program again, and gave 12: coming back with a wrapper such as `nice`, and coming back after a job of `export`.

@@ -12,3 +12,6 @@ the older version. So is a job that runs `ls`, `verify` or `drop` while the run 
 This version refused it, and ac2ff59 then finished it.
 
 **Cost.** An older version's run whose phases have not changed needs `--resume-changed` too.
+
+**Independent check.** At fcb688c, on one host and on three, ac2ff59 finished its run after this version's `--resume`, `ls`, `verify`, `drop` and `true`. It could not after `--rebuild-ledger`, though the
+refusal that followed said that nothing was changed. Nor could it after `export --dir`, which warns and then commits.

@@ -11,3 +11,5 @@ shows that its job ended well. On one host a plain start begins anew, as it does
 **Test.** `Runs.TheUnfinishedRunOfAnOlderVersionIsLeftAloneUnlessAnOptionSaysOtherwise` and `Runs.TheFinishedRunOfAnOlderVersionIsStartedAnew`. By hand, with ac2ff59 on two hosts.
 
 **Cost.** The first job on such a store needs `--start-over`, whatever its command. So does the first after a ledger was rebuilt from an older version's disks.
+
+**Independent check.** ac2ff59 crashed half way on three hosts. This version refused a plain start of the same command, and ac2ff59 then finished the run with the right answer.

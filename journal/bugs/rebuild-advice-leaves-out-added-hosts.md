@@ -11,3 +11,6 @@ because no disk tells such a host from a lost one that was left out on purpose.
 **Test.** `the_printed_command_names_a_host_that_was_added` in tests/cluster/test_rebuild_ledger.py.
 
 **Cost.** None.
+
+**Independent check.** Two hosts were added to three, and the ledger was lost. All five named both, and the amended commands finished the run. At fcb688c a host whose disk was empty named none but itself,
+and so did all if the added hosts held no blocks. The commands then differed in `--hosts`, and the rebuild was refused, or went on without hosts that held nothing that it needed.

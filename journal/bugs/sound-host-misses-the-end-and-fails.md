@@ -13,3 +13,6 @@ For a silent host they stay 5 s (`HostLauncher::linger`).
 
 **Cost.** The members' launchers end 5 s later if a host is silent, and `--unavailable-timeout` later if a firewall keeps one from etcd for good.
 A host that is wholly cut off until they have left still exits with 1, and says where to look.
+
+**Independent check.** In jobs of three and of six hosts, one missed the end: it was cut off until 1 s or 3 s after the answer, paused until 3 s after it, or kept from etcd and the workers until 20 s after it.
+Every host exited with 0.

@@ -11,3 +11,6 @@ of rank 0's success only after both.
 **Test.** `tests/python/test_exit_codes.py`: `test_status_shows_a_failure_if_the_result_or_the_report_was_lost`.
 
 **Cost.** On a terminal, the cause of a failure now comes after the result, if there is one.
+
+**Independent check.** On one host, `status` said "failed" after a full, a closed and a broken standard output, under `run` and under `generate`, `knn` and `nbody` by themselves, and after a report on a full
+disk or in a folder that the program had removed.

@@ -11,3 +11,5 @@ did not say what to do. The guarantees promise that such a message says what to 
 `test_a_job_whose_disks_all_lack_the_last_commit_says_what_to_run`.
 
 **Cost.** None.
+
+**Independent check.** Both disks of a stopped run were moved away. The job printed a command, which finished the run once they were back. "Nothing is committed" was not provoked with real hosts.

@@ -16,4 +16,4 @@ A launcher of a job of 4,000 workers needs `ulimit -Hn` of 4,000.
 **Independent check.** Stores of ac2ff59 on three hosts, with their own etcd and with a site's, were verified and exported unchanged. In both, a stopped run of ac2ff59 was
 refused by five commands, and ac2ff59 then finished it. After a refused `--rebuild-ledger --resume`, ac2ff59 had to rebuild the ledger too.
 The launcher's need of descriptors refuses nothing new, since each worker has always needed four times as many.
-docs/operations.md now says that. An added host that passes a site's limit [ends the job](../../tests/known_bugs/added-host-overfills-a-sites-etcd), and `--resume` goes on.
+docs/operations.md now says that. An added host that passes a site's limit ended the job, which [has been fixed since](added-host-overfills-a-sites-etcd.md).

@@ -61,6 +61,7 @@ void SimLedger::read(Version known, std::function<void(Reading)> done) {
 void SimLedger::swap(Version expected, std::string record, std::function<void(Swap)> done) {
   const auto serve = [expected, record = std::move(record)](LedgerService& service) -> Swap {
     if (service.is_read_only) return {kNoSpace};
+    if (service.is_too_large && service.is_too_large(record)) return {.is_too_large = true};
     if (service.version != expected) return {};
     service.record = record;
     ++service.version;

@@ -33,6 +33,8 @@ struct LedgerService {
   bool has_quorum = true;
   /// As when its disk is full: reads work, but swaps and posts fail.
   bool is_read_only = false;
+  /// Says which records it can't hold.
+  std::function<bool(const std::string& record)> is_too_large;
   bool has_fault_tolerance = true;
   bool wants_machine = false;
   uint64_t lost_reply_percent = 0;

@@ -42,6 +42,9 @@ Task<bool> Admission::join() {
     if (const std::string why = why_refused(record, context_.settings); !why.empty()) {
       throw UsageError(why);
     }
+    if (std::ranges::count(record.launches_without_room(), launch) != 0) {
+      throw UsageError(kNoRoomForHost);
+    }
     if (first_generation_ == 0 && (record.state() == Record::OPEN || is_of_job(record, launch))) {
       first_generation_ = generation;
     }

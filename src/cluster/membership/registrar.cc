@@ -136,20 +136,50 @@ Task<> Registrar::try_finishing() {
                  fmt::format("only {} of {} workers joined within the start timeout",
                              joining.size(), settings.expected_workers));
   }
+  const std::string refusal = co_await finish(joining, std::set<uint64_t>());
+  if (!refusal.empty()) co_return co_await finish_without_newcomers(joining, refusal);
+  if (const std::string odd = describe_odd_builds(joining); !odd.empty())
+    context_.log(LogLevel::warning, odd);
+}
+
+Task<std::string> Registrar::finish(std::vector<wire::Registration> registrations,
+                                    std::set<uint64_t> launches_without_room) {
   const LedgerClient::Change change = [&](Record& record) {
-    if (record.state() != Record::OPEN || record.generation() != generation) return false;
-    finish_view_change(record, joining, settings, context_.loop.random());
+    if (record.state() != Record::OPEN || record.generation() != view_change_.generation) {
+      return false;
+    }
+    finish_view_change(record, registrations, context_.settings, context_.loop.random());
+    for (const uint64_t launch : launches_without_room) record.add_launches_without_room(launch);
     return true;
   };
-  std::string refusal;
   try {
     co_await ledger_.update(change);
   } catch (const RecordTooLarge& error) {
-    refusal = error.what();
+    co_return error.what();
   }
-  if (!refusal.empty()) co_return co_await turn_all_away(joining, std::move(refusal));
-  if (const std::string odd = describe_odd_builds(joining); !odd.empty())
-    context_.log(LogLevel::warning, odd);
+  co_return "";
+}
+
+/// A job that has been running goes on with the hosts that it had.
+Task<> Registrar::finish_without_newcomers(std::vector<wire::Registration> registrations,
+                                           std::string refusal) {
+  std::set<uint64_t> newcomers;
+  for (const wire::Registration& each : registrations) newcomers.insert(each.launch());
+  const size_t launches = newcomers.size();
+  std::set<std::string_view> members;
+  for (const wire::Member& member : ledger_.record().members())
+    members.insert(member_identity(ledger_.record(), member).name());
+  for (const wire::Registration& each : registrations) {
+    if (is_of_job(ledger_.record(), each.launch()) && members.contains(each.identity().name()))
+      newcomers.erase(each.launch());
+  }
+  if (!newcomers.empty() && newcomers.size() < launches) {
+    if (newcomers.contains(context_.settings.launch)) throw UsageError(kNoRoomForHost);
+    std::erase_if(registrations,
+                  [&](const auto& each) { return newcomers.contains(each.launch()); });
+    refusal = co_await finish(registrations, newcomers);
+  }
+  if (!refusal.empty()) co_await turn_all_away(registrations, std::move(refusal));
 }
 
 /// Ends the job of these workers, which then all fail with `why`.

@@ -40,6 +40,11 @@ class Registrar {
   wire::Registration own_registration(bool has_commit) const;
   Duration time_to_first_look() const;
   Task<> try_finishing();
+  /// Returns why the ledger has refused that list, if it has.
+  Task<std::string> finish(std::vector<wire::Registration> registrations,
+                           std::set<uint64_t> launches_without_room);
+  Task<> finish_without_newcomers(std::vector<wire::Registration> registrations,
+                                  std::string refusal);
   Task<> turn_all_away(std::span<const wire::Registration> registrations, std::string why);
   Duration window() const;
 

@@ -13,6 +13,12 @@ class RecordTooLarge : public UsageError {
   using UsageError::ErrorOf;
 };
 
+constexpr const char* kNoRoomForHost =
+    "the job goes on without this host, since etcd refuses a list of workers that has this host's "
+    "too. Give it fewer --workers-per-host and more --threads, in an empty --dir. Or have that "
+    "etcd "
+    "started with a larger --max-request-bytes";
+
 class LedgerClient {
  public:
   LedgerClient(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}

@@ -73,6 +73,7 @@ void forget_joiners(wire::LedgerRecord& record) {
   record.clear_waiting();
   record.clear_unfit();
   record.clear_waiting_launches();
+  record.clear_launches_without_room();
 }
 
 void close_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {

@@ -24,6 +24,21 @@ TEST(Membership, AJoinerThatMissesTheJobDoesNotStartAnother) {
   });
 }
 
+TEST(Membership, AJobGoesOnWithoutNewcomersThatTheLedgerHasNoRoomFor) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), computing_for(1s), read_all});
+    script.cluster.ledger.is_too_large = [](const std::string& record) {
+      return parse_ledger_record(record).members_size() > 4;
+    };
+    script.run_to_epoch(1);
+    Machine& added = script.cluster.add_machine(2);
+    script.run_until([&] { return script.was_told(ErrorKind::usage); });
+    EXPECT_THAT(script.errors, Contains(Property(&Error::what, HasSubstr("without this host"))));
+    script.faults.destroy(added);
+    return script.finish();
+  });
+}
+
 TEST(Membership, AJobOfSeveralMachinesWaitsForASecondOneAfterTheStartTimeout) {
   with_many_seeds({2, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, read_all});

@@ -230,6 +230,24 @@ def test_a_sites_etcd_that_is_full_says_so_and_needs_no_rebuild(make_hosts, fold
         passes(launch(hosts, [0, 1], *site, expect=1, write=2))
 
 
+def test_a_rebuild_in_a_sites_etcd_that_is_full_says_so(make_hosts, folder):
+    hosts = make_hosts(3)
+    with empty_etcd(hosts, folder / "site", "--quota-backend-bytes=1000000") as site:
+        passes(launch(hosts, [0, 1], *site, write=1))
+        put = [*hosts.wrapper(2), "etcdctl", "--endpoints", site[1], "put", "other", "x" * 100_000]
+        wait_until(lambda: b"space exceeded" in subprocess.run(put, capture_output=True).stderr, "a full etcd")
+        are_refused(launch(hosts, [0, 1], *site, REBUILD, "--start-timeout", 20), "etcdctl compact")
+
+
+def test_urls_of_two_clusters_are_refused(make_hosts, folder):
+    hosts = make_hosts(3)
+    other = f"http://{hosts.addresses[-1]}:2479"
+    flags = ("--listen-client-urls", other, "--advertise-client-urls", other, "--listen-peer-urls",
+             "http://localhost:2480", "--initial-cluster-token", "other")
+    with empty_etcd(hosts, folder / "first") as site, empty_etcd(hosts, folder / "second", *flags):
+        are_refused(launch(hosts, [0, 1], "--etcd", f"{site[1]},{other}", write=1), "members of one etcd")
+
+
 def test_a_job_whose_list_a_sites_etcd_will_not_take_is_refused(make_hosts, folder):
     hosts = make_hosts(3)
     with empty_etcd(hosts, folder / "site", "--max-request-bytes=1000") as site:

@@ -21,6 +21,7 @@
 #include "ledger/backends/etcd_ledger.h"
 #include "monitoring/display/console.h"
 #include "platform/https/http_server.h"
+#include "platform/loop/awaitable.h"
 
 namespace epocharray {
 namespace {
@@ -29,6 +30,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeToFreePorts = 3s;
+constexpr Duration kMemberLimit = 2s;
 constexpr std::ptrdiff_t kLingerBatch = 128;
 constexpr Duration kLingerPoll = 100ms;
 /// How long a launcher lingers beyond the time after which other launchers stop their stragglers.
@@ -192,13 +194,34 @@ class HostLauncher {
 
   /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.
   Task<> try_site_etcd() {
+    const std::vector<std::string>& urls = options_.worker.etcd_endpoints;
+    const uint64_t cluster = co_await cluster_at(urls);
+    for (size_t index = 0; urls.size() > 1 && index < urls.size(); ++index) {
+      const std::vector<std::string> one{urls[index]};
+      uint64_t found = cluster;
+      try {
+        found = co_await within(loop_, kMemberLimit, cluster_at(one));
+      } catch (const std::runtime_error&) {
+        // That member is down.
+      }
+      if (found == cluster) continue;
+      throw UsageError(fmt::format(
+          "--etcd must list members of one etcd, but {} is of another cluster than some of the "
+          "others. Nothing was changed",
+          urls[index]));
+    }
+  }
+
+  /// The id of the site's etcd, from the first of these that serves a read.
+  Task<uint64_t> cluster_at(std::vector<std::string> urls) {
     const Settings& site = options_.worker;
     EtcdClient client(loop_,
                       tls_from_files(site.etcd_ca_file, site.etcd_cert_file, site.etcd_key_file));
-    client.set_endpoints(site.etcd_endpoints);
+    client.set_endpoints(urls);
     const Json request =
         etcd::get(site.etcd_prefix.empty() ? "epocharray/" : site.etcd_prefix + "/");
-    co_await client.call("kv/range", request);
+    const Json reply = co_await client.call("kv/range", request);
+    co_return etcd::number_at(reply.at("header"), "cluster_id");
   }
 
   /// Stays while other hosts' workers of this job may need this host's member of the ledger.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/free_space.h"
 #include "epocharray/errors.hpp"
 #include "ledger/agent/comparison.h"
 
@@ -136,6 +137,7 @@ Task<> LedgerAgent::consult_peers_forever() {
       fail(refusal.what());
     } catch (const std::exception& error) {
       self_.obstacle = error.what();
+      if (options_.at_site && tells_of_full_disk(error.what())) fail(error.what());
     }
     co_await sleep(loop_, poll_period());
   }

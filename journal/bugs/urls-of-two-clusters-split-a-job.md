@@ -1,0 +1,12 @@
+# URLs of two clusters in `--etcd` split a job
+
+**How it showed.** `--etcd` listed two servers that were not one cluster. Of four starts on four hosts, three went wrong: some launchers said that etcd had lost
+the store's keys and advised `--rebuild-ledger`, some workers waited alone in a ledger of their own, and once two hosts ran the job without the others.
+
+**Cause.** Each client begins with a random URL, and nothing compared the servers.
+
+**Fix.** A starting launcher reads from each URL, and refuses the list if two answer with different ids of their cluster. One that is silent for two seconds is passed over.
+
+**Test.** `test_urls_of_two_clusters_are_refused` in tests/cluster/test_rebuild_ledger.py.
+
+**Cost.** With several URLs, a launcher makes one read for each, and starts two seconds later for each that is down.

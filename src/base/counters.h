@@ -13,9 +13,9 @@ namespace epocharray {
 #define EA_COUNTERS(X)                                                                            \
   /* Reading */                                                                                   \
   X(read_misses) X(loads) X(read_hits_on_loop) X(disk_reads) X(peer_fetches) X(part_fetches)      \
-  X(part_bytes_fetched) X(prefetches) X(hedges) X(hedges_won) X(owners_avoided)                   \
+  X(part_bytes_fetched) X(prefetches) X(hedges) X(hedges_won) X(owners_avoided) X(slow_parts)     \
   X(own_writes_read_back) X(loads_restarted) X(corrupt_blocks) X(healed_blocks)                   \
-  X(fetches_not_here) X(third_copies_asked) X(staged_blocks_restored) X(parts_prefetched)               \
+  X(fetches_not_here) X(third_copies_asked) X(staged_blocks_restored) X(parts_prefetched)         \
   /* Sharing within a machine */                                                                  \
   X(max_neighbours) X(neighbour_copies) X(neighbour_file_reads) X(neighbour_fetches_awaited)      \
   X(neighbour_reads_in_vain)                                                                      \

@@ -189,6 +189,7 @@ Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval 
   TaskGroup sending(context_.loop);
   sending.spawn(request.send(context_, peers_));
   const bool is_in_time = co_await sending.wait_for(fetcher_.hedge_delay(block));
+  if (!is_in_time) context_.counters.add(Counter::slow_parts);
   if (!is_in_time || request.bytes_of(0) == nullptr) co_return std::vector<std::byte>();
   co_return std::vector(request.bytes_of(0), request.bytes_of(0) + bytes.size());
 }
@@ -197,6 +198,7 @@ Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval 
 Task<std::vector<std::byte>> ScatteredReads::await_part(std::shared_ptr<PrefetchedParts::Part> part,
                                                         Interval bytes) {
   if (!part->is_answered) co_await part->answered.wait_for(fetcher_.hedge_delay(part->block));
+  if (!part->is_answered) context_.counters.add(Counter::slow_parts);
   if (part->data.empty()) co_return std::vector<std::byte>();
   const auto begin = part->data.begin() + (bytes.begin - part->bytes.begin);
   co_return std::vector(begin, begin + bytes.size());

@@ -1,6 +1,7 @@
 // What small reads and gathers move between workers.
 #include <random>
 #include <thread>
+#include <tuple>
 
 #include "program.h"
 
@@ -96,11 +97,12 @@ TEST(Driven, ABlockThatIsReadOnceInEachEpochIsCachedUnlessItChanges) {
           }
         });
       }
-      return std::pair(growth["part_fetches"], growth["peer_fetches"]);
+      return std::tuple(growth["part_fetches"], growth["peer_fetches"],
+                        growth["slow_parts"] + growth["hedges"]);
     };
     fetches_in(kEpochs);
-    const auto [parts, blocks] = fetches_in(kEpochs);
-    EXPECT_EQ(blocks, 0);
+    const auto [parts, blocks, slow_replies] = fetches_in(kEpochs);
+    EXPECT_LE(blocks, slow_replies);  // Only a replica that stalls is asked for a whole block.
     EXPECT_EQ(parts > 0, changes && job.rank() == 0);
   }
 }

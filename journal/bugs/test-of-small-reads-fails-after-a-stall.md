@@ -1,0 +1,12 @@
+# A test of small reads failed when a replica stalled for 50 ms
+
+**How it showed.** `Driven.ABlockThatIsReadOnceInEachEpochIsCachedUnlessItChanges` failed once, under AddressSanitizer on a crowded machine: one whole block
+was fetched where it expected none. With workers paused for 0.2 s at random, it failed in 4 runs of 4.
+
+**Cause.** The test was wrong, since it judged speed. A reader whose part is slow to come rightly fetches the whole block, which can turn to the other replica.
+
+**Fix.** The new counter `slow_parts` says when that happens. The test allows one whole block for each slow reply, and so still none in a run without a stall.
+
+**Test.** That one. With the same pauses it passed in 4 runs of 4.
+
+**Cost.** None.

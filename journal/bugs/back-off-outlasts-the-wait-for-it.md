@@ -11,3 +11,7 @@ in that timeout. To end the back-off as soon as the job is blocked would have us
 **Test.** `Membership.AWorkerThatTheJobNeedsEndsItsBackOffBeforeTheJobGivesUp` in `tests/sim/directed`.
 
 **Cost.** None with the default timeouts. With a short `--unavailable-timeout`, a bad machine comes back more often.
+
+**Independent check.** With real processes, `--failure-timeout 60` and `--unavailable-timeout 20`, a worker was killed eight times in one epoch, each time after it had rejoined.
+It was excluded twice, and the job finished. With `--unavailable-timeout 8` and kills every six seconds, also while it backed off, the job gave up and printed the command that resumes it.
+A new process begins its back-off again, so the worker was then away for longer than that timeout. That is left so.

@@ -11,3 +11,7 @@ docs/operations.md asks for that option. The launchers don't compact a site's et
 **Test.** `a_sites_etcd_that_is_full_says_so_and_needs_no_rebuild` in tests/cluster/test_rebuild_ledger.py follows that advice.
 
 **Cost.** None.
+
+**Independent check.** etcd was filled under a running job, and freed twelve seconds later. The job went on, with the right answer.
+But `--rebuild-ledger` in a full etcd waited for its timeout, and then said that a host "has data, but no host that answers knows its ledger": the next poll had replaced etcd's error.
+The launchers now end at once with that error (`a_rebuild_in_a_sites_etcd_that_is_full_says_so`). After the three commands the rebuild goes through.

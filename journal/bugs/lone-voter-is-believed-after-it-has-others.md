@@ -10,3 +10,6 @@ If there are other voters, the worker takes their URLs from that list, and has t
 **Test.** `LoneVoter.*` in tests/unit/ledger/backends/damaged_member_test.cc.
 
 **Cost.** On two hosts each of those calls takes a second round trip, as on three or more. That was not timed. etcd 3.6, which was not run, reads the list from its database when it starts.
+
+**Independent check.** With a real etcd, a store of two hosts was given another `--port`, which changes the URLs that workers take from that list. Two hosts were added to its job,
+and then the first member was destroyed. The job gave the right answer. No database was damaged in that run.

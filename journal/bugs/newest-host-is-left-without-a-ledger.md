@@ -11,3 +11,6 @@ two seconds old. So the ledger was gone before the newest host had read that the
 **Test.** `verify_outlasts_what_happens_while_it_reads_the_disks` in tests/cluster/test_array_on_hosts.py, where a host joins.
 
 **Cost.** One read of the ledger on each host with a member, at the end of a job.
+
+**Independent check.** A fourth host was started at five moments in the last two seconds of a job. The earliest joined, and exited with 0. The others came too late to be given the ledger,
+and ended with an error after the start timeout. None hung, and the three exited with 0 each time. The very moment of the bug was not hit again.

@@ -13,3 +13,6 @@ all of the ledger's commit, and none of their disks has contradicted the ledger.
 **Test.** `a_start_on_a_ledger_that_lacks_the_last_commit_leaves_that_commit_whole` in tests/cluster/test_live_folders.py.
 
 **Cost.** None. The space of such an epoch was given back at that moment before, too.
+
+**Independent check.** The bug was found a second time, with three hosts of three workers and a site's etcd that was put back to a copy of its folder.
+At fcb688c the rebuild found no copy of parts of the array. With the same rule, written independently, it gave the right answer, on three hosts and on one.

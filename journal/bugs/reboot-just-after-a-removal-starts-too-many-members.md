@@ -11,3 +11,5 @@ The removal of a voter now always counts as a change that is under way. A list o
 **Test.** The fault `go_from_four_voters_to_three` of `simulate_launchers`.
 
 **Cost.** The first commit after such a removal comes about 100 ms later.
+
+**Independent check.** The fault passed 1,500 new seeds, and fails within three if the controller does not wait. It was not tried with a real etcd.

@@ -10,3 +10,5 @@ The launcher ends a connection that has been idle for five seconds, as etcd did 
 **Test.** `test_a_host_whose_first_address_is_silent_gets_a_member` in tests/cluster/test_etcd_members.py.
 
 **Cost.** None beyond that fix's.
+
+**Independent check.** With three silent addresses before each host's own, three hosts got their voters, and a lost one was replaced by a fourth host.

@@ -13,3 +13,5 @@ a large job's list, which also pause longer between tries. The list is also [com
 
 **Cost.** After a long silence of all members, a worker may notice their return later: by up to a quarter of the failure timeout, or up to three if it
 is starting or far down the list. It was 3 s.
+
+**Independent check.** A job of 16 workers finished with a real site's etcd behind a link of 200 kbit/s. Its list was short, so this tried the small calls, and not a large job's list.

@@ -77,6 +77,12 @@ def test_edges_on_the_sky_may_come_close_to_180_degrees():
     assert ea.pairs(stars, [0, 179, 179.9999998, 179.9999999, 180], **SMALL).tolist() == [2, 1, 0, 0]
 
 
+def test_a_crowd_of_edges_near_180_degrees_keeps_the_resolution():
+    edges = np.linspace(179.9999, 180, 10_000)
+    counts = ea.pairs({"ra": [0.0, 179.99995], "dec": [0.0, 0]}, edges, **SMALL)
+    assert counts.sum() == 1 and edges[counts.argmax()] == pytest.approx(179.99995, abs=2e-6)
+
+
 def test_matches_pairs_and_groups_take_lengths_with_units():
     table = QTable({"position": POINTS * u.Mpc, "mass": np.full(2000, 2e45) * u.g})
     tree = cKDTree(POINTS, boxsize=1)

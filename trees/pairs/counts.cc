@@ -56,7 +56,7 @@ void contribute(const Phase& phase, std::span<const Sum> sums, bool weighted) {
 
 PairTotals count(Job& job, const Tree& queries, const Tree& references, const PairBins& bins,
                  bool within_one_set) {
-  bins.check();
+  bins.check(/*may_repeat=*/true);
   check_same_space(queries, references);
   if (bins.weighted && references.nodes.summary_bytes() != weight_sums().summary_bytes()) {
     throw UsageError(fmt::format("the tree '{}' was built without weight_sums", references.name));
@@ -102,12 +102,13 @@ const Summarizer& weight_sums() {
   return sums;
 }
 
-void PairBins::check() const {
+void PairBins::check(bool may_repeat) const {
   if (edges.size() < 2 || edges.size() > kMaxEdges) {
     throw UsageError(fmt::format("bins need 2 to {} edges, not {}", kMaxEdges, edges.size()));
   }
   for (std::size_t i = 1; i < edges.size(); ++i) {
-    if (edges[i - 1] >= 0 && edges[i] > edges[i - 1]) continue;
+    const bool ascends = may_repeat ? edges[i] >= edges[i - 1] : edges[i] > edges[i - 1];
+    if (edges[i - 1] >= 0 && ascends) continue;
     throw UsageError(fmt::format("the edges must ascend from 0 or more, but {} is followed by {}",
                                  edges[i - 1], edges[i]));
   }

@@ -17,8 +17,9 @@ struct PairBins {
   /// Also sum the products of the points' weights. The references' tree must have `weight_sums`.
   bool weighted = false;
 
-  /// Throws UsageError unless there are two edges or more, and they ascend.
-  void check() const;
+  /// Throws UsageError unless there are two edges or more, and they ascend. A count itself lets
+  /// an edge repeat, as it may after a change of units, and leaves that bin empty.
+  void check(bool may_repeat = false) const;
 };
 
 struct PairTotals {

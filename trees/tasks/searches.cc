@@ -185,8 +185,8 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
   const Distances distances(inputs);
   // Edges that differ may round to one length, above all the chords of angles near 180 degrees.
-  for (double last = -1; double& edge : bins.edges)
-    last = edge = std::max(distances.in_tree(edge), std::nextafter(last, INFINITY));
+  for (double last = 0; double& edge : bins.edges)
+    last = edge = std::max(distances.in_tree(edge), last);
   bins.weighted = inputs.points().has_weights();
   for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,

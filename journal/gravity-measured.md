@@ -44,8 +44,19 @@ Every body is compared, and the floor in open space is now only the rounding of 
 | The mixtures again, 1,000 of them in boxes and 155 of the larger kind | 3,155 | 0 | 0.80 |
 
 The balanced seeds, up to 15,000, had served to find those causes, the last of which showed in one catalogue of 10,000. So rarer ones may be left, and the error of all other bodies is still measured on a sample.
-Time ended both runs. Mixture 3166 did not finish in several minutes, before or after these changes.
+Time ended both runs. Mixture 3166 did not finish in several minutes, before or after these changes: see below.
 The seven catalogues of gravity-errors.md have tests of their own, which pass. The outside check compares with a direct sum, without any floor, and now has a balanced catalogue too.
+
+## A second independent check
+
+It made other catalogues: fractals, geometric series, heaps, close pairs, helices and crosses, with masses over 26 orders of magnitude, far from the origin, and in boxes that are no cubes.
+Every body was compared with a direct sum or with Ewald's, on all three sets of instructions. That found five more causes:
+[a mesh between heavy bodies](bugs/accuracy-missed-at-a-neutral-point-on-a-mesh.md), [heaps far from the origin](bugs/accuracy-missed-for-a-heap-far-from-the-origin.md),
+[very light bodies](bugs/accuracy-missed-for-very-light-bodies.md), [even lines in a box](bugs/accuracy-missed-for-an-even-line-in-a-box.md) and [uneven lines](bugs/accuracy-missed-on-a-line-of-uneven-masses.md).
+Before, about one catalogue in 500 missed. After the last mend, over 23,000 new ones did not; most had under 1,000 bodies. The mends have had no check by anyone else.
+
+**Mixture 3166 does end,** after five minutes of CPU, with an error of 0.19 of the setting. It has a cusp with 35,000 points within a thirtieth of the softening length. Their pulls nearly cancel,
+and those that were timed took 15 ms each, in walks. Every loop that repeats the work has a fixed bound, so the worst case is a few direct sums for each point.
 
 ## What it costs
 

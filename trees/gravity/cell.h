@@ -4,6 +4,9 @@
 // vector's worth, with a small tree of cells above them.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+
 #include "trees/gravity/kernels.h"
 #include "trees/gravity/multipole.h"
 
@@ -42,6 +45,7 @@ struct alignas(64) Group {
   float mass[kLanes];
   int first_place;   ///< The index of its first point in the leaf.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
+  float lightest;    ///< The least mass that is not 0, or infinity.
   bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
   /// Only if there are several kinds: the place of each point in its leaf.
   std::uint8_t places[kLanes];
@@ -71,6 +75,10 @@ struct Cell {
   float third_traces[3];  ///< Times 3 / 2.
 
   bool is_leaf() const { return stored && leaf_points > 0; }
+  /// Float64 rounds the centre by as much as float32 rounds a distance of this length.
+  double coarseness() const {
+    return 0x1p-29 * std::max({std::abs(centre[0]), std::abs(centre[1]), std::abs(centre[2])});
+  }
 
   /// Sets the members that follow from the mass, the radius, `group` and the moments.
   void complete(const float* moments);

@@ -23,7 +23,7 @@ double mean_softening_potential(const Lattice& lattice, double softening);
 
 class FarImages {
  public:
-  static constexpr int kMaxDegree = 19;
+  static constexpr int kMaxDegree = 23;
 
   /// Reads the top of the tree. `precision` is the error that the acceleration may have, in units
   /// of the mean density times the longest side. Far images are beyond a spline's reach.

@@ -67,7 +67,7 @@ const FarImages& Images::fit_for(double acceleration, const Softening& softening
 }
 
 const FarImages& Images::finest(const Softening& softening) {
-  return far(softening, tuning::kFinestPrecision);
+  return far(softening, tuning::kFinestFarPrecision);
 }
 
 const FarImages& Images::far(const Softening& softening, double precision) {

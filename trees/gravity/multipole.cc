@@ -39,7 +39,9 @@ std::array<float, kMoments> moments_of(std::span<const Point> points, const Mult
 double distance_to_farthest_corner(const Position& from, const Box& box) {
   Position corner;
   for (int axis = 0; axis < 3; ++axis) {
-    corner[axis] = from[axis] > box.centre()[axis] ? box.low[axis] : box.high[axis];
+    // Not by the box's centre, which may round to one of its faces.
+    const double low = box.low[axis], high = box.high[axis];
+    corner[axis] = from[axis] - low > high - from[axis] ? low : high;
   }
   return std::sqrt(squared_distance(from, corner));
 }

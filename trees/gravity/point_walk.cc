@@ -30,7 +30,7 @@ PointWalk::PointWalk(CellCache& cells, std::uint64_t index, const Position& posi
     : cells_(cells),
       own_index_(index),
       softening_(softening),
-      strictness_(1 / std::sqrt(tolerance + 1e-30)),
+      strictness_(1 / std::sqrt(tolerance + 1e-300)),
       most_pull_(most_pull),
       own_position_(position) {
   for (double& coordinate : own_position_) coordinate *= cells.units().length;
@@ -102,10 +102,12 @@ void PointWalk::request_below(const Cell& source, Allowance& left) {
 bool PointWalk::is_far(const Cell& source) const {
   const double squared = squared_distance(toward(source.centre), {}),
                own = power<2>(softening_.own());
-  // Float32 has rounded the centre of a cell within a leaf by a share of that leaf's size.
-  const double squared_size =
-      source.stored ? power<2>(double{source.radius})
-                    : source.node->box.squared_diagonal() * power<2>(cells_.units().length);
+  // Float32 has rounded the centre of a cell within a leaf by a share of that leaf's size, and
+  // float64 every centre but that of coincident points.
+  double squared_size = source.stored
+                            ? power<2>(double{source.radius})
+                            : source.node->box.squared_diagonal() * power<2>(cells_.units().length);
+  if (squared_size > 0) squared_size += power<2>(source.coarseness());
   if (power<2>(double{source.mass}) * (squared + squared_size) >
       power<2>(most_pull_) * power<3>(squared + own))
     return false;
@@ -122,6 +124,7 @@ void PointWalk::add_multipole(const Cell& source) {
   const double separation[3] = {-x, -y, -z};
   const double squared = dot(separation, separation), length = softening_.with(source);
   if (squared + length == 0) return;  // Coincident points ignore each other.
+  pulls_ += source.mass * std::sqrt(squared / power<3>(squared + length * length));
   if (softening_.kernel == Kernel::plummer) {
     Sighting(source, separation, 1 / std::sqrt(squared + length * length)).add_field(field_.data());
   } else {
@@ -143,9 +146,9 @@ void PointWalk::add_points(const Cell& source) {
     Position other = points[place].where();
     for (double& coordinate : other) coordinate *= units.length;
     const Position to_other = toward(other.data());
-    const auto [potential, pull] =
-        pair_field(softening_.kernel, squared_distance(to_other, {}), softening_.with(source));
-    const double mass = points[place].mass * units.mass;
+    const double squared = squared_distance(to_other, {}), mass = points[place].mass * units.mass;
+    const auto [potential, pull] = pair_field(softening_.kernel, squared, softening_.with(source));
+    pulls_ += mass * pull * std::sqrt(squared);
     field_[0] += mass * potential;
     for (int axis = 0; axis < 3; ++axis) field_[1 + axis] += mass * pull * to_other[axis];
   }

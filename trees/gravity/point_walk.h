@@ -43,6 +43,8 @@ class PointWalk {
   void add(const FarImages& far);
 
   const Field& field() const { return field_; }
+  /// Roughly the sum of the magnitudes of the pulls.
+  double pulls() const { return pulls_; }
   /// Whether the walk found the point itself and left its mass out. Otherwise that mass is part of
   /// some multipole.
   bool met_itself() const { return met_itself_; }
@@ -73,6 +75,7 @@ class PointWalk {
   Position shift_{};
   std::vector<const Cell*> path_;  // The cells that are being opened, from the top down.
   Field field_{};
+  double pulls_ = 0;
   bool met_itself_ = false;
 };
 

@@ -27,10 +27,10 @@ Reference::Reference(CellCache& cells, std::span<const Cell> roots, double accur
   tolerance_ = tuning::share_among(roots[0].node->points.size()) *
                std::min(accuracy, tuning::tolerance_for(accuracy));
   per_acceleration_ = units.length * units.length * units.per_mass;
-  least_strength_ = cells.images()
-                        ? cells.images()->least_acceleration()
-                        : tuning::kRoundingOfPulls / accuracy *
-                              least_pull(roots, std::ranges::max(cells.softening_for(0).with_kind));
+  least_strength_ = usual_least_strength_ =
+      cells.images() ? cells.images()->least_acceleration()
+                     : tuning::kRoundingOfPulls / accuracy *
+                           least_pull(roots, std::ranges::max(cells.softening_for(0).with_kind));
 }
 
 double Reference::strength_of(const Force& force) const {
@@ -47,17 +47,23 @@ double Reference::error_of(const Force& found, const Force& right) const {
 
 Force Reference::force_on(const Body& body, Force found) {
   const Softening softening = cells_.softening_for(body.kind);
+  least_strength_ = usual_least_strength_;
   for (const double share : tuning::kWalkShares) {
     cells_.pin_briefly();
-    PointWalk walk(cells_, body.index, body.position, softening,
-                   share * tolerance_ * strength_of(found),
-                   share * accuracy_ * strength_of(found) / tuning::kRoundingOfCells);
+    const double assumed = strength_of(found);
+    PointWalk walk(cells_, body.index, body.position, softening, share * tolerance_ * assumed,
+                   share * accuracy_ * assumed / tuning::kRoundingOfCells);
     walk.add_tree(roots_);
-    if (Images* images = cells_.images()) walk.add(images->finest(softening));
+    if (Images* images = cells_.images()) {
+      walk.add(images->finest(softening));
+    } else {  // A body that has nearly all of the mass feels far less than the others.
+      least_strength_ =
+          std::min(least_strength_, tuning::kRoundingOfPulls / accuracy_ * walk.pulls());
+    }
     const float own_mass = walk.met_itself() ? 0 : body.mass * cells_.units().mass;
     const Force before =
         std::exchange(found, force_of(walk.field(), own_mass, softening, cells_.units()));
-    if (error_of(before, found) <= tuning::kAgreement) break;
+    if (error_of(before, found) <= tuning::kAgreement && assumed <= 2 * strength_of(found)) break;
   }
   return found;
 }

@@ -35,7 +35,8 @@ class Reference {
   const double accuracy_;
   double tolerance_;
   double per_acceleration_;  // From the solver's units to the caller's.
-  double least_strength_;    // No acceleration counts as weaker. In the solver's units.
+  // No acceleration counts as weaker: of most bodies, and of the last one. In the solver's units.
+  double usual_least_strength_, least_strength_;
 };
 
 /// The places of `count` of `size` points: one from each of `count` equal stretches. They depend on

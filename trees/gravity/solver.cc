@@ -55,6 +55,28 @@ Reference::Body body_of(const Point& point, std::uint64_t index, const Kinds& ki
   return {index, point.position, point.mass, kinds.of(point.id)};
 }
 
+double size_of(const Force& force) {
+  const auto [x, y, z] = force.acceleration;
+  const double size = std::hypot(double{x}, y, z);
+  return std::isnan(size) ? kInfinity : size;
+}
+
+/// The places of the forces that are far weaker than those next to them.
+std::vector<std::size_t> neutral_points(std::span<const Force> forces) {
+  std::vector<std::size_t> places;
+  for (std::size_t first = 0; first < forces.size(); first += kGroupPoints) {
+    const std::size_t count = std::min<std::size_t>(kGroupPoints, forces.size() - first);
+    double sizes[kGroupPoints];
+    std::ranges::transform(forces.subspan(first, count), sizes, size_of);
+    std::nth_element(sizes, sizes + count / 2, sizes + count);
+    for (std::size_t place = first; place < first + count; ++place) {
+      if (tuning::kNeutralRatio * size_of(forces[place]) < sizes[count / 2])
+        places.push_back(place);
+    }
+  }
+  return places;
+}
+
 }  // namespace
 
 void validate(const Settings& settings, const Space& space) {
@@ -125,9 +147,32 @@ bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
          error_with(tuning::kSecondSample * count) <= tuning::kPassingShare;
 }
 
+void Solver::redo(std::span<const std::size_t> places, const auto& body_at,
+                  std::span<Force> forces) {
+  if (places.empty()) return;
+  Reference right = reference();
+  for (const std::size_t place : places)
+    forces[place] = right.force_on(body_at(place), forces[place]);
+  work_.weak_points += places.size();
+}
+
+void Solver::mend_mesh(const auto& body_at, std::span<Force> forces) {
+  const std::vector<std::size_t>& places = mesh_solver_->neutral_points();
+  const auto is_sound = [&](std::uint64_t i) {
+    ++work_.measured_points;
+    return reference().squared_error(body_at(places[i]), forces[places[i]]) * places.size() <=
+           tuning::kNeutralShare * forces.size();
+  };
+  if (places.size() > tuning::kFewNeutralPoints &&
+      std::ranges::all_of(draw_sample(places.size(), tuning::kNeutralSample, 0), is_sound))
+    return;
+  redo(places, body_at, forces);
+}
+
 void Solver::meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces) {
   for (const float share : tuning::kTries) {
     solve(share);
+    if (tree_points_ <= tuning::kFewPoints) redo(neutral_points(forces), body_at, forces);
     if (is_accurate(body_at, forces)) return;
     work_.missed_points += forces.size();
   }
@@ -161,11 +206,12 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
   std::vector<Point> copies;
   std::vector<Range> leaves;
   if (mesh != nullptr || kinds_.count() > 1) collect_points(tree_, 0, points, copies, leaves);
-  if (mesh != nullptr && mesh->evaluate(copies, leaves, forces, work_)) return;
   const auto index_of = [&](std::size_t place) { return points.begin + place; };
   const auto body_at = [&](std::size_t place) {
     return body_of(point_in(tree_, index_of(place)), index_of(place), kinds_);
   };
+  if (mesh != nullptr && mesh->evaluate(copies, leaves, forces, work_))
+    return mend_mesh(body_at, forces);
   const auto solve = [&](float share) {
     if (kinds_.count() == 1) return kernels_->evaluate(points, share, forces, work_);
     evaluate_by_kind(copies, index_of, share, forces);
@@ -176,18 +222,18 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
 void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces) {
   EA_CHECK(targets.points.size() == forces.size() && targets.indices.size() == forces.size());
   if (forces.empty()) return;
+  const auto index_of = [&](std::size_t place) { return targets.indices[place]; };
+  const auto body_at = [&](std::size_t place) {
+    return body_of(targets.points[place], index_of(place), kinds_);
+  };
   if (MeshSolver* mesh = mesh_solver()) {
     std::vector<Range> leaves;
     for (const Node& node : targets.nodes) {
       if (node.is_leaf()) leaves.push_back(node.points);
     }
     std::ranges::sort(leaves, {}, &Range::begin);
-    if (mesh->evaluate(targets.points, leaves, forces, work_)) return;
+    if (mesh->evaluate(targets.points, leaves, forces, work_)) return mend_mesh(body_at, forces);
   }
-  const auto index_of = [&](std::size_t place) { return targets.indices[place]; };
-  const auto body_at = [&](std::size_t place) {
-    return body_of(targets.points[place], index_of(place), kinds_);
-  };
   const auto solve = [&](float share) {
     if (kinds_.count() == 1) return kernels_->evaluate(targets, 0, share, forces, work_);
     evaluate_by_kind(targets.points, index_of, share, forces);

@@ -89,6 +89,8 @@ inline constexpr float kOpeningRatio = 0.7f;
 inline constexpr float kRoundingShare = 0.2f;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 5.0f;
+/// It is also redone if it is below this in the solver's units, where float32 loses light sources.
+inline constexpr float kFaintest = 1e-22f;
 /// The error that float32 leaves in the pull of a cell, with a margin.
 inline constexpr double kRoundingOfCells = 0x1p-22;
 /// Even float64 leaves an error of this share of the pulls that make up an acceleration.
@@ -115,6 +117,18 @@ inline constexpr std::uint64_t kSecondSample = 4;
 inline constexpr double kPassingShare = 0.8;
 /// Factors on the tolerance, for the tries of a call. After the last, every point gets a walk.
 inline constexpr float kTries[] = {1, 1.0f / 8, 1.0f / 64};
+/// In a tree of up to kFewPoints, one point with a moderate error can break the rms. There a point
+/// is also redone if the median acceleration of its group is kNeutralRatio times its own.
+inline constexpr std::uint64_t kFewPoints = 1 << 14;
+inline constexpr double kNeutralRatio = 10;
+/// Near a lump of mass, a mesh errs by a share of the lump's pull. A point is redone if that pull
+/// is this many times its acceleration.
+inline constexpr double kMeshNeutralRatio = 10;
+/// If a call has more of them, as on the node of a plane wave, they are redone only if a sample
+/// shows that they would add over kNeutralShare of the squared accuracy to its mean squared error.
+inline constexpr std::size_t kFewNeutralPoints = 128;
+inline constexpr std::uint64_t kNeutralSample = 8;
+inline constexpr double kNeutralShare = 0.25;
 /// A mesh is measured once, on so many points, against one whose reach is so many cells.
 inline constexpr std::uint64_t kMeshSample = 256;
 inline constexpr double kWitnessReach = 13;
@@ -126,6 +140,9 @@ inline constexpr int kMostFinerMeshes = 2;
 // the longest side: journal/gravity-periodic.md.
 /// What float32 allows.
 inline constexpr double kFinestPrecision = 1e-7;
+/// What is asked of the finest far images. No sample can measure their error, and on a line or a
+/// sheet of even points it is ten times what was asked.
+inline constexpr double kFinestFarPrecision = 1e-8;
 /// The precision of the far images in a call's first run, as a share of the accuracy.
 inline constexpr double kCoarseFarShare = 0.02;
 /// The part of the allowed error that the far images may use.

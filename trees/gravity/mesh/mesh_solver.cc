@@ -108,6 +108,7 @@ double MeshSolver::crowding_of(const TargetSet& target_set,
 bool MeshSolver::evaluate(std::span<const Point> points, std::span<const Range> leaves,
                           std::span<Force> forces, Work& work) {
   target_sets_.clear();
+  neutral_points_.clear();
   for (const Range leaf : leaves) add_target_sets(points, leaf);
   double budget = tuning::kMostCrowding * points.size();
   const bool is_cheap =
@@ -171,6 +172,27 @@ MeshSolver::Field MeshSolver::long_range(const Point& target) {
   return field;
 }
 
+/// The most that the long-range pull departs from a straight line, over three cells of the block.
+/// The smooth pull of long waves hardly counts, since the mesh gets that right.
+double MeshSolver::pull_of_lumps() const {
+  const auto [nx, ny, nz] = block_.size;
+  const std::int64_t strides[3] = {ny * nz, nz, 1};
+  float steps[3] = {};
+  for (std::int64_t x = 2; x + 1 < nx; ++x) {
+    for (std::int64_t y = 2; y + 1 < ny; ++y) {
+      for (std::int64_t z = 2; z + 1 < nz; ++z) {
+        const float* cell = &block_.values[(x * ny + y) * nz + z];
+        for (int axis = 0; axis < 3; ++axis) {
+          const auto at = [&](int place) { return cell[place * strides[axis]]; };
+          steps[axis] = std::max(steps[axis], std::abs(at(1) - at(-2) - 3 * (at(0) - at(-1))));
+        }
+      }
+    }
+  }
+  const auto along = [&](int axis) { return steps[axis] * shape_.reach / shape_.spacing(axis); };
+  return std::max({along(0), along(1), along(2)});
+}
+
 MeshSolver::Field MeshSolver::sum_in_float64(const Point& target,
                                              std::span<const NodeImage> leaves) {
   Field field{};
@@ -208,6 +230,7 @@ void MeshSolver::solve(const TargetSet& target_set, std::span<const NodeImage> l
       tuning::kLeastPull *
       std::pow(shape_.points * std::pow(shape_.reach, 3) / shape_.volume(), 2.0 / 3);
   const double per_potential = mean_mass_ / shape_.reach;
+  const double neutral = pull_of_lumps() / tuning::kMeshNeutralRatio;
   ShortRange near;
   for (std::size_t i = 0; i < targets.size(); ++i) {
     const std::size_t lane = i % kGroupPoints;
@@ -222,6 +245,7 @@ void MeshSolver::solve(const TargetSet& target_set, std::span<const NodeImage> l
       std::ranges::transform(far, sum_in_float64(targets[i], leaves), field.begin(), std::plus());
       ++work.close_points;
     }
+    if (strength < neutral) neutral_points_.push_back(target_set.points.begin + i);
     forces[i].potential = -field[0] * per_potential;
     for (int axis = 0; axis < 3; ++axis)
       forces[i].acceleration[axis] = field[1 + axis] * per_potential / shape_.reach;

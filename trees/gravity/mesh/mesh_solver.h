@@ -18,6 +18,9 @@ class MeshSolver {
   /// multipoles are cheaper.
   bool evaluate(std::span<const Point> points, std::span<const Range> leaves,
                 std::span<Force> forces, Work& work);
+  /// The places among the last call's points at which strong pulls cancel. The mesh is too coarse
+  /// for them, and they are too few for its sample.
+  const std::vector<std::size_t>& neutral_points() const { return neutral_points_; }
 
  private:
   /// Targets that share one list of sources.
@@ -39,6 +42,7 @@ class MeshSolver {
   void solve(const TargetSet& target_set, std::span<const NodeImage> leaves,
              std::span<const Point> targets, std::span<Force> forces, Work& work);
   Field long_range(const Point& target);
+  double pull_of_lumps() const;
   Field sum_in_float64(const Point& target, std::span<const NodeImage> leaves);
   float length_of(std::uint64_t id) const { return lengths_[kinds_.of(id)]; }
 
@@ -53,6 +57,7 @@ class MeshSolver {
   double mean_potential_;  // The constant that the mesh and the pairs lack of the mean potential.
   std::vector<float> lengths_;
   PairLaw law_;
+  std::vector<std::size_t> neutral_points_;
 
   // Scratch space, kept to reuse its memory.
   std::vector<TargetSet> target_sets_;

@@ -25,9 +25,7 @@ class Expander {
 
   /// Far from the origin, the float64 centres of its cells are coarser than the float32 offsets.
   static float resolution_of(const Cell& leaf) {
-    const double farthest =
-        std::max({std::abs(leaf.centre[0]), std::abs(leaf.centre[1]), std::abs(leaf.centre[2])});
-    return std::clamp<float>(farthest * 0x1p-29 * kResolution, leaf.radius * kResolution,
+    return std::clamp<float>(leaf.coarseness() * kResolution, leaf.radius * kResolution,
                              leaf.radius);
   }
 
@@ -134,6 +132,7 @@ class Expander {
     group.first_place = index * kLanes;
     group.resolution = resolution_;
     const Lanes mass = column(kMass, index);
+    group.lightest = fold(select(at_most(mass, 0.0f), INFINITY, mass), kSmaller);
     group.unit_masses = (at_most(mass, 1.0f) & at_most(1.0f, mass)) == kAllLanes;
     return &group;
   }

@@ -221,7 +221,9 @@ class GroupSum {
       const float resolution = cell_.group->resolution + (group ? group->resolution : 0);
       blur += tide * resolution;
       // Within the resolution a point may be much closer than it seems, and `tide` far too low.
-      apart &= at_most(tide * power<3>(resolution), splat(source.mass));
+      // Such a point adds at least 2^33 times its mass here, however light it is.
+      const float most = group ? std::min(source.mass, 0x1p24f * group->lightest) : source.mass;
+      apart &= at_most(tide * power<3>(resolution), splat(most));
     }
     blur_.part[part] += select(apart, blur, splat(kInfinity));
     add_to_near<Law::kRefined>(part, sum);

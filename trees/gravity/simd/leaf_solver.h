@@ -157,6 +157,9 @@ class LeafSolver {
       strength.set(lane, resolve(target, group_lane, lane, sum));
     }
     check_strength(target, strength, present);
+    const Mask unsure = at_most(strength, max(total[0] * blur_of_centres(), tuning::kFaintest));
+    for (Mask left = present & unsure; left != 0; left &= left - 1)
+      weak_.push_back({leaf_, cell.group->first_place + __builtin_ctz(left)});
     // A point that is alone in its leaf sees that leaf as a multipole, and its own potential is
     // subtracted later. If its own potential is most of the sum, rounding has spoiled the rest, so
     // the point is redone.
@@ -168,6 +171,15 @@ class LeafSolver {
         weak_.push_back({leaf_, cell.group->first_place + lane});
       }
     }
+  }
+
+  /// Within the softening a pull grows with the distance, so in a tiny heap the rounding of its
+  /// cells' centres shows. That may spoil accelerations below the potential times this.
+  float blur_of_centres() const {
+    const double softening = evaluation_->softening.own();
+    if (leaf_->radius >= softening) return 0;
+    return tuning::kRoundingOfCells * leaf_->coarseness() /
+           (evaluation_->accuracy * softening * softening);
   }
 
   /// Across a small group, the field of the far images is as good as uniform.
@@ -187,8 +199,9 @@ class LeafSolver {
         target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
     const int place = group.group->first_place + lane;
     const Reference::Body body = body_at(place);
-    PointWalk walk(evaluation_->cells, body.index, body.position, evaluation_->softening,
-                   tolerance);
+    const double allowed = tuning::kRoundingShare * evaluation_->accuracy * target.strength;
+    PointWalk walk(evaluation_->cells, body.index, body.position, evaluation_->softening, tolerance,
+                   allowed / tuning::kRoundingOfCells);
     for (const Interaction& interaction : group_opening_test_.close()) {
       if (interaction.lanes >> group_lane & 1) walk.add(*interaction.source, interaction.image);
     }

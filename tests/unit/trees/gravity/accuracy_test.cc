@@ -60,11 +60,12 @@ double floor_for(const Point& probe, const Catalogue& catalogue) {
   return mass * std::max(0.02 / std::cbrt(points.size()), 2e-7 / settings.accuracy);
 }
 
-Outcome solve(const Catalogue& catalogue, bool scattered = false) {
+Outcome solve(const Catalogue& catalogue, bool scattered = false,
+              InstructionSet instructions = instruction_sets().back()) {
   const auto& [input, settings, space] = catalogue;
   const MultipoleSummarizer summarizer(settings);
   MemoryTree tree(input, summarizer.shape(), scattered ? kLeafPoints / 2 : 1, space);
-  Solver solver(tree, settings);
+  Solver solver(tree, settings, instructions);
   const std::vector<Force> forces = solve_all(solver, tree.points(), scattered);
 
   const bool is_plain =
@@ -170,6 +171,111 @@ TEST(Accuracy, AClosePairAcrossAFace) {
       if (id > 1) continue;
       EXPECT_NEAR(forces[i].acceleration[0] * std::pow(kAbove + kBelow, 2), id ? 1 : -1, 1e-3);
     }
+  }
+}
+
+/// Its points are a few steps of float64 apart, so the centres of its cells are far off. Beside
+/// points of another kind, it shares a leaf of targets with distant ones.
+TEST(Accuracy, ASoftenedHeapFarFromTheOrigin) {
+  for (const auto& [heap, others] : {std::pair(1000, 0), {20, 0}, {20, 4000}}) {
+    Dice dice(1);
+    Catalogue catalogue{.settings = {.softening = 1e-3}};
+    for (int i = 0; i < others; ++i) catalogue.add(dice.in_cube(), 1e-20);
+    if (others > 0) catalogue.settings.kinds = {{others - 100u, 1e-5}};
+    for (int i = 0; i < heap; ++i) {
+      const auto [x, y, z] = dice.in_ball(1e-13);
+      catalogue.add({90 + x, 30 + y, 60 + z}, 1);
+    }
+    EXPECT_LT(solve(catalogue).error, 1) << heap << " and " << others;
+  }
+}
+
+/// Its innermost cells are one step of float64 wide, and some points are alone in their leaves.
+TEST(Accuracy, ASoftenedSeriesThatEndsInCoincidentPoints) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Dice dice(seed);
+    Catalogue catalogue{.settings = {.softening = 0.1}};
+    const auto [x, y, z] = dice.on_sphere(1e5);
+    for (int i = 0; i < 800; ++i) {
+      const double by = 1e-7 * std::pow(0.98, i);
+      catalogue.add({x + by, y + by / 3, z}, 1);
+    }
+    EXPECT_LT(solve(catalogue).error, 1) << seed;
+  }
+}
+
+/// Float32 takes the two of a pair for 1e-8 apart, at which their pull would not matter.
+TEST(Accuracy, CloseAndLightPairsAmongHeavyBodies) {
+  Dice dice(1);
+  Catalogue catalogue;
+  for (int i = 0; i < 5000; ++i) catalogue.add(dice.in_cube(), 1);
+  for (int pair = 0; pair < 10; ++pair) {
+    const auto [x, y, z] = dice.in_cube();
+    const auto [dx, dy, dz] = dice.on_sphere(1e-11);
+    catalogue.add({x, y, z}, 1e-18);
+    catalogue.add({x + dx, y + dy, z + dz}, 1e-18);
+  }
+  EXPECT_LT(solve(catalogue, /*scattered=*/true).error, 1);
+}
+
+/// The far images take pairs of these points for multipoles, whose errors all add up.
+TEST(Accuracy, AnEvenLineOrSheetInABox) {
+  for (const int rows : {1, 10}) {
+    Catalogue catalogue{{}, {.accuracy = 1e-5}, Space::cube(1)};
+    for (int i = 0; i < 10 * rows; ++i) catalogue.add({i % 10 / 10.0, i / 10 / 10.0, 0}, 1);
+    EXPECT_LT(solve(catalogue).error, 1) << rows;
+  }
+}
+
+/// The mesh's sample lacks the point between them.
+TEST(Accuracy, ANeutralPointBetweenTwoHeavyBodiesOnAMesh) {
+  for (int seed = 0; seed < 3; ++seed) {
+    Dice dice(seed);
+    Catalogue catalogue{.space = Space::cube(1)};
+    add_lattice(catalogue, 10, 0.5, 0, 1, dice);
+    const auto [x, y, z] = catalogue.points[dice.below(1000)].position;
+    const auto [dx, dy, dz] = dice.on_sphere(0.05);
+    for (const int sign : {-1, 1})
+      catalogue.add({x + sign * dx, y + sign * dy, z + sign * dz}, 2000);
+    EXPECT_LT(solve(catalogue).error, 1) << seed;
+  }
+}
+
+/// Walks for all points on its nodes would take a hundred times as long as the mesh.
+TEST(Accuracy, APlaneWaveIsLeftToTheMesh) {
+  Dice dice(1);
+  Catalogue catalogue{.space = Space::cube(1)};
+  add_lattice(catalogue, 16, 0, 0, 1, dice);
+  for (Point& point : catalogue.points)
+    point.position[0] += 0.1 * std::sin(2 * std::numbers::pi * point.position[0]);
+  const Outcome outcome = solve(catalogue);
+  EXPECT_LT(outcome.error, 1);
+  EXPECT_EQ(outcome.work.mesh_points, catalogue.points.size());
+  EXPECT_EQ(outcome.work.weak_points, 0);
+}
+
+TEST(Accuracy, AStarAmongDustOfAlmostNoMass) {
+  for (const double dust : {1e-15, 1e-18, 1e-24}) {
+    Dice dice(1);
+    Catalogue catalogue{.settings = {.softening = 1e-3, .accuracy = 1e-4}};
+    catalogue.add({0, 0, 0}, 1);
+    for (int i = 0; i < 1000; ++i) catalogue.add(dice.in_cube(), dust);
+    EXPECT_LT(solve(catalogue).error, 1) << dust;
+  }
+}
+
+/// Between two heavy points the rough square roots of AVX2 show. The sample lacks those few places.
+TEST(Accuracy, ALineOfUnevenMasses) {
+  for (const int seed : {955, 1131}) {
+    Dice dice(seed);
+    Catalogue catalogue;
+    for (int i = 0; i < 600; ++i) {
+      Position position{};
+      position[i % 3] = (i / 3 - 99.5) / 100;
+      catalogue.add(position, dice.between(1e-6, 1));
+    }
+    for (const InstructionSet instructions : instruction_sets())
+      EXPECT_LT(solve(catalogue, false, instructions).error, 1) << seed;
   }
 }
 

@@ -1,0 +1,12 @@
+# `--accuracy` did not hold for points a few steps of float64 apart
+
+**How it showed.** A softened heap of points 1e-13 across, at a distance of 100 from the origin, missed the accuracy by up to 120 times. So did close points 1e6 from the origin, by up to 34 times.
+
+**Cause.** The centre of a cell is rounded to float64, which was a large part of its distance. The walks that measure the error took the same cells.
+And a cell one step wide could get a radius of 0, since its box's centre rounded to a face.
+
+**Fix.** Walks open a cell if that rounding would show, and so does the sum of a near field in float64. A point within the softening of such a heap is left to walks.
+
+**Test.** `ASoftenedHeapFarFromTheOrigin` and `ASoftenedSeriesThatEndsInCoincidentPoints` in tests/unit/trees/gravity/accuracy_test.cc.
+
+**Cost.** Such a heap is summed directly, in a time that grows with the square of its points. Exactly coincident points are not.

@@ -1,0 +1,12 @@
+# With AVX2, a small set on a line could miss `--accuracy`
+
+**How it showed.** About one in 300 sets of 600 bodies of very uneven masses, on three lines, missed the default accuracy by up to 1.5 times. One or two bodies had nearly all of the error.
+
+**Cause.** AVX2's square root has 12 bits. Between two heavy neighbours a body may feel a hundredth of their pulls, and yet not so much less than its group's estimate that it is redone. The sample lacked it.
+On lines of 17,000 such bodies the worst was 20 times the accuracy off, which only a small set can't absorb.
+
+**Fix.** In a tree of up to 16,384 points, a point that feels under a tenth of the median of its group is left to walks.
+
+**Test.** `ALineOfUnevenMasses` in tests/unit/trees/gravity/accuracy_test.cc.
+
+**Cost.** A few more walks in small sets. 40 steps of 900 clustered bodies took as long as before.

@@ -208,7 +208,7 @@ Those jobs passed only because 66cf17f let two of the check's own variables thro
 
 ## At fcb688c
 
-6 January 2027. A fifth independent check ran the saved check, unchanged, and a copy with more kinds of fault, at loads of 23 to 220. No run was repeated.
+6 January 2027. A fifth independent check ran the saved check, unchanged, and a copy with more kinds of fault, at loads of 23 to 302. No run was repeated.
 In each run of the usual jobs the judge caught all 21 falsified records.
 
 | Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
@@ -216,6 +216,7 @@ In each run of the usual jobs the judge caught all 21 falsified records.
 | fcb688c | the usual ones, with their two variables declared | 20000 | 26 | 132 | 1,236 | 364,553 | 0 |
 | fcb688c | the usual ones, with nothing declared | 20100 | 26 | 101 | 906 | 229,570 | **5** |
 | fcb688c | silent hosts, lasting faults, long cuts, unconfirmed commits; declared | 20200 | 16 | 122 | 1,482 | 139,749 | 0 |
+| fcb688c | the usual ones, declared, and longer | 20300 | 26 | 210 | 1,367 | 381,505 | 0 |
 | fcb688c | the kinds below | 21000 | 12 | 96 | 1,234 | 129,492 | **1** |
 | fcb688c | the kinds below, but the last | 21100 | 11 | 286 | 2,841 | 375,549 | **1** |
 | fcb688c | some of them, mostly second jobs | 21300 | 10 | 130 | 1,220 | 188,434 | **2** |
@@ -227,7 +228,7 @@ At fcb688c no commit was lost, and no read was wrong. The nine breaches were of 
 |---|---|---|
 | 20105, 20107, 20115, 20116, 20125 | An added host, or a resume with `--rebuild-ledger`, was refused for a harmless variable | `added-host-with-its-own-variable-is-refused` |
 | 21011 | Two of five hosts behind one cut exited with 1 | `two-hosts-behind-one-cut-do-not-rejoin` |
-| 21108, 21303, 21308 | Two hosts of a second job were refused, but had become voters. When they left, a sound job of two hosts lost its ledger, and needed `--rebuild-ledger`. | New |
+| 21108, 21303, 21308 | Two hosts of a second job were refused, but had become voters. When they left, a sound job of two hosts lost its ledger, and needed `--rebuild-ledger`. | New: [refused-hosts-take-the-quorum-with-them](bugs/refused-hosts-take-the-quorum-with-them.md) |
 
 | Kind | What must hold | How often, at fcb688c |
 |---|---|---|
@@ -243,6 +244,18 @@ Every such job also scatters from a read checkout of the same rows, and is resum
 jobs that stood still or failed. Old, cloned and full disks showed no breach of their own in their few faults there, so their passing says less.
 Python, the science commands, file formats and strangers' traffic were again no part of these runs.
 
+### After the fixes that followed
+
+| Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|---|
+| 42023a3 | the kinds above | 22000 | 14 | 103 | 1,511 | 142,406 | 0 |
+| 42023a3 | the usual ones, declared | 22100 | 26 | 120 | 1,200 | 268,853 | **1** |
+| ef1503d | the kinds above | 22200 | 14 | 84 | 1,222 | 132,220 | 0 |
+| ef1503d | the usual ones, declared | 22300 | 26 | 113 | 1,186 | 269,093 | 0 |
+
+Second jobs and two hosts behind one cut now passed. In the job of seed 22102, 96 workers made no commit of all of them within 100 s, at a load of 302. Its logs show starvation:
+the ledger took up to 7 s to answer, nothing was aborted, 88 workers committed, and all 96 had begun the next epoch when the time was up. The limit was left as it is.
+
 ### Changed tests
 
 | Change | Verdict |
@@ -255,6 +268,8 @@ Python, the science commands, file formats and strangers' traffic were again no 
 | 66cf17f, `OtherValuesResumeARunOnlyIfThatIsAskedFor` | Weaker: no third host joined the resumed run. **Restored,** and it must now be let in, and not only not refused. |
 | `a_damaged_file_is_named_and_its_host_goes_on`, against the script that first showed its bug | Stricter in what it asks, but weaker in its case: the job had ended, and the victim was always one host. **Restored:** `a_crashed_run_goes_on_whichever_host_has_a_flipped_digit`, which fails at ac2ff59. |
 | 5f4cf09 | Judged above already. A second reading agrees. |
+| 61742b1, three tests that resume a failed run | Stricter about answers: one asked for the bug. Each still requires its answer, once an option names what was mended. |
+| 528bfc7, `test_pieces_that_no_header_counts…` | Stricter: a missing piece is refused in both cases. |
 
 ### The promises
 

@@ -11,3 +11,6 @@ But their launchers had been given voters meanwhile, and exited with them. The s
 
 **Cost.** An added host gets its voter up to two seconds after its program has called `join`, and no longer before that. The first commit with that host waits for it.
 A listed host, or one that comes before the job's first generation, gets a voter as before. If it is then refused, that counts as the loss of a host.
+
+**Independent check.** The script that first showed it now passes, and the job keeps its one voter. So did the jobs with second jobs beside them in [the check of the promises](../bugs-check.md).
+Hosts that are listed and then refused were tried only one at a time.

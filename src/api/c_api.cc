@@ -137,7 +137,7 @@ ea_status ea_leave(ea_job* job) {
 
 ea_status ea_fail(ea_job* job, const char* cause) {
   const std::unique_ptr<ea_job> owned(job);
-  return guarded([&] { job->job.fail(cause); });
+  return guarded([&] { job->job.fail(cause != nullptr ? cause : "ea_fail was given no cause"); });
 }
 
 int ea_rank(const ea_job* job) { return job->job.rank(); }

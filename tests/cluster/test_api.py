@@ -203,6 +203,11 @@ def test_one_workers_mistake_fails_the_job_with_its_cause(make_store, how, cause
     store.passes("Driven.CheckAndWrite", expect=1, words=100_000)
 
 
+def test_ea_fail_without_a_cause_fails_the_job(make_store):
+    job = make_store().run("Driven.FailsWithoutACause")
+    assert job.wait() == 1 and "no cause" in job.cause
+
+
 @pytest.mark.parametrize("code, in_loop", [(0, 0), (3, 0), (3, 1)])
 def test_exit_with_the_job_alive_gives_the_programs_own_code(make_store, code, in_loop):
     job = make_store().run("Driven.Exit", "--threads", 2, code=code, in_loop=in_loop)

@@ -27,5 +27,11 @@ TEST(CCalls, ABodyThatFailsLeavesNoCheckoutBehind) {
   EXPECT_EQ(ea_leave(job), EA_OK);
 }
 
+TEST(Driven, FailsWithoutACause) {
+  ea_job* job = nullptr;
+  ASSERT_EQ(ea_join(&job), EA_OK);
+  ea_fail(job, nullptr);
+}
+
 }  // namespace
 }  // namespace epocharray::test

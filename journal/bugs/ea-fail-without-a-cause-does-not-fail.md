@@ -1,0 +1,11 @@
+# `ea_fail(job, NULL)` did not fail the job
+
+**How it showed.** The call returned an error, which a program that is giving up ignores. If it then returned 0, so did the launcher.
+
+**Cause.** Making a string of the null pointer threw before the job was failed, and freeing the job then left it in the usual way.
+
+**Fix.** A null cause stands for "ea_fail was given no cause".
+
+**Test.** `test_ea_fail_without_a_cause_fails_the_job` in tests/cluster/test_api.py.
+
+**Cost.** None.

@@ -17,3 +17,6 @@ tests/python/test_setup.py.
 **Independent check.** The sync was still refused after seven of nine mistakes at a prompt, such as `np.sum(view, axis=3)`: NumPy's frames hold the view in a tuple, and a loop holds it in an
 iterator or a record. If views remain, the frames that the exception has left now lose their variables, which a debugger will miss. `test_at_a_prompt_a_traceback_may_hold_a_view_in_any_form`
 shows it. A view in the exception's own arguments, or in a generator's frame, may still refuse one sync. Nothing is lost, and the next one works.
+
+**Independent check.** That change refused a sync that had worked: if a closure shared the view's variable, clearing the frame hid the variable before it got its copy. The copy now comes first.
+`test_at_a_prompt_a_closure_of_a_function_that_raised_keeps_a_copy_of_its_view` shows it. Mistakes in NumPy, in a generator and in a phase were tried at Python's prompt and in IPython.

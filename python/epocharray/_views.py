@@ -103,8 +103,8 @@ def release_leftovers() -> None:
         return
     for error in _with_causes(sys.exc_info()[1], getattr(sys, "last_value", None)):
         for frame, _ in traceback.walk_tb(error.__traceback__):
+            _bind_variables_to_copies(frame, is_view_or_slice)  # A closure may share them.
             _forget_variables_if_ended(frame)
-            _bind_variables_to_copies(frame, is_view_or_slice)
         if isinstance(error, AttributeError):
             setattr(error, "obj", None)
 
@@ -115,6 +115,7 @@ def _forget_variables_if_ended(frame: FrameType) -> None:
     if not frame.f_code.co_flags & may_be_suspended:
         with contextlib.suppress(RuntimeError):  # It is still running.
             frame.clear()
+            frame.f_locals  # Before Python 3.13 it is a snapshot, which this renews.
 
 
 def release_for_sync() -> None:

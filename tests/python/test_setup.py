@@ -201,6 +201,20 @@ def test_at_a_prompt_a_traceback_may_hold_a_view_in_any_form(alone, mistake):
     assert done.stdout == "0\n", done.stderr
 
 
+def test_at_a_prompt_a_closure_of_a_function_that_raised_keeps_a_copy_of_its_view(alone):
+    done = alone("""
+        kept = []
+        def look():
+            with job.array("x", 4).read(0, 4) as view:
+                kept.append(lambda: len(view))
+                1 / 0
+
+        look()
+        print(len(job.sync()), kept[0]())
+        """, "-i")
+    assert done.stdout == "0 4\n", done.stderr
+
+
 def test_a_daemon_thread_that_the_exit_cuts_short_says_so_in_one_line(folder):
     program = textwrap.dedent("""
         import atexit, threading, epocharray as ea

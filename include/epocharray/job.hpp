@@ -239,7 +239,8 @@ class Job : public Accumulating {
 
   /// Collective. Runs `body` and then syncs. After an abort it recovers, and runs `body` again. So
   /// `body` must carry nothing from one attempt to the next, and must pass on its results only
-  /// through arrays and reductions.
+  /// through arrays and reductions. Work that it gives to other threads must have ended when it
+  /// returns or throws.
   ///
   /// If `body` throws on one worker, the epoch is rolled back. That worker gets its own exception,
   /// and the others get JobFailed with the exception's message. An abort that is not due to a

@@ -24,7 +24,7 @@ from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _native
+from . import _native, _threads
 from ._selection import Axis
 from .errors import UsageError
 
@@ -78,7 +78,8 @@ class Write:
         self._writes: list[_native.OpenWrite] = []
 
     def __enter__(self) -> NDArray[Any]:
-        self._writes.append(self._take())
+        with _threads.change:
+            self._writes.append(self._take())
         return self._writes[-1].view
 
     def __exit__(self, error_type: Optional[type[BaseException]], *_: object) -> None:
@@ -87,7 +88,8 @@ class Write:
         try:
             if error_type is None:
                 release_for_write(self._place)
-                write.release()
+                with _threads.change:
+                    write.release()
         finally:
             write.cancel()  # It does nothing after a release.
 

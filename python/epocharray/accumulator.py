@@ -2,7 +2,7 @@
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _native
+from . import _native, _threads
 from ._selection import row_indices
 from .array import Array
 
@@ -33,4 +33,5 @@ class Accumulator:
         per_row = array._records_per_row
         if per_row > 1:
             indices = np.add.outer(indices * per_row, np.arange(per_row))
-        self._native.add(indices.ravel(), np.ascontiguousarray(records, array.dtype))
+        with _threads.change:
+            self._native.add(indices.ravel(), np.ascontiguousarray(records, array.dtype))

@@ -6,7 +6,7 @@ from typing import Any, ContextManager, Iterator, Optional, Sequence, Union
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import _native, _views
+from . import _native, _threads, _views
 from ._records import Row, as_values
 from ._selection import (Axis, Selection, are_whole, is_run, numpy_index, pieces, run_starts,
                          select)
@@ -124,7 +124,7 @@ class Array:
         """
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             _views.release_for_write(self._place(range(key, key + 1)))
-            return self._native.put([key], np.asarray(value, self.dtype).reshape(1))
+            return self._put([key], np.asarray(value, self.dtype).reshape(1))
         chosen = select(key.copy() if _views.is_view_or_slice(key) else key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         place = self._place(chosen.axes[0])
@@ -135,15 +135,15 @@ class Array:
             return
         _views.release_for_write(place, (key, value))
         if self._is_one_run(chosen) and values.dtype == dtype and values.flags.c_contiguous:
-            return self._native.put([chosen.axes[0][0] * self._records_per_row], values)
+            return self._put([chosen.axes[0][0] * self._records_per_row], values)
         outer = self._record_axes
         replaces_records = not chosen.fields and are_whole(chosen.axes[outer:], self.shape[outer:])
         if replaces_records and outer == 1 and values.dtype == dtype and values.flags.c_contiguous:
-            return self._native.put(run_starts(chosen.axes[:1], self.shape), values)
+            return self._put(run_starts(chosen.axes[:1], self.shape), values)
         for part, axes in self._pieces(chosen):
             records = self._blank_records(axes) if replaces_records else self._get_records(axes)
             _fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
-            self._native.put(run_starts(axes, self.shape), records)
+            self._put(run_starts(axes, self.shape), records)
 
     def read_direct(self, into: NDArray[Any], start: int = 0) -> None:
         """Fills a C-contiguous array from row `start` on, and so saves allocating one."""
@@ -189,7 +189,8 @@ class Array:
         """Writes zeros, and frees the rows' disk at the commit."""
         begin, end = self._records(start, stop)
         _views.release_for_write(self._place_of_records(begin, end))
-        self._native.discard(begin, end)
+        with _threads.change:
+            self._native.discard(begin, end)
 
     def resize(self, rows: Union[int, Sequence[int]]) -> None:
         """Collective. Only the first axis can change. New rows are zeros."""
@@ -214,6 +215,10 @@ class Array:
         if not 0 <= start <= stop <= len(self):
             raise UsageError(f"rows [{start}, {stop}) are out of bounds for {self!r}")
         return start * self._records_per_row, stop * self._records_per_row
+
+    def _put(self, starts: Any, values: NDArray[Any]) -> None:
+        with _threads.change:
+            self._native.put(starts, values)
 
     def _write(self, start: Rows, stop: Optional[int], intent: _native.Intent) -> _views.Write:
         begin, end = self._records(start, stop)

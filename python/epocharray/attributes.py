@@ -2,7 +2,7 @@
 import json
 from typing import Any, Iterator, MutableMapping
 
-from . import _native
+from . import _native, _threads
 
 
 class Attributes(MutableMapping[str, Any]):
@@ -40,7 +40,8 @@ class Attributes(MutableMapping[str, Any]):
             del self[name]
 
     def _set(self, name: str, text: str) -> None:
-        self._native.set_attribute(name, text)
+        with _threads.change:
+            self._native.set_attribute(name, text)
 
 
 def _from_numpy(value: Any) -> Any:

@@ -13,7 +13,7 @@ from typing import Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _native, _views
+from . import _native, _threads, _views
 from ._records import Row
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -36,6 +36,7 @@ def join() -> "Job":
         if _has_launcher() and isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
+        _threads.wrap_threads_and_pools()
         if _is_at_prompt():
             _joined._job.make_interactive()
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
@@ -145,7 +146,8 @@ class Job(Reductions):
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
         def attempt(native: _native.Phase) -> None:
-            body(Phase(self._job, native))
+            with _threads.Attempt():
+                body(Phase(self._job, native))
             _views.release_for_sync()
 
         if _is_at_prompt():  # A sync may come before the phase.

@@ -7,7 +7,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _native
+from . import _native, _threads
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -66,7 +66,9 @@ class Reductions:
 
     def gather(self, name: str, key: int, value: object) -> None:
         """Collects whatever can be pickled, in the order of the keys."""
-        self._receiver.gather(name, key, pickle.dumps(value))
+        pickled = pickle.dumps(value)
+        with _threads.change:
+            self._receiver.gather(name, key, pickled)
 
     def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
         """Collective, and a barrier. Until the sync, every worker may add to any row of the array,
@@ -89,12 +91,14 @@ class Reductions:
                              "what they count as")
         values = np.ravel(value)
         if values.dtype.kind == "f":
-            self._receiver.reduce_reals(name, how, values.astype(np.float64))
+            with _threads.change:
+                self._receiver.reduce_reals(name, how, values.astype(np.float64))
         elif values.dtype.kind in "biu":
             if how != _native.Reduce.sum and values.size > 0 and int(values.max()) >= 2**63:
                 raise UsageError(f"'{name}' was given {values.max()}, but min and max take only "
                                  "what fits in an int64")
-            self._receiver.reduce_integers(name, how, values.astype(np.int64))
+            with _threads.change:
+                self._receiver.reduce_integers(name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
 
@@ -126,7 +130,8 @@ class Phase(Reductions):
                  rows: Optional[int] = None) -> None:
         """Collective. As `share`, but calls `body` from all of this worker's threads."""
         count, over, item_at = self._plan(items, rows)
-        self._native.for_each(count, over, lambda index: body(item_at(index)))
+        run_item = _threads.in_callers_attempt(lambda index: body(item_at(index)))
+        self._native.for_each(count, over, run_item)
 
     def _plan(self, items: Union[int, Array], rows: Optional[int]
               ) -> tuple[int, Optional[_native.Array], Callable[[Any], Any]]:

@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.testing import assert_allclose, assert_array_equal
@@ -471,6 +472,50 @@ def task_that_outlives_its_attempt(job):
                 earlier.gather("ranks", job.rank, job.rank)
         phase.sum("n", 1)
     assert dict(job.phase("count", count)) == {"n": job.size}
+
+
+def threads_that_outlive_their_attempt(job):
+    """The first attempt leaves a thread, a running task and a queued one, which wake in the second."""
+    x = job.array("x", 3 * job.size, "i8")
+    pool, is_retried, leftovers, refusals = ThreadPoolExecutor(1), threading.Event(), [], []
+
+    def add_one(row):
+        x[row] += 1
+        job.sum("n", 1)
+
+    def check_out(row):
+        with x.write(row) as view:
+            view += 1
+
+    def too_late(row):
+        is_retried.wait()
+        for change in (add_one, check_out, x.discard, lambda _: job.sum("n", 1),
+                       lambda _: job.attrs.update(late=True)):
+            try:
+                change(row)
+            except ea.UsageError:
+                refusals.append(row)
+
+    def body(phase):
+        first = 3 * job.rank
+        if not leftovers:
+            leftovers.append(threading.Thread(target=too_late, args=[first]))
+            leftovers[0].start()
+            pool.submit(too_late, first + 1)
+            pool.submit(too_late, first + 2)
+            raise ea.EpochAborted("a machine was lost")
+        thread = threading.Thread(target=add_one, args=[first])
+        thread.start()
+        task = pool.submit(add_one, first + 1)
+        task.add_done_callback(lambda _: add_one(first + 2))
+        is_retried.set()
+        pool.submit(int).result()
+        for each in (thread, *leftovers):
+            each.join()
+
+    assert job.phase("add", body)["n"] == 3 * job.size
+    job.phase("check", lambda _: pool.submit(lambda: assert_array_equal(x[:], 1)).result())
+    assert len(refusals) == 15 and "late" not in job.attrs
 
 
 def dask(job):

@@ -11,3 +11,6 @@ replaced every cause by its own, which is always retried.
 **Test.** `Retries.MachinesBehindFirewallsEndAJobOnANewStore` in `sim_directed_test`.
 
 **Cost.** None. The verdict still comes late, as in any other epoch: one host must have been excluded eight times or more, each after failure timeouts that grow eightfold.
+
+**Independent check.** The test fails without the fix. Three real hosts behind firewalls gave up after 71 s, with `--failure-timeout 0.3 --unavailable-timeout 5`. Once the ports were open,
+`--resume` gave the right answer. By reading, only verdicts that end a job in any other epoch get through, and new launches start with no exclusions.

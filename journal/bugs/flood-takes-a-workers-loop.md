@@ -11,4 +11,8 @@ in 100 ms reads no more in that period (`udp::Port`). Useless ones are those tha
 
 **Test.** `AGreetingTakesNothingOfTheWorkersLoop` and `AFloodIsReadOnlyAtABoundedRate` in `tcp_test`.
 
-**Cost.** A worker has one more thread and three more descriptors, and a new connection changes threads once. Under a flood of datagrams, some small reads wait 200 ms, and then all go by TCP.
+**Cost.** A worker has one more thread and four more descriptors, and a new connection changes threads once. Under a flood of datagrams, small reads go by TCP, and now and then one first waits 200 ms.
+
+**Independent check.** Both tests fail without the fix. Under ThreadSanitizer, 400 networks were destroyed in the middle of handshakes, and 400 callers made three connections each to one worker at once,
+with and without TLS: no race, no lost call and no leaked descriptor. A job of two workers with 16 threads each still runs at the documented limit on descriptors, and uses 96 of its 104.
+But the limit on datagrams let [a trickle stall the small reads](trickle-of-datagrams-stalls-small-reads.md).

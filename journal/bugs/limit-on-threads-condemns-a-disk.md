@@ -10,3 +10,6 @@ A user's other jobs can use that limit up at any time. Nothing was lost.
 **Test.** `FileDiskTest.ALimitOnThreadsIsNoFaultOfTheDisk` in `file_disk_test`, and `tests/cluster/test_limits.py`.
 
 **Cost.** While no thread can be started, a slow disk delays the worker's heartbeats.
+
+**Independent check.** Without the fix, the test in `test_limits.py` fails, and so does the unit test with io_uring. Its other two modes pass either way.
+With 0 to 12 threads allowed, with and without io_uring, a job gave the clear error up to 5 and the right answer from 6 on. Both tests passed 18 times or more on two crowded cores.

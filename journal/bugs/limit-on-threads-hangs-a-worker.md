@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/test_limits.py`.
 
 **Cost.** None.
+
+**Independent check.** With 0 to 12 threads allowed for a worker, no job hung or aborted. A limit on the launcher's own threads was not tried.

@@ -9,3 +9,6 @@
 **Test.** `Credentials.ALinkLocalAddressIsRefused` in `https_test`.
 
 **Cost.** None.
+
+**Independent check.** Nothing that worked is refused. At ac2ff59 a launcher with such an address aborted whether it was alone, one of three, or the last of six hosts. Each now gets the error.
+Link-local addresses without an interface fail in both versions.

@@ -10,3 +10,5 @@ and printed a command with `--rebuild-ledger`. A plain `--resume` finished the r
 **Test.** `Advice.ALackOfDescriptorsIsNoReasonToRebuildTheLedger` in `tests/unit/launcher`.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix.

@@ -10,3 +10,5 @@ where a flood keeps it out.
 **Test.** `UnprovenSockets.APeerIsNotTakenForAFloodForItsCallsInEarlierCrowds` in `tcp_test`.
 
 **Cost.** None. A peer that makes 48 calls in one crowd is still moved, until 256 other sources have been.
+
+**Independent check.** The test fails without the fix, and passed 8 times on two crowded cores.

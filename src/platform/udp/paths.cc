@@ -6,16 +6,19 @@ namespace epocharray::udp {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
+constexpr Duration kAvoidAfterSilence = 10 * kAnswerTimeout;
 
 }  // namespace
 
 std::optional<Paths::Path> Paths::take(const std::string& address) {
   std::optional<tcp::HostAndPort> peer = tcp::split_address(address);
-  if (!peer) return std::nullopt;
+  if (!peer || port_.is_flooded()) return std::nullopt;
   const auto [entry, is_new] = indices_.try_emplace(peer->host, hosts_.size());
   if (is_new) hosts_.emplace_back();
   Host& host = hosts_[entry->second];
   const Time now = loop_.now();
+  const auto avoided = avoided_until_.find(address);
+  if (avoided != avoided_until_.end() && now < avoided->second) return std::nullopt;
   if (host.cookie && now < host.awaited_since.value_or(now) + kAnswerTimeout) {
     if (!host.awaited_since) host.awaited_since = now;
     return Path{{host.probed.address(), peer->port}, entry->second, *host.cookie};
@@ -33,6 +36,12 @@ void Paths::note_answer(const Endpoint& from, const Datagram& answer) {
   Host& host = hosts_[answer.host];
   if (tcp::as_ipv6(from) == tcp::as_ipv6(host.probed)) host.cookie = answer.cookie;
   host.awaited_since.reset();
+}
+
+void Paths::note_silence(const std::string& address) {
+  const Time now = loop_.now();
+  absl::erase_if(avoided_until_, [now](const auto& each) { return each.second <= now; });
+  avoided_until_[address] = now + kAvoidAfterSilence;
 }
 
 /// It looks the name up each time, since a replacement may have come up under it. The host's

@@ -30,6 +30,8 @@ class Paths {
   /// requests.
   std::optional<Path> take(const std::string& address);
   void note_answer(const Endpoint& from, const Datagram& answer);
+  /// That worker gets no requests for a while, even if the others of its host answer.
+  void note_silence(const std::string& address);
 
  private:
   struct Host {
@@ -49,6 +51,7 @@ class Paths {
   Port& port_;
   absl::flat_hash_map<std::string, uint32_t> indices_;
   std::deque<Host> hosts_;
+  absl::flat_hash_map<std::string, Time> avoided_until_;
   Scope probing_;
 };
 

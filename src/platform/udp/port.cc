@@ -13,6 +13,7 @@ constexpr size_t kDatagramsPerRead = 16;
 /// That takes about a hundredth of a thread's time.
 constexpr size_t kMaxUselessInPeriod = 256;
 constexpr Duration kPeriod = std::chrono::milliseconds(100);
+constexpr Duration kFloodMemory = std::chrono::seconds(1);
 constexpr size_t kMaxUnsent = 1024;
 /// For the datagrams that arrive while this worker has no core. The kernel may grant less.
 constexpr int kReceiveBufferBytes = 1 << 20;
@@ -123,7 +124,9 @@ Duration Port::rest_after(size_t useless) {
     useless_in_period_ = 0;
   }
   useless_in_period_ += useless;
-  return useless_in_period_ >= kMaxUselessInPeriod ? period_end_ - now : Duration::zero();
+  if (useless_in_period_ < kMaxUselessInPeriod) return {};
+  flooded_until_ = now + kFloodMemory;
+  return period_end_ - now;
 }
 
 /// Returns how many datagrams it has read. The batch gets those that are signed.

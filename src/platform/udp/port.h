@@ -23,6 +23,8 @@ class Port {
        Receiver receiver);
   ~Port();
 
+  /// Whether it has had to rest of late. An answer would then wait behind the flood, or be lost.
+  bool is_flooded() const { return loop_.now() < flooded_until_; }
   void send(Endpoint to, Datagram datagram);
 
  private:
@@ -55,6 +57,7 @@ class Port {
 
   Time period_end_{};
   size_t useless_in_period_ = 0;
+  Time flooded_until_{};
   std::unique_ptr<Pending> resting_;
 };
 

@@ -99,7 +99,10 @@ std::unique_ptr<Pending> SmallReads::try_call(const std::string& address, Packet
   call->request = std::move(request);
   call->reply_space = std::move(reply_space);
   call->done = std::move(done);
-  call->pending = loop_.after(kAnswerTimeout, [this, &call = *call] { use_connection(call); });
+  call->pending = loop_.after(kAnswerTimeout, [this, &call = *call] {
+    paths_.note_silence(call.address);
+    use_connection(call);
+  });
   calls_.emplace(call->id, call.get());
   port_->send(path->endpoint,
               {Kind::request, call->id, path->host, call->request.head, {}, path->cookie});

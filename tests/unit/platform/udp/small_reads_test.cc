@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "platform/udp/datagram.h"
+#include "platform/udp/paths.h"
 #include "unit/platform/tcp/test_worker.h"
 
 namespace epocharray {
@@ -202,6 +203,29 @@ TEST(SmallReads, AFloodIsReadOnlyAtABoundedRate) {
   EXPECT_GE(std::chrono::steady_clock::now() - began, 1400ms);
   TestWorker client;
   EXPECT_EQ(client.result_of(start_read(client, server.address, "9")).payload, pattern(9));
+}
+
+TEST_F(SmallReadsTest, AWorkerWhosePortIsFloodedWaitsForNoDatagram) {
+  const RawPort stranger;
+  EXPECT_TRUE(eventually([&] {
+    for (int burst = 0; burst < 3; ++burst) {
+      for (int each = 0; each < 100; ++each) stranger.send(client.port(), "forged");
+      ask_for_cookie(stranger, client);
+    }
+    return !reads_without_connection(server);
+  }));
+  EXPECT_TRUE(eventually([&] { return reads_without_connection(server); }));
+}
+
+TEST_F(SmallReadsTest, AWorkerThatMissedADatagramIsSentNoneThoughItsHostAnswers) {
+  EXPECT_TRUE(eventually([&] {
+    server.loop.enter([&] { server.held.clear(); });
+    start_read(client, server.address, "hold");
+    std::this_thread::sleep_for(2 * udp::kAnswerTimeout);
+    return eventually([&] { return reads_without_connection(other); }) &&
+           !reads_without_connection(server);
+  }));
+  EXPECT_TRUE(eventually([&] { return reads_without_connection(server); }));
 }
 
 TEST(SmallReads, ARecordedRequestGetsNoDataFromAnotherPort) {

@@ -3,8 +3,9 @@
 **How it showed.** Ten evenly spaced bodies on a line feel no force. At an accuracy of 1e-5 their error was 5.8 times what the floor allows, and at 1e-4 it was 1.25 times.
 
 **Cause.** The far images take small cells for multipoles. Those of a line are all alike, so their errors add up to ten times the precision asked for. The walks use the same far images, and saw nothing.
+The polynomial's float32 coefficients put the walks off by up to 0.9 of the floor, too.
 
-**Fix.** The finest far images are asked for ten times the precision.
+**Fix.** The finest far images are asked for ten times the precision, and walks get their coefficients in float64.
 
 **Test.** `AnEvenLineOrSheetInABox` in tests/unit/trees/gravity/accuracy_test.cc.
 

@@ -5,8 +5,8 @@
 **Cause.** AVX2's square root has 12 bits. Between two heavy neighbours a body may feel a hundredth of their pulls, and yet not so much less than its group's estimate that it is redone. The sample lacked it.
 On lines of 17,000 such bodies the worst was 20 times the accuracy off, which only a small set can't absorb.
 
-**Fix.** In a tree of up to 16,384 points, a point that feels under a tenth of the median of its group is left to walks.
+**Fix.** In a tree of up to 16,384 points, square roots are taken to the last bit. Leaving to walks the points that feel far less than their neighbours was tried first, and missed one catalogue in 34,000.
 
 **Test.** `ALineOfUnevenMasses` in tests/unit/trees/gravity/accuracy_test.cc.
 
-**Cost.** A few more walks in small sets. 40 steps of 900 clustered bodies took as long as before.
+**Cost.** The finer roots, in small sets only, whose last bits change.

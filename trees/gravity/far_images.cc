@@ -279,11 +279,13 @@ FarImages::FarImages(TreeReader& tree, const Kinds& kinds, const Units& units,
     const double length = softening.kernel == Kernel::plummer ? softening.with_kind[kind] : 0;
     add_potential(moments.sums(), lattice, length, potential);
   }
+  auto& [rounded, exact] = coefficients_;
   for (int i = degree_; i >= 0; --i) {
     for (int j = degree_ - i; j >= 0; --j) {
-      for (int k = degree_ - i - j; k >= 0; --k) coefficients_.push_back(potential.terms[i][j][k]);
+      for (int k = degree_ - i - j; k >= 0; --k) exact.push_back(potential.terms[i][j][k]);
     }
   }
+  rounded.assign(exact.begin(), exact.end());
 }
 
 }  // namespace epocharray::trees::gravity

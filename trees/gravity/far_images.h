@@ -2,6 +2,7 @@
 // cancels their mass. Inside the box it is smooth, and so one polynomial.
 #pragma once
 
+#include <tuple>
 #include <vector>
 
 #include "trees/gravity/softening.h"
@@ -39,7 +40,7 @@ class FarImages {
       const Scalar scale = scale_[axis], start = origin[axis] * scale_[axis] - 1;
       chebyshev<Scalar>(start + offset[axis] * scale, scale, value[axis], slope[axis]);
     }
-    const float* coefficient = coefficients_.data();
+    const Scalar* coefficient = std::get<std::vector<Scalar>>(coefficients_).data();
     T sum[4] = {};
     for (int i = degree_; i >= 0; --i) {
       T plane{}, plane_y{}, plane_z{};
@@ -79,8 +80,9 @@ class FarImages {
   int degree_;
   Position scale_;  // Takes a side of the box to a length of 2.
   /// The coefficients of the products of Chebyshev polynomials up to the total degree `degree_`.
-  /// The highest come first, so that small terms are summed before large ones.
-  std::vector<float> coefficients_;
+  /// The highest come first, so that small terms are summed before large ones. Walks need them
+  /// in float64.
+  std::tuple<std::vector<float>, std::vector<double>> coefficients_;
 };
 
 }  // namespace epocharray::trees::gravity

@@ -55,28 +55,6 @@ Reference::Body body_of(const Point& point, std::uint64_t index, const Kinds& ki
   return {index, point.position, point.mass, kinds.of(point.id)};
 }
 
-double size_of(const Force& force) {
-  const auto [x, y, z] = force.acceleration;
-  const double size = std::hypot(double{x}, y, z);
-  return std::isnan(size) ? kInfinity : size;
-}
-
-/// The places of the forces that are far weaker than those next to them.
-std::vector<std::size_t> neutral_points(std::span<const Force> forces) {
-  std::vector<std::size_t> places;
-  for (std::size_t first = 0; first < forces.size(); first += kGroupPoints) {
-    const std::size_t count = std::min<std::size_t>(kGroupPoints, forces.size() - first);
-    double sizes[kGroupPoints];
-    std::ranges::transform(forces.subspan(first, count), sizes, size_of);
-    std::nth_element(sizes, sizes + count / 2, sizes + count);
-    for (std::size_t place = first; place < first + count; ++place) {
-      if (tuning::kNeutralRatio * size_of(forces[place]) < sizes[count / 2])
-        places.push_back(place);
-    }
-  }
-  return places;
-}
-
 }  // namespace
 
 void validate(const Settings& settings, const Space& space) {
@@ -147,32 +125,26 @@ bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
          error_with(tuning::kSecondSample * count) <= tuning::kPassingShare;
 }
 
-void Solver::redo(std::span<const std::size_t> places, const auto& body_at,
-                  std::span<Force> forces) {
-  if (places.empty()) return;
-  Reference right = reference();
-  for (const std::size_t place : places)
-    forces[place] = right.force_on(body_at(place), forces[place]);
-  work_.weak_points += places.size();
-}
-
 void Solver::mend_mesh(const auto& body_at, std::span<Force> forces) {
   const std::vector<std::size_t>& places = mesh_solver_->neutral_points();
+  if (places.empty()) return;
+  Reference right = reference();
   const auto is_sound = [&](std::uint64_t i) {
     ++work_.measured_points;
-    return reference().squared_error(body_at(places[i]), forces[places[i]]) * places.size() <=
+    return right.squared_error(body_at(places[i]), forces[places[i]]) * places.size() <=
            tuning::kNeutralShare * forces.size();
   };
   if (places.size() > tuning::kFewNeutralPoints &&
       std::ranges::all_of(draw_sample(places.size(), tuning::kNeutralSample, 0), is_sound))
     return;
-  redo(places, body_at, forces);
+  for (const std::size_t place : places)
+    forces[place] = right.force_on(body_at(place), forces[place]);
+  work_.weak_points += places.size();
 }
 
 void Solver::meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces) {
   for (const float share : tuning::kTries) {
     solve(share);
-    if (tree_points_ <= tuning::kFewPoints) redo(neutral_points(forces), body_at, forces);
     if (is_accurate(body_at, forces)) return;
     work_.missed_points += forces.size();
   }

@@ -63,8 +63,6 @@ class Solver {
   /// enough. body_at(a place of `forces`) gives the Reference::Body.
   void meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces);
   bool is_accurate(const auto& body_at, std::span<const Force> forces);
-  /// Leaves those places of `forces` to walks.
-  void redo(std::span<const std::size_t> places, const auto& body_at, std::span<Force> forces);
   /// Redoes the neutral points of the mesh's last call.
   void mend_mesh(const auto& body_at, std::span<Force> forces);
   Reference reference();

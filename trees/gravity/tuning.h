@@ -117,10 +117,9 @@ inline constexpr std::uint64_t kSecondSample = 4;
 inline constexpr double kPassingShare = 0.8;
 /// Factors on the tolerance, for the tries of a call. After the last, every point gets a walk.
 inline constexpr float kTries[] = {1, 1.0f / 8, 1.0f / 64};
-/// In a tree of up to kFewPoints, one point with a moderate error can break the rms. There a point
-/// is also redone if the median acceleration of its group is kNeutralRatio times its own.
+/// In a tree of up to so many points, one between two heavy neighbours can break the rms with the
+/// processor's estimate of a square root alone. So there the roots are refined.
 inline constexpr std::uint64_t kFewPoints = 1 << 14;
-inline constexpr double kNeutralRatio = 10;
 /// Near a lump of mass, a mesh errs by a share of the lump's pull. A point is redone if that pull
 /// is this many times its acceleration.
 inline constexpr double kMeshNeutralRatio = 10;

@@ -220,9 +220,9 @@ TEST(Accuracy, CloseAndLightPairsAmongHeavyBodies) {
 
 /// The far images take pairs of these points for multipoles, whose errors all add up.
 TEST(Accuracy, AnEvenLineOrSheetInABox) {
-  for (const int rows : {1, 10}) {
+  for (const auto& [rows, z] : {std::pair(1, 0.0), {1, 0.5}, {10, 0.0}}) {
     Catalogue catalogue{{}, {.accuracy = 1e-5}, Space::cube(1)};
-    for (int i = 0; i < 10 * rows; ++i) catalogue.add({i % 10 / 10.0, i / 10 / 10.0, 0}, 1);
+    for (int i = 0; i < 10 * rows; ++i) catalogue.add({i % 10 / 10.0, i / 10 / 10.0, z}, 1);
     EXPECT_LT(solve(catalogue).error, 1) << rows;
   }
 }

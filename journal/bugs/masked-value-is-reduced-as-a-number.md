@@ -9,3 +9,6 @@
 **Test.** `test_a_masked_value_is_not_reduced_as_a_number` in tests/python/test_python.py.
 
 **Cost.** A name that got only masked values is absent from the results. An assignment and `add` still take the numbers under a mask, as NumPy's do.
+
+**Independent check.** The test fails without the fix. Astropy's `Masked` and `MaskedColumn` are treated alike, and quantities and empty arrays as before. But a list of masked arrays still added its -999,
+and a tuple of masked numbers gave NaN. The masks of a list's or tuple's own elements now count, and the test has both.

@@ -83,6 +83,8 @@ class Reductions:
         return Accumulator(native, array)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
+        if isinstance(value, (list, tuple)) and any(map(np.ma.is_masked, value)):
+            value = np.ma.stack(value)
         mask = np.ma.getmask(value)  # type: ignore
         if mask.dtype == bool and mask.any():
             if mask.all():

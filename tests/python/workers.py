@@ -452,8 +452,12 @@ def masked_reductions(job):
     job.sum("each", mine)
     with raises(ea.UsageError, match="masked elements"):
         job.sum("each", np.ma.masked_equal([1.0, -999.0], -999))
+    with raises(ea.UsageError, match="masked elements"):
+        job.sum("rows", [np.ma.masked_equal([1.0, -999.0], -999), [3.0, 4.0]])
+    job.max("ends", (mine.min(), mine.max()))
     results = job.sync()
     assert results["brightest"] == 12
+    assert_array_equal(results["ends"], [12, 13])
     assert_array_equal(results["each"], [12, 13])
 
 

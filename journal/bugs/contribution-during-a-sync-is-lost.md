@@ -9,3 +9,6 @@
 **Test.** `Phases.WhatAThreadContributesDuringASyncCountsOrIsRefused` in tests/cluster/programs/phases.cc.
 
 **Cost.** A background thread that contributes at any time now gets errors.
+
+**Independent check.** The test fails without the fix, and passed five times under TSan. `knn`, `nbody`, `fof`, `pairs` and `match` ran with three threads and a save every 20 ms through 56 kills and pauses, and the
+main job on five hosts through 164 faults. None met the new error, and no answer changed. In IPython, contributions before a phase and after a failed one count as they should.

@@ -9,3 +9,5 @@
 **Test.** `SavedSetup.ACreationThatACatchUpOvertakesIsStillPassedOver` in tests/unit/worker/setup_test.cc.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. By reading: ids only rise, so a creation that is worked out after the catch-up can't equal a saved one.

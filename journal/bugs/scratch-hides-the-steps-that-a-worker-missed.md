@@ -10,3 +10,5 @@ error, and it read the attribute of step 0.
 **Test.** `test_a_worker_that_missed_steps_before_its_scratch_does_not_go_on_from_an_old_one` in tests/cluster/test_api.py.
 
 **Cost.** That worker's restart.
+
+**Independent check.** The test fails without the fix, and passed five times on two busy cores. No science command restarted a worker for this reason in 56 kills and pauses.

@@ -11,3 +11,5 @@ With several workers the same mistake ends as "out of step".
 **Test.** `test_no_array_is_lost_if_threads_create_them_at_once` in tests/cluster/test_api.py. It needs the race, so without the fix it may pass on few cores.
 
 **Cost.** None.
+
+**Independent check.** The test failed without the fix. The science commands never met the new error in some 200 rollbacks, on one host and on five.

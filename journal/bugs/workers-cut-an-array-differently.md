@@ -10,3 +10,5 @@
 **Test.** `Phases.WorkersThatCutAnArrayDifferentlyAreRefused` in tests/cluster/programs/phases.cc.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. Of the commands only `import` loops over chunks, whose length follows from the array and the number of workers. Through two rollbacks it gave the same array.

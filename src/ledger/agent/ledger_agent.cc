@@ -28,6 +28,8 @@ constexpr Duration kGrace = 10s;
 /// would swamp a job of hundreds of hosts.
 constexpr size_t kSeedHosts = 8;
 constexpr size_t kNeighbours = 3;
+/// How many more a launcher asks in one round, once it seems that most hosts are down.
+constexpr size_t kHostsSwept = 100;
 constexpr size_t kAuthorsShown = 16;
 constexpr const char* kFewHostsAnswer =
     "there is one, but few of the listed hosts have answered yet";
@@ -187,8 +189,9 @@ Task<std::vector<LauncherStatus>> LedgerAgent::poll_own_job(std::vector<std::str
 }
 
 /// A launcher asks the same hosts in every round, because a new connection costs far more than a
-/// request. It adds a random one only if too few have answered, or some were silent. Only to
-/// choose between two stores does it ask them all.
+/// request. It adds a random one only if too few have answered, or some were silent. If too few
+/// answer for long, chance may miss those that are up, so it goes through the whole list in turn.
+/// Only to choose between two stores does it ask them all at once.
 std::vector<std::string> LedgerAgent::a_few_hosts() {
   const std::vector<std::string>& listed = options_.hosts;
   const size_t seeds = std::min(kSeedHosts, listed.size());
@@ -197,6 +200,11 @@ std::vector<std::string> LedgerAgent::a_few_hosts() {
   for (size_t i = 1; i <= kNeighbours; ++i) hosts.push_back(listed[(order_ + i) % listed.size()]);
   if (some_were_silent_ || !peers_.has_sample())
     hosts.push_back(listed[loop_.random() % listed.size()]);
+  if (!peers_.has_sample() && age() >= std::max(kGrace, sweep_due_)) {
+    sweep_due_ = age() + kSlowestPoll;  // Hosts that refuse at once make for many rounds.
+    for (size_t i = 0; i < std::min(kHostsSwept, listed.size()); ++i)
+      hosts.push_back(listed[hosts_swept_++ % listed.size()]);
+  }
   const uint64_t ledger = peers_.best_known_ledger(self_.binding.ledger).ledger;
   if (self_.state != State::ready && peers_.is_contested(ledger))
     std::ranges::copy(listed, std::back_inserter(hosts));

@@ -121,6 +121,9 @@ class LedgerAgent {
   LauncherStatus self_;
   PeerTable peers_;
   bool some_were_silent_ = false;
+  /// How far it has gone through the list of hosts, and at what age it may go on.
+  size_t hosts_swept_ = 0;
+  Duration sweep_due_{};
   /// When every listed host had first answered, while the ledger was contested.
   std::optional<Time> heard_all_at_;
   std::set<std::string> hosts_with_blocks_;

@@ -482,7 +482,8 @@ Hosts::Hosts(World& world, int count, bool verbose)
                (from == to || !(at(from).is_cut_from_etcd || at(to).is_cut_from_etcd));
       }) {
   for (int number = 0; number < count; ++number) {
-    const std::string name(1, char('a' + number));
+    std::string name(1, char('a' + number % 26));
+    if (number >= 26) name += std::to_string(number / 26);
     hosts_[name].name = name;
   }
 }

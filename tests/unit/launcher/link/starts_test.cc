@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <fstream>
 #include <set>
 
 #include "ledger/record/inputs.h"
@@ -103,6 +104,17 @@ TEST_F(Starts, EachHostGetsANewValueAtEachLaunch) {
   EXPECT_EQ(obstacles({kNone, kNone}), "");
   EXPECT_EQ(obstacles({1, 2}), "");
   EXPECT_EQ(obstacles({3, 4}), "");
+}
+
+TEST_F(Starts, TheLinesOfAnEarlierVersionAreRead) {
+  std::ofstream(folders_[0].path() + "/launcher.starts")
+      << "0 77 " << static_cast<uint32_t>(Fate::cut_short) << " 123\n{\"command\":0,\"fa\n";
+  for (const size_t known : {1, 2}) {
+    launch(0, 1);
+    ASSERT_EQ(last_[0].earlier_launches.size(), known);
+    EXPECT_EQ(last_[0].earlier_launches[0].launch, 77);
+    EXPECT_EQ(last_[0].earlier_launches[0].fate, Fate::cut_short);
+  }
 }
 
 }  // namespace

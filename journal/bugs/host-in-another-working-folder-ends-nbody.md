@@ -10,3 +10,6 @@ found another `in.npy`, and every host exited with an error.
 **Test.** `test_nbody_goes_on_when_a_host_comes_back_in_another_working_folder` in `tests/cluster/test_runs.py`.
 
 **Cost.** If the folder with the files has moved, a resume on several hosts needs the printed `--may-differ PWD`.
+
+**Independent check.** On two hosts, `nbody`, `fof`, `import` and `export` were resumed with their outputs in place, and refused only in another folder. But `--dt 1.e-3` was taken for
+a relative path, so a command with only absolute paths was refused there too. A number no longer counts (`Inputs.OnlyARelativePathHoldsOurOwnCommandToItsWorkingFolder`).

@@ -1,6 +1,7 @@
 #include "launcher/link/command.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
@@ -233,7 +234,9 @@ Inputs inputs_of_program(const JobOptions& options, const std::string& host) {
 /// that looks for those in another working folder would make the whole job fail.
 Inputs inputs_of_own_command(const JobOptions& options) {
   const auto is_relative_file = [](const std::string& word) {
-    return matches(word.substr(word.find('=') + 1), "[!/]*.[a-zA-Z]*");
+    const std::string value = word.substr(word.find('=') + 1);
+    double number = 0;  // Such as 1.e-3
+    return matches(value, "[!/]*.[a-zA-Z]*") && !absl::SimpleAtod(value, &number);
   };
   if (!options.is_on_several_hosts || std::ranges::none_of(options.command, is_relative_file))
     return {};

@@ -234,7 +234,12 @@ std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers)
 
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings) {
   try {
-    return plan_reopening(disks, random_id(), settings.failure_timeout, settings.back_to_epoch);
+    ReopenPlan plan =
+        plan_reopening(disks, random_id(), settings.failure_timeout, settings.back_to_epoch);
+    // A new ledger closes the store to an older version, so a job that will be refused makes none.
+    const std::string why = why_refused(plan.record, settings);
+    if (!why.empty() && !plan.record.saved_run().has_command()) throw UsageError(why);
+    return plan;
   } catch (const std::runtime_error& error) {
     throw UsageError(
         fmt::format("the ledger is not rebuilt, and nothing was changed: {}", error.what()));
@@ -244,7 +249,7 @@ ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& sett
 void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers) {
   const fs::path folder = workers.front().ledger_folder;
   if (options.rebuild_ledger) {
-    const ReopenPlan plan = plan_rebuild(summarize_workers(workers), options.worker);
+    const ReopenPlan plan = plan_rebuild(summarize_workers(workers), workers.front());
     replace_ledger_folder(folder, serialize(plan.record));
     monitoring::announce(LogLevel::info,
                          fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",

@@ -1,0 +1,12 @@
+# A job that was refused with "Nothing was changed" had rebuilt the ledger of an older version's store
+
+**How it showed.** ac2ff59 was stopped in a run. This version's `--rebuild-ledger --resume` said to finish it with that version, which then refused the ledger's format.
+
+**Cause.** The launcher made the new ledger, and only its workers asked whether they may take up the run.
+
+**Fix.** If the disks' run has no recorded command, `plan_rebuild` asks that before anything is written.
+
+**Test.** `Rebuild.AJobThatMayNotTakeUpAnOlderVersionsRunMakesNoLedger`. By hand, on one host and on three, ac2ff59 finished its run after the refusal.
+
+**Cost.** An older version's disks don't tell whether their run has finished. So on several hosts, a rebuild whose program is `ls` or `verify` now needs `--start-over`,
+as other programs did already. On one host, a rebuild without `--resume` still goes ahead, and closes the store to the older version.

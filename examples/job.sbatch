@@ -22,7 +22,7 @@ secret=$HOME/.epocharray-secret                     # In a folder that all nodes
 [[ -e $secret ]] || (umask 077 && od -An -N32 -tx8 /dev/urandom > "$secret")
 export -n STORE WORKERS CACHE # They may change for a resume, which compares the environment.
 # A log for each node, since srun cuts long lines up when it merges them.
-logs=epocharray-$SLURM_JOB_ID
+logs=epocharray-$SLURM_JOB_ID${SLURM_RESTART_COUNT:+-$SLURM_RESTART_COUNT}
 mkdir "$logs"
 
 # The first three options of srun keep this step running when a node fails, whatever the site's

@@ -1,7 +1,9 @@
 """examples/job.sbatch under Debian's Slurm, run by an ordinary user."""
 import json
+import os
 import pathlib
 import shutil
+import subprocess
 
 import pytest
 
@@ -70,3 +72,12 @@ def test_a_cancelled_job_resumes_and_needs_neither_root_nor_io_uring(cluster, ri
     assert cluster.wait_for_end(second) == "COMPLETED"
     assert [result_of(cluster, second)[key] for key in ANSWERS] == right_answers
     assert "sort: started" in cluster.output(first) and "sort: started" not in cluster.output(second)
+
+
+def test_a_requeued_job_gets_as_far_as_srun_and_keeps_its_earlier_logs(folder):
+    (folder / "srun").symlink_to(shutil.which("echo"))
+    job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "SLURM_JOB_ID": "7"}
+    for requeued, logs in ({}, "epocharray-7"), ({"SLURM_RESTART_COUNT": "1"}, "epocharray-7-1"):
+        said = subprocess.check_output(["bash", ROOT / "examples/job.sbatch", "true"], cwd=folder,
+                                       env=job | requeued, text=True)
+        assert f"--output {logs}/%N.log" in said and "--dir /tmp/epocharray-me-7 " in said

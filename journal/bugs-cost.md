@@ -47,6 +47,8 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A host that joins, or a `--resume`, must have the run's environment, working folder and named files | The printed `--may-differ` |
 | A program that has failed is not resumed unasked once it has been mended | `--resume-changed`, or the printed `--may-differ` |
 | A host that has left behind the value that another has now starts no job with it, unless all come straight from a job that has succeeded | The printed `--may-differ` |
+| A host is not added to a job whose hosts have another `--dir`, if both have theirs in one variable | The printed `--may-differ` |
+| On several hosts, the ledger of an older version's store is not rebuilt unasked for `ls` or `verify` | `--start-over` |
 | On several hosts, our own commands are held to their working folder if they name a file by a relative path | `--may-differ PWD` |
 | If no host exited with 0 from a finished run, the same command does not begin again by itself | `--resume`, or `--start-over` |
 | A launcher exits with 0 only after the program has ended on rank 0's host | |

@@ -13,3 +13,7 @@ The only exception is for hosts that all come straight from one job, which are a
 
 **Cost.** After a launch that did not succeed, a host that changes a setting which it shared with the others needs `--may-differ`. Format and protocol: the lines of `launcher.starts` are JSON,
 with a digest for each input, and a new launch's registrations have up to 64 values more. A launch that ends before it could write its line is still not seen.
+
+**Independent check.** A loop of four turns on two hosts, of which one turn failed, was never refused, though each host had one steady and one changing variable of its own.
+With one host's `launcher.starts` empty, torn, random, ill-typed or a folder, crashed hosts were still given the choice, and `--resume` worked.
+The lines of fcb688c [were lost](starts-of-an-earlier-version-are-forgotten.md), which is mended.

@@ -10,3 +10,6 @@ with the other's first. The array mixed both values, and both exited with 0.
 **Test.** `test_nor_does_one_whose_loop_takes_another_dir_in_each_turn` in `tests/cluster/test_runs.py`.
 
 **Cost.** A launcher tries to open one file for each `--dir` that it has heard of. The earlier turn is not found if the hosts' `--dir` differ within a turn too.
+
+**Independent check.** A loop with a `--dir` for each turn, which had a failed turn and went back to its first value, was never refused.
+Two turns stayed apart also when the parameter was the `--dir` itself.

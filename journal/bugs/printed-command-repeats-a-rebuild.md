@@ -10,3 +10,5 @@ because the disks were no longer at epoch N.
 **Test.** `test_the_printed_command_does_not_repeat_a_rebuild` in `tests/cluster/test_runs.py`.
 
 **Cost.** None.
+
+**Independent check.** The code was read, and its test was run. Nothing was found.

@@ -11,3 +11,6 @@ with a warning and exit code 0. A variable that was added or removed passed like
 Two tests that resumed a failed run with other inputs, in `test_setup.py` and `test_whole_outputs.py`, now say so.
 
 **Cost.** Whoever has mended a program must say so, with `--resume-changed` or the printed `--may-differ`.
+
+**Independent check.** On two hosts with a variable of their own, a failed run was resumed unchanged, refused once mended, finished by `--resume-changed`, and then resumed again.
+The three tests that were changed are as strict as before, apart from the exception itself.

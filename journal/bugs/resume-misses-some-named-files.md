@@ -9,3 +9,5 @@
 **Test.** `test_an_input_may_follow_a_key_or_an_output` in `tests/cluster/test_runs.py`.
 
 **Cost.** An output that follows another key, and that existed when the run began, needs the printed `--may-differ`.
+
+**Independent check.** A resume went on after a change to the file in `env OUT=FILE`. It was refused for `env RESULT=FILE`, which is the cost above.

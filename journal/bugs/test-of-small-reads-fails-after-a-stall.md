@@ -10,3 +10,6 @@ was fetched where it expected none. With workers paused for 0.2 s at random, it 
 **Test.** That one. With the same pauses it passed in 4 runs of 4.
 
 **Cost.** None.
+
+**Independent check.** The test was wrong, and without a slow reply the new one asks exactly what the old one did. It passed in 4 runs of 4 with the pauses. By itself it would not notice a reader that took
+every part for slow. By their code, the limits on bytes and on whole blocks in the same file would.

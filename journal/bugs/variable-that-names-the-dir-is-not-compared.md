@@ -10,3 +10,6 @@ joined that job with `HALO=m31`, and all exited with 0.
 **Test.** `test_a_variable_that_holds_the_dir_is_compared_too` and the test after it, in `tests/cluster/test_runs.py`.
 
 **Cost.** If a store has moved, and both runs had its path in an exported variable, the resume needs the printed `--may-differ`.
+
+**Independent check.** Hosts that each had their own `--dir` in a variable came back, were added, resumed and began again. There is one more cost: if all hosts of a job have one `--dir`
+in a variable, an added host with another needs the printed `--may-differ`. Nothing tells it from a loop's next turn.

@@ -10,3 +10,5 @@ And after a start with a wrapper that was stopped before it joined, `--resume` w
 **Test.** `test_so_are_hosts_that_come_back_with_a_wrapper` and `test_a_resume_knows_of_a_start_that_had_a_wrapper` in `tests/cluster/test_runs.py`.
 
 **Cost.** None.
+
+**Independent check.** The code was read, and its tests were run. Nothing was found.

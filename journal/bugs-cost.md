@@ -59,9 +59,13 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | The catalogue with its attributes is limited to 128 MiB | |
 | A compressed chunk of HDF5 that does not fit the cache is refused | The `--cache` that the error names |
 | A piece of a snapshot whose header counts more particles, and no files, is refused | Set its count of files to 1 |
-| Several cut-outs named `NAME.NUMBER.hdf5` that have kept their snapshot's totals are refused | Name them otherwise |
+| A cut-out named `NAME.NUMBER.hdf5` that has kept its snapshot's totals is refused | Name it otherwise |
 | A wildcard must name all files of a catalogue of haloes | |
-| A source of a virtual dataset that was never written is refused | Write its zeros |
+| An HDF5 dataset, or a source of a virtual one, that was never written is refused | Write its zeros, or leave it out |
+| A CSV file that begins with `0,1,2,...` is refused | A line of names |
+| A CSV line such as `#Vega,1,2` among rows that begin with a name is refused | Quotes for a row, a space after `#` for a comment |
+| An unsigned column of FITS that astropy wrote with a small `TNULL` of the user's is refused | The keyword that the error names |
+| netCDF's missing floats become NaN, and its packed variables are refused | Save them unpacked |
 | Where each host has its own copy of an input, each copy is read once more | A shared file system |
 | A launcher needs about one descriptor for each worker of the job | `ulimit -Hn` |
 | An added host whose cache is too small for the work leaves, and the job goes on | A larger `--cache` there |

@@ -26,22 +26,14 @@ bool is_word_for_missing(std::string_view field) {
   return std::ranges::count(kWords, field) > 0;
 }
 
-bool is_integer(std::string_view field) {
-  return is_number(field) && field.find_first_not_of("+-0123456789") == std::string_view::npos;
-}
-
-/// Whether the line that `lines` is at holds the numbers 0, 1, 2, ... that pandas writes above a
-/// plain array, perhaps after the empty name of its index. Above other integers it may be a row.
-bool has_column_numbers(Lines lines) {
-  const std::size_t count = lines.fields().size(), first = lines.fields()[0].empty() ? 1 : 0;
-  for (std::size_t i = first; i < count; ++i) {
-    if (lines.fields()[i] != std::to_string(i - first)) return false;
+/// Whether these are the numbers 0, 1, 2, ... that pandas writes above a plain array, perhaps after
+/// the empty name of its index.
+bool are_column_numbers(std::span<const std::string_view> fields) {
+  if (fields[0].empty()) fields = fields.subspan(1);
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    if (fields[i] != std::to_string(i)) return false;
   }
-  std::uint32_t rows = 0;
-  for (; rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == count; ++rows) {
-    if (std::ranges::any_of(std::span(lines.fields()).subspan(first), is_integer)) return false;
-  }
-  return rows > 0 && count - first >= 3;
+  return !fields.empty();
 }
 
 /// Whether the line that `lines` is at holds names rather than values. Text above a column of
@@ -157,7 +149,7 @@ Head read_head(const InputFile& file) {
   }
   const std::size_t start = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   std::size_t comments_end = start;
-  while (comments_end < text.size() && text[comments_end] == '#') {
+  while (is_comment(std::string_view(text).substr(comments_end))) {
     comments_end = std::min(text.find('\n', comments_end), text.size() - 1) + 1;
   }
   Head head{.comments = text.substr(start, comments_end - start), .data = {start, file.size()}};
@@ -167,21 +159,28 @@ Head read_head(const InputFile& file) {
   if (!lines.next() || lines.fields().empty()) {
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
-  const bool is_numbered = has_column_numbers(lines);
-  const bool is_named = head.comments.starts_with("# %ECSV") || (!is_numbered && has_names(lines));
+  const bool is_named = head.comments.starts_with("# %ECSV") || has_names(lines);
   head.columns = named_by(lines, is_named, path);
-  if (is_named || is_numbered) {
+  if (is_named) {
     take_viziers_units(std::string_view(original).substr(text.size() - lines.bytes_left()), lines,
                        head);
     head.data.begin = text.size() - lines.bytes_left();
     head.lines = lines.count();
-  } else {
-    const std::vector<std::string> names = names_in_comment(head.comments, head.columns.size());
+  } else if (const auto names = names_in_comment(head.comments, head.columns.size());
+             !names.empty()) {
     for (std::size_t i = 0; i < names.size(); ++i) head.columns[i].name = names[i];
+    head.data.begin = comments_end;
+    head.lines = std::ranges::count(head.comments, '\n');
+  } else if (are_column_numbers(lines.fields())) {
+    throw UsageError(
+        fmt::format("{}: line {} may be a row, or the numbers that pandas gives to columns. If it "
+                    "is a row, put "
+                    "a line of names above it. If not, put names in its place",
+                    path, lines.count()));
   }
-  if (head.dialect.separator == '\t') head.dialect.tabs_in_row = std::ssize(head.columns) - 1;
   read_astropy_units(head.comments, head.columns);
   expand_lists(head);
+  head.dialect.fields_in_row = head.columns.size();
   return head;
 }
 

@@ -41,6 +41,7 @@ struct Summary {
   std::uint32_t lines = 0;
   std::uint32_t rows = 0;
   std::int32_t fields_of_bad_line = -1;
+  std::uint32_t doubtful_comment = 0;
 };
 
 class CsvReader : public TableReader {
@@ -57,8 +58,10 @@ class CsvReader : public TableReader {
     const Results results = job.phase("scan " + origin, [&](Phase& phase) {
       phase.for_each(chunks_.size(), [&](std::uint64_t chunk) { scan(phase, chunk); });
     });
-    count_rows(heads, results.gathered<Summary>("summaries"));
+    const std::vector<Summary> summaries = results.gathered<Summary>("summaries");
+    count_rows(heads, summaries);
     choose_types(results.integers("evidence"), results.integers("first_text"));
+    check_comments(summaries);
   }
 
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
@@ -130,6 +133,7 @@ class CsvReader : public TableReader {
       }
     }
     summary.lines = lines.count();
+    summary.doubtful_comment = lines.doubtful_comment();
     std::vector<std::int64_t> words(evidence.size() * kEvidenceWords);
     std::memcpy(words.data(), evidence.data(), std::span(words).size_bytes());
     phase.gather("summaries", chunk, summary);
@@ -145,7 +149,7 @@ class CsvReader : public TableReader {
     if (summaries.size() != chunks_.size()) throw UsageError(origin + ": it has changed");
     for (std::size_t index = 0; index < chunks_.size(); ++index) {
       Chunk& chunk = chunks_[index];
-      const auto [lines, row_count, fields] = summaries[index];
+      const auto [lines, row_count, fields, doubtful_comment] = summaries[index];
       chunk.lines_before = std::exchange(heads[chunk.file].lines, heads[chunk.file].lines + lines);
       if (fields == 0) {
         throw UsageError(place(chunk, lines) + " has a quote that does not close its field");
@@ -170,6 +174,17 @@ class CsvReader : public TableReader {
       if (evidence.has_text == 0) continue;
       const std::int64_t at = text_places[index];
       first_text[columns[index].name] = place(chunks_[at >> 32], at & UINT32_MAX);
+    }
+  }
+
+  /// Among numbers, a line that begins with '#' is a comment. Among names, it may be one of them.
+  void check_comments(const std::vector<Summary>& summaries) const {
+    if (rows > 0 && columns[0].type[1] != 'S') return;
+    for (std::size_t index = 0; index < chunks_.size(); ++index) {
+      if (summaries[index].doubtful_comment == 0) continue;
+      throw UsageError(place(chunks_[index], summaries[index].doubtful_comment) +
+                       " may be a row or a comment. In a row, put the first field in quotes. In a "
+                       "comment, put a space after the #");
     }
   }
 

@@ -23,13 +23,6 @@ bool is_error_of_spreadsheet(std::string_view field) {
   return field.starts_with('#') && std::ranges::count(kErrors, field) > 0;
 }
 
-bool is_comment(std::string_view line, char separator) {
-  if (!line.starts_with('#')) return false;
-  line = line.substr(0, line.find(separator));
-  while (is_blank(line.back())) line.remove_suffix(1);
-  return !is_error_of_spreadsheet(line);
-}
-
 template <class T>
 std::optional<T> number_in(std::string_view field) {
   if (field.starts_with('+') && !field.starts_with("+-")) field.remove_prefix(1);
@@ -101,21 +94,33 @@ std::string read_lines(const InputFile& file, Range range) {
 }
 
 bool Lines::next() {
-  const auto is_nothing = [tabs = dialect_->tabs_in_row](std::string_view line) {
-    return std::ranges::all_of(line, is_blank) &&
-           (tabs == 0 || std::ranges::count(line, '\t') != tabs);
-  };
   while (!rest_.empty()) {
     const std::string_view text(rest_.data(), rest_.size());
     const std::size_t length = std::min(text.find('\n'), text.size());
     char *const start = rest_.data(), *const end = start + length;
     rest_ = rest_.subspan(std::min(length + 1, text.size()));
     ++count_;
-    if (is_nothing({start, end}) || is_comment({start, end}, dialect_->separator)) continue;
-    split(start, end);
-    return true;
+    if (is_comment({start, end})) {
+      note_comment(start, end);
+    } else if (!is_empty({start, end})) {
+      split(start, end);
+      return true;
+    }
   }
   return false;
+}
+
+bool Lines::is_empty(std::string_view line) const {
+  if (!std::ranges::all_of(line, is_blank)) return false;
+  const std::size_t tabs = std::ranges::count(line, '\t');
+  return dialect_->separator != '\t' || tabs == 0 || tabs + 1 != dialect_->fields_in_row;
+}
+
+void Lines::note_comment(char* at, char* end) {
+  if (dialect_->fields_in_row == 0 || doubtful_comment_ > 0 || at + 1 == end || is_blank(at[1]))
+    return;
+  split(at, end);
+  if (fields_.size() == dialect_->fields_in_row) doubtful_comment_ = count_;
 }
 
 void Lines::split(char* at, char* end) {
@@ -174,6 +179,13 @@ std::string Evidence::type() const {
   if (has_text == 0 && has_real == 0 && has_negative == 0) return "<u8";
   if (has_text == 0 && integer_bits <= kExactBitsOfDouble) return "<f8";
   return fmt::format("|S{}", width);
+}
+
+bool is_comment(std::string_view text) {
+  if (!text.starts_with('#')) return false;
+  text = text.substr(0, text.find_first_of(",\t\n"));
+  while (is_blank(text.back())) text.remove_suffix(1);
+  return !is_error_of_spreadsheet(text);
 }
 
 bool is_missing(std::string_view field) {

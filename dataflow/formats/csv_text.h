@@ -17,8 +17,8 @@ struct Dialect {
   /// For each field of a line, whether it is a list. It may be empty if none is. ECSV writes a
   /// vector as "[1,2,3]", which then counts as three fields.
   std::vector<bool> is_list;
-  /// In a TSV file, a line of just this many tabs is a row of missing values, and is not blank.
-  std::ptrdiff_t tabs_in_row = 0;
+  /// 0 until it is known. In a TSV file, a line of tabs with this many fields is a row.
+  std::size_t fields_in_row = 0;
 };
 
 /// Goes through lines, and passes over those that are blank or comments. A quoted field can't
@@ -33,16 +33,21 @@ class Lines {
   const std::vector<std::string_view>& fields() const { return fields_; }
   /// How many lines have been read, of all kinds.
   std::uint32_t count() const { return count_; }
+  /// The number of the first comment so far that may as well be a row whose first field begins with
+  /// '#', or 0.
+  std::uint32_t doubtful_comment() const { return doubtful_comment_; }
   std::size_t bytes_left() const { return rest_.size(); }
 
  private:
+  bool is_empty(std::string_view line) const;
+  void note_comment(char* at, char* end);
   void split(char* at, char* end);
   void add_field(std::size_t index, std::string_view field);
 
   std::span<char> rest_;
   const Dialect* dialect_;
   std::vector<std::string_view> fields_;
-  std::uint32_t count_ = 0;
+  std::uint32_t count_ = 0, doubtful_comment_ = 0;
 };
 
 /// What has been seen in a column. Two Evidences are combined by taking the maximum of each member.
@@ -58,6 +63,8 @@ struct Evidence {
   std::string type() const;
 };
 
+/// Whether the text begins with a comment.
+bool is_comment(std::string_view text);
 bool is_missing(std::string_view field);
 bool is_number(std::string_view field);
 /// Stores the field in `value`, which must be zeros. `kind` is the letter of the type that Evidence

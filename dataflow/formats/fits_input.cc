@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -138,6 +139,24 @@ void parse_exactly(std::string field, const std::string& null, bool is_scaled,
   }
 }
 
+/// astropy gives each table that it writes this comment, and fpack keeps it.
+bool is_from_astropy(fitsfile* file) {
+  int status = 0;
+  char value[FLEN_VALUE] = "", comment[FLEN_COMMENT] = "";
+  fits_read_keyword(file, "BITPIX", value, comment, &status);
+  return std::string_view(comment) == "array data type";
+}
+
+/// The TNULL of an unsigned column, if it may be meant with or without the offset. astropy means it
+/// with the offset, unless it has only copied it from another file.
+std::optional<std::uint64_t> ambiguous_null(fitsfile* file, const std::string& keyword,
+                                            const Column& column) {
+  std::uint64_t null = 0;
+  const bool fits_both = column.type[1] == 'u' && absl::SimpleAtoi(keyword, &null) &&
+                         null < offset_of_integers(column) && !is_astropys_null(null, column);
+  return fits_both && is_from_astropy(file) ? std::optional(null) : std::nullopt;
+}
+
 std::optional<std::int64_t> integer_null(std::string_view keyword, const Column& column) {
   const auto parse = [&](auto& number) {
     return std::from_chars(keyword.begin(), keyword.end(), number).ec == std::errc();
@@ -176,6 +195,7 @@ class FitsReader : public TableReader {
       if (columns[index].unit.empty()) columns[index].unit = tidy_unit(units[index]);
     }
     decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);
+    for (std::size_t index = 0; index < columns.size(); ++index) check_null(index);
     rows = row_count;
     check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes_, rows);
   }
@@ -242,13 +262,31 @@ class FitsReader : public TableReader {
     column.unit = tidy_unit(text_keyword(file_.get(), fmt::format("TUNIT{}", number)).value_or(""));
     std::string null = text_keyword(file_.get(), fmt::format("TNULL{}", number)).value_or("");
     std::erase(null, ' ');
-    if (column.type[1] == 'i' || column.type[1] == 'u') {
+    if ((column.type[1] == 'i' || column.type[1] == 'u') &&
+        !ambiguous_null(file_.get(), null, column)) {
       column.null = is_ascii ? kAsciiNull : integer_null(null, column);
     }
     const bool marks_nulls =
         is_ascii ? code == TDOUBLE || code == TLONGLONG : code == TDOUBLE && stored != TDOUBLE;
     fields_.push_back({number, code, marks_nulls, digits, is_scaled, null});
     columns.push_back(std::move(column));
+  }
+
+  /// A column with an ambiguous TNULL is read only if our own keyword has said what is meant.
+  void check_null(std::size_t index) {
+    const Column& column = columns[index];
+    const auto null = ambiguous_null(file_.get(), fields_[index].null, column);
+    if (!null || column.null) return;
+    const auto choice = [&](std::uint64_t value) {
+      return fmt::format("{} = '{}' if {} stands for a missing value", kHeaderKeyword,
+                         encode_annotations({}, {{.name = column.name, .null = value}}), value);
+    };
+    unreadable[column.name] = fmt::format(
+        "{}: astropy and the standard differ on what TNULL{} means for the unsigned column '{}'. "
+        "Add "
+        "to the table's header {}, as astropy reads it, or {}",
+        origin, fields_[index].number, column.name, choice(*null),
+        choice(*null + offset_of_integers(column)));
   }
 
   std::vector<std::uint64_t> shape_of(int number, std::uint64_t elements) const {
@@ -269,6 +307,7 @@ class FitsReader : public TableReader {
   void read_column(std::size_t index, std::uint64_t first_row, std::span<std::byte> values) const {
     const Field& field = fields_[index];
     const Column& column = columns[index];
+    if (unreadable.contains(column.name)) throw UsageError(unreadable.at(column.name));
     const auto row = static_cast<LONGLONG>(first_row) + 1;
     const auto elements = static_cast<LONGLONG>(values.size() / column.element_bytes());
     int status = 0, any_null = 0;

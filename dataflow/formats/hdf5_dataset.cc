@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 #include <cstring>
 
 #include "dataflow/tables/units.h"
@@ -23,16 +24,40 @@ void read_unit_and_null(hid_t dataset, Column& column) {
     column.null = null;
 }
 
+/// The different elements that netCDF may write in place of a missing one.
+std::set<std::vector<std::byte>> netcdf_fill_values(hid_t dataset, const Column& column,
+                                                    bool has_default) {
+  std::set<std::vector<std::byte>> values;
+  std::vector<std::byte> value(column.element_bytes());
+  const Handle type = element_type(column);
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    const std::vector<double> numbers = numbers_attribute(dataset, ".", name);
+    if (numbers.size() != 1 || std::isnan(numbers[0]) || (column.type[1] == 'u' && numbers[0] < 0))
+      continue;
+    if (H5Aread(*Handle(H5Aopen(dataset, name, H5P_DEFAULT)), *type, value.data()) >= 0)
+      values.insert(value);
+  }
+  // A byte has no default, and neither has a variable that was made without filling.
+  const Handle creation(H5Dget_create_plist(dataset));
+  if (values.empty() && has_default && value.size() > 1 && has_own_fill_value(*creation) &&
+      H5Pget_fill_value(*creation, *type, value.data()) >= 0) {
+    values.insert(value);
+  }
+  return values;
+}
+
 }  // namespace
 
 Dataset::Dataset(hid_t file, const std::string& path, const std::string& name, int threads)
     : origin_(path + ":" + name), storage_(file, name, origin_, threads) {
   const std::vector<hsize_t>& shape = storage_.shape();
   if (shape.empty()) return;
+  refusal_ = storage_.unwritten(*Handle(H5Dget_space(storage_.dataset()), origin_));
   const Handle type(H5Dget_type(storage_.dataset()), origin_);
   if (std::optional<Column> column = column_for(*type)) {
     memory_type_.emplace(memory_type(*type, *column));
     column->shape.insert(column->shape.begin(), shape.begin() + 1, shape.end());
+    take_netcdf_attributes(file, *column);
     read_unit_and_null(storage_.dataset(), *column);
     if (column->bytes() > 0) columns_.push_back(std::move(*column));
   } else if (H5Tget_class(*type) == H5T_COMPOUND && shape.size() == 1) {
@@ -40,6 +65,30 @@ Dataset::Dataset(hid_t file, const std::string& path, const std::string& name, i
   }
   if (storage_.compressed_chunk_rows() * row_bytes(columns_) >= kLeastWindowBytes)
     chunk_rows_ = storage_.compressed_chunk_rows();
+}
+
+void Dataset::take_netcdf_attributes(hid_t file, Column& column) {
+  const char kind = column.type[1];
+  if (kind != 'f' && kind != 'i' && kind != 'u') return;
+  const hid_t dataset = storage_.dataset();
+  const bool is_netcdf = H5Aexists(file, "_NCProperties") > 0;
+  if (is_netcdf &&
+      (H5Aexists(dataset, "scale_factor") > 0 || H5Aexists(dataset, "add_offset") > 0)) {
+    refusal_ =
+        origin_ + ": netCDF has packed it with a scale_factor or add_offset. Save it unpacked";
+  }
+  const auto fills = netcdf_fill_values(dataset, column, is_netcdf);
+  if (fills.empty()) return;
+  if (fills.size() > 1)
+    refusal_ = origin_ + ": its _FillValue and missing_value differ. Save it with one of them";
+  const std::vector<std::byte>& fill = *fills.begin();
+  if (kind == 'f') {
+    missing_float_ = fill;
+  } else if (fill.size() <= sizeof(std::int64_t)) {
+    std::int64_t null = kind == 'i' && fill.back() >= std::byte{0x80} ? -1 : 0;
+    std::memcpy(&null, fill.data(), fill.size());
+    column.null = null;
+  }
 }
 
 void Dataset::add_need(Windows::Need& need) const {
@@ -69,6 +118,7 @@ void Dataset::describe_members(hid_t compound) {
 
 void Dataset::read(std::uint64_t first_row, std::span<std::byte> into,
                    const Windows::Grant& windows) const {
+  if (refusal_) throw UsageError(*refusal_);
   if (chunk_rows_ == 0 || !windows.pool) return read_from_file(first_row, into);
   const std::uint64_t bytes = row_bytes(columns_);
   const auto most_rows = static_cast<std::uint64_t>(
@@ -102,6 +152,11 @@ void Dataset::read_from_file(std::uint64_t first_row, std::span<std::byte> into)
   storage_.read(
       **memory_type_, *in_memory, *in_file, into.data(),
       fmt::format("{}: rows {} to {} can't be read", origin_, first_row, first_row + count[0] - 1));
+  const std::size_t bytes = missing_float_.size();
+  for (std::size_t at = 0; bytes > 0 && at < into.size(); at += bytes) {
+    if (std::memcmp(&into[at], missing_float_.data(), bytes) == 0)
+      std::memset(&into[at], 0xff, bytes);  // A NaN of any width.
+  }
 }
 
 }  // namespace epocharray::dataflow::hdf5

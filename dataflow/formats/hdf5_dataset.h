@@ -20,6 +20,8 @@ class Dataset {
   const std::vector<std::string>& left_out() const { return left_out_; }
   bool has_open_end() const { return storage_.has_open_end(); }
   const std::set<std::string>& files() const { return storage_.files(); }
+  /// Why `read` will refuse, if that is known.
+  const std::optional<std::string>& refusal() const { return refusal_; }
 
   /// Adds what a read of this dataset needs. It needs no lock.
   void add_need(Windows::Need& need) const;
@@ -28,6 +30,7 @@ class Dataset {
 
  private:
   void describe_members(hid_t compound);
+  void take_netcdf_attributes(hid_t file, Column& column);
   void read_from_file(std::uint64_t first_row, std::span<std::byte> into) const;
 
   std::string origin_;
@@ -35,7 +38,9 @@ class Dataset {
   Columns columns_;
   std::vector<std::string> left_out_;
   std::optional<Handle> memory_type_;
-  std::uint64_t chunk_rows_ = 0;  // Of chunks that go through windows.
+  std::optional<std::string> refusal_;
+  std::vector<std::byte> missing_float_;  // The bytes of the value that is read as NaN, if any.
+  std::uint64_t chunk_rows_ = 0;          // Of chunks that go through windows.
 };
 
 }  // namespace epocharray::dataflow::hdf5

@@ -19,6 +19,8 @@ constexpr char kAllKinds[] = "all";
 /// astropy describes the columns of the dataset NAME in a dataset whose name is NAME with this
 /// suffix.
 constexpr char kAstropySuffix[] = ".__table_column_meta__";
+/// So begins an attribute of a dataset that has a length, and no values.
+constexpr char kNetcdfDimension[] = "This is a netCDF dimension but not a netCDF variable";
 constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
 
 class Hdf5Reader : public TableReader {
@@ -95,7 +97,10 @@ class Hdf5Reader : public TableReader {
 
   void add_group(hid_t group, const std::string& part) {
     std::vector<std::string> names = names_in(group);
-    std::erase_if(names, [](const std::string& name) { return name.ends_with(kAstropySuffix); });
+    std::erase_if(names, [&](const std::string& name) {
+      return name.ends_with(kAstropySuffix) ||
+             text_attribute(group, name, "NAME").starts_with(kNetcdfDimension);
+    });
     for (const std::string& name : names) {
       const std::string full_name = part.empty() ? name : fmt::format("{}/{}", part, name);
       if (const Handle object = open_object(full_name); H5Iget_type(*object) != H5I_DATASET) {
@@ -148,9 +153,10 @@ class Hdf5Reader : public TableReader {
     read_astropy_units(astropy_description(name), added);
     Windows::Need need;
     dataset.add_need(need);
+    const auto refusal = dataset.refusal() ? dataset.refusal() : windows_->refusal(need, origin);
     for (const Column& column : added) {
       columns.emplace_back(column).name = qualified(column.name);
-      if (const auto why = windows_->refusal(need, origin)) unreadable[columns.back().name] = *why;
+      if (refusal) unreadable[columns.back().name] = *refusal;
     }
     for (const std::string& member : dataset.left_out())
       header.left_out.push_back(qualified(member));

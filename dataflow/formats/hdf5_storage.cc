@@ -56,12 +56,6 @@ Range rows_of(hid_t selection) {
   return {first[0], last[0] + 1};
 }
 
-bool has_own_fill_value(hid_t creation) {
-  H5D_fill_value_t fill = H5D_FILL_VALUE_UNDEFINED;
-  H5Pfill_value_defined(creation, &fill);
-  return fill == H5D_FILL_VALUE_USER_DEFINED;
-}
-
 /// Throws if the dataset has a filter that the library lacks. Its own message would not name it.
 void check_filters(hid_t dataset, const std::string& origin) {
   const Handle creation(H5Dget_create_plist(dataset), origin);
@@ -90,6 +84,12 @@ void check_has_members(hid_t source, hid_t whole, const std::string& origin) {
 }
 
 }  // namespace
+
+bool has_own_fill_value(hid_t creation) {
+  H5D_fill_value_t fill = H5D_FILL_VALUE_UNDEFINED;
+  H5Pfill_value_defined(creation, &fill);
+  return fill == H5D_FILL_VALUE_USER_DEFINED;
+}
 
 Storage::Storage(hid_t file, const std::string& name, std::string origin, int threads, int depth)
     : origin_(std::move(origin)),
@@ -207,6 +207,7 @@ void Storage::add_source(const std::string& file, const std::string& name, Handl
   Handle part = clipped(there, *Handle(H5Dget_space(source->dataset()), misfit), misfit);
   if (H5Sget_select_npoints(*part) != H5Sget_select_npoints(*here)) throw UsageError(misfit);
   check_has_members(source->dataset(), *dataset_, source->origin_);
+  if (!unwritten_) unwritten_ = source->unwritten(*part);
   files_.insert(source->files_.begin(), source->files_.end());
   compressed_chunk_rows_ = std::max(compressed_chunk_rows_, source->compressed_chunk_rows_);
   inflate_bytes_ = std::max(inflate_bytes_, source->inflate_bytes_);
@@ -263,42 +264,50 @@ std::shared_ptr<const Storage> Storage::open(const std::string& path,
       fmt::format("{}, of which a part is in {}:{}", origin_, path, name), 1, depth_ + 1);
 }
 
-/// The library reads zeros where nothing was written. In a source that is a gap like any other.
 /// Only a dataset or a chunk without any written value can be told.
-void Storage::check_was_written(hid_t in_file) const {
+std::optional<std::string> Storage::unwritten(hid_t in_file) const {
+  if (is_virtual_) return unwritten_;
   const Handle creation(H5Dget_create_plist(*dataset_), origin_);
-  if (has_own_fill_value(*creation) || H5Pget_external_count(*creation) > 0) return;
-  const auto refuse = [&](hsize_t row) {
-    throw UsageError(fmt::format("{}: its row {} was never written. If zeros are meant, write them",
-                                 origin_, row));
+  if (has_own_fill_value(*creation) || H5Pget_external_count(*creation) > 0 ||
+      H5Sget_select_npoints(in_file) <= 0) {
+    return std::nullopt;
+  }
+  const auto refusal = [&](hsize_t row) {
+    return fmt::format("{}: its row {} was never written. If zeros are meant, write them", origin_,
+                       row);
   };
   Lengths first{}, last{}, chunk{};
   H5Sget_select_bounds(in_file, first.data(), last.data());
   H5D_space_status_t status = H5D_SPACE_STATUS_ERROR;
   if (H5Pget_layout(*creation) != H5D_CHUNKED) {
     H5Dget_space_status(*dataset_, &status);
-    if (status == H5D_SPACE_STATUS_NOT_ALLOCATED) refuse(first[0]);
-    return;
+    if (status == H5D_SPACE_STATUS_NOT_ALLOCATED) return refusal(first[0]);
+    return std::nullopt;
   }
   const int rank = H5Pget_chunk(*creation, chunk.size(), chunk.data());
-  for (int axis = 0; axis < rank; ++axis) first[axis] -= first[axis] % chunk[axis];
+  hsize_t chunks = 1, stored_chunks = 0;
+  for (int axis = 0; axis < rank; ++axis) {
+    first[axis] -= first[axis] % chunk[axis];
+    chunks *= (shape_[axis] + chunk[axis] - 1) / chunk[axis];
+  }
+  H5Dget_num_chunks(*dataset_, in_file, &stored_chunks);
+  if (stored_chunks == chunks) return std::nullopt;
   for (Lengths start = first, end{};;) {
     for (int axis = 0; axis < rank; ++axis) end[axis] = start[axis] + chunk[axis] - 1;
     hsize_t bytes = 0;
     H5Dget_chunk_storage_size(*dataset_, start.data(), &bytes);
     if (bytes == 0 && H5Sselect_intersect_block(in_file, start.data(), end.data()) > 0)
-      refuse(start[0]);
+      return refusal(start[0]);
     int axis = rank - 1;
     for (; axis >= 0 && (start[axis] += chunk[axis]) > last[axis]; --axis)
       start[axis] = first[axis];
-    if (axis < 0) return;
+    if (axis < 0) return std::nullopt;
   }
 }
 
 void Storage::read(hid_t type, hid_t in_memory, hid_t in_file, void* into,
                    const std::string& failure) const {
   if (!is_virtual_) {
-    if (depth_ > 0) check_was_written(in_file);
     if (H5Dread(*dataset_, type, in_memory, in_file, H5P_DEFAULT, into) >= 0) return;
     const std::string reason = last_error();
     check_filters(*dataset_, origin_);

@@ -8,6 +8,9 @@
 
 namespace epocharray::dataflow::hdf5 {
 
+/// Whether a dataset's properties of creation have a fill value that its author chose.
+bool has_own_fill_value(hid_t creation);
+
 /// An open dataset. The library reads zeros in place of a virtual dataset's source that it can't
 /// open, and beyond the end of a raw file. So this class checks raw files, and reads the sources
 /// itself. Call it under `lock()`.
@@ -28,6 +31,10 @@ class Storage {
   /// The memory that the library takes to inflate such a chunk.
   std::uint64_t inflate_bytes() const { return inflate_bytes_; }
 
+  /// A refusal, if some of these values were never written, and have no fill value of the author's
+  /// choice. The library would read them as zeros. Of a virtual dataset, all values count.
+  std::optional<std::string> unwritten(hid_t in_file) const;
+
   /// As H5Dread. Throws UsageError, which begins with `failure`.
   void read(hid_t type, hid_t in_memory, hid_t in_file, void* into,
             const std::string& failure) const;
@@ -46,7 +53,6 @@ class Storage {
   void add_pattern(const std::string& file, const std::string& name, hid_t here, hid_t there);
   void add_source(const std::string& file, const std::string& name, Handle here, hid_t there);
   void check_has_no_gap(hid_t creation);
-  void check_was_written(hid_t in_file) const;
   std::optional<std::string> find_file(const std::string& name) const;
   std::shared_ptr<const Storage> open(const std::string& path, const std::string& name) const;
 
@@ -59,6 +65,7 @@ class Storage {
   std::uint64_t compressed_chunk_rows_ = 0, inflate_bytes_ = 0;
   bool is_virtual_ = false, has_gaps_ = false, has_open_end_ = false;
   std::vector<Source> sources_;
+  std::optional<std::string> unwritten_;  // Of the first such source.
   std::unique_ptr<Recent<Storage>> open_sources_;
 };
 

@@ -72,16 +72,17 @@ double total_of(hid_t file, std::size_t type) {
          0x1p32 * ((low < 0) + value_at(header_numbers(file, "NumPart_Total_HighWord"), type));
 }
 
-/// Whether the file has coordinates for some kind, but fewer than its header's total, perhaps none.
-bool lacks_particles(hid_t file) {
+/// The kinds for which the file has coordinates, but fewer than its header's total, perhaps none.
+std::vector<std::size_t> partial_kinds(hid_t file) {
+  std::vector<std::size_t> types;
   for (std::size_t type = 0; type < header_numbers(file, "NumPart_Total").size(); ++type) {
     const std::string name = group_of(int(type)) + "/" + kCoordinates;
     if (H5Lexists(file, name.c_str(), H5P_DEFAULT) > 0 &&
         particles_in(file, type) < total_of(file, type)) {
-      return true;
+      types.push_back(type);
     }
   }
-  return false;
+  return types;
 }
 
 /// The name of another file of a snapshot, or nothing if `path` is not named NAME.NUMBER.EXTENSION.
@@ -113,7 +114,7 @@ std::vector<std::string> numbered_like(const std::string& path) {
 /// Whoever splits or merges a snapshot leaves the run's parameters as they were. So the header
 /// comes first, unless it calls a piece the only file.
 double file_count_of(hid_t file) {
-  const bool is_piece = lacks_particles(file);
+  const bool is_piece = !partial_kinds(file).empty();
   for (const char* name : {"NumFilesPerSnapshot", "NumFiles"}) {
     const std::vector<double> values = header_numbers(file, name);
     if (!values.empty() && (values[0] > 1 || !is_piece)) return std::max(1.0, values[0]);
@@ -402,9 +403,9 @@ void Snapshot::check_is_whole(std::string_view part, const TableReader& table,
                     table.origin, table.rows, total_of(file_, type), advice));
   };
   if (file_count_ > 1) refuse(fmt::format(" in {} files. {}", file_count_, kNameOne));
-  if (uncounted_files(paths[0]).size() > 1) {
+  if (!sibling_of(paths[0], 0).empty() && !partial_kinds(file_).empty()) {
     refuse(
-        ". Is one of the snapshot's files missing? If they are cut-outs, name them otherwise than "
+        ". Is one of the snapshot's files missing? A cut-out must be named otherwise than "
         "NAME.NUMBER");
   }
   if (file_count_ == 1) return;  // A cut-out.
@@ -435,14 +436,21 @@ std::vector<std::string> Snapshot::files(const std::string& path) const {
       path, count, std::filesystem::path(path).extension().string(), count - 1));
 }
 
-/// A file that lacks particles stands for all that are numbered like it and have its header.
+/// The files that are numbered like `path` and have its header are its snapshot, if their particles
+/// of some kind add up to its total. Otherwise it stands alone.
 std::vector<std::string> Snapshot::uncounted_files(const std::string& path) const {
-  if (!lacks_particles(file_)) return {path};
-  std::vector<std::string> paths = numbered_like(path);
-  std::erase_if(paths, [&](const std::string& other) {
-    return other != path && Snapshot(*open_for_reading(other)).header_ != header_;
-  });
-  return std::ranges::count(paths, path) > 0 ? paths : std::vector{path};
+  for (const std::size_t type : partial_kinds(file_)) {
+    std::vector<std::string> paths;
+    double lacking = total_of(file_, type);
+    for (const std::string& other : numbered_like(path)) {
+      const Handle file = open_for_reading(other);
+      if (Snapshot(*file).header_ != header_) continue;
+      lacking -= particles_in(*file, type);
+      paths.push_back(other);
+    }
+    if (lacking == 0 && std::ranges::count(paths, path) > 0) return paths;
+  }
+  return {path};
 }
 
 std::vector<std::string> Snapshot::groups() const {

@@ -10,3 +10,6 @@ y for the masses, and `pairs` took it for the weights of a reference that had no
 **Test.** `test_a_column_that_is_named_1_is_not_taken_for_the_number` in tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. With columns named both `1` and `01`, the default weight is still 1. `--weight`
+with a column or a number is understood as before.

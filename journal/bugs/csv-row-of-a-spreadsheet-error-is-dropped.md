@@ -5,9 +5,11 @@
 **Cause.** Every line that began with `#` was skipped.
 
 **Fix.** The errors of spreadsheets, as English versions write them, are missing values, and a line that begins with one
-is a row. An unquoted name that begins with `#` in the first column still can't be told from a row that was commented
-out.
+is a row. Other names that begin with `#` were [mended later](csv-row-of-a-name-with-a-hash-is-dropped.md).
 
 **Test.** `test_a_row_that_begins_with_an_error_of_a_spreadsheet_is_no_comment` in tests/cluster/test_science.py.
 
 **Cost.** A column of numbers and such errors is now float64 with NaN, and no longer text.
+
+**Independent check.** In the first line, such a row still counted among the comments, and hid the names in the one
+above it. Mended: `test_an_error_of_a_spreadsheet_in_the_first_row_gives_no_names`.

@@ -6,11 +6,15 @@ line of tabs had become a row, a stray tab at the end of a TSV file had it refus
 
 **Cause.** A line of numbers was always a row, and text above numbers always a name.
 
-**Fix.** The line `0,1,2,...` is left out if the next 100 rows have no integer, for then no writer of those rows would
-have spelled it so. Beside a number, the usual words for a missing value are no names. A line of tabs is a row only if
+**Fix.** A first line `0,1,2,...` is refused unless a comment above it names the columns, since it may as well be a row.
+Beside a number, the usual words for a missing value are no names. A line of tabs is a row only if
 it has all the tabs of one.
 
-**Test.** `test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names` in tests/cluster/test_science.py.
+**Test.** `test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names` and
+`test_a_line_that_may_or_may_not_be_a_row_is_refused` in tests/cluster/test_science.py.
 
-**Cost.** A true first row of just `0,1,2` above rows without any integer must be spelled `0.0,1.0,2.0`. Above integers,
-pandas' line is still a row.
+**Cost.** Such a file needs a line of names, also if that line is a true row.
+
+**Independent check.** Tried with files from pandas 1.5. The first fix left the line out above floats. That silently
+dropped a true first row, which had been read rightly before. It also missed pandas' line above integers and above two
+columns. All of these are now refused. pandas' files without that line, and its TSV with a row of NaN, keep all rows.

@@ -10,3 +10,6 @@
 **Test.** `test_a_unit_that_astropy_keeps_in_the_comments_of_fits_is_read` in tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. Such a table is read from `.fits.gz` too, and can be matched with HDF5 in `Mpc/h`. One with a
+`SkyCoord`, a `Time` and a logarithm is read as before. A plain `Table`, unlike a `QTable`, still shows no unit with h.

@@ -10,3 +10,5 @@ before the zeros, and exited with 0.
 **Test.** `test_zeros_within_a_gzipped_file_are_not_its_end` in tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. One zero after a `.csv.gz`, and 10,240 after a `.fits.gz`, are still padding.

@@ -12,3 +12,6 @@ reads all of it, and the checksums must agree. They are saved, so a restarted wo
 
 **Cost.** One more reading of each copy, by one thread. None on a shared file system that shows all hosts the same
 times.
+
+**Independent check.** The test fails without the fix. It could have failed by chance, had both copies been written within one tick of the clock, and now
+sets their times. The loss of a worker during the comparison was read, and not tried.

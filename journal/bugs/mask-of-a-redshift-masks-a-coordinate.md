@@ -10,3 +10,5 @@ those sound rows, and exited with 0.
 **Test.** `test_the_mask_of_a_redshift_is_not_that_of_a_coordinate` in tests/cluster/test_science.py.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. If both `Z` and `z` are masked, each gets its own mask.

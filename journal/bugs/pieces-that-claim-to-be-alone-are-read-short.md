@@ -7,12 +7,15 @@ gaps, began at 1 or had leading zeros. If a piece was missing, one name or a wil
 taken for a cut-out.
 
 **Fix.** A file that lacks particles stands for all files of its folder that differ from it only in the number, and have
-its header. If there are such others, the files that are read must have the total. A piece that is left all alone still
-can't be told from a cut-out.
+its header, if they add up to the total. Otherwise the particles of a file that is named `NAME.NUMBER` are refused.
 
 **Test.** `test_pieces_that_each_claim_to_be_alone_are_found_however_they_are_numbered` in
 tests/cluster/test_snapshots.py. `test_pieces_that_no_header_counts_are_found_by_their_total` now expects a refusal
 where it allowed a short table.
 
-**Cost.** Several cut-outs of one snapshot that have kept its totals, and are named `NAME.NUMBER.hdf5` in one folder,
-are refused. The message says to name them otherwise.
+**Cost.** A cut-out that has kept its snapshot's totals, and is named `NAME.NUMBER.hdf5`, is refused. The message says to
+name it otherwise.
+
+**Independent check.** The first fix joined files that did not add up. `cut.1.hdf5:Haloes` then silently took the haloes of
+`cut.2.hdf5` too, which it had not before (`test_a_cut_out_does_not_stand_for_those_that_are_numbered_like_it`). And a piece
+that was left all alone was still read as a cut-out. Both are mended.

@@ -5,11 +5,16 @@ chunks. `import` stored those particles at 0, and exited with 0, whether a `%b` 
 
 **Cause.** HDF5 gives the fill value wherever it has stored nothing, and the source had the right shape.
 
-**Fix.** Each read of a source first looks whether the dataset, or each chunk that is read, is stored. As for a gap, a
+**Fix.** Opening a dataset looks whether it, or each chunk of it and of its sources, is stored. As for a gap, a
 fill value of the source's own makes it acceptable. The file does not record which rows of a stored chunk or contiguous
-dataset were written, so those can't be checked. A dataset that is read directly keeps HDF5's meaning, since leaving one
-unwritten is a usual way to make zeros.
+dataset were written, so those can't be checked.
 
 **Test.** `test_a_part_that_was_created_but_never_written_is_refused` in tests/cluster/test_formats.py.
 
-**Cost.** One more look-up for each chunk. A source that was left unwritten on purpose needs its zeros written.
+**Cost.** The index of chunks is read when a file is opened. A dataset that was left unwritten on purpose needs its zeros written.
+
+**Independent check.** A half-written dataset that was read directly still gave zeros, with exit code 0. It is now refused
+as well. And the first fix looked only while reading, which for a column that `nbody` keeps is after the last step. It
+now looks on opening: `test_a_kept_column_that_was_never_written_is_refused_before_the_first_step` in
+tests/cluster/test_snapshots.py.
+Written zeros are still read, from compact, shrunk, compressed and extensible datasets, in the oldest and newest format of HDF5.

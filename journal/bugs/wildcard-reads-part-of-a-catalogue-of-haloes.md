@@ -11,3 +11,6 @@ those that it stood for.
 **Test.** `test_a_catalogue_of_haloes_needs_just_the_files_that_it_counts` in tests/cluster/test_snapshots.py.
 
 **Cost.** A wildcard can no longer choose some files of a catalogue, as it never could of a snapshot.
+
+**Independent check.** The test fails without the fix. Reading it found no fault. The files are counted, and not told apart, so a copy of one in place
+of another would pass.

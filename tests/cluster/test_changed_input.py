@@ -93,6 +93,7 @@ def test_the_copies_that_hosts_have_of_an_input_are_compared_in_full(make_hosts,
         (folder / f"disk{host}").mkdir()
         with h5py.File(folder / f"disk{host}" / "in.h5", "w") as file:
             file.create_dataset("points", data=POINTS, track_times=False)[1000] += host * is_corrected
+        os.utime(folder / f"disk{host}" / "in.h5", (host, host))  # Both may be written within one tick of the clock.
     on_the_host = hosts.wrapper
     hosts.wrapper = lambda host: [*on_the_host(host), "sh", "-c", f'mount --bind disk{host} local && exec "$@"', "-"]
     launchers = hosts.launch_all("--workers-per-host", 2, "--threads", 1, "--cache", "16MiB", "--",

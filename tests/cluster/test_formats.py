@@ -260,6 +260,7 @@ def test_a_part_that_was_created_but_never_written_is_refused(folder, imported, 
     write_last_part(written)
     for name in "pattern.h5", "listed.h5":
         refused(f"part1.h5:data: its row {row} was never written", "import", name, "x")
+    refused(f"its row {row} was never written", "import", "part1.h5", "x")
     for rows, options in (written, {"fillvalue": -7}), (np.s_[:], {}):
         expected = write_last_part(rows, **options)
         assert_array_equal(imported("pattern.h5")[0], expected)

@@ -1,6 +1,7 @@
 """Columns, units and headers: an input is understood as its author meant it, or it is refused."""
 import gzip
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -512,13 +513,63 @@ def test_a_row_that_begins_with_an_error_of_a_spreadsheet_is_no_comment(run, ref
 
 
 @pytest.mark.parametrize("name, text, rows", [
-    ("pandas.csv", "0,1,2\n0.5,1.0,2.5\n", 1), ("indexed.csv", ",0,1,2\n0,0.5,1.0,2.5\n", 1),
-    ("lattice.csv", "0,1,2\n0.5,1,2\n", 2), ("alone.csv", "0,1,2\n", 1),
+    ("lattice.csv", "x,y,z\n0,1,2\n0.5,1,2\n", 2), ("savetxt.csv", "# x y z\n0,1,2\n0.5,1.0,2.5\n", 2),
+    ("quoted.csv", 'name,x\n"#1",2\n# Vega,3\n#\n#the end\n', 1), ("hashed_names.csv", "#name,x\nVega,2\n", 1),
     ("r.csv", "1.5,NA,2.5\n1,2,3\n", 2), ("sodium.csv", "name,NA\nVega,2\n", 1),
     ("stray.tsv", "x\ty\tz\n1\t2\t3\n\t\t\n\t\n", 2)])
 def test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names(run, folder, name, text, rows):
     (folder / name).write_text(text)
     assert f"stored {rows} rows" in run("import", name, "x", *STORE).stdout
+
+
+@pytest.mark.parametrize("text, line", [
+    ("0,1,2\n0.5,1.0,2.5\n", 1), (",0,1,2\n0,0.5,1.0,2.5\n", 1), ("0,1,2\n5,1,2\n", 1), ("0,1\n0.5,1.5\n", 1), ("0,1,2\n", 1),
+    ("name,x\nVega,1\n#7,2\n", 3), ("name,x\n#1,1\n#2,2\n", 2), ("#7,2\nVega,1\n", 1),
+    pytest.param("#name,x\n" + "Vega,1\n" * 50_000 + "#7,2\n", 50_002, id="in a later chunk")])
+def test_a_line_that_may_or_may_not_be_a_row_is_refused(refused, folder, text, line):
+    """pandas writes all of these, and quotes no #."""
+    (folder / "in.csv").write_text(text)
+    refused(f"in.csv: line {line} may be a row", "import", "in.csv", "x", *STORE)
+
+
+def test_an_error_of_a_spreadsheet_in_the_first_row_gives_no_names(run, folder):
+    (folder / "in.csv").write_text("# x y z\n#N/A,1,2\n3,4,5\n6,7,8\n")
+    assert "from x, y, z" in run("knn", "in.csv", "-k", 1, "--skip-bad", "-o", "out.npy").stdout
+
+
+@pytest.mark.parametrize("dtype, attributes", [("f8", {"_FillValue": -999}), (">i2", {"missing_value": -999}), ("f4", {})])
+def test_what_netcdf_has_masked_is_missing(run, refused, folder, dtype, attributes):
+    fill = np.array(-999 if attributes else 9.969209968386869e36, dtype)
+    with h5py.File(folder / "in.h5", "w") as file:
+        file.attrs["_NCProperties"] = b"version=2"
+        file.create_dataset("n", (COUNT,), ">f4").attrs["NAME"] = b"This is a netCDF dimension but not a netCDF variable.  300"
+        for name, values in zip("xyz", 1000 * POSITION.T):
+            file.create_dataset(name, data=values.astype(dtype), fillvalue=fill).attrs.update(attributes)
+        file["y"][7] = fill
+    run("import", "in.h5", "x", "--unchecked", *STORE)
+    for name in "in.h5", "x":
+        refused("row 7 ", "knn", name, "-o", "out.npy", *STORE)
+    for attributes, message in ({"scale_factor": 2}, "unpacked"), ({"_FillValue": 1, "missing_value": 2}, "one of them"):
+        with h5py.File(folder / "in.h5", "a") as file:
+            file["x"].attrs.update(attributes)
+        refused(message, "import", "in.h5", "y", *STORE)
+
+
+@pytest.mark.parametrize("null, is_astropys, row", [(99, True, 1), (2**15 - 1, False, 2)])
+def test_a_null_that_astropy_and_the_standard_read_differently_is_refused(start, run, refused, folder, null, is_astropys, row):
+    columns = [fits.Column(name, "D", array=values) for name, values in zip("xyz", np.eye(3))]
+    columns.append(fits.Column("w", "I", bzero=2**15, null=null, array=np.array([1, null, 2**15 + null], "u2")))
+    fits.BinTableHDU.from_columns(columns).writeto(folder / "in.fits")
+    run("knn", "in.fits", "-k", 1, "-o", "out.npy")
+    (folder / "standard.fits").write_bytes((folder / "in.fits").read_bytes().replace(b"array data type", b"8-bit bytes    "))
+    refused("row 2 ", "pairs", "standard.fits", "--weight", "w", "--edges", "0,9")
+    command = start("pairs", "in.fits", "--weight", "w", "--edges", "0,9", *CLUSTER)
+    assert command.wait() == 2
+    fits.setval(folder / "in.fits", "EPOCHARR", ext=1, value=re.findall("EPOCHARR = '(.*?)'", command.stderr)[not is_astropys])
+    run("import", "in.fits", "x", *STORE)
+    run("export", "x", "out.fits", *STORE)
+    for name in "in.fits", "out.fits":
+        refused(f"row {row} ", "pairs", name, "--weight", "w", "--edges", "0,9")
 
 
 @pytest.mark.parametrize("dtype, fill", [("u2", None), ("u4", None), ("u8", None), ("u2", 2**16 - 1), ("u8", 2**64 - 1)])

@@ -171,11 +171,36 @@ def test_pieces_that_each_claim_to_be_alone_are_found_however_they_are_numbered(
     run("export", "x", "out.npy", "--dir", "store")
     assert_array_equal(np.load(folder / "out.npy")["Coordinates"], joined(kinds, "Coordinates"))
     (folder / names[1]).rename(folder / "cut_out.1.hdf5")
-    for name in names[2], "run.*.hdf5":
+    for name in names[2], "run.*.hdf5", "cut_out.1.hdf5":
         command = start("knn", name, "-k", 1, "-o", "out.npy", *CLUSTER)
         assert command.wait() == 2 and "the header says 300" in command.stderr
-    run("knn", "cut_out.1.hdf5:PartType1", "-k", 1, "-o", "out.npy")
+    (folder / "cut_out.1.hdf5").rename(folder / "cut_out_1.hdf5")
+    run("knn", "cut_out_1.hdf5:PartType1", "-k", 1, "-o", "out.npy")
     assert len(np.load(folder / "out.npy")) == 100
+
+
+def test_a_cut_out_does_not_stand_for_those_that_are_numbered_like_it(run, folder):
+    for number in 1, 2:
+        with h5py.File(folder / f"cut.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update(NumPart_Total=[0, 300], NumFilesPerSnapshot=1)
+            file["PartType1/Coordinates"] = file["Haloes/Centre"] = np.eye(3)
+    assert "stored 3 rows" in run("import", "cut.1.hdf5:Haloes", "x", "--dir", "store").stdout
+
+
+@pytest.mark.parametrize("is_virtual", [False, True])
+def test_a_kept_column_that_was_never_written_is_refused_before_the_first_step(start, run, folder, is_virtual):
+    write_files(folder, particles(), 1, {})
+    with h5py.File(folder / "snap.hdf5", "a") as file:
+        age = file.create_dataset("Age" if is_virtual else "PartType1/Age", (300,), "f8", chunks=(100,))
+        age[:100] = age[200:] = 1
+        if is_virtual:
+            layout = h5py.VirtualLayout((300,), "f8")
+            layout[:] = h5py.VirtualSource(".", "Age", (300,))
+            file.create_virtual_dataset("PartType1/Age", layout)
+    step = ("nbody", "snap.hdf5:PartType1", "--G", 1, "--dt", 1e-6, "-o", "end.hdf5")
+    command = start(*step, *CLUSTER)
+    assert command.wait() == 2 and "row 100 was never written" in command.stderr and "step 0" not in command.stdout
+    run(*step, "--keep", "none")
 
 
 def test_a_catalogue_of_haloes_needs_just_the_files_that_it_counts(start, run, folder):
@@ -221,7 +246,7 @@ def test_a_kept_column_that_cannot_be_inflated_is_refused_before_the_first_step(
     write_files(folder, particles(), 2, {})
     for number, chunk in enumerate([100, 1 << 22]):
         with h5py.File(folder / f"snap.{number}.hdf5", "a") as file:
-            file["PartType1"].create_dataset("Age", (150,), "f8", maxshape=(None,), chunks=(chunk,), compression="gzip")
+            file["PartType1"].create_dataset("Age", data=np.zeros(150), maxshape=(None,), chunks=(chunk,), compression="gzip")
     step = ("nbody", "snap.0.hdf5:PartType1", "--G", 1, "--dt", 1e-6, "-o", output)
     command = start(*step, *CLUSTER)
     assert command.wait() == 2 and "Give a --cache" in command.stderr and "step 0" not in command.stdout

@@ -1,0 +1,13 @@
+# A CSV row whose name began with `#` was taken for a comment
+
+**How it showed.** pandas wrote five stars, two of them named `#1` and `#b`, without quotes. `import` stored three, and
+exited with 0.
+
+**Cause.** Every line that began with `#` was skipped.
+
+**Fix.** Such a line is refused if it has the fields of a row, no blank follows the `#`, and the first column is text or
+there is no other row. Among numbers, and as `# text`, it stays a comment.
+
+**Test.** `test_a_line_that_may_or_may_not_be_a_row_is_refused` in tests/cluster/test_science.py.
+
+**Cost.** A row with a name that was commented out needs a space after its `#`.

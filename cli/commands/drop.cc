@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <fnmatch.h>
 
+#include <algorithm>
 #include <set>
 
 #include "inspection/visit.h"
@@ -23,31 +24,42 @@ Examples:
   epocharray drop '_knn.*' --dir store
   epocharray run --hosts a,b,c --dir store --secret-file key -- epocharray drop old_stars)";
 
-/// An argument that is an array's exact name is not read as a pattern. Throws UsageError if an
-/// argument matches no array.
+/// An argument that is an array's exact name is not read as a pattern.
+Names arrays_matching(const std::string& pattern, const Job& job) {
+  if (job.exists(pattern)) return {pattern};
+  Names names;
+  for (const ArrayInfo& array : job.arrays()) {
+    if (fnmatch(pattern.c_str(), array.name.c_str(), 0) == 0) names.push_back(array.name);
+  }
+  return names;
+}
+
+/// Throws UsageError if an argument matches no array.
 std::set<std::string> arrays_named_by(const Names& patterns, const Job& job) {
   std::set<std::string> names;
   for (const std::string& pattern : patterns) {
-    const bool is_name = job.exists(pattern);
-    bool fits_any = false;
-    for (const ArrayInfo& array : job.arrays()) {
-      if (is_name ? array.name == pattern : fnmatch(pattern.c_str(), array.name.c_str(), 0) == 0) {
-        names.insert(array.name);
-        fits_any = true;
-      }
-    }
-    if (!fits_any) throw UsageError(fmt::format("there is no array named '{}'", pattern));
+    const Names found = arrays_matching(pattern, job);
+    if (found.empty()) throw UsageError(fmt::format("there is no array named '{}'", pattern));
+    names.insert(found.begin(), found.end());
   }
   return names;
+}
+
+/// Whether an earlier attempt has committed. `names` are those that this worker found in it, if
+/// any.
+bool are_dropped(const Names& patterns, const std::set<std::string>& names, const Job& job) {
+  if (!names.empty()) return !job.exists(*names.begin());
+  const auto is_gone = [&](const auto& pattern) { return arrays_matching(pattern, job).empty(); };
+  return std::ranges::all_of(patterns, is_gone) && has_visit_committed();
 }
 
 int drop(const Names& patterns) {
   std::set<std::string> names;
   visit_store(*settings_from_launcher(), [&](Job& job) {
-    // An earlier attempt may have committed, of which a worker that has just joined knows nothing.
+    // One worker that knows of the commit is enough.
     wire::Reduction finished;
     finished.set_name("the search for the arrays");
-    finished.add_integers(!names.empty() && !job.exists(*names.begin()));
+    finished.add_integers(are_dropped(patterns, names, job));
     if (reduce_now(finished).integers(0) > 0) return;
     names = arrays_named_by(patterns, job);
     for (const std::string& name : names) {

@@ -13,4 +13,4 @@ and failed the job.
 **Cost.** One barrier. The host that came late prints the patterns, and not the names that they matched.
 
 **Independent check.** In 24 drops by three workers on one host, one or two were killed around the commit. Each dropped both arrays, and exited with 0. With all three killed, the arrays were
-dropped all the same, but 5 of 12 commands failed, two of them with `there is no array named`: [an open bug](../../tests/known_bugs/drop-fails-if-all-workers-die-after-its-commit).
+dropped all the same, but 5 of 12 commands failed, two of them with `there is no array named`: [another bug](drop-fails-if-all-workers-die-after-its-commit.md).

@@ -66,6 +66,10 @@ wire::Reduction reduce_now(wire::Reduction mine) {
   return all.outcome().reductions(0);
 }
 
+bool has_visit_committed() {
+  return detail::own_client().runtime().wait(record_of_own_commit).has_visit_committed();
+}
+
 LastCommit last_commit_seen_by(const Settings& worker) {
   for (int tries = 0;; ++tries) {
     const wire::LedgerRecord ledger = detail::own_client().runtime().wait(record_of_own_commit);

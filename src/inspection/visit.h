@@ -29,6 +29,9 @@ void visit_store(Settings worker, const std::function<void(Job&)>& look);
 /// What is gathered comes in no particular order.
 wire::Reduction reduce_now(wire::Reduction mine);
 
+/// Whether this job has committed, even if it was under earlier workers.
+bool has_visit_committed();
+
 /// The job's last commit, from this worker's own disk.
 LastCommit last_commit_seen_by(const Settings& worker);
 

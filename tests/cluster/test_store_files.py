@@ -2,12 +2,13 @@
 
 import collections
 import hashlib
+import itertools
 import shutil
 import struct
 
 import pytest
 
-from harness import EPOCHARRAY, copy_folder
+from harness import EPOCHARRAY, TEST_PROGRAMS, copy_folder
 from programs import KIB
 
 PROGRAM = "Driven.CheckAndWrite"
@@ -188,6 +189,28 @@ def test_a_run_that_filled_the_quota_goes_on_once_an_array_is_dropped(start):
 
     generate("new", 1_000_000, "--resume").succeeds()
     assert [(array["name"], array["records"]) for array in listing()["arrays"]] == [("new", 1_000_000)]
+
+
+def test_drop_misses_no_array_that_its_killed_worker_has_dropped(start, folder):
+    start("generate", "uniform", "-n", 100, "--array", "p", "--workers", 1, "--dir", "original").succeeds()
+
+    def drop(step):
+        """Its first worker dies at that fsync."""
+        dying = f"LD_PRELOAD={TEST_PROGRAMS / 'libdie_at_fsync.so'} DIE_AT_FSYNC={step}"
+        return start("run", "--dir", f"store-{step}", "--", "sh", "-c",
+                     f"mkdir died-{step} && export {dying}; exec {EPOCHARRAY} drop p")
+
+    for step in itertools.count(1):
+        copy_folder(folder / "original", folder / f"store-{step}")
+        job = drop(step)
+        # Like any program, it may be killed between the job's end and its last output.
+        assert "dropped p" in job.stdout if job.wait() == 0 else "at the job's end" in job.cause
+        assert start("ls", "--json", "--dir", f"store-{step}").succeeds().result()["arrays"] == []
+        if "restarting" not in job.stderr:
+            break
+    assert step > 3
+    again = drop(step)
+    assert again.wait() != 0 and "no array named 'p'" in again.cause
 
 
 def test_a_reader_never_sees_a_corrupt_copy(store):

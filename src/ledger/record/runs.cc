@@ -428,7 +428,10 @@ void add_launch(Record& record, uint64_t launch) {
   if (!is_of_job(record, launch)) record.add_launches(launch);
 }
 
-void retire_job(Record& record) { retire(record, std::exchange(*record.mutable_launches(), {})); }
+void retire_job(Record& record) {
+  retire(record, std::exchange(*record.mutable_launches(), {}));
+  record.clear_has_visit_committed();
+}
 
 void restore_displaced_job(Record& record) {
   retire_job(record);
@@ -452,6 +455,7 @@ wire::Run run_after_commit(const Record& record) {
 
 void save_run(Record& record) {
   *record.mutable_saved_run() = run_after_commit(record);
+  record.set_has_visit_committed(start_of(record.purpose()) == Start::visit);
   if (runs_saved_run(record)) {
     record.clear_unsaved_commands();
     record.clear_finished_launches();

@@ -1,0 +1,13 @@
+# `drop` reported a failure if all its workers were killed just after its commit
+
+**How it showed.** The arrays were dropped, and the restarted workers then ended with `there is no array named ...`.
+
+**Cause.** Only the workers' memory said that this job had dropped the arrays. To a restarted worker, a name that was gone looked like one that was mistyped.
+
+**Fix.** The ledger's record says whether the present job is a visit that has committed. If so, and no argument matches an array any more, `drop` ends well.
+The mark goes when the job ends or another takes its place, so a mistyped name is refused as before. The disks' copy of the ledger could not serve instead: a restart renews it.
+
+**Test.** `drop_misses_no_array_that_its_killed_worker_has_dropped` in tests/cluster/test_store_files.py, which kills the only worker at each of its fsyncs in turn.
+
+**Cost.** A new field of three bytes in the ledger's record, only while a `drop` runs. A restarted worker prints the patterns, and not the names that they matched.
+If rank 0 is killed after the job's end, the launcher still says that the last output may be missing, as for any program.

@@ -114,6 +114,8 @@ inline drop_prepared() {
 inline reconcile() {
   if
   :: my_disk.prepared == last_commit -> record_commit()
+  /* What an earlier process has prepared stays until the block report. */
+  :: my_disk.commit == last_commit && (me.state == left || me.state == registering)
   :: else ->
      if
      :: me.state == voted && my_disk.commit == last_commit ->
@@ -231,6 +233,7 @@ end:
               registered = 0 }
   /* The block report: all members compute the same pair from the same reports. Without a copy they wait. */
   :: d_step { me.state == registering && me.generation == generation && view_is_final && sources ->
+              drop_prepared();
               me.replicas = LOWEST(sources);
               me.replicas = me.replicas | (sources != me.replicas -> LOWEST(sources & ~me.replicas)
                                                                 : LOWEST(members & ~me.replicas));

@@ -10,3 +10,8 @@ than this one", and did not say what to run. Nothing was lost.
 **Test.** `a_ledger_from_before_a_reopening_is_refused_with_the_remedy` in tests/cluster/test_store_files.py.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix, and the printed command opens the store. But the same message comes when a machine's folder is taken from a copy of the store that has been reopened.
+The printed rebuild then went on from the copy, and undid the store's own last commit. So it is now printed only if all the disks are of one incarnation
+(`no_rebuild_is_advised_for_a_folder_from_a_reopened_copy`). An operator who asks for that rebuild unprompted still loses that commit: to the disks it looks like one that was under way when the ledger was lost.
+`ls` and `verify` on the old ledger say that no disk has the store's last commit, and name no remedy.

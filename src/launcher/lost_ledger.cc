@@ -88,21 +88,37 @@ Start resuming(const JobOptions& options) {
   return asks_to_resume(options.worker.start) ? options.worker.start : Start::resume;
 }
 
+/// Those of these workers' disks that hold a store.
+std::vector<DiskSummary> readable_disks(const std::vector<Settings>& workers) {
+  std::vector<DiskSummary> disks;
+  for (const Settings& worker : workers) {
+    try {
+      DiskSummary disk = summarize_folder(worker.data_folder, worker.name);
+      if (disk.store() != 0) disks.push_back(std::move(disk));
+    } catch (const std::runtime_error&) {
+      // A disk that can't be read tells nothing.
+    }
+  }
+  return disks;
+}
+
 /// Of these workers' disks, the one with the latest commit.
 DiskSummary latest_disk(const std::vector<Settings>& workers) {
   const auto progress = [](const DiskSummary& disk) {
     return std::pair(disk.committed().commit().epoch(), disk.committed().run().state());
   };
   DiskSummary latest;
-  for (const Settings& worker : workers) {
-    try {
-      DiskSummary disk = summarize_folder(worker.data_folder, worker.name);
-      if (progress(disk) > progress(latest)) latest = std::move(disk);
-    } catch (const std::runtime_error&) {
-      // A disk that can't be read tells nothing.
-    }
+  for (DiskSummary& disk : readable_disks(workers)) {
+    if (progress(disk) > progress(latest)) latest = std::move(disk);
   }
   return latest;
+}
+
+/// If they are not, the newer ones may be from a copy of the store, which a rebuild would prefer.
+bool are_of_one_incarnation(const std::vector<Settings>& workers) {
+  std::set<uint64_t> ids;
+  for (const auto& disk : readable_disks(workers)) ids.insert(disk.ledger().incarnation().id());
+  return ids.size() == 1;
 }
 
 /// Whether the disk's commit is of an unfinished run of this worker's command.
@@ -195,7 +211,8 @@ std::string with_advice(std::string cause, const JobOptions& options,
   if (options.folder.empty()) return cause;
   // A store of several hosts may have a sound ledger that is out of reach, or a newer one
   // elsewhere.
-  const bool seems_lost = is_named(kLedgerOutOfReach) || is_named("with a newer ledger");
+  const bool seems_lost = is_named(kLedgerOutOfReach) ||
+                          (is_named("with a newer ledger") && are_of_one_incarnation(workers));
   if (std::ranges::any_of(kLedgerTroubles, is_named) ||
       (seems_lost && !options.is_on_several_hosts && !is_named(kNoDescriptors))) {
     return fmt::format("{}. {}", cause, rebuild_advice(options, workers));

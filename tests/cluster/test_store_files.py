@@ -379,6 +379,18 @@ def test_a_ledger_from_before_a_reopening_is_refused_with_the_remedy(store, fold
     store.passes(PROGRAM, "--rebuild-ledger", expect=2, words=WORDS)
 
 
+def test_no_rebuild_is_advised_for_a_folder_from_a_reopened_copy(make_store):
+    """It would go on from the copy, and undo the store's own last commit."""
+    store, copy = make_store(), make_store("copy")
+    store.passes(PROGRAM, write=1, words=WORDS)
+    copy_folder(store.path, copy.path)
+    copy.passes(PROGRAM, "--rebuild-ledger", expect=1, words=WORDS)
+    store.passes("Driven.WriteOneBlock", word=0, write=2)
+    swap(store.path / "machine-1", copy.path / "machine-1")
+    job = store.run("Driven.MeasureTheDisks")
+    assert job.wait() != 0 and "newer ledger" in job.cause and "--rebuild-ledger" not in job.cause
+
+
 def test_another_block_size_is_refused(store):
     job = store.command("run", "--block-size", "8KiB", "--", EPOCHARRAY, "ls")
     assert job.wait() != 0 and "blocks of 4096 bytes" in job.cause

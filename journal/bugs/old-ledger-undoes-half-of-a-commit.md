@@ -16,3 +16,8 @@ all of the ledger's commit, and none of their disks has contradicted the ledger.
 
 **Independent check.** The bug was found a second time, with three hosts of three workers and a site's etcd that was put back to a copy of its folder.
 At fcb688c the rebuild found no copy of parts of the array. With the same rule, written independently, it gave the right answer, on three hosts and on one.
+
+In another check, the test failed without the fix. On two and three hosts, a site's etcd was restored from a snapshot of the epoch before. Two starts were refused, and the rebuild then had the whole commit, also with one disk wiped.
+An epoch that was prepared and never committed stayed undone: after a plain start, after a rebuild, and after a start that was blocked first. On a full ext4 and a full XFS the next job gave its space back.
+3,000 new seeds of the simulator passed. The planted bug `prepare-dropped-before-view-change` is caught by its directed test, though by none of 2,000 seeds. tests/model/commit.pml still dropped
+the prepare at once. It now keeps it as the code does, and holds. It has no ledger that is put back.

@@ -76,4 +76,4 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A thread that gives a reduction or an attribute while another is in a sync gets `UsageError` | Wait for it before the sync |
 | Python refuses to reduce an array that is masked in part | `.filled()` |
 | A worker has one more thread, and under a flood of datagrams its small reads go by TCP | `ulimit -u` |
-| In Python, [a thread that a phase's body has started](bugs/thread-of-an-aborted-attempt-writes-in-the-next.md) can't write once that body has raised | Start one in each attempt, or use a `ThreadPoolExecutor` |
+| In Python, [a task that a phase's body has given to a `ThreadPoolExecutor`](bugs/thread-of-an-aborted-attempt-writes-in-the-next.md) can't write once that body has raised, and each write takes up to 1 µs more | Submit it in each attempt, or outside any phase |

@@ -12,5 +12,5 @@ the others ran on. Twelve items were counted as 15, with exit code 0.
 **Cost.** None. Such a task's writes to an array, and its `job.sum`, name no attempt, and can't be told from those of a new task on the same thread. They break the rule
 that a body carries nothing from one attempt to the next, and docs/python.md now says how to keep it.
 
-**Independent check.** The test fails without the fix. The writes gave a wrong answer under real kills, and are now refused too, as is `job.sum`
+**Independent check.** The test fails without the fix. The writes gave a wrong answer under real kills, and a `ThreadPoolExecutor`'s are now refused too, as is its `job.sum`
 ([thread-of-an-aborted-attempt-writes-in-the-next](thread-of-an-aborted-attempt-writes-in-the-next.md)).

@@ -5,10 +5,16 @@ too. With three kills of a worker, rows held up to 5 in place of 3, with exit co
 
 **Cause.** A write names no attempt, and counts in whichever is running.
 
-**Fix.** `join` wraps `Thread.start` and `ThreadPoolExecutor.submit`, so that a thread or task knows the attempt that it came from. Once that body has raised, its writes and contributions get
-UsageError. The body's end waits for those that are under way.
+**Fix.** For tasks only. `join` wraps `ThreadPoolExecutor.submit`, so that a task knows the attempt that it came from. Once that body has raised, its writes and contributions get
+UsageError. The body's end waits for those that are under way. Other threads, and C++, are still open: tests/known_bugs/work-left-with-an-older-thread-counts-twice.
 
-**Test.** `test_threads_and_tasks_of_an_aborted_attempt_write_nothing_in_the_next` in tests/python/test_python.py.
+**Test.** `test_tasks_of_an_aborted_attempt_write_nothing_in_the_next` in tests/python/test_python.py.
 
-**Cost.** A thread that a body starts and keeps for later attempts can't write once that body has raised. A `ThreadPoolExecutor` may be kept. Work that reaches an older thread in
-another way, and C++, are still open: tests/known_bugs/work-left-with-an-older-thread-counts-twice.
+**Cost.** `x[5] = 1` takes 3.5 µs of CPU time in place of 2.9, and a checkout of one row 6.0 in place of 5.0 (the best of 45 batches, on a busy machine). `phase.sum` of a number takes 4.1 in place of 2.2,
+with the checks for masks. A task that a body submits to serve later attempts too can't write in them: tests/known_bugs/task-kept-from-an-aborted-attempt-cannot-write.
+That is kept, since it is far rarer than an abort during `pool.map` or Dask.
+
+**Independent check.** At first `Thread.start` was wrapped too. That broke right programs, whose body starts its threads on first use and always waits for their work. After one rollback, a
+`multiprocessing.pool.ThreadPool` and an asyncio loop's thread raised, and a queue's one thread hung the job. With `map_async`, or a queue of eight threads, the retry's writes were lost, with exit code 0.
+So that half was undone, as `test_threads_that_an_aborted_attempt_has_started_may_serve_the_next` shows. All of those now work through a rollback, and so do `asyncio.to_thread`, `Timer`,
+a subclass of `Thread` that starts threads, an executor that is made on first use, Dask and a `fork`.

@@ -1,8 +1,8 @@
-"""Threads that outlive an attempt at a phase.
+"""Tasks that outlive an attempt at a phase.
 
-When a body raises, the threads that it has started and the tasks that it has given to a pool run
-on. Their writes name no attempt, and would count in the next one. So `Thread.start` and
-`ThreadPoolExecutor.submit` are wrapped, to hand on the attempt for which their caller works.
+When a body raises, the tasks that it has given to a pool run on. Their writes name no attempt, and
+would count in the next one. So `ThreadPoolExecutor.submit` is wrapped, to hand on the attempt for
+which its caller works. A thread belongs to no attempt, since it may rightly serve the next one too.
 """
 import functools
 import os
@@ -15,7 +15,7 @@ from .errors import UsageError
 
 
 class Attempt:
-    """Put it around a body. If that raises, the changes that its threads are in end first."""
+    """Put it around a body. If that raises, the changes that its tasks are in end first."""
 
     def __init__(self) -> None:
         self.has_raised = False
@@ -49,8 +49,8 @@ class _Change:
         mine.writers.add(threading.get_ident())  # First, so that Attempt waits or this raises.
         if mine.has_raised:
             self.__exit__()
-            raise UsageError("this thread or task was started by a phase's body that has since "
-                             "raised, so it may change nothing more")
+            raise UsageError("this task was submitted by a phase's body that has since raised, "
+                             "so it may change nothing more")
 
     def __exit__(self, *_: object) -> None:
         if _local.attempt is not None:
@@ -72,18 +72,11 @@ def in_callers_attempt(function: Callable[..., Any]) -> Callable[..., Any]:
 
 
 @functools.cache
-def wrap_threads_and_pools() -> None:
-    plain_start, plain_submit = threading.Thread.start, ThreadPoolExecutor.submit
-
-    @functools.wraps(plain_start)
-    def start(thread: threading.Thread) -> None:
-        if _local.attempt is not None:
-            setattr(thread, "run", in_callers_attempt(thread.run))
-        plain_start(thread)
+def wrap_pools() -> None:
+    plain_submit = ThreadPoolExecutor.submit
 
     @functools.wraps(plain_submit)
     def submit(pool: ThreadPoolExecutor, task: Any, /, *arguments: Any, **keywords: Any) -> Any:
         return plain_submit(pool, in_callers_attempt(task), *arguments, **keywords)
 
-    setattr(threading.Thread, "start", start)
     setattr(ThreadPoolExecutor, "submit", submit)

@@ -36,7 +36,7 @@ def join() -> "Job":
         if _has_launcher() and isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
-        _threads.wrap_threads_and_pools()
+        _threads.wrap_pools()
         if _is_at_prompt():
             _joined._job.make_interactive()
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.

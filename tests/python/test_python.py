@@ -49,8 +49,12 @@ def test_a_task_of_an_aborted_attempt_adds_nothing_to_the_next(run):
     run("task_that_outlives_its_attempt").succeeds()
 
 
-def test_threads_and_tasks_of_an_aborted_attempt_write_nothing_in_the_next(run):
-    run("threads_that_outlive_their_attempt").succeeds()
+def test_tasks_of_an_aborted_attempt_write_nothing_in_the_next(run):
+    run("tasks_that_outlive_their_attempt").succeeds()
+
+
+def test_threads_that_an_aborted_attempt_has_started_may_serve_the_next(run):
+    run("threads_that_serve_the_next_attempt").succeeds()
 
 
 def test_a_worker_that_was_left_out_of_a_loop_goes_on_from_its_last_state(run):

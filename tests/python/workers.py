@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import numpy as np
 from numpy.testing import assert_allclose, assert_array_equal
@@ -478,8 +479,8 @@ def task_that_outlives_its_attempt(job):
     assert dict(job.phase("count", count)) == {"n": job.size}
 
 
-def threads_that_outlive_their_attempt(job):
-    """The first attempt leaves a thread, a running task and a queued one, which wake in the second."""
+def tasks_that_outlive_their_attempt(job):
+    """The first attempt leaves a running task and two queued ones, which wake in the second."""
     x = job.array("x", 3 * job.size, "i8")
     pool, is_retried, leftovers, refusals = ThreadPoolExecutor(1), threading.Event(), [], []
 
@@ -503,10 +504,7 @@ def threads_that_outlive_their_attempt(job):
     def body(phase):
         first = 3 * job.rank
         if not leftovers:
-            leftovers.append(threading.Thread(target=too_late, args=[first]))
-            leftovers[0].start()
-            pool.submit(too_late, first + 1)
-            pool.submit(too_late, first + 2)
+            leftovers.extend(pool.submit(too_late, first + row) for row in range(3))
             raise ea.EpochAborted("a machine was lost")
         thread = threading.Thread(target=add_one, args=[first])
         thread.start()
@@ -514,12 +512,30 @@ def threads_that_outlive_their_attempt(job):
         task.add_done_callback(lambda _: add_one(first + 2))
         is_retried.set()
         pool.submit(int).result()
-        for each in (thread, *leftovers):
-            each.join()
+        thread.join()
 
     assert job.phase("add", body)["n"] == 3 * job.size
     job.phase("check", lambda _: pool.submit(lambda: assert_array_equal(x[:], 1)).result())
     assert len(refusals) == 15 and "late" not in job.attrs
+
+
+def threads_that_serve_the_next_attempt(job):
+    """The first attempt starts them, and waits for their work."""
+    x, pools = job.array("x", job.size, "i8"), []
+
+    def add_one(row):
+        x[row] += 1
+
+    def body(phase):
+        is_first = not pools
+        if is_first:
+            pools.append(ThreadPool(2))
+        pools[0].apply_async(add_one, [job.rank]).wait()
+        if is_first:
+            raise ea.EpochAborted("a machine was lost")
+
+    job.phase("add", body)
+    job.phase("check", lambda _: assert_array_equal(x[:], 1))
 
 
 def dask(job):

@@ -12,3 +12,6 @@
 
 **Independent check.** The test fails without the fix. Astropy's `Masked` and `MaskedColumn` are treated alike, and quantities and empty arrays as before. But a list of masked arrays still added its -999,
 and a tuple of masked numbers gave NaN. The masks of a list's or tuple's own elements now count, and the test has both.
+
+**Independent check.** A masked array in a list of lists still added its -999. Masks now count at any depth, and the test has that case. Lists of Astropy's masked values are heeded too, and lists without
+a mask give what they gave. Looking for masks makes the reduction of a long Python list several times slower, but not that of an array.

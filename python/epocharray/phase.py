@@ -83,8 +83,7 @@ class Reductions:
         return Accumulator(native, array)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
-        if isinstance(value, (list, tuple)) and any(map(np.ma.is_masked, value)):
-            value = np.ma.stack(value)
+        value = _with_masks(value)
         mask = np.ma.getmask(value)  # type: ignore
         if mask.dtype == bool and mask.any():
             if mask.all():
@@ -103,6 +102,14 @@ class Reductions:
                 self._receiver.reduce_integers(name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
+
+
+def _with_masks(value: Any) -> Any:
+    """NumPy would drop the masks of what is in a list."""
+    if not isinstance(value, (list, tuple)):
+        return value
+    parts = [_with_masks(part) for part in value]
+    return np.ma.stack(parts) if any(map(np.ma.is_masked, parts)) else value
 
 
 class Phase(Reductions):

@@ -455,6 +455,8 @@ def masked_reductions(job):
         job.sum("each", np.ma.masked_equal([1.0, -999.0], -999))
     with raises(ea.UsageError, match="masked elements"):
         job.sum("rows", [np.ma.masked_equal([1.0, -999.0], -999), [3.0, 4.0]])
+    with raises(ea.UsageError, match="masked elements"):
+        job.sum("nested", [[np.ma.masked_equal([1.0, -999.0], -999)], [[3.0, 4.0]]])
     job.max("ends", (mine.min(), mine.max()))
     results = job.sync()
     assert results["brightest"] == 12

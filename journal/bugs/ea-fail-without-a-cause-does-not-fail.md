@@ -9,3 +9,5 @@
 **Test.** `test_ea_fail_without_a_cause_fails_the_job` in tests/cluster/test_api.py.
 
 **Cost.** None.
+
+**Independent check.** A C program on three workers that calls `ea_fail(job, NULL)` and returns 0 gave exit code 0 before the fix. It now gives 1, also without a launcher.

@@ -17,4 +17,4 @@ That is kept, since it is far rarer than an abort during `pool.map` or Dask.
 **Independent check.** At first `Thread.start` was wrapped too. That broke right programs, whose body starts its threads on first use and always waits for their work. After one rollback, a
 `multiprocessing.pool.ThreadPool` and an asyncio loop's thread raised, and a queue's one thread hung the job. With `map_async`, or a queue of eight threads, the retry's writes were lost, with exit code 0.
 So that half was undone, as `test_threads_that_an_aborted_attempt_has_started_may_serve_the_next` shows. All of those now work through a rollback, and so do `asyncio.to_thread`, `Timer`,
-a subclass of `Thread` that starts threads, an executor that is made on first use, Dask and a `fork`.
+a subclass of `Thread` that starts threads, an executor that is made on first use, Dask and a `fork`. Through four real kills, three workers with either kind of pool got the exact counts.

@@ -20,3 +20,6 @@ shows it. A view in the exception's own arguments, or in a generator's frame, ma
 
 **Independent check.** That change refused a sync that had worked: if a closure shared the view's variable, clearing the frame hid the variable before it got its copy. The copy now comes first.
 `test_at_a_prompt_a_closure_of_a_function_that_raised_keeps_a_copy_of_its_view` shows it. Mistakes in NumPy, in a generator and in a phase were tried at Python's prompt and in IPython.
+
+**Independent check.** No sync was refused after mistakes with a closure over a view or its slice, in an inner function, a comprehension, a generator, a class body, a handler or a phase, at Python's prompt
+or in IPython. Only Python 3.11 was tried.

@@ -25,4 +25,4 @@ of the two promises. It waits, since one cut is far likelier than the loss of al
 Cuts that healed at three moments around the timeout all ended in a rejoin. A launcher that is started during a cut still gives up after the timeout.
 `test_a_host_that_was_only_paused_cannot_change_the_rebuilt_store` hung once, just after this fix was merged. It passed 145 times on that very commit, under load, and a launcher
 that gives up in the middle of a poll ends too. The build before that run had broken off at a compile error, and a launcher left over from before the merge would ignore the worker's report and hang just so. That is likely, but not proven.
-A second check cut two of five hosts off in turn, so that they reach each other. Both gave up while the job went on. That, and the start during a cut, [have been fixed since](two-hosts-behind-one-cut-do-not-rejoin.md).
+A second check cut two of five hosts off in turn, so that they reach each other. Both gave up while the job went on. That, and the start during a cut from the ledger alone, [have been fixed since](two-hosts-behind-one-cut-do-not-rejoin.md).

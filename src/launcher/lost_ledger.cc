@@ -177,11 +177,6 @@ std::string new_store_advice(const JobOptions& options) {
          own_command_with(options.worker.start, "--new", options);
 }
 
-bool is_coming_back(const std::vector<Settings>& workers) {
-  const Settings& worker = workers.front();
-  return worker.start == Start::plain && holds_unfinished_run(latest_disk(workers), worker);
-}
-
 std::string move_aside_command(const fs::path& folder) {
   const fs::path path = folder.has_filename() ? folder : folder.parent_path();
   return fmt::format("mv -T {} {}", quoted_for_shell(path),

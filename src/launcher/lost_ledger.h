@@ -21,10 +21,6 @@ std::string rebuild_advice(const JobOptions& options, const std::vector<Settings
 /// The same with --new, for when every host that answers is empty, but some hosts don't answer.
 std::string new_store_advice(const JobOptions& options);
 
-/// Whether these workers can only join a job that is under way: their disks hold an unfinished run
-/// of their command, and they neither resume it nor start over. It reads those disks, and blocks.
-bool is_coming_back(const std::vector<Settings>& workers);
-
 /// The command that moves a host's folder out of the way, with all that it holds.
 std::string move_aside_command(const std::filesystem::path& folder);
 

@@ -451,11 +451,30 @@ def test_hosts_that_were_lost_in_turn_rejoin_from_behind_one_cut(half_way, folde
     assert answers(*launchers.values()) == {6}
 
 
-@pytest.mark.parametrize("cut", ["from all", "from the ledger"])
-def test_a_host_that_is_brought_back_during_a_cut_waits_for_its_end(half_way, folder, cut):
+def test_hosts_that_were_lost_in_turn_give_up_if_the_rest_can_have_no_quorum(half_way):
+    hosts, launchers = half_way(4, "--unavailable-timeout", 15, "--max-restarts", 0)
+    wait_until(lambda: hosts.voters(2) == {0, 1, 2, 3}, "four voters")
+    for pid in launchers[3].workers().values():
+        send(pid, signal.SIGKILL)
+    launchers[2].wait_for_output("workers 3", times=launchers[2].stdout.count("workers 3") + 2)
+    for pid in hosts.pids(0) + hosts.pids(1):
+        send(pid, signal.SIGSTOP)
+    assert launchers[2].wait(120) == 1 and "--resume" in launchers[2].cause
+
+
+def test_a_start_behind_closed_ports_ends_also_on_an_unfinished_run(half_way):
+    hosts, _ = half_way(3)
+    hosts.crash(0, 1, 2)
+    for host in range(3):
+        hosts.isolate(host)
+    for each in hosts.launch_all(*OPTIONS, "--unavailable-timeout", 1, *steps(), env=ENV).values():
+        assert each.wait(120) == 1 and "no ledger to use" in each.cause
+
+
+def test_a_host_that_is_brought_back_during_a_cut_waits_for_its_end(half_way, folder):
     hosts, launchers = half_way(3)
     hosts.crash(2)
-    hosts.isolate(2) if cut == "from all" else hosts.block_port(2, "{ 14701, 14702 }")
+    hosts.block_port(2, "{ 14701, 14702 }")
     launchers[2] = hosts.launch(2, *OPTIONS, "--unavailable-timeout", 10, *steps(), env=ENV)
     launchers[2].wait_for_output("keeps trying to rejoin")
     hosts.heal()

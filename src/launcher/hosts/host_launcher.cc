@@ -143,7 +143,6 @@ class HostLauncher {
                std::promise<Outcome>& outcome)
       : loop_(loop),
         options_(options),
-        workers_(workers),
         promise_(outcome),
         first_worker_(workers.front()),
         env_(loop, hosts, workers, folder.path(), options.rebuild_ledger),
@@ -167,7 +166,7 @@ class HostLauncher {
   Task<> run() {
     if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
     const std::function<Task<bool>()> is_worth_waiting = [this] {
-      return other_hosts_.is_worth_waiting(is_coming_back(workers_));
+      return other_hosts_.is_worth_waiting();
     };
     co_await agent_.wait_until_ready(is_worth_waiting);
     for (const fs::path folder : agent_.folders_of_hosts()) {
@@ -305,7 +304,6 @@ class HostLauncher {
 
   RealLoop& loop_;
   const JobOptions& options_;
-  const std::vector<Settings>& workers_;
   std::promise<Outcome>& promise_;
   Settings first_worker_;
   std::optional<Time> workers_started_;

@@ -25,6 +25,17 @@ bool has_gone_on_without(const LauncherStatus& later, const LauncherStatus& earl
          earlier.epoch < later.epoch;
 }
 
+/// Whether these hosts have so many of the voters that the ledger can't work without them.
+bool deny_a_quorum(const std::vector<LauncherStatus>& hosts, const LedgerBinding& binding) {
+  int voters = 0;
+  int theirs = 0;
+  for (const EtcdMember& member : binding.members) {
+    voters += !member.learner;
+    theirs += !member.learner && find_host(hosts, member.host) != nullptr;
+  }
+  return voters != 0 && 2 * theirs >= voters;
+}
+
 }  // namespace
 
 Task<> OtherHosts::record_success(JobEnd end) {
@@ -104,26 +115,19 @@ Task<OtherHosts::Survey> OtherHosts::ask(std::vector<std::string> hosts) {
   const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   Survey survey;
   std::ranges::copy_if(hosts, std::back_inserter(survey.silent), [&](const std::string& host) {
-    return host != settings_.host && find_host(answers, host) == nullptr &&
-           !env_.has_refused(host) && !env_.has_other_secret(host);
+    return host != settings_.host && find_host(answers, host) == nullptr && !env_.has_refused(host);
   });
   size_t in_reach = hosts.size() - survey.silent.size();
   for (const LauncherStatus& one : answers) {
     if (!shares_ledger(one)) continue;
     if (one.is_at_work && one.host != settings_.host) survey.at_work = one.host;
     in_reach -= std::ranges::any_of(answers, [&](const LauncherStatus& other) {
-      return shares_ledger(other) && has_gone_on_without(other, one);
+      return shares_ledger(other) && has_gone_on_without(other, one) &&
+             !deny_a_quorum(answers, other.binding);
     });
   }
   // One machine commits nothing, and the job can't do without several at once.
   survey.may_go_on_unheard = survey.silent.size() >= 2 && in_reach == 1;
-  co_return survey;
-}
-
-Task<OtherHosts::Survey> OtherHosts::ask_enough_hosts() {
-  Survey survey = co_await ask(witnesses());
-  if (survey.may_go_on_unheard && agent_.known_hosts().size() > kSampledHosts)
-    survey = co_await ask(agent_.known_hosts());
   co_return survey;
 }
 
@@ -136,17 +140,18 @@ void OtherHosts::explain_wait(const Survey& survey, const std::string& trouble) 
       fmt::format("{}. {}. This host keeps trying to rejoin, until you stop it", trouble, where));
 }
 
-Task<bool> OtherHosts::is_worth_waiting(bool is_coming_back) {
-  Survey survey = co_await ask_enough_hosts();
-  survey.may_go_on_unheard &= is_coming_back;
-  if (survey.may_go_on()) explain_wait(survey, "the ledger does not answer");
-  co_return survey.may_go_on();
+Task<bool> OtherHosts::is_worth_waiting() {
+  const Survey survey = co_await ask(witnesses());
+  if (!survey.at_work.empty()) explain_wait(survey, "the ledger does not answer");
+  co_return !survey.at_work.empty();
 }
 
 /// After a cut, the ledger gets the whole timeout again.
 Task<std::optional<std::string>> OtherHosts::why_give_up(std::string trouble) {
-  Survey survey = co_await ask_enough_hosts();
-  if (survey.may_go_on()) {
+  Survey survey = co_await ask(witnesses());
+  if (survey.may_go_on_unheard && agent_.known_hosts().size() > kSampledHosts)
+    survey = co_await ask(agent_.known_hosts());
+  if (survey.may_go_on_unheard || !survey.at_work.empty()) {
     if (loop_.now() >= patient_until_) explain_wait(survey, trouble);
     patient_until_ = loop_.now() + settings_.unavailable_timeout + 2 * kAnswerLimit;
   }

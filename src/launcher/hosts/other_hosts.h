@@ -17,8 +17,8 @@ class OtherHosts final : public Supervisor::RestOfJob {
   Task<std::optional<std::string>> await_rank_zero(JobEnd end) override;
   Task<std::optional<std::string>> why_give_up(std::string trouble) override;
   /// For a launcher that has waited in vain for the ledger since its start. It has seen no job
-  /// running, so silence counts only if it `is_coming_back` to one.
-  Task<bool> is_worth_waiting(bool is_coming_back);
+  /// running, and may be the start of one whose ports are closed. So silence does not count.
+  Task<bool> is_worth_waiting();
 
   /// Lets `await_rank_zero` succeed on the other hosts. This goes through the ledger, so that a
   /// host which learns of the job's end from there learns of this too.
@@ -33,10 +33,8 @@ class OtherHosts final : public Supervisor::RestOfJob {
     std::vector<std::string> silent;
     /// The silent hosts may be running the job, having lost the others one at a time.
     bool may_go_on_unheard = false;
-    bool may_go_on() const { return may_go_on_unheard || !at_work.empty(); }
   };
   Task<Survey> ask(std::vector<std::string> hosts);
-  Task<Survey> ask_enough_hosts();
   static void explain_wait(const Survey& survey, const std::string& trouble);
   bool shares_ledger(const LauncherStatus& other) const {
     return other.binding.ledger == agent_.binding().ledger;

@@ -261,7 +261,7 @@ Task<std::vector<LauncherStatus>> RealLedgerEnv::poll(std::vector<std::string> h
 
 Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
                           std::optional<LauncherStatus>& answer) {
-  std::string failure;
+  bool is_refused = false;
   try {
     const Url url = hosts_.launcher_url(host);
     std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
@@ -273,17 +273,10 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
     if (status.host == host) answer = std::move(status);
   } catch (const std::exception& error) {
     // Down, cut off, not started yet or with another secret: all the same to the agent.
-    failure = error.what();
+    is_refused = std::string_view(error.what()).ends_with(strerror(ECONNREFUSED));
   }
-  last_failures_[host] = std::move(failure);
-}
-
-bool RealLedgerEnv::has_refused(const std::string& host) const {
-  return last_failures_.contains(host) && last_failures_.at(host).ends_with(strerror(ECONNREFUSED));
-}
-
-bool RealLedgerEnv::has_other_secret(const std::string& host) const {
-  return last_failures_.contains(host) && last_failures_.at(host).starts_with("TLS: ");
+  refusing_.erase(host);
+  if (is_refused) refusing_.insert(host);
 }
 
 LedgerBinding RealLedgerEnv::read_binding() const {

@@ -29,9 +29,7 @@ class RealLedgerEnv final : public LedgerEnv {
   /// Writes ledger.json again if someone has removed or emptied it.
   void restore(const LedgerBinding& binding);
   /// Whether the host has refused the last poll's connection, and so is up but has no launcher.
-  bool has_refused(const std::string& host) const;
-  /// Whether it has answered, but the handshake has failed.
-  bool has_other_secret(const std::string& host) const;
+  bool has_refused(const std::string& host) const { return refusing_.contains(host); }
   /// A key of the launchers' own, beside the ledger's record. One that is missing reads as empty.
   /// Both throw std::runtime_error.
   Task<> write_key(const LedgerBinding& binding, std::string key, std::string value);
@@ -70,8 +68,7 @@ class RealLedgerEnv final : public LedgerEnv {
   const std::filesystem::path binding_file_;
   const bool may_discard_binding_;
   HttpClient http_;
-  /// By host, why its last poll has failed. Empty if it has not.
-  std::map<std::string, std::string> last_failures_;
+  std::set<std::string> refusing_;
   /// Nothing if the ledger is in a site's etcd.
   std::optional<EtcdProcess> member_;
   std::unique_ptr<Api> any_voter_;

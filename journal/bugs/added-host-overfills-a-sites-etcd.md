@@ -11,3 +11,5 @@ Only if that list is refused too are all turned away.
 **Test.** `Membership.AJobGoesOnWithoutNewcomersThatTheLedgerHasNoRoomFor` in `tests/sim/directed`.
 
 **Cost.** One more field in the ledger's record, which is empty otherwise.
+
+**Independent check.** The script that first showed it, with a real etcd, now passes. The change was read, and nothing else was tried.

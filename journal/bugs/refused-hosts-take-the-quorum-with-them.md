@@ -14,3 +14,6 @@ A listed host, or one that comes before the job's first generation, gets a voter
 
 **Independent check.** The script that first showed it now passes, and the job keeps its one voter. So did the jobs with second jobs beside them in [the check of the promises](../bugs-check.md).
 Hosts that are listed and then refused were tried only one at a time.
+
+A second check saw the test fail without the fix. It added a third host to a job on two, and destroyed the host of the first voter just after the first commits on three.
+The job went on. So it did when the added host had first been destroyed and brought back.

@@ -10,3 +10,6 @@ the store's keys and advised `--rebuild-ledger`, some workers waited alone in a 
 **Test.** `test_urls_of_two_clusters_are_refused` in tests/cluster/test_rebuild_ledger.py.
 
 **Cost.** With several URLs, a launcher makes one read for each, and starts two seconds later for each that is down.
+
+**Independent check.** The test fails without the fix. Jobs still run with a second URL that refuses, that is silent, or that is etcd's gateway to the first.
+Three URLs of one member end with `only one of its members answers`, as before the fix. A second cluster that is silent at the start is not noticed.

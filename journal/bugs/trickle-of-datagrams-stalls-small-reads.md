@@ -11,3 +11,6 @@ Under the same floods there were then 7,500 and 5,900 reads.
 **Test.** `AWorkerWhosePortIsFloodedWaitsForNoDatagram` and `AWorkerThatMissedADatagramIsSentNoneThoughItsHostAnswers` in `tcp_test`.
 
 **Cost.** After a lost or slow datagram, the small reads from that worker go by TCP for two seconds, on the connection that the repeated call needs anyway.
+
+**Independent check.** One test that counts datagrams [could now fail after a stall](test-of-datagrams-fails-after-a-stall.md), and is mended. The tests of small reads then passed five times on two crowded cores.
+By reading, the outside jobs ask only that some datagram is seen, and the cluster tests count none.

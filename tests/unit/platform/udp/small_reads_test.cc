@@ -74,7 +74,12 @@ struct SmallReadsTest : testing::Test {
     serve_reads(server);
     serve_reads(other);
     // The first call to a host takes a connection, while a probe finds out about datagrams.
-    ASSERT_TRUE(eventually([&] { return reads_without_connection(other); }));
+    // A slow read has turned to a new connection, and that worker gets no datagrams for a while.
+    ASSERT_TRUE(eventually([&] {
+      const auto began = std::chrono::steady_clock::now();
+      return reads_without_connection(other) &&
+             std::chrono::steady_clock::now() - began < udp::kAnswerTimeout;
+    }));
   }
   /// Whether a read gets its answer although all connections are broken beneath it.
   bool reads_without_connection(TestWorker& from) {

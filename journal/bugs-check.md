@@ -270,6 +270,16 @@ the ledger took up to 7 s to answer, nothing was aborted, 88 workers committed, 
 | 5f4cf09 | Judged above already. A second reading agrees. |
 | 61742b1, three tests that resume a failed run | Stricter about answers: one asked for the bug. Each still requires its answer, once an option names what was mended. |
 | 528bfc7, `test_pieces_that_no_header_counts…` | Stricter: a missing piece is refused in both cases. |
+| ded6f09, first lines `0,1,2`, and a lone `cut_out.1.hdf5` | Stricter about answers, and weaker about availability: each may mean two things, and must now be refused. Both are still read once the message's remedy is applied. |
+| ded6f09, a kept column of zeros, and the times of two copies | As strict. Each keeps its assertions, and the unwritten column has a test of its own. |
+| 42023a3, the masks of unsigned columns | Stricter: it asserts that astropy masks the row. |
+| d012e70, `ABlockThatIsReadOnce…` | The test judged speed. Without a slow reply it makes the old assertion. |
+| 5351f70, the tasks of an aborted attempt | As strict for tasks. The case of a thread went to tests/known_bugs, with the half of the fix that was undone. |
+| 0fd35bf, the planted `prepare-dropped-before-view-change` | As strict. It plants the same bug, which a directed test catches. |
+| da7630c, `commit.pml` | As strict, by reading. It adds the code's new step, the old step remains possible, and no assertion or bound has changed. |
+| 76bc412, the script of a failed `drop` | Replaced by a test that kills the only worker at each fsync. The script passes too. |
+| `sim_hosts.cc`, `accuracy_test.cc`, `heal` in `namespaces.py`, imports and lists of sources | As strict. The first 26 hosts keep their names, and the new arguments default to what was used before. |
+| `test_storms.py`, which failed when a pause fell at a job's end | Unchanged. It shows [an open bug](../tests/known_bugs/worker-paused-after-leaving-holds-the-launcher). |
 
 ### The promises
 

@@ -11,3 +11,6 @@ there is no other row. Among numbers, and as `# text`, it stays a comment.
 **Test.** `test_a_line_that_may_or_may_not_be_a_row_is_refused` in tests/cluster/test_science.py.
 
 **Cost.** A row with a name that was commented out needs a space after its `#`.
+
+**Independent check.** An export quotes such names, and `#x,y,z` above the rows is still a comment. Newly refused, with that remedy: a line of units such as `#text,deg,deg` below the names,
+and any `#comment` below the name of a lone column of text.

@@ -12,3 +12,6 @@ dataset that netCDF makes for a dimension is no column. `valid_range` is not use
 **Test.** `test_what_netcdf_has_masked_is_missing` in tests/cluster/test_science.py.
 
 **Cost.** An import stores NaN in place of such a float. Packed variables must be saved unpacked.
+
+**Independent check.** A `_FillValue` of NaN, and a `missing_value` that is text or out of range, get no file refused. A variable with a `scale_factor` of 1 and an `add_offset` of 0 is refused needlessly.
+The files were made with h5py.

@@ -13,3 +13,5 @@ writes even over a given header. Other tables keep the standard's meaning.
 **Test.** `test_a_null_that_astropy_and_the_standard_read_differently_is_refused` in tests/cluster/test_science.py.
 
 **Cost.** Such a table needs that keyword even if nothing in it is masked.
+
+**Independent check.** astropy's masked uint8 and uint16 columns with the default fill value, a column of bytes with `null=0`, and our exports of the former to FITS and HDF5 are all still read.

@@ -19,3 +19,5 @@ name it otherwise.
 **Independent check.** The first fix joined files that did not add up. `cut.1.hdf5:Haloes` then silently took the haloes of
 `cut.2.hdf5` too, which it had not before (`test_a_cut_out_does_not_stand_for_those_that_are_numbered_like_it`). And a piece
 that was left all alone was still read as a cut-out. Both are mended.
+
+A second check found that a whole snapshot named `snap.0.hdf5` is still read, and so is what `nbody` and `export` write from a cut-out under such a name. A cut-out named for a redshift, as `z0.5.hdf5`, must be renamed.

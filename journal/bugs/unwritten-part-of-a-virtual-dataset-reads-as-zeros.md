@@ -18,3 +18,5 @@ as well. And the first fix looked only while reading, which for a column that `n
 now looks on opening: `test_a_kept_column_that_was_never_written_is_refused_before_the_first_step` in
 tests/cluster/test_snapshots.py.
 Written zeros are still read, from compact, shrunk, compressed and extensible datasets, in the oldest and newest format of HDF5.
+
+A second check read back our exports of zeros and of no rows, and outputs of `knn`, `fof`, `match` and `nbody`. An unwritten column stops neither `knn` nor an import whose `--columns` leave it out.

@@ -16,4 +16,4 @@ Format: 8 bytes for each host in the record and on the disks. A launcher with `-
 
 **Independent check.** At fcb688c, three hosts were still refused after SIGTERM, a crash of rank 0 alone, a resume that crashed too, an earlier success, a refusal, `ls`, `verify`, an emptied disk and
 a rebuilt ledger. Two ways did run the program again, and gave 12: coming back with a wrapper such as `nice`, and coming back after a job of `export`.
-The first has been mended since, and the same case is now refused. The second remains: `tests/known_bugs/hosts-brought-back-after-an-export-begin-again`.
+The first has been mended since, and the same case is now refused. So is [the second](hosts-brought-back-after-an-export-begin-again.md).

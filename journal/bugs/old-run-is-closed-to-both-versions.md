@@ -16,4 +16,4 @@ This version refused it, and ac2ff59 then finished it.
 **Independent check.** At fcb688c, on one host and on three, ac2ff59 finished its run after this version's `--resume`, `ls`, `verify`, `drop` and `true`. It could not after `--rebuild-ledger`, though the
 refusal that followed said that nothing was changed. Nor could it after `export --dir`, which warns and then commits.
 The first [is mended](refused-rebuild-closes-an-old-store.md). The second is no matter of versions, since ac2ff59's own `export` ends the run too:
-`tests/known_bugs/hosts-brought-back-after-an-export-begin-again`.
+see [what an export keeps of a run](hosts-brought-back-after-an-export-begin-again.md).

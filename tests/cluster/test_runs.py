@@ -698,6 +698,33 @@ def test_so_are_hosts_that_come_back_with_a_wrapper(make_hosts, folder):
     assert all("--resume" in printed_by(each) for each in wrapped.values())
 
 
+@pytest.mark.parametrize("place, so_far", [("hold", 3), ("afterwards", 6)])
+def test_hosts_that_come_back_after_exports_do_not_begin_again(make_hosts, folder, place, so_far):
+    hosts = make_hosts(2)
+
+    def launch(*options):
+        return hosts.launch_all(*OPTIONS, *options, *steps(), env=ENV).values()
+
+    def export(file):
+        for launcher in hosts.launch_all(*OPTIONS, "--", EPOCHARRAY, "export", "x", file).values():
+            launcher.succeeds(90)
+
+    (folder / place).touch()
+    for launcher in launch():
+        launcher.wait_for_output(f"at {place}")
+    hosts.crash(0, 1)
+    (folder / place).unlink()
+    export("first.npy")
+    export("second.npy")
+    for options in [], [REBUILD]:
+        for launcher in launch(*options):
+            assert launcher.wait(90) != 0 and "an export has followed" in launcher.cause
+    assert answers(*launch("--start-over")) == {so_far + 6}
+    # Hosts that have seen their run succeed need no option.
+    export("third.npy")
+    assert answers(*launch()) == {so_far + 12}
+
+
 def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
     assert answers(run(*steps())) == {6}
     stop_at("import", "--", "nice", *steps()[1:])

@@ -22,6 +22,11 @@ constexpr const char* kNothingToResume =
     "there is nothing to resume: this command was stopped here before it had joined a job, and the "
     "run before that has finished. Leave out --resume to start from the first phase, or replace it "
     "by --resume-changed to go on with the finished run";
+constexpr const char* kExportedRun =
+    "the arrays hold the work of a run of this command that was cut short, and that can't be "
+    "resumed since an export has followed it. Nothing was changed. To start the program again, on "
+    "the arrays as they are now, stop every launcher and give --start-over on every host of "
+    "--hosts";
 constexpr const char* kRunOfOlderVersion =
     "the store's last run is of an older version of epocharray, which did not record its command. "
     "Nothing was changed, so finish it with that version. Or start a job with --start-over, or "
@@ -47,6 +52,13 @@ bool wraps(const wire::Command& outer, const wire::Command& inner) {
 bool has_begun_unsaved(const Record& record, const wire::Command& command) {
   return absl::c_any_of(record.unsaved_commands(),
                         [&](const wire::Command& each) { return is_same(each, command); });
+}
+
+/// Whether the last run to change the arrays was of this command, and only exports have followed.
+bool was_exported(const Record& record, const wire::Command& command) {
+  const wire::Run& saved = record.saved_run();
+  return saved.exported().has_command() && is_same(saved.exported().command(), command) &&
+         !is_same(saved.command(), command);
 }
 
 bool is_same_computation(const wire::Purpose& a, const wire::Purpose& b) {
@@ -107,10 +119,10 @@ bool are_late_hosts(const Record& record, Registrations registrations) {
   });
 }
 
-/// Whether these hosts know that the saved run is over. Its program goes on after the last barrier,
+/// Whether these hosts know that a run is over. Its program goes on after the last barrier,
 /// so hosts that were cut short there don't, unless one is with them that was not.
-bool know_its_end(const wire::Run& saved, Registrations registrations) {
-  if (saved.state() != wire::Run::FINISHED) return saved.state() == wire::Run::FAILED;
+bool know_its_end(wire::Run::State state, Registrations registrations) {
+  if (state != wire::Run::FINISHED) return state == wire::Run::FAILED;
   std::set<Fate> fates;
   for (const wire::Registration& each : registrations) fates.insert(Fate{each.fate()});
   fates.erase(Fate::unknown);
@@ -122,8 +134,12 @@ bool know_its_end(const wire::Run& saved, Registrations registrations) {
 bool may_be_coming_back(const Record& record, Registrations registrations,
                         const wire::Purpose& purpose, const Settings& finisher) {
   const wire::Run& saved = record.saved_run();
+  if (was_exported(record, purpose.command())) {
+    return start_of(purpose) == Start::plain &&
+           !know_its_end(saved.exported().state(), registrations);
+  }
   if (!saved.has_command() || !is_same(saved.command(), purpose.command()) ||
-      know_its_end(saved, registrations)) {
+      know_its_end(saved.state(), registrations)) {
     return false;
   }
   if (start_of(purpose) != Start::over) return start_of(purpose) == Start::plain;
@@ -297,6 +313,7 @@ wire::Purpose purpose_of(const Settings& settings) {
   purpose.set_cache_bytes(settings.cache_bytes);
   purpose.set_thread_cache_bytes(settings.cache_bytes / std::max(settings.threads, 1));
   purpose.set_start(static_cast<uint32_t>(settings.start));
+  purpose.set_only_looks(!settings.leaves_two_copies);  // As `join_as_visitor` has it.
   return purpose;
 }
 
@@ -317,9 +334,12 @@ bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpos
 }
 
 Fate fate_in_finished_run(const Record& record, const Settings& settings) {
+  const Launches& finished = was_exported(record, purpose_of(settings).command())
+                                 ? record.saved_run().exported().finished_launches()
+                                 : record.finished_launches();
   Fate fate = Fate::unknown;
   for (const EarlierLaunch& each : settings.earlier_launches) {
-    if (absl::c_linear_search(record.finished_launches(), each.launch)) fate = each.fate;
+    if (absl::c_linear_search(finished, each.launch)) fate = each.fate;
   }
   return fate;
 }
@@ -374,6 +394,7 @@ std::string why_refused(const Record& record, const Settings& settings) {
 
 std::string why_wait(const Record& record, Registrations registrations, const Settings& finisher) {
   if (choose(record, registrations, finisher) != Choice::wait) return "";
+  if (was_exported(record, purpose_of(finisher).command())) return kExportedRun;
   return fmt::format("the store has an unfinished run of this command, at epoch {}, and {}",
                      record.commit_epoch(),
                      record.saved_run().state() == wire::Run::FINISHED
@@ -450,6 +471,16 @@ wire::Run run_after_commit(const Record& record) {
   run.set_id(record.run());
   *run.mutable_command() = record.purpose().command();
   *run.mutable_inputs() = record.purpose().inputs();
+  if (!record.purpose().only_looks()) return run;
+  const wire::Run& saved = record.saved_run();
+  if (saved.has_exported()) {
+    *run.mutable_exported() = saved.exported();
+  } else if (saved.has_command() && !runs_saved_run(record)) {
+    wire::ExportedRun& exported = *run.mutable_exported();
+    *exported.mutable_command() = saved.command();
+    exported.set_state(saved.state());
+    *exported.mutable_finished_launches() = record.finished_launches();
+  }
   return run;
 }
 

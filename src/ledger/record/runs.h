@@ -29,7 +29,8 @@ wire::Purpose purpose_of(const Settings& settings);
 /// Whether the present job takes in a worker of this launch and purpose.
 bool may_join(const wire::LedgerRecord& record, uint64_t launch, const wire::Purpose& purpose);
 
-/// What became of this host's launch in the job that finished the saved run.
+/// What became of this host's launch in the job that finished the saved run, or the run
+/// of its command that has since been exported.
 Fate fate_in_finished_run(const wire::LedgerRecord& record, const Settings& settings);
 
 /// For a worker that the running job does not take in.

@@ -75,7 +75,9 @@ DiskSummary in_brief(DiskSummary summary) {
   const auto shorten = [](DiskSummary::State& state) {
     state.clear_written();
     state.clear_catalogue();
-    if (state.has_run()) state.mutable_run()->clear_inputs();
+    if (!state.has_run()) return;
+    state.mutable_run()->clear_inputs();
+    state.mutable_run()->clear_exported();
   };
   summary.set_is_brief(true);
   summary.clear_machines();

@@ -1,0 +1,18 @@
+# Hosts that were brought back after an `export` ran their program again
+
+**How it showed.** A job crashed, half way or after its last barrier. The operator ran a job of `export` to look at the arrays, and then brought the hosts back with the job's
+command. The program began on the arrays as they were: six steps that each add 1 gave 9 or 12, with exit code 0.
+
+**Cause.** A store remembered only the run that made its last commit, and `export` commits so that it can be resumed itself.
+
+**Fix.** The run of an export carries the command, the state and the finishing launches of the run before it, and hands them on to further exports. A plain start of that command on several hosts
+is judged by those, as it would be without the export, and is told to give `--start-over`. The disks have them too, so a rebuilt ledger asks the same. The commit of any other job forgets them,
+since that job may have prepared the arrays for a new start.
+
+The exported run still can't be resumed, as docs/operations.md says and the export warns. That would take two sets of saved phases in the metadata, and was not tried.
+On one host a plain start begins, with or without an export.
+
+**Test.** `test_hosts_that_come_back_after_exports_do_not_begin_again` in `tests/cluster/test_runs.py`.
+
+**Cost.** On several hosts, a run that was cut short and then exported takes `--start-over` to begin again. Format: two optional fields, `Purpose.only_looks` and `Run.exported`.
+The second holds a command and 8 bytes for each host, in the record and on the disks.

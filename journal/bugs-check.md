@@ -279,6 +279,7 @@ the ledger took up to 7 s to answer, nothing was aborted, 88 workers committed, 
 | da7630c, `commit.pml` | As strict, by reading. It adds the code's new step, the old step remains possible, and no assertion or bound has changed. |
 | 76bc412, the script of a failed `drop` | Replaced by a test that kills the only worker at each fsync. The script passes too. |
 | `sim_hosts.cc`, `accuracy_test.cc`, `heal` in `namespaces.py`, imports and lists of sources | As strict. The first 26 hosts keep their names, and the new arguments default to what was used before. |
+| c177189, a host that is brought back while it is cut off from all | Weaker: the case left with the part of the fix that was undone. **Restored** as a case of the open bug `two-hosts-that-are-cut-off-at-once-do-not-rejoin`. |
 | `test_storms.py`, which failed when a pause fell at a job's end | Unchanged. It shows [an open bug](../tests/known_bugs/worker-paused-after-leaving-holds-the-launcher). |
 
 ### The promises

@@ -12,4 +12,4 @@ Only if that list is refused too are all turned away.
 
 **Cost.** One more field in the ledger's record, which is empty otherwise.
 
-**Independent check.** The script that first showed it, with a real etcd, now passes. The change was read, and nothing else was tried.
+**Independent check.** The test fails without the fix, and the script that first showed it, with a real etcd, now passes. No other case was tried.

@@ -12,3 +12,6 @@ so a start of hundreds of hosts does not ask all pairs. The seed runs as before 
 **Test.** tests/sim/launchers/search_test.cc, with three hosts left of 26 and of 400.
 
 **Cost.** While fewer than five hosts answer, a launcher that looks for its ledger tries up to 25 more connections a second.
+
+**Independent check.** Both tests fail without the fix, and the seed passes with it. With real launchers, a wiped host that listed 400 addresses joined the only two that were up, halfway down the list.
+Hundreds of launchers that all go through the list at once were not tried.

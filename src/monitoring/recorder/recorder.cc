@@ -132,8 +132,7 @@ void Recorder::begin(std::string_view phase) {
 void Recorder::set_progress(std::string_view words, double done, double total) {
   state_.run.words = words.substr(0, kMaxNameBytes);
   if (!std::isfinite(done + total)) return;
-  pace_.note(context_.loop.now(), done, total,
-             !std::exchange(has_committed_since_progress_, false));
+  pace_.note(context_.loop.now(), done, total, std::exchange(has_committed_since_progress_, false));
 }
 
 /// A phase's time runs on through all its parts, but leaves out the attempts that were aborted.

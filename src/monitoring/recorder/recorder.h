@@ -44,11 +44,13 @@ class CheckoutMeter {
 /// since the steps of a simulation get slower or faster as it goes on.
 class RunPace {
  public:
-  /// Work that was only replayed took no time, and says nothing about the rest.
-  void note(Time now, double done, double total, bool was_replayed) {
-    if (noted_at_ && !was_replayed && done > done_) {
-      recent_s_ = kMemory * recent_s_ + (now - *noted_at_) / std::chrono::duration<double>(1);
-      recent_work_ = kMemory * recent_work_ + (done - done_);
+  /// A commit begins a sample, and all work that is noted before the next one belongs to it. Work
+  /// before the first sample was only replayed, took no time, and says nothing about the rest.
+  void note(Time now, double done, double total, bool follows_commit) {
+    if (noted_at_ && done > done_ && (follows_commit || recent_work_ > 0)) {
+      const double kept = follows_commit ? kMemory : 1;
+      recent_s_ = kept * recent_s_ + (now - *noted_at_) / std::chrono::duration<double>(1);
+      recent_work_ = kept * recent_work_ + (done - done_);
     }
     noted_at_ = now;
     done_ = done;

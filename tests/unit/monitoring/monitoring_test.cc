@@ -3,6 +3,7 @@
 
 #include "monitoring/display/views.h"
 #include "monitoring/recorder/accounts.h"
+#include "monitoring/recorder/recorder.h"
 
 namespace epocharray::monitoring {
 namespace {
@@ -169,6 +170,19 @@ TEST(Summary, HasOneCopyUnlessAllRepairsAreKnownToBeOver) {
 
 TEST(Summary, WorkersThatHaveLeftAreNotSyncing) {
   EXPECT_EQ(Summary(status_of({Stage::left, Stage::left})).state, "finishing");
+}
+
+TEST(RunPace, CountsAllStepsOfOneCommitButNoneThatWereReplayed) {
+  RunPace pace;
+  Time now{};
+  int step = 0;
+  while (step < 500) pace.note(now, ++step, 10'000, /*follows_commit=*/false);
+  EXPECT_FALSE(pace.seconds_left(now));
+  for (int commit = 0; commit < 3; ++commit) {
+    now += std::chrono::seconds(2);
+    for (int i = 0; i < 1000; ++i) pace.note(now, ++step, 10'000, /*follows_commit=*/i == 0);
+  }
+  EXPECT_NEAR(pace.seconds_left(now).value(), 13, 1e-6);
 }
 
 TEST(ProgressBar, FitsAnyTerminal) {

@@ -1,0 +1,11 @@
+# The time left of a small `nbody` run was thousands of times too long
+
+**How it showed.** A million steps of 500 bodies ran at a pace that would take 27 minutes, and the progress line said 1,219 hours.
+
+**Cause.** A small run takes up to 4,096 steps in one phase, and reports them all after its commit. The first was given all of that time, and the others were taken for replayed.
+
+**Fix.** All work that is reported between two commits counts as one sample. Only work before the first sample is taken for replayed.
+
+**Test.** `RunPace.CountsAllStepsOfOneCommitButNoneThatWereReplayed` in tests/unit/monitoring/monitoring_test.cc.
+
+**Cost.** None.

@@ -263,6 +263,13 @@ def test_a_static_run_goes_on_from_its_time_whatever_its_cosmology(run, folder, 
     assert (last["step"], last["time"]) == (2, 2)
 
 
+@pytest.mark.parametrize("write, output", [(write_gadget, "out.hdf5"), (write_swift, "out.hdf5"), (write_gadget, "out.fits")])
+def test_bodies_that_moved_in_open_space_are_not_wrapped_into_their_old_box(run, folder, write, output):
+    run("nbody", write(folder, particles()), "--open", "--steps", 1, "--dt", 0.5, "-o", output)
+    assert "periodic" not in run("nbody", output, "--steps", 0, "-o", "again.npy").stdout
+    assert np.load(folder / "again.npy")["position"].max() > BOX
+
+
 def test_a_box_that_the_header_calls_open_is_open(run, folder):
     assert "periodic" not in run("knn", write_gadget(folder, particles(), periodic=False), "-o", "out.npy").stdout
 

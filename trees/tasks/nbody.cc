@@ -189,6 +189,10 @@ class Run {
     } else if (now().step > 0) {  // The bodies have left the input's universe, if it had one.
       header.cosmology.reset();
       header.time = now().time;
+      if (!setup_.is_periodic) {  // And its box, into which the next command would wrap them.
+        header.box.reset();
+        header.box_doubt.clear();
+      }
     }
     return header;
   }

@@ -179,7 +179,8 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
     header.gravitational_constant = constant.value;
     header.units_of_constant = {input.units().length, input.units().velocity, input.units().mass};
   }
-  if (opened.space.periodic()) header.box = opened.space.lengths();
+  is_periodic = opened.space.periodic();
+  if (is_periodic) header.box = opened.space.lengths();
   header.left_out.clear();  // The output has masses and velocities, whatever the input lacked.
 
   if (const auto line = choose_softening(task, header, opened.length_factor, physics))

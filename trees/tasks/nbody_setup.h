@@ -15,6 +15,7 @@ struct NbodySetup {
 
   gravity::Physics physics;
   gravity::Goal goal;
+  bool is_periodic = false;
   TableHeader header;  ///< For the outputs, at the time of the start.
   std::vector<std::string> explanation;
 };

@@ -72,7 +72,6 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | An added host whose cache is too small for the work leaves, and the job goes on | A larger `--cache` there |
 | Gravity leaves threads idle if each has under about 11 MiB of cache | A larger `--cache` |
 | A host that hears from no other of its job keeps trying, and does not end by itself. So does one that is started without reach of the ledger, while it hears the job at work | Stop it |
-| A host that hears from no other of its job keeps trying, and does not end by itself. So does one that is brought back during a cut | Stop it |
 | After steps with `--open`, [the output of `nbody` has no box](bugs/nbody-in-open-space-keeps-the-old-box.md) | `--box` |
 | In a disturbed or random box, [a few points leave the mesh](bugs/accuracy-missed-at-a-neutral-point-on-a-mesh.md), and the forces may take 2.5 times as long | |
 | Writing back a Python view is refused while a memoryview or a masked array still shows it | Write a copy |

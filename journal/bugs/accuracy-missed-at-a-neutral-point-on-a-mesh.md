@@ -13,3 +13,8 @@ Comparing a point with the median of its neighbours failed, since they may be we
 
 **Cost.** Up to about one point in 8,000 of a random or disturbed box takes a walk. On 100,000 points in one thread, that made the forces take up to 2.5 times as long, partly for making the far images.
 A nearly perfect lattice takes none. Not measured: many machines, where a walk waits for distant blocks.
+
+**Independent check.** The test fails without the fix, and passes with Clang and AddressSanitizer. 1,951 lattices with heavy pairs, crosses, shells and massless tracers were compared with Ewald's sum, body by body.
+So were 1,085 plane waves with a heavy pair on a node, where the sample of neutral points might overlook it. None missed, but the worst came to 0.95 of the accuracy, and the test for lumps remains a rule of thumb.
+Boxes of 40,000 and 300,000 bodies, some heavy and some massless, gave the bits of a clean run after a killed worker and after `--resume`. Runs that the code before the fix had begun were resumed,
+and their forces agreed with a clean run's within the accuracy.

@@ -10,3 +10,5 @@ The polynomial's float32 coefficients put the walks off by up to 0.9 of the floo
 **Test.** `AnEvenLineOrSheetInABox` in tests/unit/trees/gravity/accuracy_test.cc.
 
 **Cost.** 40 steps of a clustered box of 900 took 2.0 s of CPU in place of 1.6. With 200,000 points no difference showed. The last bits of forces in a box change.
+
+**Independent check.** The test fails without the fix, and passes with Clang and AddressSanitizer. No other lines were tried.

@@ -10,3 +10,6 @@ And whether a neighbour was lost in the rounding was judged by the mass of its w
 **Test.** `AStarAmongDustOfAlmostNoMass` and `CloseAndLightPairsAmongHeavyBodies` in tests/unit/trees/gravity/accuracy_test.cc.
 
 **Cost.** A body that feels no force at all now takes a walk. 200,000 bodies that all have no mass took 2.4 s in place of 0.12. Ordinary sets of that size in open space gave the same bits.
+
+**Independent check.** The tests fail without the fix, and pass with Clang and AddressSanitizer. A million massless tracers around a star took 0.3 s, and a million bodies that all have no mass took 9 s, so the time is not quadratic.
+NaN and infinite positions, masses and velocities are refused with their row.

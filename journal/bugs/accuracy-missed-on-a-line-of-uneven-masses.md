@@ -10,3 +10,5 @@ On lines of 17,000 such bodies the worst was 20 times the accuracy off, which on
 **Test.** `ALineOfUnevenMasses` in tests/unit/trees/gravity/accuracy_test.cc.
 
 **Cost.** The finer roots, in small sets only, whose last bits change.
+
+**Independent check.** The test fails without the fix, and passes with Clang and AddressSanitizer. 12,000 bodies gave the same bits with one worker, after one of three was killed, and after `--resume`. No other lines were tried.

@@ -9,3 +9,6 @@
 **Test.** `test_a_crowd_of_edges_near_180_degrees_keeps_the_resolution` in tests/python/test_notebook.py.
 
 **Cost.** None.
+
+**Independent check.** With and without weights, edges that crowd at 180 degrees, pass it, or end in infinity lost no pair below 180 degrees, and agreed with a direct histogram within the resolution.
+A pair at exactly 180 degrees counts in the bin that ends there. Edges that repeat, descend, or are negative or NaN are still refused.

@@ -15,6 +15,9 @@ from harness import is_running, settings_of, wait_until
 
 pytestmark = pytest.mark.sanitize
 
+# Once a worker has failed, the launcher starts no other.
+BOTH_STARTED = "touch started-$me; until [ -e started-1 ]; do sleep 0.02; done;"
+
 
 def report(kind, text=""):
     """What launcher_link.h sends, as a shell command."""
@@ -56,7 +59,8 @@ def test_a_worker_that_has_reported_its_failure_may_finish_its_exit_handlers(run
 
 
 def test_the_cause_is_the_first_failure_and_not_the_first_exit(run):
-    job = run(f"if [ $me = 0 ]; then {report('failure', 'the cause')}; touch told; sleep 1;"
+    job = run(BOTH_STARTED +
+              f"if [ $me = 0 ]; then {report('failure', 'the cause')}; touch told; sleep 1;"
               "kill -ABRT $$; else until [ -e told ]; do sleep 0.1; done; sleep 0.3;"
               f"{report('failure', 'an effect')}; exit 1; fi", "--workers", 2)
     assert job.wait(60) == 128 + signal.SIGABRT
@@ -65,7 +69,8 @@ def test_the_cause_is_the_first_failure_and_not_the_first_exit(run):
 
 @pytest.mark.parametrize("linger_s", [0, 0.6])
 def test_the_exit_code_is_not_that_of_a_worker_which_only_repeats_the_cause(run, linger_s):
-    job = run(f"if [ $me = 0 ]; then {report('failure', 'a bad file')}; touch told; sleep {linger_s};"
+    job = run(BOTH_STARTED +
+              f"if [ $me = 0 ]; then {report('failure', 'a bad file')}; touch told; sleep {linger_s};"
               "exit 1; else until [ -e told ]; do sleep 0.1; done; sleep 0.1;"
               f"{report('failure', 'a bad file')}; exit 2; fi", "--workers", 2)
     assert job.wait(60) == 2
@@ -74,14 +79,16 @@ def test_the_exit_code_is_not_that_of_a_worker_which_only_repeats_the_cause(run,
 @pytest.mark.parametrize("linger_s", [0, 0.6])
 def test_the_cause_is_not_a_quotation_of_it_that_was_reported_sooner(run, linger_s):
     echo = report("failure", "JobFailed: worker machine-1/1 failed: byte 5")
-    job = run(f"if [ $me = 0 ]; then {echo}; touch told; sleep {linger_s}; exit 1;"
+    job = run(BOTH_STARTED +
+              f"if [ $me = 0 ]; then {echo}; touch told; sleep {linger_s}; exit 1;"
               "else until [ -e told ]; do sleep 0.1; done; sleep 0.1;"
               f"{report('failure', 'Overlap: byte 5')}; exit 1; fi", "--workers", 2)
     assert job.wait(60) == 1 and job.cause == "epocharray: worker machine-1/1: Overlap: byte 5"
 
 
 def test_the_text_of_an_exception_is_the_cause_even_if_others_report_its_effect_first(run):
-    job = run(f"if [ $me = 0 ]; then {report('failure', 'worker 1: its program threw an exception')};"
+    job = run(BOTH_STARTED +
+              f"if [ $me = 0 ]; then {report('failure', 'worker 1: its program threw an exception')};"
               "touch told; exit 1; else until [ -e told ]; do sleep 0.1; done; sleep 0.3;"
               f"{report('failure', 'give --mass')}; exit 2; fi", "--workers", 2)
     assert job.wait(60) == 2 and job.cause.endswith("give --mass")

@@ -79,3 +79,4 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Python refuses to reduce an array that is masked in part | `.filled()` |
 | A worker has one more thread, and under a flood of datagrams its small reads go by TCP | `ulimit -u` |
 | In Python, [a task that a phase's body has given to a `ThreadPoolExecutor`](bugs/thread-of-an-aborted-attempt-writes-in-the-next.md) can't write once that body has raised, and each write takes up to 1 µs more | Submit it in each attempt, or outside any phase |
+| A rebuild [refuses a disk with a saved commit that an earlier reopening lacks](bugs/rebuild-follows-a-reopened-copy.md) | Move the copy's folders away, or `--back-to-epoch` |

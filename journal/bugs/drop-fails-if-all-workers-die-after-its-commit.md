@@ -11,3 +11,6 @@ The mark goes when the job ends or another takes its place, so a mistyped name i
 
 **Cost.** A new field of three bytes in the ledger's record, only while a `drop` runs. A restarted worker prints the patterns, and not the names that they matched.
 If rank 0 is killed after the job's end, the launcher still says that the last output may be missing, as for any program.
+
+**Independent check.** No false success and no skipped drop was found. The worker of a `drop p` was killed at each of its 2nd to 13th fsyncs, and the launcher with it, so that the mark could stay behind. Each time
+`drop typo` was then refused, and `drop q` dropped `q`. A mistyped name was also refused beside a right one, after the loss of a machine, with an added machine, and with `--rebuild-ledger`. Several hosts were not tried.

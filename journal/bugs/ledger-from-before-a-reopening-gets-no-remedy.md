@@ -15,3 +15,6 @@ than this one", and did not say what to run. Nothing was lost.
 The printed rebuild then went on from the copy, and undid the store's own last commit. So it is now printed only if all the disks are of one incarnation
 (`no_rebuild_is_advised_for_a_folder_from_a_reopened_copy`). An operator who asks for that rebuild unprompted still loses that commit: to the disks it looks like one that was under way when the ledger was lost.
 `ls` and `verify` on the old ledger say that no disk has the store's last commit, and name no remedy.
+
+**Independent check** of that mend. Its test passes, and so does the one of the printed command. The rebuild that is asked for unprompted is [another bug](rebuild-follows-a-reopened-copy.md).
+By the code, the advice is also withheld from a store whose own disks are of two incarnations, as after an interrupted reopening. Nothing is lost by that.

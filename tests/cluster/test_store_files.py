@@ -391,6 +391,22 @@ def test_no_rebuild_is_advised_for_a_folder_from_a_reopened_copy(make_store):
     assert job.wait() != 0 and "newer ledger" in job.cause and "--rebuild-ledger" not in job.cause
 
 
+def test_a_rebuild_undoes_no_commit_for_a_folder_from_a_reopened_copy(make_store):
+    store, copy = make_store(), make_store("copy")
+    store.passes(PROGRAM, write=1, words=WORDS)
+    copy_folder(store.path, copy.path)
+    copy.passes(PROGRAM, "--rebuild-ledger", expect=1, words=WORDS)
+    store.passes("Driven.WriteOneBlock", word=0, write=2)
+    swap(store.path / "machine-1", copy.path / "machine-1")
+    before = fingerprint(store.path / "machine-0")
+    job = store.run("Driven.MeasureTheDisks", "--rebuild-ledger")
+    assert job.wait() != 0 and "a copy of the store" in job.cause
+    assert fingerprint(store.path / "machine-0") == before
+    saved = job.cause.split("has saved epoch ")[1].split(",")[0]
+    shutil.rmtree(store.path / "machine-1")
+    assert f"at epoch {saved}" in store.passes("Driven.MeasureTheDisks", "--rebuild-ledger").stderr
+
+
 def test_another_block_size_is_refused(store):
     job = store.command("run", "--block-size", "8KiB", "--", EPOCHARRAY, "ls")
     assert job.wait() != 0 and "blocks of 4096 bytes" in job.cause

@@ -86,7 +86,8 @@ struct ReopenPlan {
 /// of different stores, or if they contradict each other. Throws Malformed for a garbled summary.
 ///
 /// It also throws DataUnavailable if a damaged disk tells of a later commit than the chosen one,
-/// unless the operator has named the chosen one in `back_to_epoch`.
+/// and UsageError if an earlier reopening has missed a saved commit, unless the operator has named
+/// the chosen one in `back_to_epoch`.
 ReopenPlan plan_reopening(std::span<const DiskSummary> disks, uint64_t random, Duration lease,
                           std::optional<uint64_t> back_to_epoch = std::nullopt);
 

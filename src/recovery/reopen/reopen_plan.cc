@@ -266,6 +266,27 @@ std::string describe_damage(std::span<const DiskSummary> summaries) {
   return damaged.empty() ? "" : fmt::format(" These are damaged: {}.", fmt::join(damaged, ", "));
 }
 
+/// An earlier reopening may have undone a commit that was under way. But one that two machines have
+/// recorded, or whose run has finished, was saved. A reopening that lacks it was made on a copy of
+/// the store, or without any of those machines.
+void check_undoes_no_saved_commit(const Disks& disks, const DiskSummary& leader,
+                                  const wire::LedgerRecord& record) {
+  std::set<std::string> machines;
+  for (const DiskSummary* disk : disks) {
+    const CommitId commit = committed(*disk);
+    const auto* ancestor = find_ancestor(record.incarnation(), commit.incarnation);
+    if (ancestor == nullptr || raw(commit.stamp.epoch) <= ancestor->last_epoch()) continue;
+    machines.insert(disk->ledger().own_machine());
+    if (machines.size() < 2 && disk->committed().run().state() != wire::Run::FINISHED) continue;
+    throw UsageError(fmt::format(
+        "{} has saved epoch {}, but {} was reopened without it at epoch {}. If that folder is from "
+        "a copy of the store, move the folders of its machine away, or put the right ones back. "
+        "Or go on from it, and give up that commit, with --back-to-epoch {}",
+        disk->name(), raw(commit.stamp.epoch), leader.name(), ancestor->last_epoch(),
+        record.commit_epoch()));
+  }
+}
+
 /// Commits are given up only if the operator has asked for just that.
 void check_loses_no_commit(const ReopenPlan& plan, std::span<const DiskSummary> summaries,
                            std::optional<uint64_t> back_to_epoch) {
@@ -312,6 +333,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
   plan.absent_machines.assign(absent.begin(), absent.end());
   plan.damage = describe_damage(summaries);
   check_loses_no_commit(plan, summaries, back_to_epoch);
+  if (!back_to_epoch) check_undoes_no_saved_commit(disks, leader, plan.record);
 
   const uint64_t epoch = plan.record.commit_epoch();
   const std::string left_out = describe_left_out(plan);

@@ -133,6 +133,19 @@ TEST(ReopenPlan, RefusesToGiveUpADiskWithSavedEpochsThatAReopeningMissed) {
       is_refused_as("b is at epoch 5, but the store was reopened without it at epoch 3"));
 }
 
+TEST(ReopenPlan, ACommitThatWasSurelySavedIsGivenUpOnlyOnRequest) {
+  std::vector disks{disk("copy", 3, reopened_from(disk("a", 3))), disk("a", 4), disk("b", 4)};
+  EXPECT_THAT(plan(disks).stale_disks, ElementsAre("a", "b"));  // One machine's word is not enough.
+
+  disks[2].mutable_ledger()->set_own_machine("another");
+  EXPECT_THAT([&] { plan(disks); }, is_refused_as("b has saved epoch 4, but copy was reopened"));
+  EXPECT_EQ(plan_reopening(disks, 1, 1s, 3).record.commit_epoch(), 3);
+
+  disks.pop_back();
+  disks[1].mutable_committed()->mutable_run()->set_state(wire::Run::FINISHED);
+  EXPECT_THAT([&] { plan(disks); }, is_refused_as("--back-to-epoch 3"));
+}
+
 TEST(ReopenPlan, AbandonedReopeningsNeverOutrankOneThatHasCommitted) {
   DiskSummary abandoned = disk("a", 4);
   for (int times = 0; times < 3; ++times) abandoned = disk("a", 4, reopened_from(abandoned));

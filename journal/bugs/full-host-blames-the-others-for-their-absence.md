@@ -12,4 +12,4 @@ to epoch 0 without worker", waited for `--unavailable-timeout`, and ended with "
 **Cost.** None.
 
 **Independent check.** The test fails without the fix. With the last of three hosts full, all three named that worker, and `--resume` finished once there was room. If it is the first host, its member of etcd can't start.
-That host then warns of `no space left on device`, but all three end with "there is no ledger to use". Nothing was lost, and `--resume` finished then too.
+That host then warns of `no space left on device`, but all three end with "there is no ledger to use" ([another bug](full-first-host-is-not-named.md)). Nothing was lost, and `--resume` finished then too.

@@ -183,6 +183,14 @@ def test_a_host_that_has_no_room_for_its_first_manifest_says_so_too(mount, make_
     check_out_of_disk(cluster.run(*generate("kept", 1000)))
 
 
+def test_all_hosts_are_told_if_the_first_has_no_room_for_the_ledger(mount, make_hosts):
+    """What they wait for is also the cause with which they would end."""
+    hosts = make_hosts(2)
+    fill(mount("ext4", hosts.folder(0)), leaving=MIB)
+    for job in hosts.launch_all(*OPTIONS, "--start-timeout", 300, "--", "true").values():
+        wait_until(lambda: f"on {hosts.addresses[0]}, is out of disk" in job.stderr, "the cause")
+
+
 def check_room_can_be_made_after_a_loss(cluster, folder, options=()):
     """The disks that are left have room for two copies of 'kept', but not beside 'scratch'."""
     def run(*command):

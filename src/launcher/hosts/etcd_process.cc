@@ -162,6 +162,7 @@ void EtcdProcess::note_healthy() {
   cluster_flags_ = flags_to_join({});
   healthy_process_runs_ = has_process_;
   is_failing_ = false;
+  trouble_.clear();
   is_intact_ = true;
 }
 
@@ -203,6 +204,7 @@ Task<> EtcdProcess::keep_running() {
     try {
       co_await run_once();
     } catch (const std::exception& error) {
+      trouble_ = error.what();
       if (!std::exchange(is_failing_, true)) {
         monitoring::announce(
             LogLevel::error,
@@ -243,9 +245,9 @@ Task<> EtcdProcess::run_once() {
   Scope watching;
   watching.spawn(watch_folder(process));
   const Exit exit = co_await process.wait();
+  trouble_ = exit.describe() + fatal_line;
   if (!is_failing_)
-    monitoring::announce(LogLevel::warning,
-                         "this host's member of the ledger " + exit.describe() + fatal_line);
+    monitoring::announce(LogLevel::warning, "this host's member of the ledger " + trouble_);
   if (exit.signal != SIGKILL) is_failing_ = true;
   // etcd reports a damaged database by exiting with an error. If it were restarted, it would index
   // what is left of the database, and answer from that. A full disk damages nothing.

@@ -34,6 +34,7 @@ class EtcdProcess {
   MemberState state() const;
   void note_healthy();
   bool healthy_process_runs() const { return healthy_process_runs_; }
+  const std::string& trouble() const { return trouble_; }
   bool has_crashed() const { return has_crashed_; }
   void start(const std::vector<EtcdMember>& cluster);
   /// These may still have the URLs of an older version, which etcd must dial by itself.
@@ -64,6 +65,7 @@ class EtcdProcess {
   bool is_failing_ = false;
   bool has_crashed_ = false;
   bool is_folder_lost_ = false;
+  std::string trouble_;
   /// The flags that tell etcd which cluster to join or create. It ignores them once it has data.
   std::vector<std::string> cluster_flags_;
   std::set<std::string> direct_peers_;

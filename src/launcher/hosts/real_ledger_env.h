@@ -43,6 +43,7 @@ class RealLedgerEnv final : public LedgerEnv {
   void save(const LedgerBinding& binding) override;
   MemberState member_state() const override;
   void note_healthy() override { member_->note_healthy(); }
+  std::string member_trouble() const override { return member_ ? member_->trouble() : ""; }
   bool healthy_process_runs() const override { return member_->healthy_process_runs(); }
   LogEnd log_end() override { return member_->log_end(); }
   bool member_has_crashed() const override { return member_->has_crashed(); }

@@ -77,7 +77,7 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
     const bool expects_store = !options_.rebuild && (self_.has_data || target().ledger != 0);
     const Duration limit =
         began + kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
-    std::string why = self_.obstacle;
+    std::string why = obstacle();
     const bool is_one_store = !hears_a_copy_ && !peers_.is_contested(target().ledger);
     if (expects_store && is_one_store && (!reading_ || age() >= limit))
       why += ". " + options_.rebuild_advice;
@@ -105,8 +105,17 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
   }
 }
 
+/// The first member of a new ledger is restarted until there is room for it, or the time is up.
+std::string LedgerAgent::obstacle() const {
+  const bool is_creating = self_.state == State::creating && !self_.has_failed;
+  if (!is_creating || !tells_of_full_disk(env_.member_trouble())) return self_.obstacle;
+  return fmt::format("its first member, on {}, is out of disk ({}). Make room there", self_.host,
+                     env_.member_trouble());
+}
+
 LauncherStatus LedgerAgent::status(bool with_disks, std::optional<size_t> whole_disk) const {
   LauncherStatus status = self_;
+  status.obstacle = obstacle();
   status.member = env_.member_state();
   if (status.member == MemberState::started && member_is_healthy_ && env_.healthy_process_runs())
     status.member = MemberState::healthy;

@@ -107,6 +107,7 @@ class LedgerAgent {
     return self_.binding.ledger != 0 ? self_.binding : heard_of_;
   }
   bool has_heard_enough() const;
+  std::string obstacle() const;
   std::string silent_ledger_obstacle(const std::vector<LauncherStatus>& answers) const;
   Duration age() const { return loop_.now() - started_; }
   Duration poll_period() const;

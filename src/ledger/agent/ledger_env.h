@@ -189,6 +189,8 @@ class LedgerEnv {
   /// Never `healthy`: it is the caller who probes. `note_healthy` ends the state `failing`.
   virtual MemberState member_state() const = 0;
   virtual void note_healthy() = 0;
+  /// Why the member last failed to start or to go on, in its own words. Empty if that is not known.
+  virtual std::string member_trouble() const { return ""; }
   /// Whether the process that was last noted healthy still runs. A probe would take a second to
   /// notice its death, and by then the job may have recovered and committed, counting on that
   /// member.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/free_space.h"
+
 namespace epocharray {
 namespace {
 
@@ -165,6 +167,8 @@ std::string PeerTable::sign_of_a_store() const {
     if (entry.job == Entry::Job::previous)
       return host + " was ending another job, and has not started this one";
     if (entry.status.state < LauncherState::searching) return host + " runs with --rebuild-ledger";
+    if (entry.status.state == LauncherState::creating && tells_of_full_disk(entry.status.obstacle))
+      return entry.status.obstacle;
     if (entry.status.state > LauncherState::searching) return host + " has a ledger";
     return host + " has data, but no host that answers knows its ledger";
   }

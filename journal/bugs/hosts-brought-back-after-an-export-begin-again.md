@@ -14,5 +14,10 @@ On one host a plain start begins, with or without an export.
 
 **Test.** `test_hosts_that_come_back_after_exports_do_not_begin_again` in `tests/cluster/test_runs.py`.
 
-**Cost.** On several hosts, a run that was cut short and then exported takes `--start-over` to begin again. Format: two optional fields, `Purpose.only_looks` and `Run.exported`.
-The second holds a command and 8 bytes for each host, in the record and on the disks.
+**Cost.** On several hosts, a run that was cut short and then exported takes `--start-over` to begin again. Format: three optional fields, `Purpose.only_looks`, `Run.started_over` and `Run.exported`.
+The last holds a command and 8 bytes for each host, in the record and on the disks.
+
+**Independent check.** The program did not begin again with two of three hosts, with `--resume`, with `--resume-changed` or after it, or after exports that were repeated, resumed or given `--rebuild-ledger`.
+After a success, also one that took a `--resume`, and one or two exports, the same command began with no option. An export that crashed half way was not tried.
+One way still gave 9: a job that had `--start-over` itself, of which two of three hosts came back with that option after the export. A run now records that it started over, so these wait for
+the third, as they do without an export. `test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_export` fails without that.

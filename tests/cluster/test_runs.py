@@ -725,6 +725,20 @@ def test_hosts_that_come_back_after_exports_do_not_begin_again(make_hosts, folde
     assert answers(*launch()) == {so_far + 12}
 
 
+def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_export(half_way, folder):
+    hosts, _ = half_way(3, "--start-over")
+    hosts.crash(0, 1, 2)
+    (folder / "hold").unlink()
+    for launcher in hosts.launch_all(*OPTIONS, "--", EPOCHARRAY, "export", "x", "x.npy").values():
+        launcher.succeeds(90)
+    words = *OPTIONS, "--start-over", "--start-timeout", 1, *steps()
+    back = [hosts.launch(host, *words, env=ENV) for host in (0, 1)]
+    wait_until(lambda: any("an export has followed" in each.stderr or "answer" in each.stdout
+                           for each in back), "the end of the start timeout")
+    assert not any("answer" in each.stdout for each in back)
+    assert answers(*back, hosts.launch(2, *words, env=ENV)) == {9}
+
+
 def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
     assert answers(run(*steps())) == {6}
     stop_at("import", "--", "nice", *steps()[1:])

@@ -134,20 +134,19 @@ bool know_its_end(wire::Run::State state, Registrations registrations) {
 bool may_be_coming_back(const Record& record, Registrations registrations,
                         const wire::Purpose& purpose, const Settings& finisher) {
   const wire::Run& saved = record.saved_run();
-  if (was_exported(record, purpose.command())) {
-    return start_of(purpose) == Start::plain &&
-           !know_its_end(saved.exported().state(), registrations);
-  }
-  if (!saved.has_command() || !is_same(saved.command(), purpose.command()) ||
-      know_its_end(saved.state(), registrations)) {
+  const bool is_exported = was_exported(record, purpose.command());
+  const bool is_saved = saved.has_command() && is_same(saved.command(), purpose.command());
+  if (!is_exported && !is_saved) return false;
+  if (know_its_end(is_exported ? saved.exported().state() : saved.state(), registrations)) {
     return false;
   }
   if (start_of(purpose) != Start::over) return start_of(purpose) == Start::plain;
   std::set<std::string_view> machines;
   for (const wire::Registration& each : registrations) machines.insert(each.identity().machine());
   const bool is_on_several_hosts = finisher.ledger_folder.empty();
-  return is_on_several_hosts && machines.size() < finisher.expected_machines &&
-         runs_saved_run(record) && start_of(record.purpose()) == Start::over;
+  if (!is_on_several_hosts || machines.size() >= finisher.expected_machines) return false;
+  if (is_exported) return saved.exported().started_over();
+  return runs_saved_run(record) && start_of(record.purpose()) == Start::over;
 }
 
 enum class Choice {
@@ -471,6 +470,7 @@ wire::Run run_after_commit(const Record& record) {
   run.set_id(record.run());
   *run.mutable_command() = record.purpose().command();
   *run.mutable_inputs() = record.purpose().inputs();
+  run.set_started_over(start_of(record.purpose()) == Start::over);
   if (!record.purpose().only_looks()) return run;
   const wire::Run& saved = record.saved_run();
   if (saved.has_exported()) {
@@ -479,6 +479,7 @@ wire::Run run_after_commit(const Record& record) {
     wire::ExportedRun& exported = *run.mutable_exported();
     *exported.mutable_command() = saved.command();
     exported.set_state(saved.state());
+    exported.set_started_over(saved.started_over());
     *exported.mutable_finished_launches() = record.finished_launches();
   }
   return run;

@@ -9,3 +9,5 @@
 **Test.** With that delay, all eight tests of `SmallReadsTest` pass.
 
 **Cost.** None.
+
+**Independent check.** As strict: the set-up asks for more, within the same limit, and no test's body has changed. The eight tests passed three times on two crowded cores. The delay was not tried again.

@@ -10,3 +10,6 @@ With the launcher held up for 0.15 s after each start, it and two of its neighbo
 **Test.** Those three, which pass with the same delay.
 
 **Cost.** None.
+
+**Independent check.** As strict: the wait comes before any report, and no assertion, pause or limit has changed. With the delay, the three old tests failed and the new ones passed.
+So did the rest of the file up to the test of a thousand workers, which the delay makes too slow.

@@ -21,3 +21,6 @@ The last holds a command and 8 bytes for each host, in the record and on the dis
 After a success, also one that took a `--resume`, and one or two exports, the same command began with no option. An export that crashed half way was not tried.
 One way still gave 9: a job that had `--start-over` itself, of which two of three hosts came back with that option after the export. A run now records that it started over, so these wait for
 the third, as they do without an export. `test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_export` fails without that.
+
+The fix also refused a command that had run out of disk, after its operator had exported an array and dropped another to make room: `test_a_store_can_be_managed_after_others_have_filled_the_disks`
+failed on three hosts. A `drop` after the export now forgets the exported run, like any other job that changes the arrays. The same command then begins with no question, as it did before the fix.

@@ -716,6 +716,8 @@ def test_hosts_that_come_back_after_exports_do_not_begin_again(make_hosts, folde
     (folder / place).unlink()
     export("first.npy")
     export("second.npy")
+    for launcher in hosts.launch_all(*OPTIONS, "--", EPOCHARRAY, "verify").values():
+        launcher.succeeds(90)
     for options in [], [REBUILD]:
         for launcher in launch(*options):
             assert launcher.wait(90) != 0 and "an export has followed" in launcher.cause

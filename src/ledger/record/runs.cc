@@ -312,7 +312,8 @@ wire::Purpose purpose_of(const Settings& settings) {
   purpose.set_cache_bytes(settings.cache_bytes);
   purpose.set_thread_cache_bytes(settings.cache_bytes / std::max(settings.threads, 1));
   purpose.set_start(static_cast<uint32_t>(settings.start));
-  purpose.set_only_looks(!settings.leaves_two_copies);  // As `join_as_visitor` has it.
+  const bool is_visitor = !settings.leaves_two_copies;  // As `join_as_visitor` has it.
+  purpose.set_only_looks(is_visitor && !settings.drops_arrays);
   return purpose;
 }
 
@@ -464,7 +465,9 @@ void restore_displaced_job(Record& record) {
 
 wire::Run run_after_commit(const Record& record) {
   if (start_of(record.purpose()) == Start::visit && record.has_saved_run()) {
-    return record.saved_run();
+    wire::Run kept = record.saved_run();
+    if (!record.purpose().only_looks()) kept.clear_exported();
+    return kept;
   }
   wire::Run run;
   run.set_id(record.run());

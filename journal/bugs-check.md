@@ -290,3 +290,26 @@ the ledger took up to 7 s to answer, nothing was aborted, 88 workers committed, 
 P43 had none, and now has one. P100, P131 and P141 have none.
 
 docs/guarantees.md keeps the four promises word for word. It asks for more of the operator, or assumes more, in four places. One was in that list's last table, and the other three now are.
+
+## At db1b355, and the long runs
+
+A sixth independent check ran the same three sets, once each, at loads of up to 210.
+
+| Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|
+| the usual ones, declared | 23000 | 26 | 125 | 1,283 | 402,524 | **1** |
+| the usual ones, with nothing declared | 23100 | 26 | 122 | 1,446 | 327,741 | **6** |
+| the added kinds | 23200 | 14 | 140 | 2,885 | 288,569 | 0 |
+
+No commit was lost, and no read was wrong. The six are `added-host-with-its-own-variable-is-refused`. In the job of seed 23025 the ledger's only member kept crashing on a damaged database,
+which is a form of `damaged-etcd-member-with-no-second-ends-the-job`. The `verify` that db1b355 adds to a test of exports only makes it stricter.
+
+| Run | Commit | Result |
+|---|---|---|
+| The workers' simulator, 100,000 seeds from 10,000,001 | fcb688c | None failed. The million has not been run. |
+| The launchers' simulator, 100,000 seeds from 10,000,001 | fcb688c | Two failed, of one cause: [wiped-host-misses-the-last-hosts](bugs/wiped-host-misses-the-last-hosts.md). Both pass with its fix. |
+| All jobs of the outside check | 0ed7216 | 86 jobs, 835 faults, no breach |
+| The soak with `--nbody`, two hours | fcb688c | 25,477 epochs. **Etcd's memory missed the mark of 10%,** as in [earlier soaks](soak.md): it rose from 57 to 66 MiB. Nothing else grew by more than 4%. |
+| `make lint` | 7d4f477 | Passed |
+
+The inside check's long form and the main job on 1,000 workers have not been run since the fixes.

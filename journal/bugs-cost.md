@@ -15,7 +15,10 @@ ac2ff59 and cb6bf25 ran in turn, three times each, on 32 quiet cores. The figure
 
 Nearly all of the job's extra time is in the steps of gravity, which now [measure their error](gravity-measured.md). The sync's is in the prepare, which checks the worker's files, and in the [second record of the commit](bugs/lone-disk-without-its-last-record-goes-back-a-commit.md).
 
-Both ran on one host. Between hosts, [signing each frame](bugs/stranger-relays-the-handshake.md) about doubles the CPU time of a block that is sent without `--tls`.
+7d4f477 ran against ac2ff59 in the same way. `bench sync` took 11.0 ms [10.5, 11.0] for 9.2 [9.0, 9.7]. The whole command `bench job`, from its start to its exit, took 52.7 s [49.3, 53.8]
+for 49.6 [47.5, 51.8]. That is another measure than the table's, so the two ratios can't be compared. Gravity in a periodic box, which later fixes have slowed, was not timed there.
+
+All ran on one host. Between hosts, [signing each frame](bugs/stranger-relays-the-handshake.md) about doubles the CPU time of a block that is sent without `--tls`.
 No job was timed on separate machines. The figures in docs/benchmarks.md and docs/scaling.md are from before the fixes.
 
 ## Stores and runs of earlier versions

@@ -11,3 +11,6 @@ If neither sign is there, or the ledger is the copy's too, [the bug is still ope
 **Test.** `a_rebuild_undoes_no_commit_for_a_folder_from_a_reopened_copy` in tests/cluster/test_store_files.py, and `ReopenPlan.ACommitThatWasSurelySavedIsGivenUpOnlyOnRequest`.
 
 **Cost.** A `drop` leaves a finished run finished. So if a genuine reopening has undone a `drop` that was under way, and the next one lists the absent host with its old disk, that one needs `--back-to-epoch`.
+
+**Independent check.** No refusal without a way out was found. The printed `--back-to-epoch` went on, on one host, also with a copy two commits ahead, and on two, and `verify` was then clean.
+The rightful rebuild after an undone `drop` was not tried.

@@ -210,6 +210,21 @@ TEST(SmallReads, AFloodIsReadOnlyAtABoundedRate) {
   EXPECT_EQ(client.result_of(start_read(client, server.address, "9")).payload, pattern(9));
 }
 
+TEST(SmallReads, AForgedDatagramTakesNothingOfTheWorkersLoop) {
+  RealLoop loop;
+  const uint16_t number = port_without_worker().port;
+  const RawPort stranger;
+  loop.enter([&] {
+    const udp::Port port(loop, {boost::asio::ip::address_v4::loopback(), number},
+                         {.secret = "secret"}, [](const auto&, auto) { return true; });
+    // All this while the loop is taken, so another thread must have read them.
+    EXPECT_TRUE(eventually([&] {
+      for (int each = 0; each < 300; ++each) stranger.send(number, "forged");
+      return port.is_flooded();
+    }));
+  });
+}
+
 TEST_F(SmallReadsTest, AWorkerWhosePortIsFloodedWaitsForNoDatagram) {
   const RawPort stranger;
   EXPECT_TRUE(eventually([&] {

@@ -20,6 +20,11 @@ constexpr std::uint32_t kMaxListLength = 1 << 12;
 
 bool is_text(std::string_view field) { return !is_missing(field) && !is_number(field); }
 
+/// Some programs that quote no other number quote "nan" and "inf".
+bool is_finite_number(std::string_view field) {
+  return is_number(field) && field.find_first_of("nN") == std::string_view::npos;
+}
+
 /// As R, astropy and databases write one. In a row it makes text of its column.
 bool is_word_for_missing(std::string_view field) {
   constexpr std::string_view kWords[] = {"NA", "N/A", "n/a", "<NA>", "None", "NULL", "\\N", "--"};
@@ -34,33 +39,6 @@ bool are_column_numbers(std::span<const std::string_view> fields) {
     if (fields[i] != std::to_string(i)) return false;
   }
   return !fields.empty();
-}
-
-/// Whether the line that `lines` is at holds names rather than values. Text above a column of
-/// numbers must be a name. Otherwise the line is a row if it has a number, or a missing value above
-/// a column of numbers. An empty first field does not count as a missing value, since pandas and R
-/// leave the name of their index column empty.
-bool has_names(Lines lines) {
-  std::vector<std::string_view> first = lines.fields();
-  std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
-  for (std::uint32_t rows = 0;
-       rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == first.size(); ++rows) {
-    for (std::size_t i = 0; i < first.size(); ++i) {
-      if (is_number(lines.fields()[i])) has_number[i] = true;
-      if (is_text(lines.fields()[i])) has_text[i] = true;
-    }
-  }
-  if (std::ranges::any_of(first, is_number))
-    std::ranges::replace_if(first, is_word_for_missing, "");
-  bool any_text = false, any_value = false;
-  for (std::size_t i = 0; i < first.size(); ++i) {
-    const bool heads_numbers = has_number[i] && !has_text[i];
-    if (is_text(first[i]) && heads_numbers) return true;
-    any_text |= is_text(first[i]);
-    const bool heads_index = i == 0 && first[i].empty();
-    any_value |= is_number(first[i]) || (heads_numbers && !heads_index);
-  }
-  return any_text && !any_value;
 }
 
 /// The names in the last line of the comments, as numpy.savetxt writes its header. Returns no names
@@ -141,6 +119,44 @@ void expand_lists(Head& head) {
 
 }  // namespace
 
+// Text above a column of numbers must be a name. So must a quoted number above bare ones, in a line
+// that is quoted throughout, since no program quotes one row alone. Otherwise the line is a row if
+// it has a number, or a missing value above a column of numbers. An empty first field does not
+// count as a missing value, since pandas and R leave the name of their index column empty.
+bool starts_with_names(std::string_view text, const Dialect& dialect) {
+  std::string unquoted(text);
+  const auto is_quoted = [&](std::string_view field) {
+    return text.substr(field.data() - unquoted.data()).starts_with('"');
+  };
+  Lines lines(unquoted, dialect);
+  if (!lines.next()) return false;
+  std::vector<std::string_view> first = lines.fields();
+  std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
+  std::vector<bool> has_quotes(first.size());
+  for (std::uint32_t rows = 0;
+       rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == first.size(); ++rows) {
+    for (std::size_t i = 0; i < first.size(); ++i) {
+      const std::string_view field = lines.fields()[i];
+      if (is_number(field)) has_number[i] = true;
+      if (is_text(field)) has_text[i] = true;
+      if (is_finite_number(field) && is_quoted(field)) has_quotes[i] = true;
+    }
+  }
+  const bool is_all_quoted = std::ranges::all_of(first, is_quoted);
+  if (std::ranges::any_of(first, is_number))
+    std::ranges::replace_if(first, is_word_for_missing, "");
+  bool any_text = false, any_value = false;
+  for (std::size_t i = 0; i < first.size(); ++i) {
+    const bool heads_numbers = has_number[i] && !has_text[i];
+    const bool is_marked = is_all_quoted && is_finite_number(first[i]) && !has_quotes[i];
+    if ((is_text(first[i]) || is_marked) && heads_numbers) return true;
+    any_text |= is_text(first[i]);
+    const bool heads_index = i == 0 && first[i].empty();
+    any_value |= is_number(first[i]) || (heads_numbers && !heads_index);
+  }
+  return any_text && !any_value;
+}
+
 Head read_head(const InputFile& file) {
   const std::string& path = file.path();
   std::string text = read_lines(file, {0, std::min(kHeadBytes, file.size())});
@@ -159,7 +175,8 @@ Head read_head(const InputFile& file) {
   if (!lines.next() || lines.fields().empty()) {
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
-  const bool is_named = head.comments.starts_with("# %ECSV") || has_names(lines);
+  const bool is_named = head.comments.starts_with("# %ECSV") ||
+                        starts_with_names(std::string_view(original).substr(start), head.dialect);
   head.columns = named_by(lines, is_named, path);
   if (is_named) {
     take_viziers_units(std::string_view(original).substr(text.size() - lines.bytes_left()), lines,

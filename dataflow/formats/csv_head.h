@@ -15,6 +15,9 @@ struct Head {
   std::uint64_t lines = 0;  ///< How many lines the head has.
 };
 
+/// Whether the first line, after any comments, holds names rather than values.
+bool starts_with_names(std::string_view text, const Dialect& dialect = {});
+
 /// Knows ECSV by its first line, and TSV by the file's name.
 Head read_head(const InputFile& file);
 

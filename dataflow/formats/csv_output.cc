@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "dataflow/formats/csv.h"
+#include "dataflow/formats/csv_head.h"
 #include "dataflow/formats/partial_file.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/file.h"
@@ -34,14 +35,16 @@ void print_number(std::span<const std::byte> element, std::string& text) {
   }
 }
 
-void print_field(std::string_view field, std::string& text) {
-  if (!field.empty() && field.find_first_of(",\"\n\r\t #") == std::string_view::npos) {
-    text += field;
-    return;
-  }
+void print_quoted(std::string_view field, std::string& text) {
   text += '"';
   for (const char c : field) text.append(c == '"' ? 2 : 1, c);
   text += '"';
+}
+
+void print_field(std::string_view field, std::string& text) {
+  if (field.empty() || field.find_first_of(",\"\n\r\t #") != std::string_view::npos)
+    return print_quoted(field, text);
+  text += field;
 }
 
 void print_text(std::span<const std::byte> element, std::string& text) {
@@ -91,21 +94,36 @@ std::string comment_for(const TableHeader& header, const std::vector<Field>& fie
   return comment.empty() ? "" : comment + '\n';
 }
 
-/// The first row comes with the line of names.
-std::string text_of(const TableReader& table, const std::vector<Field>& fields, Range range) {
-  std::string text = range.begin == 0 ? comment_for(table.header, fields) : "";
-  const auto end_field = [&](const Field& field) { text += &field == &fields.back() ? '\n' : ','; };
-  for (const Field& field : range.begin == 0 ? fields : std::span<const Field>()) {
-    print_field(field.name, text);
-    end_field(field);
+/// Names that would be taken for a row, as `name,2019` would, are all quoted. Throws UsageError if
+/// that does not help.
+std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
+                          const std::string& path) {
+  for (const auto print : {print_field, print_quoted}) {
+    std::string line, row;
+    for (const Field& field : fields) {
+      print(field.name, line);
+      line += ',';
+      row += field.print == print_text ? "a," : "1,";
+    }
+    line.back() = row.back() = '\n';
+    if (csv::starts_with_names(rows > 0 ? line + row : line)) return line;
   }
+  throw UsageError(path +
+                   ": the names of the columns would be read back as a row, since some look like "
+                   "values. Write .npy, .h5 or .fits instead");
+}
+
+/// The first row comes with the `head`.
+std::string text_of(const TableReader& table, const std::vector<Field>& fields,
+                    const std::string& head, Range range) {
+  std::string text = range.begin == 0 ? head : "";
   const std::uint64_t bytes = row_bytes(table.columns);
   std::vector<std::byte> rows(range.size() * bytes);
   if (!rows.empty()) table.read_all(range.begin, rows);
   for (std::uint64_t row = 0; row < rows.size(); row += bytes) {
     for (const Field& field : fields) {
       field.print({&rows[row + field.offset], field.bytes}, text);
-      end_field(field);
+      text += &field == &fields.back() ? '\n' : ',';
     }
   }
   return text;
@@ -113,20 +131,22 @@ std::string text_of(const TableReader& table, const std::vector<Field>& fields, 
 
 }  // namespace
 
-std::vector<Placement> create_csv(const std::string& path, std::uint64_t, const Columns& columns,
-                                  const TableHeader&) {
-  fields_of(columns, path);
+std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows,
+                                  const Columns& columns, const TableHeader&) {
+  line_of_names(fields_of(columns, path), rows, path);
   const File empty(path, O_WRONLY | O_CREAT | O_TRUNC);
   return {};
 }
 
 void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
   const std::vector<Field> fields = fields_of(table.columns, partial.path());
+  const std::string head =
+      comment_for(table.header, fields) + line_of_names(fields, table.rows, partial.path());
   const std::uint64_t step =
       std::max(kMinChunkBytes / row_bytes(table.columns), table.rows / kMaxChunks) + 1;
   const std::uint64_t chunks = table.rows / step + 1;
   const auto text_of_chunk = [&](std::uint64_t chunk) {
-    return text_of(table, fields, {chunk * step, std::min((chunk + 1) * step, table.rows)});
+    return text_of(table, fields, head, {chunk * step, std::min((chunk + 1) * step, table.rows)});
   };
 
   const Results measured = job.phase("measure the output", [&](Phase& phase) {

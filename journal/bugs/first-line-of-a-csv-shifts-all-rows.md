@@ -19,5 +19,5 @@ it has all the tabs of one.
 dropped a true first row, which had been read rightly before. It also missed pandas' line above integers and above two
 columns. All of these are now refused. pandas' files without that line, and its TSV with a row of NaN, keep all rows.
 
-A second check found that files of one or two columns that begin with `0` or `0,1` are refused too, which ac2ff59 read. The message gives the remedy. `0,0,0` is read. Our exports are read back,
-unless [their names are numbers](../../tests/known_bugs/exported-csv-with-a-number-for-a-name-gains-a-row).
+A second check found that files of one or two columns that begin with `0` or `0,1` are refused too, which ac2ff59 read. The message gives the remedy. `0,0,0` is read. Our exports were read back,
+unless [their names were numbers](exported-csv-with-a-number-for-a-name-gains-a-row.md).

@@ -522,6 +522,33 @@ def test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names(run, folder, na
     assert f"stored {rows} rows" in run("import", name, "x", *STORE).stdout
 
 
+@pytest.mark.parametrize("text, rows", [
+    ('"name","2019"\n"Vega",1\n', 1), ('"1","2"\n"3","4"\n', 2), ('"1",5\n"2",6\n', 2), ('"7",5\n8,6\n', 2),
+    ('"a","nan"\n"b",1.5\n', 2), ('""\n1.5\n', 2), ('"7"\nVega\n8\n', 3)])
+def test_quotes_mark_names_only_above_bare_numbers(run, folder, text, rows):
+    (folder / "in.csv").write_text(text)
+    assert f"stored {rows} rows" in run("import", "in.csv", "x", *STORE).stdout
+
+
+@pytest.mark.parametrize("fields, rows, can_be_written", [
+    ([("name", "S1"), ("2019", "i8")], 2, True), ([("0", "f8"), ("1", "f8")], 2, True), ([("NA", "i8"), ("1e3", "i8")], 1, True),
+    ([("id", "i8"), ("2019", "i8")], 2, True), ([("id", "i8"), ("2019", "i8")], 0, False),
+    ([("name", "S1"), ("2019", "S1")], 2, False), ([("nan", "f8")], 2, False)])
+def test_names_that_look_like_values_are_read_back_from_csv_or_refused(run, refused, folder, fields, rows, can_be_written):
+    table = np.array([tuple("a" if kind == "S1" else 1 for _, kind in fields)] * rows, fields)
+    np.save(folder / "in.npy", table)
+    run("import", "in.npy", "x", *STORE)
+    if not can_be_written:
+        refused("Write .npy, .h5 or .fits", "export", "x", "out.csv", *STORE)
+        assert not list(folder.glob("out.*"))
+        return
+    run("export", "x", "out.csv", *STORE)
+    run("import", "out.csv", "y", *STORE)
+    run("export", "y", "back.npy", *STORE)
+    back = np.load(folder / "back.npy")
+    assert (back.dtype.names, back.tolist()) == (table.dtype.names, table.tolist())
+
+
 @pytest.mark.parametrize("text, line", [
     ("0,1,2\n0.5,1.0,2.5\n", 1), (",0,1,2\n0,0.5,1.0,2.5\n", 1), ("0,1,2\n5,1,2\n", 1), ("0,1\n0.5,1.5\n", 1), ("0,1,2\n", 1),
     ("name,x\nVega,1\n#7,2\n", 3), ("name,x\n#1,1\n#2,2\n", 2), ("#7,2\nVega,1\n", 1),

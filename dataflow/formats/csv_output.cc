@@ -59,6 +59,8 @@ struct Field {
   std::uint64_t bytes;
   Print print;
   const Column* column;
+  /// The digits of a null value that no comment records. Such a field is left empty.
+  std::string null;
 };
 
 Print printer_for(const Column& column, const std::string& path) {
@@ -70,7 +72,15 @@ Print printer_for(const Column& column, const std::string& path) {
                                column.type, column.name));
 }
 
-std::vector<Field> fields_of(const Columns& columns, const std::string& path) {
+std::string digits_of_null(const Column& column) {
+  if (!column.null) return "";
+  return column.type[1] == 'u' ? std::to_string(std::uint64_t(*column.null))
+                               : std::to_string(*column.null);
+}
+
+std::vector<Field> fields_of(const Columns& columns, const TableHeader& header,
+                             const std::string& path) {
+  const bool has_comment = !annotation_comment(header, columns, /*has_empty_fields=*/true).empty();
   std::vector<Field> fields;
   for (std::uint64_t end = 0; const Column& column : columns) {
     const std::uint64_t start = std::exchange(end, end + column.bytes());
@@ -80,7 +90,8 @@ std::vector<Field> fields_of(const Columns& columns, const std::string& path) {
       const std::string name = column.name.empty()    ? fmt::format("col{}", fields.size() + 1)
                                : column.shape.empty() ? column.name
                                                       : fmt::format("{}_{}", column.name, index);
-      fields.push_back({name, start + index * bytes, bytes, printer_for(column, path), &column});
+      fields.push_back({name, start + index * bytes, bytes, printer_for(column, path), &column,
+                        has_comment ? "" : digits_of_null(column)});
     }
   }
   return fields;
@@ -90,7 +101,7 @@ std::vector<Field> fields_of(const Columns& columns, const std::string& path) {
 std::string comment_for(const TableHeader& header, const std::vector<Field>& fields) {
   Columns columns;
   for (const Field& field : fields) columns.emplace_back(*field.column).name = field.name;
-  const std::string comment = annotation_comment(header, columns);
+  const std::string comment = annotation_comment(header, columns, /*has_empty_fields=*/true);
   return comment.empty() ? "" : comment + '\n';
 }
 
@@ -103,7 +114,7 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
     for (const Field& field : fields) {
       print(field.name, line);
       line += ',';
-      row += field.print == print_text ? "a," : "1,";
+      row += field.print == print_text ? "a," : field.null.empty() ? "1," : "\"\",";
     }
     line.back() = row.back() = '\n';
     if (csv::starts_with_names(rows > 0 ? line + row : line)) return line;
@@ -122,7 +133,10 @@ std::string text_of(const TableReader& table, const std::vector<Field>& fields,
   if (!rows.empty()) table.read_all(range.begin, rows);
   for (std::uint64_t row = 0; row < rows.size(); row += bytes) {
     for (const Field& field : fields) {
+      const std::size_t start = text.size();
       field.print({&rows[row + field.offset], field.bytes}, text);
+      if (std::string_view(text).substr(start) == field.null)
+        text.replace(start, text.npos, "\"\"");
       text += &field == &fields.back() ? '\n' : ',';
     }
   }
@@ -132,14 +146,14 @@ std::string text_of(const TableReader& table, const std::vector<Field>& fields,
 }  // namespace
 
 std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows,
-                                  const Columns& columns, const TableHeader&) {
-  line_of_names(fields_of(columns, path), rows, path);
+                                  const Columns& columns, const TableHeader& header) {
+  line_of_names(fields_of(columns, header, path), rows, path);
   const File empty(path, O_WRONLY | O_CREAT | O_TRUNC);
   return {};
 }
 
 void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
-  const std::vector<Field> fields = fields_of(table.columns, partial.path());
+  const std::vector<Field> fields = fields_of(table.columns, table.header, partial.path());
   const std::string head =
       comment_for(table.header, fields) + line_of_names(fields, table.rows, partial.path());
   const std::uint64_t step =

@@ -114,7 +114,8 @@ std::shared_ptr<const TableReader> open_npy(Job& job, const Location& location) 
 
 std::vector<Placement> create_npy(const std::string& path, std::uint64_t rows,
                                   const Columns& columns, const TableHeader& table_header) {
-  const std::string header = header_for(rows, columns, annotation_comment(table_header, columns));
+  const std::string header = header_for(
+      rows, columns, annotation_comment(table_header, columns, /*has_empty_fields=*/false));
   File file(path, O_WRONLY | O_CREAT | O_TRUNC);
   file.write(0, std::as_bytes(std::span(header)));
   file.resize(header.size() + rows * row_bytes(columns));

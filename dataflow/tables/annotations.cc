@@ -111,11 +111,12 @@ void decode_annotations(const std::string& text, TableReader& table) try {
                                table.origin, error.what()));
 }
 
-std::string annotation_comment(const TableHeader& header, const Columns& columns) {
-  const auto is_not_in_degrees = [](const Column& column) {
-    return degrees_in(column.unit).value_or(0) > 1;
+std::string annotation_comment(const TableHeader& header, const Columns& columns,
+                               bool has_empty_fields) {
+  const auto is_misread = [&](const Column& column) {
+    return degrees_in(column.unit).value_or(0) > 1 || (column.null && !has_empty_fields);
   };
-  if (header == TableHeader() && std::ranges::none_of(columns, is_not_in_degrees)) return "";
+  if (header == TableHeader() && std::ranges::none_of(columns, is_misread)) return "";
   return std::string(kCommentStart) + encode_annotations(header, columns);
 }
 

@@ -18,8 +18,10 @@ inline std::string annotations_attribute(const std::string& array) { return arra
 
 /// The comment in which a .npy or CSV file records the annotations, without a newline. Not every
 /// program that reads such files expects a comment. So the comment is empty unless the numbers
-/// would be misread without it: if there is a header, or an angle in radians or hours.
-std::string annotation_comment(const TableHeader& header, const Columns& columns);
+/// would be misread without it: if there is a header, an angle in radians or hours, or a null value
+/// in a format that can't leave a field empty.
+std::string annotation_comment(const TableHeader& header, const Columns& columns,
+                               bool has_empty_fields);
 /// Decodes such a comment, if `text` has one.
 void decode_annotation_comment(std::string_view text, TableReader& table);
 

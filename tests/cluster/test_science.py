@@ -471,6 +471,18 @@ def test_a_null_integer_is_no_coordinate(run, refused, folder, dtype):
     assert "does not record the unit or null value of: y" in run("export", "points", "out.csv", *STORE).stdout
 
 
+@pytest.mark.parametrize("name", ["out.csv", "out.npy"])
+def test_a_null_integer_is_still_missing_in_an_export(run, refused, folder, name):
+    table = Table([*(1000 * POSITION.T).astype("i4")], names=[*"xyz"], masked=True)
+    table["y"].mask[7] = True
+    table.write(folder / "in.fits")
+    run("import", "in.fits", "points", *STORE)
+    run("export", "points", name, *STORE)
+    refused("row 7 ", "knn", name, "-o", "nearest.h5")
+    written = np.load(folder / name) if name == "out.npy" else Table.read(folder / name)
+    assert_array_equal(np.delete(written["y"], 7), np.delete(table["y"], 7))
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

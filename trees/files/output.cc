@@ -32,7 +32,9 @@ void check_keeps_input(const Destination& output, const TableReader& input) {
 
 std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table) {
   std::vector<std::string> names;
-  if (format_of(path).has_keywords || !annotation_comment(table.header, table.columns).empty())
+  const Format& format = format_of(path);
+  const bool is_text = format.write != nullptr;
+  if (format.has_keywords || !annotation_comment(table.header, table.columns, is_text).empty())
     return names;
   for (const Column& column : table.columns) {
     if (!column.unit.empty() || column.null) names.push_back(column.name);

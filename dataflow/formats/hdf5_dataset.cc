@@ -72,8 +72,11 @@ void Dataset::take_netcdf_attributes(hid_t file, Column& column) {
   if (kind != 'f' && kind != 'i' && kind != 'u') return;
   const hid_t dataset = storage_.dataset();
   const bool is_netcdf = H5Aexists(file, "_NCProperties") > 0;
-  if (is_netcdf &&
-      (H5Aexists(dataset, "scale_factor") > 0 || H5Aexists(dataset, "add_offset") > 0)) {
+  const auto differs = [&](const char* name, double neutral) {
+    return H5Aexists(dataset, name) > 0 &&
+           numbers_attribute(dataset, ".", name) != std::vector{neutral};
+  };
+  if (is_netcdf && (differs("scale_factor", 1) || differs("add_offset", 0))) {
     refusal_ =
         origin_ + ": netCDF has packed it with a scale_factor or add_offset. Save it unpacked";
   }

@@ -13,5 +13,5 @@ dataset that netCDF makes for a dimension is no column. `valid_range` is not use
 
 **Cost.** An import stores NaN in place of such a float. Packed variables must be saved unpacked.
 
-**Independent check.** A `_FillValue` of NaN, and a `missing_value` that is text or out of range, get no file refused. A variable with a `scale_factor` of 1 and an `add_offset` of 0 is refused needlessly.
+**Independent check.** A `_FillValue` of NaN, and a `missing_value` that is text or out of range, get no file refused. A variable with a `scale_factor` of 1 and an `add_offset` of 0 was [refused needlessly](netcdf-scale-of-1-is-refused.md).
 The files were made with h5py.

@@ -594,6 +594,17 @@ def test_what_netcdf_has_masked_is_missing(run, refused, folder, dtype, attribut
         refused(message, "import", "in.h5", "y", *STORE)
 
 
+def test_a_scale_of_1_and_an_offset_of_0_pack_nothing(run, refused, folder):
+    with h5py.File(folder / "in.h5", "w") as file:
+        file.attrs["_NCProperties"] = b"version=2"
+        file.create_dataset("x", data=POSITION).attrs.update(scale_factor=np.ones(1, "f4"), add_offset=0)
+    run("import", "in.h5", "x", *STORE)
+    for offset in 1e-30, b"1":
+        with h5py.File(folder / "in.h5", "a") as file:
+            file["x"].attrs["add_offset"] = offset
+        refused("unpacked", "import", "in.h5", "y", *STORE)
+
+
 @pytest.mark.parametrize("null, is_astropys, row", [(99, True, 1), (2**15 - 1, False, 2)])
 def test_a_null_that_astropy_and_the_standard_read_differently_is_refused(start, run, refused, folder, null, is_astropys, row):
     columns = [fits.Column(name, "D", array=values) for name, values in zip("xyz", np.eye(3))]

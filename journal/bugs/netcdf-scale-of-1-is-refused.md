@@ -1,0 +1,13 @@
+# A netCDF variable with a scale of 1 and an offset of 0 was refused
+
+**How it showed.** `import` called such a variable packed. It had been read rightly before [an earlier fix](netcdf-fill-value-becomes-a-number.md).
+
+**Cause.** Only the presence of `scale_factor` and `add_offset` was looked at.
+
+**Fix.** Their values decide.
+
+**Test.** `test_a_scale_of_1_and_an_offset_of_0_pack_nothing` in tests/cluster/test_science.py.
+
+**Cost.** None.
+
+**Found by** an independent check of that fix.

@@ -9,6 +9,7 @@
 #include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/combine.h"
+#include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow {
 namespace {
@@ -222,10 +223,21 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
   std::vector<std::shared_ptr<const TableReader>> tables;
   std::vector<ParticleKind> kinds;
   std::vector<std::string> taken;
+  std::vector<std::vector<std::string>> copies;
+  if (paths.size() > 1 && snapshot.is_counted()) copies = equal_files(paths);
   for (const std::string& part : parts) {
     auto table = concatenate(windows->threads(), paths,
                              std::bind_front(open_one, part, windows, paths.size() == 1));
     snapshot.check_is_whole(part, *table, paths);
+    for (const std::vector<std::string>& same : copies) {
+      // Files without rows may well be the same.
+      if (const auto copy = open_one(part, windows, false, same[0]); !copy || copy->rows == 0)
+        continue;
+      throw UsageError(
+          fmt::format("{} and {} are the same, so their rows would count twice. Put the missing "
+                      "file in place of the copy",
+                      same[0], same[1]));
+    }
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without coordinates.
     if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;

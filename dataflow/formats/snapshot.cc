@@ -123,6 +123,22 @@ double file_count_of(hid_t file) {
   return count >= 1 ? count : is_piece ? 0 : 1;
 }
 
+/// The catalogues of AREPO and GADGET-4 count the haloes of all their files.
+void check_haloes(hid_t file, std::string_view part, const TableReader& table) {
+  constexpr std::pair<std::string_view, const char*> kTotals[] = {
+      {"Group", "Ngroups_Total"}, {"Subhalo", "Nsubgroups_Total"}, {"Subhalo", "Nsubhalos_Total"}};
+  for (const auto& [group, name] : kTotals) {
+    const std::vector<double> total = header_numbers(file, name);
+    if (part.substr(0, part.find('/')) != group || total.size() != 1 ||
+        total[0] == static_cast<double>(table.rows))
+      continue;
+    throw UsageError(
+        fmt::format("{}: these files have {} rows, but the header's {} is {:.0f}. Is one of them a "
+                    "copy, or of another catalogue? If haloes were taken out, correct that number",
+                    table.origin, table.rows, name, total[0]));
+  }
+}
+
 /// The codes give a box to an isolated system too.
 bool is_said_to_be_open(hid_t file) {
   const bool is_gadget4 = has_attribute(file, "Parameters", "SofteningComovingClass0");
@@ -391,7 +407,8 @@ void Snapshot::check_is_whole(std::string_view part, const TableReader& table,
   constexpr char kNameOne[] = "Name one file, without wildcards, to read them all";
   const std::size_t type = type_of(part);
   if (type >= total_.size()) {
-    if (file_count_ <= 1 || static_cast<double>(paths.size()) == file_count_) return;
+    if (file_count_ <= 1) return;
+    if (static_cast<double>(paths.size()) == file_count_) return check_haloes(file_, part, table);
     throw UsageError(fmt::format("{}: these are {} files, but the header says {}. {}", table.origin,
                                  paths.size(), file_count_, kNameOne));
   }

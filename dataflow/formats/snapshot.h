@@ -35,6 +35,8 @@ class Snapshot {
   std::vector<std::string> collisionless_groups() const;
   const TableHeader& header() const { return header_; }
   bool is_from_swift() const { return is_from_swift_; }
+  /// Whether the header counts the files or the particles of a whole.
+  bool is_counted() const { return file_count_ > 1 || !total_.empty(); }
   /// Whether the file itself names its units.
   bool has_units() const { return has_units_; }
   /// Leaves `first_row` and `rows` at 0. The file must still be open.
@@ -47,8 +49,8 @@ class Snapshot {
   /// Sets the box, the units and the cosmology of `table`, which was read from `part` of this file.
   void annotate(std::string_view part, TableReader& table) const;
   /// Throws UsageError if the snapshot has several files, and the table, which was read from
-  /// `paths`, has fewer or more particles than the header says. Of a part whose rows the header
-  /// does not count, the files are counted. The first path is this file's, or that of a sibling.
+  /// `paths`, has fewer or more particles or haloes than the header says. Of a part that holds no
+  /// particles, the files are counted too. The first path is this file's, or that of a sibling.
   void check_is_whole(std::string_view part, const TableReader& table,
                       const std::vector<std::string>& paths) const;
   /// Throws UsageError if the table has fewer particles than the header says that this file has.

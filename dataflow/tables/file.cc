@@ -4,9 +4,12 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <map>
 #include <system_error>
 #include <utility>
 
+#include "base/hash.h"
 #include "epocharray/errors.hpp"
 
 namespace epocharray::dataflow {
@@ -75,5 +78,32 @@ void File::allocate() const {
 }
 
 void File::sync() const { check(::fsync(descriptor_) == 0); }
+
+std::vector<std::vector<std::string>> equal_files(const std::vector<std::string>& paths) {
+  constexpr std::uint64_t kFirstReadBytes = 16 << 10, kMostReadBytes = 1 << 20;
+  using Group = std::vector<std::string>;
+  std::map<std::uint64_t, Group> by_size;
+  for (const std::string& path : paths) by_size[File(path, O_RDONLY).size()].push_back(path);
+  std::vector<Group> equal;
+  for (const auto& [size, all] : by_size) {
+    std::vector<Group> groups(all.size() > 1, all);  // They agree up to `offset`.
+    std::vector<std::byte> bytes;
+    for (std::uint64_t offset = 0; offset < size && !groups.empty(); offset += bytes.size()) {
+      bytes.resize(std::min(std::clamp(offset, kFirstReadBytes, kMostReadBytes), size - offset));
+      for (const Group& group : std::exchange(groups, {})) {
+        std::map<std::uint64_t, Group> by_checksum;
+        for (const std::string& path : group) {
+          File(path, O_RDONLY).read(offset, bytes);
+          by_checksum[checksum(bytes)].push_back(path);
+        }
+        for (auto& [sum, same] : by_checksum) {
+          if (same.size() > 1) groups.push_back(std::move(same));
+        }
+      }
+    }
+    equal.insert(equal.end(), groups.begin(), groups.end());
+  }
+  return equal;
+}
 
 }  // namespace epocharray::dataflow

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace epocharray::dataflow {
 
@@ -41,5 +42,9 @@ class File {
   std::string path_;
   int descriptor_;
 };
+
+/// The groups of two or more files that have the same bytes, each in the order of `paths`. A file
+/// is read only as far as it agrees with another of its size.
+std::vector<std::vector<std::string>> equal_files(const std::vector<std::string>& paths);
 
 }  // namespace epocharray::dataflow

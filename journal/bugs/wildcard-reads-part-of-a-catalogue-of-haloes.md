@@ -12,5 +12,5 @@ those that it stood for.
 
 **Cost.** A wildcard can no longer choose some files of a catalogue, as it never could of a snapshot.
 
-**Independent check.** The test fails without the fix. Reading it found no fault. The files are counted, and not told apart, so a copy of one in place
-of another would pass.
+**Independent check.** The test fails without the fix. Reading it found no fault. The files were counted, and not told apart, so [a copy of one in place
+of another](copy-in-place-of-a-piece-passes.md) passed.

@@ -218,6 +218,35 @@ def test_a_catalogue_of_haloes_needs_just_the_files_that_it_counts(start, run, f
     refused("fof.[02].hdf5", "these are 2 files")
 
 
+@pytest.mark.parametrize("count", [{}, {"NumFilesPerSnapshot": 3}])
+def test_a_copy_in_place_of_a_piece_is_refused(start, run, folder, count):
+    """The pieces have as many particles each, and differ only near their ends."""
+    for number in range(3):
+        with h5py.File(folder / f"snap.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update(NumPart_Total=[0, 30_000], NumPart_ThisFile=[0, 10_000], **count)
+            file["PartType1/Masses"] = np.ones(10_000)
+            file["PartType1/Coordinates"] = np.full((10_000, 3), number, "f8")
+    for index, part in enumerate(["", ":PartType1/Masses"]):
+        assert "stored 30000 rows" in run("import", f"snap.0.hdf5{part}", f"x{index}", "--dir", "store").stdout
+    shutil.copy(folder / "snap.0.hdf5", folder / "snap.2.hdf5")
+    for name in "snap.1.hdf5", "snap.*.hdf5":
+        command = start("import", name, "y", "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and "snap.0.hdf5 and snap.2.hdf5 are the same" in command.stderr
+
+
+@pytest.mark.parametrize("part, total", [("Group", "Ngroups_Total"), ("Subhalo/Mass", "Nsubhalos_Total")])
+def test_a_copy_in_place_of_a_file_of_haloes_is_refused(start, run, folder, part, total):
+    for number, rows in enumerate([10, 10, 0, 0]):
+        with h5py.File(folder / f"fof.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update({"NumFiles": 4, total: 20})
+            file[part.split("/")[0] + "/Mass"] = np.full(rows, number)
+    assert "stored 20 rows" in run("import", f"fof.0.hdf5:{part}", "x", "--dir", "store").stdout
+    for number, message in (0, "are the same"), (2, f"10 rows, but the header's {total} is 20"):
+        shutil.copy(folder / f"fof.{number}.hdf5", folder / "fof.1.hdf5")
+        command = start("import", f"fof.0.hdf5:{part}", "y", "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and message in command.stderr
+
+
 @pytest.mark.parametrize("write", [write_gadget, write_swift])
 def test_an_output_of_all_kinds_needs_only_the_codes_own_header(run, folder, write):
     run("nbody", write(folder, particles(), a=0.25) + ":all", "--dt", 0.01, "-o", "end.hdf5")

@@ -103,8 +103,13 @@ void decode_annotations(const std::string& text, TableReader& table) try {
              nulls = json.value("nulls", Json::object());
   const std::vector<std::string> names = spelled_names(table.columns);
   for (std::size_t i = 0; i < names.size(); ++i) {
-    get(nulls, names[i].c_str(), table.columns[i].null);
-    table.columns[i].unit = units.value(names[i], table.columns[i].unit);
+    // A table that Python wrote has its names as they are, in its type and here.
+    Column& column = table.columns[i];
+    const bool is_as_it_is = std::ranges::find(names, column.name) == names.end() &&
+                             (units.contains(column.name) || nulls.contains(column.name));
+    const std::string& key = is_as_it_is ? column.name : names[i];
+    get(nulls, key.c_str(), column.null);
+    column.unit = units.value(key, column.unit);
   }
 } catch (const Json::exception& error) {
   throw UsageError(fmt::format("{}: its record of units and of the header is malformed: {}",

@@ -96,6 +96,9 @@ class Call(contextlib.ExitStack):
                     raise TypeError(f"for points in a file or a store, `{name}` names their columns")
                 value = rows[VALUES[name]].add_values(name, value)
             options[name] = _plain(name, value)
+        for name, table in rows.items():
+            if table.is_turned:
+                self._check_may_be_turned(name, table)
         self._take_lengths()
         for name in DIMENSIONS:
             if _has_units(options.get(name)):
@@ -103,6 +106,23 @@ class Call(contextlib.ExitStack):
         for name in WORDS:
             if name in options:
                 options[name] = self._name_of(name, rows.get(name, options[name]))
+
+    def _check_may_be_turned(self, role: str, rows: _tables.Rows) -> None:
+        """The positions are in ICRS by now, but nothing tells the axes of velocities or of a box."""
+        options = self.options
+        if options.get("position" if role == "input" else "reference_position", ["position"]) != ["position"]:
+            return
+        if "velocity" in options:
+            may_move = options["velocity"] not in (["0"], ["0.0"])
+        else:
+            may_move = any(values.dtype.kind == "f" for name, values in rows.columns.items()
+                           if name not in ("position", "mass", options.get("mass")))
+        has_box = "box" in options or ("box" in rows.annotations and not options.get("open"))
+        if has_box or (may_move and self.command == "nbody"):
+            raise UsageError(
+                f"{WORDS[role]}: coordinates are converted to ICRS, but "
+                f"{'a box is' if has_box else 'velocities are'} not. To stay in their own axes, give "
+                "`coordinates.cartesian.xyz.T` as the positions. If all else is in ICRS, give `coordinates.icrs`")
 
     def _take_lengths(self) -> None:
         """Passes lengths with units as numbers and one `length_unit`. The library converts them,

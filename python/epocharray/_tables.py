@@ -8,7 +8,7 @@ import importlib.util
 import json
 import re
 import struct
-from typing import Any, Mapping, Optional
+from typing import Any, Mapping, NamedTuple, Optional
 
 import numpy as np
 from numpy.lib.format import dtype_to_descr
@@ -16,13 +16,24 @@ from numpy.typing import NDArray
 
 
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
+MASK = ".mask"  # The column `a.mask` is the mask of `a`, as in astropy's files.
 BYTES_PER_WRITE = 16 << 20
 
 
 def is_from_astropy(value: Any) -> bool:
     if isinstance(value, Mapping):
         return any(map(is_from_astropy, value.values()))
+    if isinstance(value, (list, tuple)):
+        return any(map(is_from_astropy, value[:3]))  # Later rows must be like these.
     return any(kind.__module__.startswith("astropy.") for kind in type(value).__mro__)
+
+
+class Column(NamedTuple):
+    """`mask` has the shape of `values`, or is False."""
+
+    values: NDArray[Any]
+    unit: Any = None
+    mask: Any = False
 
 
 class Rows:
@@ -35,10 +46,16 @@ class Rows:
     def __init__(self, table: Any, keeps_text: bool = False) -> None:
         self.columns: dict[str, Any] = {}
         self.annotations = _header_in(getattr(table, "meta", {}))
-        for name, column in _columns_of(table).items():
-            if keeps_text and getattr(getattr(column, "dtype", None), "kind", "") == "U":
-                column = np.char.encode(np.asarray(column), "utf-8")
-            self._add(str(name), column)
+        self._keeps_text = keeps_text
+        columns = dict(_columns_of(table))
+        places = [column for column in columns.values() if _is_coordinates(column)]
+        # Whether the positions have other axes, or another origin, than the user's own.
+        self.is_turned = False
+        if len(places) == 1 and not isinstance(table, Mapping):
+            self._add_coordinates(places[0], taken=columns)
+        for name, column in columns.items():
+            if not _is_coordinates(column):
+                self._add(str(name), _as_column(column))
         lengths = {len(values) for values in self.columns.values()}
         if len(lengths) != 1:
             raise ValueError("the points must be an array or a table of numbers, whose columns are "
@@ -56,12 +73,15 @@ class Rows:
 
     def add_values(self, name: str, values: Any) -> str:
         """Adds the values as a column, and returns its name. One number stands for all rows."""
-        if np.ndim(values) == 0:
-            values = np.broadcast_to(values, self.count, subok=True)
+        values, unit, mask = _as_column(values)
+        if values.ndim == 0:
+            values, mask = np.broadcast_to(values, self.count), np.broadcast_to(mask, self.count)
         if len(values) != self.count:
             raise ValueError(f"there are {self.count} points, but `{name}` has {len(values)} values")
         self.annotations.get("units", {}).pop(name, None)
-        self._add(name, values)
+        self.annotations.get("nulls", {}).pop(name, None)
+        self.columns.pop(name + MASK, None)
+        self._add(name, Column(values, unit, mask))
         return name
 
     @property
@@ -69,26 +89,47 @@ class Rows:
         return np.dtype([(name, values.dtype, values.shape[1:])
                          for name, values in self.columns.items()])
 
-    def _add(self, name: str, column: Any) -> None:
-        values = np.asarray(getattr(column, "unmasked", column))
+    def _add(self, name: str, column: Column) -> None:
+        values, unit, mask = column
+        if self._keeps_text and values.dtype.kind == "U":
+            values = np.char.encode(values, "utf-8")
         if values.dtype.kind not in "biufS" or values.ndim == 0:
-            if not _is_coordinates(column):  # It may hold velocities or masses.
-                self.annotations.setdefault("left_out", []).append(name)
+            self._leave_out(name)
             return
-        if getattr(column, "unit", None) is not None:
-            self.annotations.setdefault("units", {})[name] = str(column.unit)
-        mask = getattr(column, "mask", False)
-        if isinstance(mask, np.ndarray) and mask.any() and values.dtype.kind in "iuf":
-            missing = self._missing(name, values.dtype)
-            values = np.ma.MaskedArray(values, mask, fill_value=missing)  # type: ignore
+        if unit is not None:
+            self.annotations.setdefault("units", {})[name] = str(unit)
         self.columns[name] = values
+        if not np.any(mask):
+            return
+        null = _unused_null(values, mask)
+        if null is None:
+            self.columns[name + MASK] = mask
+            return
+        self.columns[name] = np.ma.MaskedArray(values, mask, fill_value=null)  # type: ignore
+        if values.dtype.kind != "f":
+            self.annotations.setdefault("nulls", {})[name] = int(null.astype("i8"))
 
-    def _missing(self, name: str, dtype: np.dtype[Any]) -> Any:
-        if dtype.kind == "f":
-            return np.nan
-        null = dtype.type(np.iinfo(dtype).min if dtype.kind == "i" else np.iinfo(dtype).max)
-        self.annotations.setdefault("nulls", {})[name] = int(null.astype("i8"))
-        return null
+    def _leave_out(self, name: str) -> None:
+        """It may hold velocities or masses, so those then have no default."""
+        self.annotations.setdefault("left_out", []).append(name)
+
+    def _add_coordinates(self, places: Any, taken: Mapping[Any, Any]) -> None:
+        """In ICRS, so that two catalogues in different frames can be matched."""
+        icrs = places.icrs.reshape(-1)
+        if not _has_distances(places):
+            columns = {"ra": icrs.spherical.lon.to("deg"), "dec": icrs.spherical.lat.to("deg")}
+        elif _has_distances(icrs):
+            columns = {"position": icrs.cartesian.xyz.T}
+            own = places.reshape(-1).cartesian.xyz.T
+            self.is_turned = "position" not in taken or _is_coordinates(taken["position"])
+            self.is_turned &= bool((abs(columns["position"] - own) > 1e-6 * abs(own).max(1)[:, None]).any())
+        else:
+            raise ValueError("these coordinates lose their distances in ICRS: give the distances a unit")
+        for name, column in columns.items():
+            if name not in taken or _is_coordinates(taken[name]):
+                self._add(name, _as_column(column))
+        if places.data.differentials:  # astropy takes any part of them that is missing for 0.
+            self._leave_out("the motions of the coordinates")
 
     def __getitem__(self, rows: slice) -> NDArray[Any]:
         records = np.empty(len(range(self.count)[rows]), self.dtype)
@@ -116,6 +157,44 @@ class Rows:
                 file.write(self[first:first + step].data)
 
 
+def _as_column(given: Any) -> Column:
+    if isinstance(given, Column):
+        return given
+    if isinstance(given, (list, tuple)) and _holds_arrays(given):
+        return _stack([_as_column(item) for item in given])
+    mask = getattr(given, "mask", False)  # In pandas that is a method.
+    return Column(np.asarray(getattr(given, "unmasked", given)), getattr(given, "unit", None),
+                  mask if isinstance(mask, (np.ndarray, np.bool_)) else False)
+
+
+def _holds_arrays(items: Any) -> bool:
+    """Whether a list has items of subclasses, whose units and masks np.asarray would drop."""
+    return any(_holds_arrays(item) if isinstance(item, (list, tuple))
+               else isinstance(item, np.ndarray) and type(item) is not np.ndarray for item in items)
+
+
+def _stack(rows: list[Column]) -> Column:
+    """In the unit of the first row."""
+    unit = rows[0].unit
+    if any((row.unit is None) != (unit is None) for row in rows):
+        raise ValueError("some items of this list have a unit and others have none; give each one")
+    values = [row.values if row.unit == unit else row.unit.to(unit, row.values) for row in rows]
+    return Column(np.array(values), unit,
+                  np.array([np.broadcast_to(row.mask, row.values.shape) for row in rows]))
+
+
+def _unused_null(values: NDArray[Any], mask: NDArray[Any]) -> Any:
+    """What can stand for a masked element. None if the column needs every value of its type."""
+    if values.dtype.kind == "f":
+        return np.nan
+    if values.dtype.kind not in "iu":
+        return None
+    limits = np.iinfo(values.dtype)
+    null = values.dtype.type(limits.min if values.dtype.kind == "i" else limits.max)
+    # The library compares them as doubles.
+    return None if np.equal(values, null, signature="dd->?")[~mask].any() else null
+
+
 def _is_coordinates(column: Any) -> bool:
     return hasattr(type(column), "separation")
 
@@ -123,24 +202,25 @@ def _is_coordinates(column: Any) -> bool:
 def _columns_of(table: Any) -> Mapping[Any, Any]:
     if isinstance(table, Mapping):
         return table
-    if is_from_astropy(table) and hasattr(table, "represent_as"):
-        return _columns_of_coordinates(table)
     if hasattr(table, "colnames"):
-        columns = {name: table[name] for name in table.colnames}
-        places = [column for column in columns.values() if _is_coordinates(column)]
-        return {**(_columns_of_coordinates(places[0]) if len(places) == 1 else {}), **columns}
+        return {name: table[name] for name in table.colnames}
+    if _is_coordinates(table):
+        return {"position": table}
+    if is_from_astropy(table) and hasattr(table, "columns"):
+        return {column.name: _column_of_fits(table, column) for column in table.columns}
     names = getattr(getattr(table, "dtype", None), "names", None) or getattr(table, "columns", None)
     return {"position": table} if names is None else {name: table[name] for name in names}
 
 
-def _columns_of_coordinates(places: Any) -> dict[str, Any]:
-    """In ICRS, so that two catalogues in different frames can be matched."""
-    icrs = places.icrs.reshape(-1)
-    if not _has_distances(places):
-        return {"ra": icrs.spherical.lon.to("deg"), "dec": icrs.spherical.lat.to("deg")}
-    if not _has_distances(icrs):
-        raise ValueError("these coordinates lose their distances in ICRS: give the distances a unit")
-    return {"position": icrs.cartesian.xyz.T}
+def _column_of_fits(records: Any, column: Any) -> Column:
+    """Of a table that astropy.io.fits has read. TNULL is a value as it is stored, before scaling."""
+    values = np.asarray(records[column.name])
+    if column.null in (None, ""):
+        return Column(values, column.unit or None)
+    stored = np.asarray(records)[column.name]
+    is_text = stored.dtype.kind == "S"  # As in an ASCII table.
+    mask = np.char.strip(stored) == str(column.null).strip().encode() if is_text else stored == column.null
+    return Column(values, column.unit or None, mask)
 
 
 def _has_distances(places: Any) -> bool:
@@ -172,15 +252,26 @@ def read(path: str, part: str, as_astropy: Optional[bool]) -> Any:
     if not as_astropy:
         return records
     units, nulls = annotations.pop("units", {}), annotations.pop("nulls", {})
-    table = importlib.import_module("astropy.table").QTable(records, copy=False)
-    for name, null in nulls.items():
-        table[name] = np.ma.masked_equal(records[name], np.int64(null).astype(records[name].dtype))  # type: ignore
+    tables = importlib.import_module("astropy.table")
+    table = tables.QTable(records, copy=False)
+    masks = {name: records[name] == np.int64(null).astype(records[name].dtype)
+             for name, null in nulls.items()}
+    for name in table.colnames:
+        if name.endswith(MASK) and _is_mask_of(records, name, name.removesuffix(MASK)):
+            masks[name.removesuffix(MASK)] = records[name] | masks.get(name.removesuffix(MASK), False)
+            del table[name]
     for name, unit in units.items():
-        if name not in nulls:
-            table[name] = records[name] << astropy_unit(unit)
+        table[name] = records[name] << astropy_unit(unit)
+    for name, mask in masks.items():
+        table[name] = tables.MaskedColumn(records[name], mask=mask, unit=table[name].unit)
     if annotations:
         table.meta[HEADER_KEY] = json.dumps(annotations)
     return table
+
+
+def _is_mask_of(records: NDArray[Any], mask: str, name: str) -> bool:
+    return (name in (records.dtype.names or ()) and records[mask].dtype == bool
+            and records[mask].shape == records[name].shape)
 
 
 def astropy_unit(text: str) -> Any:

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from astropy.constants import G
 from astropy.coordinates import SkyCoord
+from astropy.io import fits
 from astropy.table import QTable, Table
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.sparse import coo_matrix
@@ -180,3 +181,63 @@ def test_a_skycoord_with_distances_is_searched_in_space():
     for places in cartesian, SkyCoord(angles.lon, angles.lat, angles.distance.value, frame="galactic"):
         assert_array_equal(ea.knn(places, k=3, **SMALL)["ids"], IDS)
     assert ea.knn(SkyCoord(STARS.spherical), k=1, **SMALL)["distances"].unit == u.deg
+
+
+def test_names_beyond_ascii_keep_their_units_and_masks():
+    table = QTable({"\u03b1": [0, 0.1] * u.rad, "\u03b4": [0, 0] * u.rad})
+    assert_allclose(ea.knn(table, k=1, sky=table.colnames, **SMALL)["distances"].to_value("rad"), 0.1)
+    table = Table({"position": np.eye(3), "\u03c9": np.ma.array([1, 2, 3], mask=[1, 0, 0])})
+    assert ea.pairs(table, [0, 9], weight="\u03c9", skip_bad=True, **SMALL)[0] == 6
+
+
+def test_a_list_keeps_the_units_and_masks_of_its_items():
+    rows = [[0, 0, 0] * u.kpc, [1, 0, 0] * u.kpc, [0 * u.m, 5 * u.pc, 0 * u.m]]
+    assert_allclose(ea.knn(rows, k=1, **SMALL)["distances"][0].to_value("pc"), 5)
+    groups = ea.fof(rows, 9 * u.kpc, mass=[1 * u.kg, 500 * u.g, 1 * u.kg], **SMALL).catalogue
+    assert_allclose(groups["mass"].to_value("kg"), 2.5)
+    with pytest.raises(ValueError, match="others have none"):
+        ea.knn([*rows, [1, 2, 3]], k=1, **SMALL)
+    masked = list(np.ma.array(np.eye(3), mask=np.eye(3) * [1, 0, 0]))
+    assert ea.pairs(masked, [0, 9], skip_bad=True, **SMALL)[0] == 1
+
+
+def test_a_mask_takes_no_value_of_its_column_and_comes_back():
+    mask = [True, False, False]
+    columns = {"w": np.array([0, 255, 3], "u1"), "n": [1, 2, 3], "flag": [True] * 3, "name": [*"abc"]}
+    table = Table({"position": np.eye(3)} | {name: np.ma.array(values, mask=mask) for name, values in columns.items()})
+    table["n"].unit = "s"
+    assert ea.pairs(table, [0, 9], weight="w", skip_bad=True, **SMALL)[0] == 765
+    bodies = ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies
+    assert all(bodies[name].mask.tolist() == mask for name in columns)
+    assert bodies["w"][1] == 255 and bodies["n"][1] == 2 * u.s
+
+
+@pytest.mark.parametrize("kind, form, null", [(fits.BinTableHDU, "J", -9), (fits.TableHDU, "I4", "-9")])
+def test_a_table_of_astropy_io_fits_keeps_its_units_and_nulls(kind, form, null):
+    kind.from_columns([fits.Column("ra", "D", "rad", array=[0, 0.1, 0.2]), fits.Column("dec", "D", "rad", array=[0] * 3),
+                       fits.Column("w", form, null=null, array=[-9, 2, 3])]).writeto("stars.fits")
+    stars = fits.getdata("stars.fits")
+    assert_allclose(ea.knn(stars, k=1, **SMALL)["distances"].to_value("rad"), 0.1)
+    assert ea.pairs(stars, [0, 90], weight="w", skip_bad=True, **SMALL)[0] == 6
+
+
+def test_positions_are_not_turned_away_from_their_velocities_or_their_box():
+    def places(frame):
+        return SkyCoord([0, 1] * u.au, [0, 0] * u.au, [0, 0] * u.au, frame=frame, representation_type="cartesian")
+
+    orbit = dict(mass=[1, 1e-6] * u.Msun, steps=1, dt=0.005 * u.yr, **SMALL)
+    velocity = [[0, 0, 0], [0, 29.785, 0]] * u.km / u.s
+    for call in (lambda frame: ea.nbody(places(frame), velocity=velocity, **orbit),
+                 lambda frame: ea.nbody(QTable({"where": places(frame), "vel": velocity}), **orbit),
+                 lambda frame: ea.knn(places(frame), k=1, box=5 * u.au, **SMALL)):
+        call("fk5")
+        with pytest.raises(ea.UsageError, match="converted to ICRS"):
+            call("galactic")
+    ea.nbody(places("galactic"), velocity=0, G=1, mass=1, steps=0, **SMALL)
+
+
+def test_a_skycoord_that_moves_is_not_taken_to_be_at_rest():
+    stars = SkyCoord([1, 1.001] * u.deg, [2, 2] * u.deg, [100, 100] * u.pc, radial_velocity=[30, 40] * u.km / u.s)
+    assert np.isnan(ea.fof(stars, 1 * u.pc, **SMALL).catalogue["velocity"]).all()
+    with pytest.raises(ea.UsageError, match="motions of the coordinates"):
+        ea.nbody(stars, G=1, steps=0, **SMALL)

@@ -35,7 +35,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Now | Way out |
 |---|---|
 | With `--hosts`, the same command does not start an unfinished run again by itself | `--resume`, or `--start-over` |
-| Nor does it [after an `export`](bugs/hosts-brought-back-after-an-export-begin-again.md) of that run | `--start-over`, or `--resume` before you export |
+| Nor does it [after an `export`](bugs/hosts-brought-back-after-an-export-begin-again.md) of that run, [even with a `drop`](bugs/hosts-brought-back-after-an-export-and-a-drop-begin-again.md) | `--start-over`, or `--resume` before you export |
 | `--resume` refuses a run of other arguments, except for `nbody` | `--resume-changed` |
 | All hosts need the same words after `--` | A wrapper before them, or a variable |
 | A `--dir` that hosts share, or on a network file system, is refused | `--shared-disk` |

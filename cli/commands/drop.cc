@@ -55,9 +55,7 @@ bool are_dropped(const Names& patterns, const std::set<std::string>& names, cons
 
 int drop(const Names& patterns) {
   std::set<std::string> names;
-  Settings worker = *settings_from_launcher();
-  worker.drops_arrays = true;
-  visit_store(worker, [&](Job& job) {
+  visit_store(*settings_from_launcher(), [&](Job& job) {
     // One worker that knows of the commit is enough.
     wire::Reduction finished;
     finished.set_name("the search for the arrays");

@@ -23,6 +23,5 @@ One way still gave 9: a job that had `--start-over` itself, of which two of thre
 the third, as they do without an export. `test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_export` fails without that.
 
 The fix also refused a command that had run out of disk, after its operator had exported an array and dropped another to make room: `test_a_store_can_be_managed_after_others_have_filled_the_disks`
-failed on three hosts. A `drop` after the export now forgets the exported run, like any other job that changes the arrays. The same command then begins with no question, as it did before the fix.
-`ls` and `verify` keep it, and so does a `drop` of a mistyped name, or one before the export. **That leaves a wrong answer open:**
-[hosts-brought-back-after-an-export-and-a-drop-begin-again](../../tests/known_bugs/hosts-brought-back-after-an-export-and-a-drop-begin-again), which another independent check has shown.
+failed on three hosts. For a while a `drop` after the export therefore forgot the exported run. That left
+[a wrong answer](hosts-brought-back-after-an-export-and-a-drop-begin-again.md), and was replaced.

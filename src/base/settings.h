@@ -98,8 +98,6 @@ struct Settings {
   /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.
   /// If not, an epoch that changes no block also commits when there is no room for those copies.
   bool leaves_two_copies = true;
-  /// For `drop`, which is the only visitor that changes the user's arrays.
-  bool drops_arrays = false;
   /// For --rebuild-ledger: the epoch to go on from, although a damaged disk tells of a later one.
   /// Only the launcher uses it.
   std::optional<uint64_t> back_to_epoch;

@@ -727,6 +727,25 @@ def test_hosts_that_come_back_after_exports_do_not_begin_again(make_hosts, folde
     assert answers(*launch()) == {so_far + 12}
 
 
+def test_nor_do_they_after_an_export_and_a_drop(make_hosts, folder):
+    hosts = make_hosts(2)
+
+    def command(*words):
+        for launcher in hosts.launch_all(*OPTIONS, "--", EPOCHARRAY, *words).values():
+            launcher.succeeds(90)
+
+    command("generate", "uniform", "-n", 10, "--array", "scratch")
+    (folder / "hold").touch()
+    for launcher in hosts.launch_all(*OPTIONS, *steps(), env=ENV).values():
+        launcher.wait_for_output("at hold")
+    hosts.crash(0, 1)
+    (folder / "hold").unlink()
+    command("export", "x", "x.npy")
+    command("drop", "scratch")
+    for launcher in hosts.launch_all(*OPTIONS, *steps(), env=ENV).values():
+        assert launcher.wait(90) != 0 and "an export has followed" in launcher.cause
+
+
 def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_export(half_way, folder):
     hosts, _ = half_way(3, "--start-over")
     hosts.crash(0, 1, 2)

@@ -312,8 +312,7 @@ wire::Purpose purpose_of(const Settings& settings) {
   purpose.set_cache_bytes(settings.cache_bytes);
   purpose.set_thread_cache_bytes(settings.cache_bytes / std::max(settings.threads, 1));
   purpose.set_start(static_cast<uint32_t>(settings.start));
-  const bool is_visitor = !settings.leaves_two_copies;  // As `join_as_visitor` has it.
-  purpose.set_only_looks(is_visitor && !settings.drops_arrays);
+  purpose.set_only_looks(!settings.leaves_two_copies);  // As `join_as_visitor` has it.
   return purpose;
 }
 
@@ -465,9 +464,7 @@ void restore_displaced_job(Record& record) {
 
 wire::Run run_after_commit(const Record& record) {
   if (start_of(record.purpose()) == Start::visit && record.has_saved_run()) {
-    wire::Run kept = record.saved_run();
-    if (!record.purpose().only_looks()) kept.clear_exported();
-    return kept;
+    return record.saved_run();
   }
   wire::Run run;
   run.set_id(record.run());
@@ -478,7 +475,7 @@ wire::Run run_after_commit(const Record& record) {
   const wire::Run& saved = record.saved_run();
   if (saved.has_exported()) {
     *run.mutable_exported() = saved.exported();
-  } else if (saved.has_command() && !runs_saved_run(record)) {
+  } else if (saved.has_command() && !runs_saved_run(record) && !record.has_run_changed_nothing()) {
     wire::ExportedRun& exported = *run.mutable_exported();
     *exported.mutable_command() = saved.command();
     exported.set_state(saved.state());
@@ -488,9 +485,14 @@ wire::Run run_after_commit(const Record& record) {
   return run;
 }
 
-void save_run(Record& record) {
+void save_run(Record& record, bool changes_arrays) {
+  const bool is_visit = start_of(record.purpose()) == Start::visit;
+  const bool is_first = record.run() != record.saved_run().id();
   *record.mutable_saved_run() = run_after_commit(record);
-  record.set_has_visit_committed(start_of(record.purpose()) == Start::visit);
+  record.set_has_visit_committed(is_visit);
+  if (!is_visit && (is_first || changes_arrays)) {
+    record.set_has_run_changed_nothing(!changes_arrays);
+  }
   if (runs_saved_run(record)) {
     record.clear_unsaved_commands();
     record.clear_finished_launches();

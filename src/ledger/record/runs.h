@@ -73,7 +73,7 @@ void restore_displaced_job(wire::LedgerRecord& record);
 /// The saved run, as it will be once the present job has committed.
 wire::Run run_after_commit(const wire::LedgerRecord& record);
 /// The present job's run becomes the saved one, and a displaced job is over.
-void save_run(wire::LedgerRecord& record);
+void save_run(wire::LedgerRecord& record, bool changes_arrays);
 /// Whether the present job is running the program of the saved run.
 bool runs_saved_run(const wire::LedgerRecord& record);
 

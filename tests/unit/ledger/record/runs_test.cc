@@ -70,6 +70,30 @@ class Runs : public testing::Test {
   const Hosts first_ = start({1, 2, 3}, kOurs);
 };
 
+TEST_F(Runs, AnExportForgetsOnlyARunThatHasChangedNothing) {
+  const auto look = [&](Start how, bool changes_arrays) {
+    Hosts hosts = start({1, 2, 3}, kOther, how);
+    Settings settings = settings_of(hosts[0]);
+    settings.leaves_two_copies = false;
+    finish_view_change(record_, hosts, settings, uint64_t{++launches_} << 32);
+    commit(record_, 0, changes_arrays);
+    end_job(record_, std::nullopt);
+  };
+  const auto is_protected_after = [&](const std::vector<bool>& changes) {
+    admit(start({1, 2, 3}, kOurs, Start::over));
+    for (const bool each : changes) commit(record_, 0, each);
+    end_job(record_, Cause{ErrorKind::out_of_disk, "a disk is full"});
+    look(Start::visit, true);  // A drop.
+    look(Start::plain, false);
+    look(Start::visit, true);
+    return must_wait(start({1, 2, 3}, kOurs));
+  };
+  EXPECT_FALSE(is_protected_after({false, false}));
+  EXPECT_TRUE(is_protected_after({false, true, false}));
+  EXPECT_TRUE(is_protected_after({true}));
+  EXPECT_FALSE(is_protected_after({false}));
+}
+
 TEST_F(Runs, AnUnfinishedRunIsStartedOverOnlyIfThatIsAskedFor) {
   const uint64_t run = save();
   EXPECT_TRUE(must_wait(start({1, 2}, kOurs)));

@@ -282,7 +282,7 @@ the ledger took up to 7 s to answer, nothing was aborted, 88 workers committed, 
 | c177189, a host that is brought back while it is cut off from all | Weaker: the case left with the part of the fix that was undone. **Restored** as a case of the open bug `two-hosts-that-are-cut-off-at-once-do-not-rejoin`. |
 | ca34741, four tests of a job's cause | As strict. Both workers start before the first report, and nothing else has changed. With a slow launcher three old tests fail, and the new ones pass. |
 | f42d6dc, the set-up of `SmallReadsTest` | As strict. It asks for a prompt reply too, within the same limit, and no test's body has changed. |
-| `test_storms.py`, which failed when a pause fell at a job's end | Unchanged. It shows [an open bug](../tests/known_bugs/worker-paused-after-leaving-holds-the-launcher). |
+| `test_storms.py`, which failed when a pause fell at a job's end | Unchanged. It showed [a bug](bugs/worker-paused-after-leaving-holds-the-launcher.md), since fixed. |
 
 ### The promises
 

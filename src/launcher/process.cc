@@ -111,6 +111,27 @@ void arm(const Pipe& lifeline, pid_t group) {
            fcntl(end, F_SETFL, O_ASYNC) == 0);
 }
 
+/// The letter that `ps` shows for the process with this folder in /proc. 'Z' too if it is gone.
+char state_of(const std::filesystem::path& process) {
+  std::string status;
+  std::getline(std::ifstream(process / "stat"), status);
+  const size_t name_end = status.rfind(") ");
+  return name_end == std::string::npos ? 'Z' : status[name_end + 2];
+}
+
+/// A process that a debugger holds has the state 't', and is left alone.
+bool continue_tree(pid_t root) {
+  const std::filesystem::path folder = fmt::format("/proc/{}", root);
+  bool was_stopped = state_of(folder) == 'T' && kill(root, SIGCONT) == 0;
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(folder / "task", error), end; !error && each != end;
+       each.increment(error)) {
+    std::ifstream children(each->path() / "children");
+    for (pid_t child = 0; children >> child;) was_stopped |= continue_tree(child);
+  }
+  return was_stopped;
+}
+
 /// The command lines of the live processes in the group of `leader`, which has ended. That of a
 /// process which is just starting or ending is empty.
 std::vector<std::string> survivors_of(pid_t leader) {
@@ -120,11 +141,9 @@ std::vector<std::string> survivors_of(pid_t leader) {
        each.increment(error)) {
     const auto pid = pid_t(strtol(each->path().filename().c_str(), nullptr, 10));
     if (pid <= 0 || pid == leader || getpgid(pid) != leader) continue;
-    std::string status, command;
+    std::string command;
     std::getline(std::ifstream(each->path() / "cmdline"), command);
-    std::getline(std::ifstream(each->path() / "stat"), status);
-    const size_t name_end = status.rfind(") ");
-    if (name_end != std::string::npos && status[name_end + 2] != 'Z') commands.push_back(command);
+    if (state_of(each->path()) != 'Z') commands.push_back(command);
   }
   return commands;
 }
@@ -214,6 +233,8 @@ Process::~Process() {
 void Process::signal(int number) const {
   if (!reaped_) kill(-pid_, number);
 }
+
+bool Process::continue_if_stopped() const { return !reaped_ && continue_tree(pid_); }
 
 Task<Exit> Process::wait() {
   if (const int handle = int(syscall(SYS_pidfd_open, pid_, 0)); handle >= 0) {

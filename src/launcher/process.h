@@ -54,6 +54,9 @@ class Process {
   pid_t pid() const { return pid_; }
   /// To the whole group.
   void signal(int number) const;
+  /// Continues the child and its descendants, if a signal has stopped them. Returns whether one
+  /// had.
+  bool continue_if_stopped() const;
   /// Returns after the last of its output has been passed on. Await it once.
   Task<Exit> wait();
 

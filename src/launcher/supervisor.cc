@@ -239,7 +239,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
 }
 
 void Supervisor::note_job_left() {
-  if (!std::exchange(job_left_, true)) timers_.spawn(stop_stragglers());
+  if (!std::exchange(job_left_, true)) timers_.spawn(see_workers_out());
 }
 
 void Supervisor::note_job_end(const std::string& report) {
@@ -441,8 +441,33 @@ Task<> Supervisor::stop_all_after(Duration delay) {
   for (Worker& worker : workers_) dismiss(worker, SIGKILL);
 }
 
-Task<> Supervisor::stop_stragglers() {
-  co_await sleep(loop_, kTimeToNotice + 2 * options_.worker.failure_timeout);
+Task<> Supervisor::see_workers_out() {
+  const Duration patience = kTimeToNotice + 2 * options_.worker.failure_timeout;
+  co_await sleep(loop_, patience);
+  stop_stragglers();
+  const auto is_awaited = [](const Worker& worker) { return worker.process && !worker.dismissed; };
+  if (const auto first = std::ranges::find_if(workers_, is_awaited); first != workers_.end()) {
+    monitoring::announce(LogLevel::info,
+                         fmt::format("the job is over; waiting for the program of worker {} to end",
+                                     first->settings.name));
+  }
+  for (;;) {
+    continue_paused_workers();
+    co_await sleep(loop_, patience);
+  }
+}
+
+/// No other worker can take over from one that has left, and to kill it would lose its output.
+void Supervisor::continue_paused_workers() {
+  for (const Worker& worker : workers_) {
+    if (worker.dismissed || !worker.process || !worker.process->continue_if_stopped()) continue;
+    monitoring::announce(LogLevel::warning,
+                         fmt::format("worker {} is paused after the job's end; continuing it",
+                                     worker.settings.name));
+  }
+}
+
+void Supervisor::stop_stragglers() {
   for (Worker& worker : workers_) {
     if (worker.heard.left || !worker.process) continue;
     monitoring::announce(

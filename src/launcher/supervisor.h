@@ -38,6 +38,7 @@ struct Outcome {
 ///   times. After that the job goes on without it.
 /// - A worker that fails by itself fails the job. The rest get a moment to notice, and are stopped.
 /// - Once a worker has left the job, those that don't follow soon are stragglers, and are stopped.
+///   One that has left may take any time, and is only continued if it is paused.
 /// - `verdict` has the conditions of success.
 ///
 /// Use it on the loop.
@@ -141,7 +142,10 @@ class Supervisor {
   void fail(Failure failure);
   void dismiss(Worker& worker, int signal);
   Task<> stop_all_after(Duration delay);
-  Task<> stop_stragglers();
+  /// For when a worker has left the job.
+  Task<> see_workers_out();
+  void stop_stragglers();
+  void continue_paused_workers();
 
   RealLoop& loop_;
   const JobOptions options_;

@@ -104,6 +104,24 @@ if rank == 0:
     assert "the answer" in output and "working" not in output
 
 
+@pytest.mark.parametrize("script", [DIRECTLY, IN_A_PIPELINE, 'timeout 600 "$@"; exit $?'])
+def test_a_worker_that_is_paused_after_leaving_is_continued_and_a_slow_one_is_awaited(run, script, folder):
+    job = run("""
+job.phase("work", lambda _: None)
+rank = job.rank
+job.leave()
+if rank == 0:
+    die(signal.SIGSTOP)
+while rank == 1 and not os.path.exists("go"):
+    time.sleep(0.05)
+print("the end of rank", rank)
+""", "--failure-timeout", 2, script=script)
+    job.wait_for_output("the end of rank 0")
+    (folder / "go").touch()
+    assert "the end of rank 1" in job.succeeds(60).stdout
+    assert "continuing it" in job.stderr and "waiting for the program" in job.stderr
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_workers_in_another_process_group_end_with_their_launcher(run, number):
     job = run("print('pid', os.getpid()); time.sleep(600)", script='timeout 600 "$@"; exit $?')

@@ -24,12 +24,17 @@ Examples:
   epocharray drop '_knn.*' --dir store
   epocharray run --hosts a,b,c --dir store --secret-file key -- epocharray drop old_stars)";
 
-/// An argument that is an array's exact name is not read as a pattern.
+/// An argument that is an array's exact name is not read as a pattern. A saved tree's arrays go
+/// only with their tree.
 Names arrays_matching(const std::string& pattern, const Job& job) {
+  if (const auto tree = trees::tree_with_part(job, pattern)) {
+    throw UsageError(fmt::format("'{}' belongs to a saved tree: drop '{}'", pattern, *tree));
+  }
   if (job.exists(pattern)) return {pattern};
   Names names;
   for (const ArrayInfo& array : job.arrays()) {
-    if (fnmatch(pattern.c_str(), array.name.c_str(), 0) == 0) names.push_back(array.name);
+    const bool matches = fnmatch(pattern.c_str(), array.name.c_str(), 0) == 0;
+    if (matches && !trees::tree_with_part(job, array.name)) names.push_back(array.name);
   }
   return names;
 }

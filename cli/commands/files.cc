@@ -13,6 +13,7 @@
 #include "options.h"
 #include "trees/files/input.h"
 #include "trees/files/output.h"
+#include "trees/files/saved_tree_parts.h"
 #include "trees/generate.h"
 #include "worker_program.h"
 
@@ -63,13 +64,15 @@ class GeneratedTable : public TableReader {
 class OfflineTable : public TableReader {
  public:
   OfflineTable(const std::string& folder, const Options& options)
-      : store_(folder, options.back_to_epoch), info_(store_.info(options.array)) {
-    const std::string& array = options.array;
-    origin = fmt::format("array '{}'", array);
+      : store_(folder, options.back_to_epoch) {
+    const Catalogue& catalogue = store_.commit().metadata.catalogue();
+    const bool is_tree = catalogue.attribute(tree_attribute_of(options.array)).has_value();
+    info_ = store_.info(is_tree ? tree_rows_of(options.array) : options.array);
+    origin = fmt::format("{} '{}'", is_tree ? "tree" : "array", options.array);
     columns = columns_of_record(info_.type, info_.record_bytes);
     rows = info_.size / records_per_row();
-    const Catalogue& catalogue = store_.commit().metadata.catalogue();
-    decode_annotations(catalogue.attribute(annotations_attribute(array)).value_or(""), *this);
+    decode_annotations(catalogue.attribute(annotations_attribute(info_.name)).value_or(""), *this);
+    drop_stale_kinds(*this);
   }
 
   void read(const Wanted&, uint64_t first_row, std::span<std::byte> into) const override {

@@ -61,6 +61,7 @@ std::string encode_annotations(const TableHeader& header, const Columns& columns
   put(json, "cosmology", header.cosmology);
   put(json, "time", header.time);
   if (!header.kinds.empty()) json["kinds"] = header.kinds;
+  if (!header.lost_softening.empty()) json["lost_softening"] = header.lost_softening;
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
   if (!header.left_out.empty()) json["left_out"] = header.left_out;
   const std::vector<std::string> names = spelled_names(columns);
@@ -97,6 +98,7 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   get(json, "cosmology", header.cosmology);
   get(json, "time", header.time);
   header.kinds = json.value("kinds", header.kinds);
+  header.lost_softening = json.value("lost_softening", header.lost_softening);
   header.other_particles = json.value("other_particles", header.other_particles);
   add_new_names(json.value("left_out", std::vector<std::string>()), header.left_out);
   const Json units = json.value("units", Json::object()),

@@ -75,11 +75,13 @@ void drop_stale_kinds(TableReader& table) {
     kinds[0].rows = table.rows;
   }
   std::uint64_t next = 0;
-  for (const ParticleKind& kind : kinds) {
-    if (kind.first_row != next || kind.rows > table.rows) return kinds.clear();
-    next += kind.rows;
+  const auto comes_next = [&](const ParticleKind& kind) {
+    return kind.rows <= table.rows && kind.first_row == std::exchange(next, next + kind.rows);
+  };
+  if (std::ranges::all_of(kinds, comes_next) && next == table.rows) return;
+  for (const ParticleKind& kind : std::exchange(kinds, {})) {
+    if (kind.softening > 0) table.header.lost_softening.push_back(kind.softening);
   }
-  if (next != table.rows) kinds.clear();
 }
 
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name) {

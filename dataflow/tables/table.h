@@ -94,6 +94,8 @@ struct TableHeader {
   /// The kinds of particle, in the order of the rows. Together they cover all rows. Empty if the
   /// file is no snapshot.
   std::vector<ParticleKind> kinds;
+  /// The softening lengths of kinds that were forgotten, since they no longer fitted the rows.
+  std::vector<double> lost_softening;
   /// The snapshot's kinds of particle that are not among these rows.
   std::vector<std::string> other_particles;
   /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.

@@ -62,7 +62,8 @@ class Rows:
                              f"equally long; this {type(table).__name__} is not")
         self.count = lengths.pop()
         if not self._has_its_kinds_in_order():
-            del self.annotations["kinds"]
+            softening = [kind.get("softening", 0) for kind in self.annotations.pop("kinds")]
+            self.annotations["lost_softening"] = [length for length in softening if length > 0]
 
     def _has_its_kinds_in_order(self) -> bool:
         """A snapshot's kinds are ranges of rows, and the user may have sorted or cut the table."""

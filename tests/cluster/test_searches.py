@@ -440,3 +440,45 @@ assert list(job) == before
 def test_python_with_and_without_a_job(folder):
     subprocess.run([sys.executable, "-c", PYTHON_CALLS], cwd=folder, check=True,
                    env=os.environ | {"PYTHONPATH": str(BUILD / "python")})
+
+
+@pytest.fixture
+def in_store_with_tree(start, folder):
+    """Runs commands on a store that has the tree T, whose ids are 5 to 104."""
+    bodies = np.zeros(100, [("id", "i8"), ("position", "f8", 3), ("velocity", "f4", 3), ("mass", "f4")])
+    bodies["id"], bodies["position"], bodies["mass"] = range(5, 105), np.random.default_rng(1).random((100, 3)), 1
+    np.save(folder / "in.npy", bodies)
+    start("tree", "in.npy", "--name", "T", "--dir", "store", "--workers", 2, "--threads", 1).succeeds()
+    return lambda command, *words: start(command, "--dir", "store", *words)
+
+
+def assert_tree_has_its_rows(run, folder):
+    run("export", "T", "out.npy").succeeds()
+    assert_array_equal(np.load(folder / "out.npy")["id"], range(5, 105))
+
+
+def in_python(run, code):
+    return run("run", "--threads", 1, "--", "env", f"PYTHONPATH={BUILD / 'python'}", sys.executable, "-c",
+               f"import epocharray as ea; job = ea.join(); {code}")
+
+
+def test_the_arrays_of_a_saved_tree_are_dropped_only_with_it(in_store_with_tree, folder):
+    run = in_store_with_tree
+    run("nbody", "T", "--dt", 1e-6, "--threads", 1).succeeds()
+    run("drop", "_*").succeeds()
+    assert (refused := run("drop", "_tree[T].rows")).wait() == 2 and "drop 'T'" in refused.stderr
+    assert_tree_has_its_rows(run, folder)
+    in_python(run, "job['_tree[T].rows'].drop(); job.sync()").succeeds()
+    assert (refused := run("export", "T", "out.npy")).wait() == 2 and "were dropped" in refused.stderr
+    run("drop", "*").succeeds()
+    assert not run("ls", "--json").succeeds().result()["arrays"]
+
+
+def test_a_saved_tree_is_exported_from_disks_without_a_ledger(in_store_with_tree, folder):
+    shutil.rmtree(folder / "store" / "ledger")
+    assert_tree_has_its_rows(in_store_with_tree, folder)
+
+
+def test_nbody_may_replace_the_tree_that_it_started_from(in_store_with_tree, folder):
+    in_python(in_store_with_tree, "ea.nbody(job, 'T', steps=1, dt=1e-3, output='T')").succeeds()
+    assert_tree_has_its_rows(in_store_with_tree, folder)

@@ -128,7 +128,7 @@ def test_the_bodies_of_a_snapshot_keep_their_header_and_kinds(folder):
     assert halves.last.potential == pytest.approx(whole.last.potential, rel=1e-3)
     assert_array_equal(halves.bodies["ParticleIDs"], whole.bodies["ParticleIDs"])
     assert "PartType" in halves.bodies.colnames and "kinds" not in ea.nbody(
-        whole.bodies[::-1], steps=0, **SMALL).bodies.meta["EPOCHARR"]
+        whole.bodies[::-1], steps=0, softening=1, **SMALL).bodies.meta["EPOCHARR"]
 
 
 def test_an_orbit_goes_on_from_the_table_that_a_run_returned():
@@ -241,3 +241,17 @@ def test_a_skycoord_that_moves_is_not_taken_to_be_at_rest():
     assert np.isnan(ea.fof(stars, 1 * u.pc, **SMALL).catalogue["velocity"]).all()
     with pytest.raises(ea.UsageError, match="motions of the coordinates"):
         ea.nbody(stars, G=1, steps=0, **SMALL)
+
+
+def test_a_snapshot_whose_rows_were_sorted_or_cut_gets_no_other_softening(folder):
+    bodies = ea.nbody(write_gadget(folder, particles()) + ":all", steps=0, **SMALL).bodies
+    plain = Table(bodies)
+    plain.write("same.fits")
+    plain[::-1].write("sorted.fits")
+    plain[1:].write("cut.fits")
+    ea.nbody("same.fits", steps=0, **SMALL)
+    for changed in bodies[::-1], "cut.fits":
+        with pytest.raises(ea.UsageError, match="which softening"):
+            ea.nbody(changed, steps=0, **SMALL)
+    with pytest.raises(ea.UsageError, match="Sort the rows by PartType"):
+        ea.nbody("sorted.fits", steps=0, **SMALL)

@@ -70,6 +70,7 @@ std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array) {
   if (rows == array.name()) return std::make_shared<ArrayReader>(job, array);
   const auto table = std::make_shared<ArrayReader>(job, job.open(rows));
   table->origin = fmt::format("tree '{}'", array.name());
+  table->array = array.name();  // Its rows go when that is replaced.
   return table;
 }
 

@@ -7,6 +7,7 @@
 
 #include <cmath>
 
+#include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/numbers.h"
 #include "dataflow/tables/units.h"
 
@@ -194,7 +195,17 @@ void PointDecoder::take_weight(const std::string& name) {
   }
 }
 
+/// The header's kinds are ranges of rows. In a flat table, another program may have sorted those.
+void PointDecoder::take_kind() {
+  const TableReader& table = *table_;
+  if (table.header.kinds.size() > 1 && table.kind_tables.empty() &&
+      find_column(columns_, hdf5::kTypeColumn)) {
+    kind_ = take({hdf5::kTypeColumn}, 1, "a kind of particle");
+  }
+}
+
 void PointDecoder::take_dynamics(const ColumnChoice& chosen) {
+  if (dynamics_ == Dynamics::read) take_kind();
   if (chosen.velocity.size() == 1 && constant_instead_of_column(*table_, chosen.velocity[0]) == 0) {
     description_ +=
         doubts_.velocity ? "; velocities unknown (see --velocity)" : "; all velocities 0";

@@ -94,18 +94,20 @@ class PointDecoder {
   void take_distance(Field& distance);
   void take_weight(const std::string& name);
   void take_dynamics(const ColumnChoice& chosen);
+  void take_kind();
   /// Adds the fields' columns and units to the description.
   void describe(std::string_view meaning, std::span<const Field> fields);
 
   void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;
   double mass_in(const std::byte* row) const;
+  void check_kind(std::uint64_t number, const std::byte* row) const;
   double find_mass_scale() const;
 
   std::shared_ptr<const TableReader> table_;
   Columns columns_;  // The table's, with the units that the user gave.
   TableReader::Wanted wanted_;
-  Fields position_, sky_, velocity_, mass_, weight_;
+  Fields position_, sky_, velocity_, mass_, weight_, kind_;
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.
   double mass_scale_ = 1;

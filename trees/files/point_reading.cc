@@ -113,6 +113,15 @@ double PointDecoder::mass_in(const std::byte* row) const {
   return mass_.empty() ? common_mass_ : mass_[0].in(row);
 }
 
+void PointDecoder::check_kind(std::uint64_t number, const std::byte* row) const {
+  for (const ParticleKind& kind : table_->header.kinds) {
+    if (number - kind.first_row >= kind.rows || kind_[0].in(row) == kind.type) continue;
+    throw UsageError(fmt::format(
+        "{}: its header says that row {} has PartType {}, but it has {}. Sort the rows by PartType",
+        table_->origin, number, kind.type, kind_[0].in(row)));
+  }
+}
+
 void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> rows,
                           std::span<Point> points) const {
   const std::uint64_t bytes = row_bytes(table_->columns);
@@ -120,6 +129,7 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
   const bool needs_dynamics = dynamics_ != Dynamics::if_clear || !on_skipped_;
   for (std::size_t i = 0; i < points.size(); ++i) {
     const std::byte* row = &rows[i * bytes];
+    if (!kind_.empty()) check_kind(first_row + i, row);
     const double mass = mass_in(row) * per_mass;
     Point& point = points[i];
     bool is_good = true;

@@ -18,11 +18,9 @@ namespace {
 
 using nlohmann::json;
 
-std::string rows_of(const std::string& name) { return tree_stem_of(name) + ".rows"; }
-
 std::optional<json> find_saved(const Job& job, const std::string& name) {
   const std::optional<std::string> text = job.attribute(tree_attribute_of(name));
-  if (!text || !job.exists(name) || !job.exists(rows_of(name))) return std::nullopt;
+  if (!text || !job.exists(name) || !job.exists(tree_rows_of(name))) return std::nullopt;
   return json::parse(*text);
 }
 
@@ -34,7 +32,10 @@ std::optional<TreeRecipe> saved_recipe(const Job& job, const std::string& name) 
 }
 
 std::string array_with_rows(const Job& job, const std::string& name) {
-  return job.attribute(tree_attribute_of(name)) && job.exists(rows_of(name)) ? rows_of(name) : name;
+  if (!job.attribute(tree_attribute_of(name))) return name;
+  if (job.exists(tree_rows_of(name))) return tree_rows_of(name);
+  throw UsageError(fmt::format(
+      "the arrays of the tree '{}' were dropped: drop it too, and build it again", name));
 }
 
 std::string prepare_to_save(Job& job, const std::string& name) {
@@ -56,7 +57,7 @@ void save_tree(Job& job, const std::string& name, const Tree& tree,
         "to be saved, a tree must have the name that prepare_to_save gave, and be "
         "built without a next step");
   }
-  import_table(job, rows_of(name), table, /*check=*/false);
+  import_table(job, tree_rows_of(name), table, /*check=*/false);
   json saved{{"points", tree.layout.points},
              {"box", tree.space.periodic() ? json(tree.space.lengths()) : json()},
              {"arrays", tree_parts_of(job, name)},

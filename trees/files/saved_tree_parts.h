@@ -9,6 +9,16 @@ namespace epocharray::trees {
 inline std::string tree_attribute_of(const std::string& name) { return name + ":tree"; }
 /// The brackets ensure that no tree's stem is a prefix of another's. Names can't contain ']'.
 inline std::string tree_stem_of(const std::string& name) { return "_tree[" + name + "]"; }
+inline std::string tree_rows_of(const std::string& name) { return tree_stem_of(name) + ".rows"; }
+
+/// The saved tree that an array belongs to. What an unfinished build has left belongs to none.
+inline std::optional<std::string> tree_with_part(const Job& job, const std::string& array) {
+  const std::size_t begin = array.find('[') + 1;
+  const std::string name = array.substr(begin, array.find(']') - begin);
+  const bool is_part = array.starts_with(tree_stem_of(name) + ".") && job.exists(name) &&
+                       job.attribute(tree_attribute_of(name));
+  return is_part ? std::optional(name) : std::nullopt;
+}
 
 inline std::vector<std::string> tree_parts_of(const Job& job, const std::string& name) {
   std::vector<std::string> parts;

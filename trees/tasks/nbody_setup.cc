@@ -37,6 +37,12 @@ std::optional<std::string> choose_softening(const NbodyTask& task, const TableHe
                     "or one for each",
                     given.size(), std::max<std::size_t>(1, kinds.size())));
   }
+  if (given.empty() && !header.lost_softening.empty()) {
+    throw UsageError(fmt::format(
+        "the input's rows were sorted, cut or joined, so its header no longer tells which has "
+        "which softening ({:g}, of a spline): give --softening and --kernel",
+        fmt::join(header.lost_softening, ", ")));
+  }
   const bool is_from_header = given.empty() && std::ranges::any_of(kinds, [](const auto& kind) {
                                 return kind.softening > 0;
                               });

@@ -1,0 +1,13 @@
+# `nbody` into the saved tree that it started from destroyed the bodies
+
+**How it showed.** With a job, `ea.nbody(job, "stars", output="stars")` took all its steps, dropped the tree, failed, and left zeros under its name.
+
+**Found by** an independent check of the clients.
+
+**Cause.** A run copies its input aside if the output replaces it. It compared the output's name with that of the tree's inner array.
+
+**Fix.** A tree's table goes by the tree's name. So a snapshot that would replace it is refused too.
+
+**Test.** `test_nbody_may_replace_the_tree_that_it_started_from` in `tests/cluster/test_searches.py`.
+
+**Cost.** None.

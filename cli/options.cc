@@ -82,6 +82,18 @@ void add_names_option(CLI::App& app, const std::string& name, std::vector<std::s
   app.add_option(name, names, help)->delimiter(',')->allow_extra_args(false)->type_name("A,B");
 }
 
+/// With "extra arguments", CLI11 would split a word in brackets into a list. Without them, it takes
+/// only as many words as it expects at least, and `take_all` makes it content with fewer.
+void add_words(CLI::App& app, const std::string& name, std::vector<std::string>& words,
+               const std::string& help) {
+  constexpr int kAny = CLI::detail::expected_max_vector_size;
+  app.add_option(name, words, help)
+      ->required()
+      ->expected(kAny, kAny)
+      ->allow_extra_args(false)
+      ->take_all();
+}
+
 CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& epoch) {
   return app
       .add_option(

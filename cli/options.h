@@ -21,6 +21,9 @@ void add_time_option(CLI::App& app, const std::string& name, std::chrono::millis
 /// Takes "a,b,c".
 void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
                       const std::string& help);
+/// The command's other words, exactly as they were given. There must be at least one.
+void add_words(CLI::App& app, const std::string& name, std::vector<std::string>& words,
+               const std::string& help);
 
 /// Validators for numbers. We don't use CLI11's, whose messages quote the largest double with all
 /// its 309 digits.

@@ -7,6 +7,7 @@
 
 #include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
+#include "options.h"
 #include "trees/files/saved_tree.h"
 #include "worker_program.h"
 
@@ -81,7 +82,7 @@ int drop(const Names& patterns) {
 
 Action define_drop(CLI::App& app) {
   auto patterns = std::make_shared<Names>();
-  app.add_option("arrays", *patterns, "Their names, or patterns with * and ?")->required();
+  add_words(app, "arrays", *patterns, "Their names, or patterns with * and ?");
   app.footer(kExamples);
   return worker_program(app, {.threads = 1, .needs_store = true},
                         [patterns] { return drop(*patterns); });

@@ -102,7 +102,7 @@ Action define_run(CLI::App& app) {
   app.get_option("--may-differ")->envname("EPOCHARRAY_MAY_DIFFER")->group("Cluster");
   auto hosts = std::make_shared<HostOptions>();
   add_host_options(app, *hosts, *options);
-  app.add_option("PROGRAM", options->program, "After --: what each worker runs")->required();
+  add_words(app, "PROGRAM", options->program, "After --: what each worker runs");
   app.footer(kExamples);
   return [&app, options, hosts] {
     name_command(*options);

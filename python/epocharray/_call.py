@@ -24,6 +24,8 @@ DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
 VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
 # What messages call the rows that were given in memory.
 WORDS = {"input": "the points", "reference": "the reference"}
+# The columns that nbody writes itself.
+COMPUTED = ("position", "velocity", "mass", "acceleration", "potential")
 COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky")
 
 
@@ -56,6 +58,7 @@ class Call(contextlib.ExitStack):
         self.quiet = self.options.pop("quiet", False)
         self.as_astropy = self.options.pop("table", any(map(_tables.is_from_astropy, inputs)) or None)
         self.output = os.fspath(self.options.pop("output", ""))
+        self._kept_units: dict[str, Any] = {}
 
     def run(self, default_array: Optional[str], **callbacks: Any) -> dict[str, Any]:
         """Returns the command's figures. `default_array` is None for a call that writes no table."""
@@ -84,7 +87,7 @@ class Call(contextlib.ExitStack):
             is_stored = self.output and not _is_file(self.output)
             return self.job.open(self.output + (part and "." + part)) if is_stored else None
         is_ours = os.path.dirname(self.output) == self.folder
-        return _tables.read(self.output, part, self.as_astropy) if is_ours else None
+        return _tables.read(self.output, part, self.as_astropy, self._kept_units) if is_ours else None
 
     def _take_inputs(self) -> None:
         options = self.options
@@ -96,6 +99,9 @@ class Call(contextlib.ExitStack):
                     raise TypeError(f"for points in a file or a store, `{name}` names their columns")
                 value = rows[VALUES[name]].add_values(name, value)
             options[name] = _plain(name, value)
+        if self.command == "nbody" and "input" in rows:
+            self._kept_units = {name: unit for name, unit in rows["input"].given_units.items()
+                                if name not in COMPUTED and not isinstance(unit, str)}
         for name, table in rows.items():
             if table.is_turned:
                 self._check_may_be_turned(name, table)

@@ -46,6 +46,7 @@ class Rows:
     def __init__(self, table: Any, keeps_text: bool = False) -> None:
         self.columns: dict[str, Any] = {}
         self.annotations = _header_in(getattr(table, "meta", {}))
+        self.given_units: dict[str, Any] = {}
         self._keeps_text = keeps_text
         columns = dict(_columns_of(table))
         places = [column for column in columns.values() if _is_coordinates(column)]
@@ -99,6 +100,7 @@ class Rows:
             return
         if unit is not None:
             self.annotations.setdefault("units", {})[name] = str(unit)
+            self.given_units[name] = unit
         self.columns[name] = values
         if not np.any(mask):
             return
@@ -239,10 +241,11 @@ def _header_in(meta: Any) -> dict[str, Any]:
     return header
 
 
-def read(path: str, part: str, as_astropy: Optional[bool]) -> Any:
+def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[str, Any]) -> Any:
     """A part of an HDF5 file: a structured array, or a QTable with its units and header.
 
     By default a snapshot is a QTable, since its numbers would be misread without those.
+    `given_units` are those of the columns that were only copied from the user's table.
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
     descr, text, contents = _science.read_hdf5(path, part)
@@ -261,10 +264,17 @@ def read(path: str, part: str, as_astropy: Optional[bool]) -> Any:
         if name.endswith(MASK) and _is_mask_of(records, name, name.removesuffix(MASK)):
             masks[name.removesuffix(MASK)] = records[name] | masks.get(name.removesuffix(MASK), False)
             del table[name]
-    for name, unit in units.items():
-        table[name] = records[name] << astropy_unit(unit)
-    for name, mask in masks.items():
-        table[name] = tables.MaskedColumn(records[name], mask=mask, unit=table[name].unit)
+    for name in table.colnames:
+        unit = given_units.get(name, astropy_unit(units[name])) if name in units else None
+        mask = masks.get(name)
+        if unit is not None and records[name].dtype.kind in "iuf":
+            values = importlib.import_module("astropy.units").Quantity(
+                records[name], unit, dtype=records[name].dtype, copy=False)
+            table[name] = values if mask is None else importlib.import_module("astropy.utils.masked").Masked(values, mask)
+            continue
+        if mask is not None:
+            table[name] = tables.MaskedColumn(records[name], mask=mask)
+        table[name].unit = unit
     if annotations:
         table.meta[HEADER_KEY] = json.dumps(annotations)
     return table

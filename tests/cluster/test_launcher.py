@@ -32,6 +32,14 @@ def run(start, folder):
     return run_script
 
 
+def test_the_program_gets_its_arguments_as_they_were_given(start):
+    words = ["[10,20]", "[]", "[[1],[2]]", "", "{}", "a,b", "--", "++", "--dir", "ls", "-1"]
+    job = start("run", "--dir", "store", "--workers", 1, "--", "printf", "<%s>", *words).succeeds()
+    assert "".join(f"<{word}>" for word in words) in job.stdout
+    assert "<{}>" in start("run", "--dir", "store", "--workers", 1, "--", "printf", "<{}>").succeeds().stdout
+    assert start("run", "--dir", "store", "--").wait() == 2
+
+
 def test_lines_are_prefixed_and_the_result_comes_last_and_plain(run):
     result = report("result", '{"ok": true}')
     job = run(f"[ $me = 0 ] && {result}; sleep 0.2; echo err >&2; printf 'no newline'",

@@ -255,3 +255,11 @@ def test_a_snapshot_whose_rows_were_sorted_or_cut_gets_no_other_softening(folder
             ea.nbody(changed, steps=0, **SMALL)
     with pytest.raises(ea.UsageError, match="Sort the rows by PartType"):
         ea.nbody("sorted.fits", steps=0, **SMALL)
+
+
+def test_kept_columns_with_units_come_back_as_they_were():
+    table = Table({"position": np.eye(3), "time": [2**60 + 1] * 3, "where": ["1:2:3"] * 3, "speed": [1.0] * 3},
+                  units={"time": "ns", "where": "deg", "speed": "km/h"})
+    bodies = ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies
+    assert [bodies[name].unit for name in ("time", "where", "speed")] == [u.ns, u.deg, u.km / u.hour]
+    assert bodies["time"].value.tolist() == [2**60 + 1] * 3 and bodies["where"][0] == "1:2:3"

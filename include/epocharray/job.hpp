@@ -240,7 +240,9 @@ class Job : public Accumulating {
   /// Collective. Runs `body` and then syncs. After an abort it recovers, and runs `body` again. So
   /// `body` must carry nothing from one attempt to the next, and must pass on its results only
   /// through arrays and reductions. Work that it gives to other threads must have ended when it
-  /// returns or throws.
+  /// returns. If an abort ends `body` first, such work may still write in the retry. So where the
+  /// program's own threads write or contribute, that retry is rolled back too, and the next attempt
+  /// counts. Work that the retry would not wait for must have ended also when `body` throws.
   ///
   /// If `body` throws on one worker, the epoch is rolled back. That worker gets its own exception,
   /// and the others get JobFailed with the exception's message. An abort that is not due to a
@@ -308,7 +310,8 @@ class Job : public Accumulating {
   Results sync();
   /// Call it after EpochAborted or Fenced. It waits until the job runs again, from the job's last
   /// commit. That commit may be later than the last one that this worker saw. Returns at once if
-  /// nothing is wrong.
+  /// nothing is wrong. Wait for the program's other threads first, or their work would count in the
+  /// next epoch.
   ///
   /// Also call it once after setting up the arrays, before the first step. Without that, a resume
   /// can't tell the setup's drops and resizes from a step's, and throws UsageError if it meets one.

@@ -18,3 +18,6 @@ That is kept, since it is far rarer than an abort during `pool.map` or Dask.
 `multiprocessing.pool.ThreadPool` and an asyncio loop's thread raised, and a queue's one thread hung the job. With `map_async`, or a queue of eight threads, the retry's writes were lost, with exit code 0.
 So that half was undone, as `test_threads_that_an_aborted_attempt_has_started_may_serve_the_next` shows. All of those now work through a rollback, and so do `asyncio.to_thread`, `Timer`,
 a subclass of `Thread` that starts threads, an executor that is made on first use, Dask and a `fork`. Through four real kills, three workers with either kind of pool got the exact counts.
+
+**Since then** such writes are dropped in place of refused ([refused-write-of-a-task-goes-unnoticed.md](refused-write-of-a-task-goes-unnoticed.md)), and most
+other threads are covered too ([work-left-in-a-queue-counts-twice.md](work-left-in-a-queue-counts-twice.md)).

@@ -71,25 +71,29 @@ class Read:
 
 
 class Write:
-    """Gives a private array to a `with` statement, and writes it unless the block raises."""
+    """Gives a private array to a `with` statement, and writes it unless the block raises. A task
+    whose writes are dropped gets `stand_in()`."""
 
-    def __init__(self, place: Place, take: Callable[[], _native.OpenWrite]) -> None:
-        self._place, self._take = place, take
-        self._writes: list[_native.OpenWrite] = []
+    def __init__(self, place: Place, take: Callable[[], _native.OpenWrite],
+                 stand_in: Callable[[], NDArray[Any]]) -> None:
+        self._place, self._take, self._stand_in = place, take, stand_in
+        self._writes: list[Optional[_native.OpenWrite]] = []
 
     def __enter__(self) -> NDArray[Any]:
-        with _threads.change:
-            self._writes.append(self._take())
-        return self._writes[-1].view
+        write = _threads.change(self._take)
+        view = self._stand_in() if write is None else write.view
+        self._writes.append(write)
+        return view
 
     def __exit__(self, error_type: Optional[type[BaseException]], *_: object) -> None:
         write = self._writes.pop()
+        if write is None:
+            return
         write.view.setflags(write=False)
         try:
             if error_type is None:
                 release_for_write(self._place)
-                with _threads.change:
-                    write.release()
+                _threads.change(write.release)
         finally:
             write.cancel()  # It does nothing after a release.
 

@@ -33,5 +33,5 @@ class Accumulator:
         per_row = array._records_per_row
         if per_row > 1:
             indices = np.add.outer(indices * per_row, np.arange(per_row))
-        with _threads.change:
-            self._native.add(indices.ravel(), np.ascontiguousarray(records, array.dtype))
+        _threads.change(self._native.add, indices.ravel(),
+                        np.ascontiguousarray(records, array.dtype))

@@ -189,8 +189,7 @@ class Array:
         """Writes zeros, and frees the rows' disk at the commit."""
         begin, end = self._records(start, stop)
         _views.release_for_write(self._place_of_records(begin, end))
-        with _threads.change:
-            self._native.discard(begin, end)
+        _threads.change(self._native.discard, begin, end)
 
     def resize(self, rows: Union[int, Sequence[int]]) -> None:
         """Collective. Only the first axis can change. New rows are zeros."""
@@ -217,14 +216,20 @@ class Array:
         return start * self._records_per_row, stop * self._records_per_row
 
     def _put(self, starts: Any, values: NDArray[Any]) -> None:
-        with _threads.change:
-            self._native.put(starts, values)
+        _threads.change(self._native.put, starts, values)
 
     def _write(self, start: Rows, stop: Optional[int], intent: _native.Intent) -> _views.Write:
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
+
+        def stand_in() -> NDArray[Any]:
+            values = np.zeros(shape, self.dtype)
+            if intent == _native.Intent.write:
+                self.read_direct(values, begin // self._records_per_row)
+            return values
         return _views.Write(self._place_of_records(begin, end),
-                            lambda: self._native.write(begin, end, intent, self.dtype, shape))
+                            lambda: self._native.write(begin, end, intent, self.dtype, shape),
+                            stand_in)
 
     def _place(self, rows: Axis) -> _views.Place:
         return _views.Place(self.name, rows)

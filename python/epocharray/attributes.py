@@ -40,8 +40,7 @@ class Attributes(MutableMapping[str, Any]):
             del self[name]
 
     def _set(self, name: str, text: str) -> None:
-        with _threads.change:
-            self._native.set_attribute(name, text)
+        _threads.change(self._native.set_attribute, name, text)
 
 
 def _from_numpy(value: Any) -> Any:

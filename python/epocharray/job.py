@@ -8,7 +8,7 @@ import pickle
 import sys
 import threading
 import time
-from typing import Callable, Iterator, Optional, Sequence, TypeVar, Union
+from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -20,6 +20,9 @@ from .errors import Error, UsageError, _describe
 from .phase import Phase, Reductions, Results
 
 State = TypeVar("State")
+
+# After an uncaught exception, the program's other threads get so long to end.
+_SECONDS_FOR_THREADS = 5
 
 _joined: Optional["Job"] = None
 
@@ -37,6 +40,8 @@ def join() -> "Job":
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
         _threads.wrap_pools()
+        if _has_launcher():
+            _end_after_uncaught_errors(_joined)
         if _is_at_prompt():
             _joined._job.make_interactive()
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
@@ -65,6 +70,33 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
         with contextlib.suppress(Exception):
             sys.stdout.flush()
         os._exit(1)
+
+
+def _end_after_uncaught_errors(job: "Job") -> None:
+    """Python waits for all threads that are no daemons before it runs `atexit`. One that waits for
+    work from the main thread would keep every host of the job for ever."""
+    report, process = sys.excepthook, os.getpid()
+
+    def end_if_threads_remain(error: BaseException) -> None:
+        names = [thread.name for thread in threading.enumerate()
+                 if not thread.daemon and thread is not threading.main_thread()]
+        if not names:
+            return
+        try:
+            job._fail_for(error)
+            os.write(2, f"ending without waiting for the threads {', '.join(names)}\n".encode())
+            sys.stdout.flush()
+        finally:
+            os._exit(1)
+
+    def report_and_end(kind: type[BaseException], error: BaseException, trace: Any) -> None:
+        is_uncaught = error is getattr(sys, "last_value", None)  # A program may call the hook too.
+        if is_uncaught and os.getpid() == process and threading.active_count() > 1:
+            timer = threading.Timer(_SECONDS_FOR_THREADS, end_if_threads_remain, [error])
+            timer.daemon = True
+            timer.start()
+        report(kind, error, trace)
+    sys.excepthook = report_and_end
 
 
 def _let_daemons_end_quietly() -> None:
@@ -146,13 +178,14 @@ class Job(Reductions):
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
         def attempt(native: _native.Phase) -> None:
-            with _threads.Attempt():
-                body(Phase(self._job, native))
+            if _threads.run_attempt(lambda: body(Phase(self._job, native))):
+                native.repeat()
             _views.release_for_sync()
 
         if _is_at_prompt():  # A sync may come before the phase.
             _views.release_for_sync()
-        return Results(self._job.phase(name, attempt))
+        with _threads.phase():
+            return Results(self._job.phase(name, attempt))
 
     def loop(self, name: str, state: State, goes_on: Callable[[State], object],
              step: Callable[[State], State]) -> State:

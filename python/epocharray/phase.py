@@ -67,8 +67,7 @@ class Reductions:
     def gather(self, name: str, key: int, value: object) -> None:
         """Collects whatever can be pickled, in the order of the keys."""
         pickled = pickle.dumps(value)
-        with _threads.change:
-            self._receiver.gather(name, key, pickled)
+        _threads.change(self._receiver.gather, name, key, pickled)
 
     def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
         """Collective, and a barrier. Until the sync, every worker may add to any row of the array,
@@ -92,14 +91,12 @@ class Reductions:
                              "what they count as")
         values = np.ravel(value)
         if values.dtype.kind == "f":
-            with _threads.change:
-                self._receiver.reduce_reals(name, how, values.astype(np.float64))
+            _threads.change(self._receiver.reduce_reals, name, how, values.astype(np.float64))
         elif values.dtype.kind in "biu":
             if how != _native.Reduce.sum and values.size > 0 and int(values.max()) >= 2**63:
                 raise UsageError(f"'{name}' was given {values.max()}, but min and max take only "
                                  "what fits in an int64")
-            with _threads.change:
-                self._receiver.reduce_integers(name, how, values.astype(np.int64))
+            _threads.change(self._receiver.reduce_integers, name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
 

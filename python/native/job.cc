@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "api/leftover_work.h"
 #include "session.h"
 
 namespace epocharray::python {
@@ -111,6 +112,8 @@ void bind_phase(py::module_& module) {
   py::class_<PhaseHandle, PhasePtr> phase_class(module, "Phase");
   bind_reductions(phase_class);
   phase_class
+      .def("repeat",
+           [](const PhaseHandle& self) { self.call([](Phase&) { detail::repeat_attempt(); }); })
       .def("large_chunk_records",
            [](const PhaseHandle& self, const ArrayHandle& over) {
              return self.call([&](Phase& phase) { return phase.large_chunks(over.array).records; });

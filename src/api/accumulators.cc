@@ -104,6 +104,7 @@ void RawAccumulator::add(std::span<const uint64_t> indices,
   if (!state_) throw UsageError("this accumulator is empty: it did not come from accumulate");
   detail::AccumulatorState& state = *state_;
   detail::check_indices(state.info, indices, values.size());
+  state.client->leftover_work().note_change();
   state.client->runtime().save_gate().before_write();
   auto& shard = state.shards[Phase::thread_index() % state.shards.size()];
   const std::lock_guard lock(shard.mutex);

@@ -236,6 +236,7 @@ void detail::Client::before_telling_size(ArrayId id) {
 }
 
 void detail::Client::begin_change() {
+  leftover_work_.note_change();
   if (rules_.has_changes()) return;
   if (rules_.is_in_setup()) {
     runtime_.enter([&](Worker& worker) { setup_.end(worker.metadata(), epoch()); });

@@ -128,19 +128,24 @@ wire::Outcome Client::phase(std::string_view name, const std::function<void(Phas
   save_interactive_epoch();
   const Finally exit_phase([this] { end_phase(); });
   const wire::Outcome given_before = contribution_.close();  // Only in an interactive job.
+  // A long loop saves in the middle of its body, so it has no attempt that could be repeated whole.
+  if (!SaveGate::is_saver()) leftover_work_.begin_phase();
   return run_phase(name, [&] {
     contribution_.clear();
     contribution_.add(given_before);
     rules_.enter_phase();
     Phase phase(this);
-    body(phase);
+    const bool must_be_repeated = leftover_work_.run([&] { body(phase); });
     rules_.check_no_items_skipped();
-    return contribution_.close();
+    wire::Outcome mine = contribution_.close();
+    mine.set_must_be_repeated(must_be_repeated);
+    return mine;
   });
 }
 
 void Client::end_phase() {
   rules_.exit_phase();
+  leftover_work_.end_phase();
   contribution_.clear();
 }
 
@@ -209,6 +214,7 @@ bool Client::abort_for_current_exception(std::string_view phase) {
   const Cause abort_cause = runtime_.wait([&](Worker& worker) { return worker.abort(cause); });
   if (abort_cause.worth_retrying()) return true;
   failure_ = abort_cause;
+  leftover_work_.note_failure();
   // An interactive program may use its arrays next, and the error is not about that use.
   if (rules_.is_interactive()) roll_back(wait_until_running);
   if (was_interruption) throw_error(abort_cause.kind, abort_cause.message);

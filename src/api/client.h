@@ -6,6 +6,7 @@
 #include "api/accumulators.h"
 #include "api/array_handles.h"
 #include "api/contribution.h"
+#include "api/leftover_work.h"
 #include "api/rules.h"
 #include "api/runtime.h"
 #include "epocharray/job.hpp"
@@ -22,6 +23,7 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Rules& rules() { return rules_; }
+  LeftoverWork& leftover_work() { return leftover_work_; }
   /// For collective calls. Other threads use `ask`.
   const Worker::RankInfo& rank_info();
   /// As Job::rank.
@@ -144,6 +146,7 @@ class Client {
   Contribution contribution_;
   Accumulators accumulators_;
   Rules rules_;
+  LeftoverWork leftover_work_;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;
   /// The last rank that the program was told outside a phase, and so may have acted on for good.

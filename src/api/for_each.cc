@@ -65,6 +65,8 @@ std::exception_ptr run_items(detail::Client& client, const Share& share,
 
 }  // namespace
 
+bool detail::is_in_loop() { return t_in_loop; }
+
 void detail::check_not_in_loop(std::string_view call) {
   if (t_in_loop) throw UsageError(std::string(call) + " was called inside for_each");
 }

@@ -5,6 +5,9 @@
 
 namespace epocharray::detail {
 
+/// Whether this thread is running an item of a for_each.
+bool is_in_loop();
+
 /// Begins the epoch's next loop, and returns its number.
 uint64_t open_loop(Client& client, Assignment assignment);
 

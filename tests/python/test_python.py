@@ -57,6 +57,19 @@ def test_threads_that_an_aborted_attempt_has_started_may_serve_the_next(run):
     run("threads_that_serve_the_next_attempt").succeeds()
 
 
+def test_work_that_an_aborted_attempt_has_left_in_a_queue_counts_once(run):
+    run("work_left_in_a_queue").succeeds()
+
+
+def test_a_task_of_an_aborted_attempt_that_serves_later_ones_fails_the_job(run):
+    job = run("task_that_serves_later_attempts")
+    assert job.wait(60) == 1 and "must be submitted outside any phase" in job.cause
+
+
+def test_a_late_task_that_never_stops_writing_is_ended_and_named(run):
+    assert "may change nothing more" in run("task_that_writes_for_as_long_as_it_can").succeeds().stderr
+
+
 def test_a_worker_that_was_left_out_of_a_loop_goes_on_from_its_last_state(run):
     job = run("long_loop", options=("--machines", 3, "--failure-timeout", 2))
     job.wait_for_output("step 10 had 2 workers")
@@ -87,6 +100,11 @@ def test_one_workers_error_fails_the_job_with_its_cause(run, how, others_get, ca
     assert re.search(cause, job.cause)
     assert len(re.findall(f"^\\[.*{others_get}: .*{cause}", job.stderr, re.MULTILINE)) >= 2
     assert "restarting" not in job.stderr
+
+
+def test_an_uncaught_error_ends_the_job_though_threads_wait_for_work(run):
+    job = run("error_while_a_thread_waits_for_work")
+    assert job.wait(60) == 1 and "ZeroDivisionError" in job.cause
 
 
 def test_one_workers_exit_code_after_the_last_phase_is_the_jobs(run):

@@ -2,6 +2,7 @@
 import gc
 import os
 import pathlib
+import queue
 import signal
 import sys
 import threading
@@ -518,7 +519,8 @@ def tasks_that_outlive_their_attempt(job):
 
     assert job.phase("add", body)["n"] == 3 * job.size
     job.phase("check", lambda _: pool.submit(lambda: assert_array_equal(x[:], 1)).result())
-    assert len(refusals) == 15 and "late" not in job.attrs
+    assert not refusals and "late" not in job.attrs
+    assert all(leftover.done() and not leftover.exception() for leftover in leftovers)
 
 
 def threads_that_serve_the_next_attempt(job):
@@ -538,6 +540,85 @@ def threads_that_serve_the_next_attempt(job):
 
     job.phase("add", body)
     job.phase("check", lambda _: assert_array_equal(x[:], 1))
+
+
+def work_left_in_a_queue(job):
+    """The first attempt of rank 1 leaves an item with a thread that is older than the phase."""
+    x, items = job.array("x", job.size, "i8"), queue.Queue()
+    attempts, is_retried = [], threading.Event()
+
+    def serve():
+        while True:
+            row = items.get()
+            try:
+                is_retried.wait()
+                x[row] += 1
+                job.sum("n", 1)
+            finally:
+                items.task_done()
+
+    def body(phase):
+        attempts.append(phase)
+        if job.rank != 1:
+            return
+        items.put(1)
+        if len(attempts) == 1:
+            raise ea.EpochAborted("a machine was lost")
+        is_retried.set()
+        items.join()
+
+    threading.Thread(target=serve, daemon=True).start()
+    assert job.phase("add", body)["n"] == 1 and len(attempts) <= 3
+    job.phase("check", lambda _: assert_array_equal(x[:], [0, 1, 0]))
+
+
+def task_that_serves_later_attempts(job):
+    x, items = job.array("x", 1, "i8"), queue.Queue()
+    pool, servers = ThreadPoolExecutor(1), []
+
+    def serve():
+        for row in iter(items.get, None):
+            try:
+                x[row] += 1
+            finally:
+                items.task_done()
+
+    def body(_):
+        if job.rank != 1:
+            return
+        if not servers:
+            servers.append(pool.submit(serve))
+            raise ea.EpochAborted("a machine was lost")
+        items.put(0)
+        items.join()
+
+    job.phase("add", body)
+    items.put(None)
+
+
+def task_that_writes_for_as_long_as_it_can(job):
+    """It is late with the first attempt's work, and the retries are short."""
+    x, pool = job.array("x", job.size, "i8"), ThreadPoolExecutor(1)
+    tasks, is_retried, has_written = [], threading.Event(), threading.Event()
+
+    def write_on():
+        is_retried.wait()
+        while True:
+            x[job.rank] += 1
+            has_written.set()
+
+    def body(_):
+        if job.rank != 1:
+            return
+        if not tasks:
+            tasks.append(pool.submit(write_on))
+            raise ea.EpochAborted("a machine was lost")
+        is_retried.set()
+        has_written.wait()
+
+    job.phase("add", body)
+    assert all(isinstance(task.exception(), ea.UsageError) for task in tasks)
+    job.phase("check", lambda _: assert_array_equal(x[:], 0))
 
 
 def dask(job):
@@ -657,6 +738,11 @@ def monitored_stubbornly(job):
     for _ in range(4):
         threading.Thread(target=monitor, daemon=True).start()
     job.phase("only", lambda _: None)
+
+
+def error_while_a_thread_waits_for_work(job):
+    threading.Thread(target=queue.Queue().get).start()
+    job.phase("divide", lambda _: 1 / (job.rank - 1))
 
 
 def waiting(job):

@@ -27,7 +27,8 @@ void check_size(const wire::Outcome& outcome);
 /// it may gain blocks. Throws UsageError if there are too many moves.
 void limit_lists(wire::Changes& changes);
 
-/// At the root: orders the gathered parts, and checks the size and that no doubt is left.
+/// At the root: orders the gathered parts, and checks the size and that no doubt is left. Throws
+/// EpochAborted if a worker wants the attempt repeated.
 void finish(wire::Outcome& outcome);
 /// Throws UsageError if `outcome` makes the catalogue grow beyond kMaxCatalogueBytes.
 void check_room_in_catalogue(const wire::Outcome& outcome, const Catalogue& catalogue);

@@ -349,6 +349,38 @@ TEST(Phases, WhatAThreadContributesDuringASyncCountsOrIsRefused) {
   EXPECT_EQ(counted + last.integer("n"), last.integer("given"));
 }
 
+TEST(Phases, WorkThatAnAbortedAttemptHasLeftWithAThreadCountsOnce) {
+  Job job = Job::join();
+  const auto sums = job.array<uint64_t>("sums", 1);
+  int queued = 0, attempts = 0;
+  const Results results = job.phase("add", [&](Phase&) {
+    ++attempts;
+    if (job.rank() != 1) return;
+    ++queued;
+    if (attempts == 1) throw EpochAborted("once more");
+    std::jthread([&] {
+      for (; queued > 0; --queued) {
+        sums.write({0, 1})[0] += 1;
+        job.sum("n", 1);
+      }
+    }).join();
+  });
+  EXPECT_EQ(results.integer("n"), 1);
+  EXPECT_LE(attempts, 3);
+  job.phase("check", [&](Phase&) { EXPECT_EQ(sums.get(0), 1); });
+}
+
+TEST(Phases, OneRetryIsEnoughWithTheLibrarysOwnThreads) {
+  Job job = Job::join();
+  int attempts = 0;
+  job.phase("add", [&](Phase& phase) {
+    ++attempts;
+    phase.for_each(100, [&](uint64_t) { phase.sum("n", 1); });
+    if (job.rank() == 1 && attempts == 1) throw EpochAborted("once more");
+  });
+  EXPECT_LE(attempts, 2);
+}
+
 /// Run it with one worker, since several would differ in the order of their arrays.
 TEST(Driven, ThreadsCreateArraysAtOnce) {
   Job job = Job::join();

@@ -176,6 +176,22 @@ def test_a_ledger_without_any_room_is_not_taken_for_lost(mount, start, folder):
     check_out_of_disk([start("drop", "kept", "--dir", folder / "disk/store", "--unavailable-timeout", 1)])
 
 
+@pytest.mark.parametrize("file_system", FILE_SYSTEMS)
+def test_a_start_without_any_room_is_not_resumed_as_the_run_before(mount, start, folder, file_system):
+    cluster = OneHost(start, mount(file_system, folder / "disk"))
+    command = "generate", "uniform", "-n", 1000, "-o", folder / "points.npy"
+    succeeds(cluster.run(*command))
+    for reserve in cluster.disks[0].rglob("*reserve"):
+        reserve.unlink()
+    fill(cluster.disks[0])
+    second = start("run", "--dir", folder / "disk/store", "--unavailable-timeout", 1,
+                   "--", EPOCHARRAY, *command)
+    assert second.wait() != 0
+    (cluster.disks[0] / "filler").unlink()
+    resumed, = cluster.run(*command, options=["--resume"])
+    assert "there is nothing to resume" in resumed.stderr or "found 0 saved phases" in resumed.stderr
+
+
 def test_a_host_that_has_no_room_for_its_first_manifest_says_so_too(mount, make_hosts):
     hosts = make_hosts(2)
     cluster = SeveralHosts(hosts, [hosts.folder(0), mount("ext4", hosts.folder(1))])

@@ -1,6 +1,8 @@
 #include "launcher/link/starts.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -101,6 +103,18 @@ void look_back(const std::vector<Line>& lines, Line& now) {
   all.erase(all.begin(), all.end() - std::ptrdiff_t(std::min(all.size(), kMaxLeftBehind)));
 }
 
+/// Writes as many whole lines as there is room for. The file's own blocks take those that it had,
+/// whose fates may have changed, except on a file system that copies what it overwrites.
+void overwrite(const fs::path& path, std::span<const std::string> lines) {
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  off_t size = 0;
+  for (const std::string& line : lines) {
+    if (!file || !write_all(file.get(), line)) break;
+    size += std::ssize(line);
+  }
+  if (size != 0 && ftruncate(file.get(), size) == 0) fdatasync(file.get());
+}
+
 }  // namespace
 
 void note_start(const fs::path& folder, std::vector<Settings>& workers) {
@@ -138,6 +152,7 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
     replace_file(folder / kStartsFile, fmt::to_string(fmt::join(kept, "")), Durability::synced);
   } catch (const std::system_error&) {
     // A full disk must not keep out the job that would make room.
+    overwrite(folder / kStartsFile, kept);
   }
 }
 

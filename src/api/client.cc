@@ -241,7 +241,7 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
   forget_epoch();
   has_prefetched_parts_ = false;
   runtime_.record([&](Recorder& recorder) {
-    replay_.committed(outcome);
+    finish_or_die("applying a commit", [&] { replay_.committed(outcome); });
     const std::lock_guard lock(rank_info_mutex_);
     rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
     recorder.committed(rank_info_.stamp.epoch);

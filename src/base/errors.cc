@@ -12,6 +12,12 @@ void check_failed(const char* condition, const char* file, int line) {
   std::abort();
 }
 
+void die_half_way(const char* doing, const char* error) {
+  std::fprintf(stderr, "epocharray: this worker can't go on after an error in %s: %s\n", doing,
+               error);
+  std::abort();
+}
+
 void throw_error(ErrorKind kind, const std::string& message) {
   switch (kind) {
     case ErrorKind::overlap:

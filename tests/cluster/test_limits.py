@@ -44,3 +44,28 @@ def test_a_limit_on_threads_gives_a_clear_error_or_does_no_harm(start):
             break
         assert "can't start a thread" in job.cause and "ulimit -u" in job.cause
     assert threads > 0 and "answer 700000" in job.stdout
+
+
+# Step n adds n, and has 800 kB of results. Only the list of the saved phases takes 5 MB in one piece.
+MANY_RESULTS = """
+import numpy, epocharray
+job = epocharray.join()
+x = job.array("x", 1000, "i8")
+def add(phase):
+    for rows in phase.share(x):
+        x[rows] = x[rows] + step
+    phase.sum("histogram", numpy.full(100_000, float(step)))
+    if step == 1:
+        open("scarce", "w").close()
+for step in range(12):
+    job.phase("add", add)
+print("answer", job.phase("look", lambda phase: phase.max("x", x[:].max()))["x"])
+"""
+
+
+def test_a_commit_that_a_worker_has_no_memory_to_apply_is_not_made_twice(start):
+    env = {"LD_PRELOAD": str(TEST_PROGRAMS / "libscarce_memory.so"), "SCARCE_MEMORY_BYTES": "5000000",
+           "PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
+    job = start("run", "--dir", "store", "--workers", 1, "--cache", "16MiB",
+                "--", sys.executable, "-c", MANY_RESULTS, env=env)
+    assert "answer 66" in job.succeeds(90).stdout and "bad_alloc" in job.stderr

@@ -89,16 +89,17 @@ Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata
   // and the store change together.
   co_await store_->quiesce();
   const bool keeps_blocks = keeps_blocks_for(metadata);
+  metadata.set_ledger(copy_for_disk(record, context_.settings.machine));
+  std::string snapshot = metadata.snapshot();  // First, since there may be no memory for it.
   metadata_ = std::move(metadata);
-  metadata_.set_ledger(copy_for_disk(record, context_.settings.machine));
   is_ledger_copy_durable_ = true;
   if (keeps_blocks) {
-    co_await store_->skip_to(wire::last_commit(record), metadata_.snapshot());
+    co_await store_->skip_to(wire::last_commit(record), std::move(snapshot));
     co_return co_await give_back_inherited_space();
   }
   is_inherited_ = false;
   co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),
-                                    wire::last_commit(record), metadata_.snapshot());
+                                    wire::last_commit(record), std::move(snapshot));
 }
 
 Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {
@@ -137,10 +138,12 @@ Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<Extent
 }
 
 void DurableState::commit() {
-  store_->commit();
-  metadata_.apply(prepared_);
-  last_outcome_ = std::move(*prepared_.mutable_outcome());
-  prepared_ = {};
+  finish_or_die("applying a commit", [this] {
+    store_->commit();
+    metadata_.apply(prepared_);
+    last_outcome_ = std::move(*prepared_.mutable_outcome());
+    prepared_ = {};
+  });
   ++commits_;
   is_confirmed_ = false;
   context_.counters.add(Counter::syncs);

@@ -350,10 +350,12 @@ void ShadowStore::commit() {
 void ShadowStore::rollback() {
   EA_CHECK(!recorder_.is_preparing());
   const bool was_prepared = contents_.prepared.has_value();
-  for_each_slot(contents_.changes.staged,
-                [&](Slot slot) { was_prepared ? slots_.retire(slot) : slots_.free(slot); });
-  forget_attempt();
-  if (was_prepared) recorder_.record_outcome_soon();
+  finish_or_die("rolling back", [&] {
+    for_each_slot(contents_.changes.staged,
+                  [&](Slot slot) { was_prepared ? slots_.retire(slot) : slots_.free(slot); });
+    forget_attempt();
+    if (was_prepared) recorder_.record_outcome_soon();
+  });
 }
 
 Task<> ShadowStore::give_back_space() {

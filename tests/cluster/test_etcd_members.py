@@ -69,6 +69,22 @@ def test_the_member_of_a_third_host_that_wakes_is_not_removed(make_job):
     job.stop()
 
 
+@pytest.mark.parametrize("name", ["peer.socket:0", "out.socket:0"])
+def test_a_member_whose_socket_was_removed_still_counts_when_another_is_lost(make_job, name):
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.wait_for_voters([0, 1, 2])
+    leader = job.leader()
+    socket = job.hosts.member_folder((leader + 1) % 3) / name
+    socket.unlink()
+    wait_until(socket.exists, "the socket to be made again")
+    wait_until(lambda: job.hosts.etcdctl((leader + 1) % 3, "get", "a"), "its member to answer")
+    job.destroy(leader)
+    job.goes_on()
+    job.stop()
+
+
 def test_a_controller_that_wakes_does_not_count_on_a_voter_that_was_lost_meanwhile(make_job):
     job = make_job(3)
     job.launch(0, 1, 2, failure_timeout_s=5)

@@ -244,6 +244,7 @@ Task<> EtcdProcess::run_once() {
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
   Scope watching;
   watching.spawn(watch_folder(process));
+  watching.spawn(watch_means_to_connect(process));
   const Exit exit = co_await process.wait();
   trouble_ = exit.describe() + fatal_line;
   if (!is_failing_)
@@ -272,6 +273,25 @@ Task<> EtcdProcess::watch_folder(const Process& process) {
   is_intact_ = false;
   is_folder_lost_ = true;
   mark_.erase();
+}
+
+/// A cleaner of old files may remove these. The member would then seem healthy on the connections
+/// that it has, until the next fault needs a new one. A restart makes them again.
+Task<> EtcdProcess::watch_means_to_connect(const Process& process) {
+  constexpr std::array kNames{kClientSocket, kPeerSocket, kWayOutSocket, "cert.pem"};
+  const auto is_missing = [this](const char* name) {
+    return access((folder_ / name).c_str(), F_OK) != 0 && errno == ENOENT;
+  };
+  // etcd makes its sockets before it answers.
+  while (!healthy_process_runs_ || std::ranges::none_of(kNames, is_missing))
+    co_await sleep(loop_, kRestartDelay);
+  // It may be ending by itself, or the whole folder may be going.
+  co_await sleep(loop_, kRestartDelay);
+  monitoring::announce(LogLevel::warning,
+                       fmt::format("files in {} were removed; restarting this host's member of the "
+                                   "ledger, to make them again",
+                                   folder_.string()));
+  process.signal(SIGKILL);
 }
 
 std::vector<std::string> EtcdProcess::flags_to_join(const std::vector<EtcdMember>& members) const {

@@ -48,6 +48,7 @@ class EtcdProcess {
   Task<> keep_running();
   Task<> run_once();
   Task<> watch_folder(const Process& process);
+  Task<> watch_means_to_connect(const Process& process);
   std::vector<std::string> flags_to_join(const std::vector<EtcdMember>& members) const;
   std::vector<std::string> command() const;
 

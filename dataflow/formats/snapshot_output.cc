@@ -283,7 +283,11 @@ class SnapshotMaker {
       read.first_row = kind.first_row;
       read.rows = kind.rows;
     }
-    if (known.gravitational_constant == header_.gravitational_constant)
+    const auto length_unit = [](const TableHeader& of) {
+      return of.units_of_constant ? of.units_of_constant->front() : "";
+    };
+    if (known.gravitational_constant == header_.gravitational_constant &&
+        length_unit(known) == length_unit(header_))
       known.units_of_constant = header_.units_of_constant;
     add_text_attribute(*file_, kHeaderAttribute, encode_difference(header_, known), failure_);
   }

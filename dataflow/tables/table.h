@@ -83,8 +83,8 @@ struct TableHeader {
   /// Why the lengths are not known, if the file has a box. It means nothing beside a `box`.
   std::string box_doubt;
   std::optional<double> gravitational_constant;
-  /// The units of length, velocity and mass that it is in. Each is empty if it is not known. Older
-  /// outputs have no such record.
+  /// The units of length, velocity and mass that G and the header's other numbers are in. Each is
+  /// empty if it is not known. Older outputs have no such record.
   std::optional<std::array<std::string, 3>> units_of_constant;
   /// If there is a cosmology, positions are comoving, and its scale factor tells the time.
   std::optional<Cosmology> cosmology;

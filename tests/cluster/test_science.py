@@ -1,5 +1,6 @@
 """Columns, units and headers: an input is understood as its author meant it, or it is refused."""
 import gzip
+import json
 import os
 import re
 import shutil
@@ -481,6 +482,32 @@ def test_a_null_integer_is_still_missing_in_an_export(run, refused, folder, name
     refused("row 7 ", "knn", name, "-o", "nearest.h5")
     written = np.load(folder / name) if name == "out.npy" else Table.read(folder / name)
     assert_array_equal(np.delete(written["y"], 7), np.delete(table["y"], 7))
+
+
+@pytest.mark.parametrize("epoch", [{"time": 0.5}, {"cosmology": {"scale_factor": 0.5, "omega_matter": 0.3, "omega_lambda": 0.7, "hubble_constant": 70}}])
+def test_the_header_follows_columns_that_were_converted(run, refused, folder, epoch):
+    kind = dict(type=1, first_row=0, rows=COUNT, common_mass=0, softening=0.5, max_physical_softening=0.2)
+    header = {"box": [10] * 3, "G": 4.3e-9, "G_units": ["Mpc", "km/s", "solMass"], "kinds": [kind], **epoch}
+    bodies = QTable([10 * POSITION * u.Mpc, VELOCITY * u.km / u.s, 1e11 * MASS * u.Msun], names=["position", "velocity", "mass"],
+                    meta={"EPOCHARR": json.dumps(header)})
+    ends, groups = [], []
+    for length, velocity, until in ("Mpc", "km/s", 0.501), ("kpc", "km/s", 501), ("kpc", "m/s", 0.501):
+        bodies["position"], bodies["velocity"] = bodies["position"].to(length), bodies["velocity"].to(velocity)
+        bodies.write(folder / "in.fits", overwrite=True)
+        end = ("--until", until) if "time" in epoch else ("--to-redshift", 0.9)
+        run("nbody", "in.fits", *end, "--steps", 2, "-o", "end.fits")
+        ends.append(QTable.read(folder / "end.fits")["velocity"].to_value("km/s"))
+        groups.append(run("fof", "in.fits", "--link", 1, "--length-unit", "Mpc", "--min-members", 2, "-o", "fof.fits").result()["groups"])
+    assert_allclose(ends[1:], [ends[0]] * 2, atol=3e-3 * abs(ends[0]).max())
+    assert len(set(groups)) == 1
+    centres = QTable.read(folder / "fof.fits", hdu=2)
+    centres["position"] = centres["position"].to("Mpc")
+    centres.write(folder / "centres.fits")
+    assert run("pairs", "centres.fits", "--edges", "0,1").result()["box"] == [10] * 3
+    fits.setval(folder / "in.fits", "TUNIT1", ext=1, value="Mpc/h")
+    refused("can't be converted", "pairs", "in.fits", "--edges", "0,1")
+    run("pairs", "in.fits", "--edges", "0,1", "--open")
+    assert run("pairs", "in.fits", "--edges", "0,1", "--units", "position=Mpc").result()["box"] == [10] * 3
 
 
 def test_a_masked_value_is_no_coordinate(refused, folder):

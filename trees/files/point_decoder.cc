@@ -267,10 +267,47 @@ std::vector<std::size_t> PointDecoder::columns_of(Role role) const {
   return columns;
 }
 
+/// `--units` corrects the name of a unit, and converts nothing. So the table's own name counts,
+/// unless the user says that the header is right.
+double PointDecoder::factor_from_header(int quantity, const Field& field) const {
+  if (!table_->header.units_of_constant) return 1;
+  const std::string& unit = (*table_->header.units_of_constant)[quantity];
+  const Column& column = table_->columns[field.column];
+  if (!parse_unit(unit) || !parse_unit(column.unit) ||
+      conversion_factor(unit, columns_[field.column].unit) == 1)
+    return 1;
+  if (const std::optional<double> factor = conversion_factor(unit, column.unit)) return *factor;
+  throw UsageError(fmt::format(
+      "{0}: its header's box, softening or time is in terms of '{1}', which can't be converted to "
+      "the '{2}' of '{3}'. If the column is in fact in '{1}', give --units '{3}={1}'. "
+      "Otherwise take the header away (EPOCHARR), and give any box with --box",
+      table_->origin, unit, column.unit, column.name));
+}
+
 std::optional<Position> PointDecoder::box() const {
-  std::optional<Position> box = position_.empty() ? std::nullopt : header().box;
-  for (int axis = 0; box && axis < 3; ++axis) (*box)[axis] *= position_[axis].factor;
+  std::optional<Position> box = position_.empty() ? std::nullopt : table_->header.box;
+  for (int axis = 0; box && axis < 3; ++axis)
+    (*box)[axis] *= factor_from_header(0, position_[axis]) * position_[axis].factor;
   return box;
+}
+
+TableHeader PointDecoder::converted_header() const {
+  TableHeader header = table_->header;
+  if (position_.empty()) return header;
+  const auto convert = [&](double& value, int power_of_length, int power_of_velocity) {
+    if (value == 0) return;
+    value *= std::pow(factor_from_header(0, position_[0]), power_of_length);
+    if (power_of_velocity != 0 && !velocity_.empty())
+      value *= std::pow(factor_from_header(1, velocity_[0]), power_of_velocity);
+  };
+  header.box = box();
+  if (header.time) convert(*header.time, 1, -1);
+  if (header.cosmology) convert(header.cosmology->hubble_constant, -1, 1);
+  for (ParticleKind& kind : header.kinds) {
+    convert(kind.softening, 1, 0);
+    convert(kind.max_physical_softening, 1, 0);
+  }
+  return header;
 }
 
 void PointDecoder::scale_velocities(double factor) {

@@ -45,13 +45,17 @@ class PointDecoder {
   const Doubts& doubts() const { return doubts_; }
   bool has_weights() const { return !weight_.empty() || common_weight_; }
   const Space& space() const { return space_; }
-  const TableHeader& header() const { return table_->header; }
+  /// The table's header, with its box, softening lengths, time and H0 in the units of the columns
+  /// that are read. Those may have been converted since. Throws UsageError if the units don't
+  /// convert.
+  TableHeader converted_header() const;
   /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
   /// table's masses are too large or too small for float32.
   double mass_scale() const { return mass_scale_; }
   const std::shared_ptr<const TableReader>& shared_table() const { return table_; }
   const TableReader& table() const { return *table_; }
-  /// The header's box, in the unit of the decoded positions. Sky coordinates have none.
+  /// The header's box, in the unit of the decoded positions. Sky coordinates have none. Throws like
+  /// `converted_header`.
   std::optional<Position> box() const;
   const Units& units() const { return units_; }
   /// For the user: which columns it reads, and in which units.
@@ -97,6 +101,10 @@ class PointDecoder {
   void take_kind();
   /// Adds the fields' columns and units to the description.
   void describe(std::string_view meaning, std::span<const Field> fields);
+
+  /// What takes the header's lengths (`quantity` 0) or velocities (1) to the unit of that field's
+  /// column.
+  double factor_from_header(int quantity, const Field& field) const;
 
   void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;

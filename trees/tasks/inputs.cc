@@ -204,7 +204,8 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
     inputs.space = given_space(options, inputs.points());
   } else if (options.open) {
     for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
-      if (inputs.sets[i].box()) inputs.explanation[i] += "; its box is ignored";
+      if (inputs.sets[i].table().header.box && !inputs.sets[i].has_sky_coordinates())
+        inputs.explanation[i] += "; its box is ignored";
     }
   } else if (const std::optional<Position> box = box_in_headers(inputs.sets)) {
     inputs.space = Space(*box);

@@ -164,7 +164,7 @@ Goal choose_steps(const NbodyTask& task, Physics& physics) {
 }  // namespace
 
 NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
-    : header(opened.points().header()), explanation(opened.explanation) {
+    : header(opened.points().converted_header()), explanation(opened.explanation) {
   const PointDecoder& input = opened.points();
   if (!task.cosmology.empty())
     explanation.push_back(complete_cosmology(task.cosmology, header.cosmology));

@@ -56,7 +56,10 @@ void write_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
 /// space.
 TableHeader header_for(const OpenedInputs& inputs) {
   TableHeader header;
-  if (inputs.space.periodic()) header.box = inputs.space.lengths();
+  if (!inputs.space.periodic()) return header;
+  header.box = inputs.space.lengths();
+  if (const std::string& unit = inputs.points().units().length; !unit.empty())
+    header.units_of_constant = {unit, "", ""};
   return header;
 }
 

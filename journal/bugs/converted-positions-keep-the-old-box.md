@@ -1,0 +1,14 @@
+# Positions that were converted to another unit kept the header's box as a bare number
+
+**How it showed.** The positions of a result of `nbody` were converted from Mpc to kpc with astropy. Every command then wrapped them into a box of 100 kpc, and exited with 0: 537 pairs became 0.
+
+**Cause.** Only G was converted from the header's units to the columns'. The box, the softening lengths, the time and H0 were not.
+
+**Fix.** All are converted. Units that don't convert are refused where those numbers are needed. `fof` records the unit of its box too.
+`--units` still only corrects a name. A box without a recorded unit, as from `BOXSIZE`, is in that of the positions, as before.
+
+**Test.** `test_the_header_follows_columns_that_were_converted` in tests/cluster/test_science.py.
+
+**Cost.** A table whose header is in `Mpc/h`, and whose positions say `Mpc`, needs `--box` or `--units` for a search, and for `nbody` must lose its header.
+
+**Found by** an independent check of the clients' calls.

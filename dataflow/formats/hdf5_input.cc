@@ -24,6 +24,15 @@ constexpr char kAstropySuffix[] = ".__table_column_meta__";
 constexpr char kNetcdfDimension[] = "This is a netCDF dimension but not a netCDF variable";
 constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
 
+/// The recorded name no longer counts once the dataset has been renamed.
+std::string column_name(hid_t group, const std::string& dataset) {
+  const std::string recorded = text_attribute(group, dataset, kNameAttribute);
+  const std::string plain = without_slashes(recorded);
+  const bool fits = !plain.empty() && dataset.starts_with(plain) &&
+                    dataset.find_first_not_of('_', plain.size()) == std::string::npos;
+  return fits ? recorded : dataset;
+}
+
 class Hdf5Reader : public TableReader {
  public:
   Hdf5Reader(Handle file, const std::string& path, const std::string& part,
@@ -114,7 +123,7 @@ class Hdf5Reader : public TableReader {
       // That is how a plain array is exported, and how other programs store a table of records.
       const bool stands_alone = names.size() == 1 && !dataset.columns().empty() &&
                                 (name == "data" || !dataset.columns()[0].name.empty());
-      add(std::move(dataset), full_name, stands_alone ? "" : name);
+      add(std::move(dataset), full_name, stands_alone ? "" : column_name(group, name));
     }
     if (columns.empty()) {
       throw UsageError(

@@ -45,6 +45,14 @@ inline constexpr char kHeaderAttribute[] = "epocharray";
 /// The attribute in which we record a column's null value.
 inline constexpr char kNullAttribute[] = "null";
 
+/// A slash would make a path of a dataset's name. So a column such as "[Fe/H]" has '_' there, and
+/// its true name in this attribute.
+inline constexpr char kNameAttribute[] = "column_name";
+inline std::string without_slashes(std::string name) {
+  std::ranges::replace(name, '/', '_');
+  return name;
+}
+
 /// An attribute of the object `name`, which is relative to `place`. The result is empty if the
 /// attribute is missing, or has another type.
 std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute);

@@ -24,7 +24,8 @@ void add_text_attribute(hid_t object, const char* name, const std::string& text,
 
 Placement add_dataset(hid_t group, const std::string& path, std::uint64_t rows,
                       const Column& column) {
-  const std::string name = column.name.empty() ? "data" : column.name;
+  std::string name = column.name.empty() ? "data" : without_slashes(column.name);
+  while (H5Lexists(group, name.c_str(), H5P_DEFAULT) > 0) name += '_';
   const std::string failure = fmt::format("{}: HDF5 can't make the dataset '{}'", path, name);
   std::vector<hsize_t> shape{rows};
   shape.insert(shape.end(), column.shape.begin(), column.shape.end());
@@ -38,6 +39,7 @@ Placement add_dataset(hid_t group, const std::string& path, std::uint64_t rows,
   const Handle dataset(
       H5Dcreate2(group, name.c_str(), *type, *space, H5P_DEFAULT, *properties, H5P_DEFAULT),
       failure);
+  if (name != column.name) add_text_attribute(*dataset, kNameAttribute, column.name, failure);
   add_text_attribute(*dataset, "unit", column.unit, failure);
   if (column.null)
     add_text_attribute(*dataset, kNullAttribute, std::to_string(*column.null), failure);

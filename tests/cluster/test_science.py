@@ -510,6 +510,15 @@ def test_the_header_follows_columns_that_were_converted(run, refused, folder, ep
     assert run("pairs", "in.fits", "--edges", "0,1", "--units", "position=Mpc").result()["box"] == [10] * 3
 
 
+def test_a_name_with_a_slash_goes_through_hdf5(run, folder):
+    names = ["[Fe/H]", "M/L", "M_L"]
+    Table([POSITION, MASS, RA, DEC], names=["position", *names]).write(folder / "in.fits")
+    run("nbody", "in.fits", "--steps", 0, "--mass", 1, "--velocity", 0, "-o", "out.h5")
+    run("import", "out.h5", "x", *STORE)
+    run("export", "x", "back.npy", *STORE)
+    assert_array_equal([np.load(folder / "back.npy")[name] for name in names], [MASS, RA, DEC])
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

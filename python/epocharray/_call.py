@@ -150,7 +150,15 @@ class Call(contextlib.ExitStack):
                 raise UsageError(f"`{name}` can have a unit only if the points are a table with "
                                  "units in memory; give a number, in the units of the points")
             wanted *= _tables.astropy_unit(unit) ** power
+        if name == "dt" and rows and self._is_comoving(rows):
+            raise UsageError("this run is comoving, so `dt` is a step in ln a, and has no unit. "
+                             "Give a number, or `static=True` for a system that does not expand")
         return float(self.options[name].to_value(wanted))
+
+    def _is_comoving(self, rows: _tables.Rows) -> bool:
+        header = rows.annotations
+        is_periodic = ("box" in self.options or "box" in header) and not self.options.get("open")
+        return "cosmology" in header and is_periodic and not self.options.get("static")
 
     def _name_of(self, role: str, table: Any) -> str:
         if isinstance(table, Array):

@@ -497,13 +497,14 @@ def test_the_header_follows_columns_that_were_converted(run, refused, folder, ep
         end = ("--until", until) if "time" in epoch else ("--to-redshift", 0.9)
         run("nbody", "in.fits", *end, "--steps", 2, "-o", "end.fits")
         ends.append(QTable.read(folder / "end.fits")["velocity"].to_value("km/s"))
-        groups.append(run("fof", "in.fits", "--link", 1, "--length-unit", "Mpc", "--min-members", 2, "-o", "fof.fits").result()["groups"])
+        run("fof", "in.fits", "--link", 1, "--length-unit", "Mpc", "--min-members", 2, "-o", "fof.fits")
+        groups.append(tuple(Table.read(folder / "fof.fits", hdu=1)["group"]))
     assert_allclose(ends[1:], [ends[0]] * 2, atol=3e-3 * abs(ends[0]).max())
     assert len(set(groups)) == 1
-    centres = QTable.read(folder / "fof.fits", hdu=2)
-    centres["position"] = centres["position"].to("Mpc")
+    centres = QTable.read(folder / "fof.groups.fits")
+    centres["centre"] = centres["centre"].to("Mpc")
     centres.write(folder / "centres.fits")
-    assert run("pairs", "centres.fits", "--edges", "0,1").result()["box"] == [10] * 3
+    assert run("pairs", "centres.fits", "--position", "centre", "--edges", "0,1").result()["box"] == [10] * 3
     fits.setval(folder / "in.fits", "TUNIT1", ext=1, value="Mpc/h")
     refused("can't be converted", "pairs", "in.fits", "--edges", "0,1")
     run("pairs", "in.fits", "--edges", "0,1", "--open")

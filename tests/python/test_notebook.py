@@ -131,6 +131,15 @@ def test_the_bodies_of_a_snapshot_keep_their_header_and_kinds(folder):
         whole.bodies[::-1], steps=0, softening=1, **SMALL).bodies.meta["EPOCHARR"]
 
 
+def test_a_comoving_step_has_no_unit_of_time(folder):
+    bodies = ea.nbody(write_gadget(folder, particles(), a=1.0), steps=0, **SMALL).bodies
+    dt = 1e-4 * bodies["Coordinates"].unit / bodies["Velocities"].unit
+    with pytest.raises(ea.UsageError, match="a step in ln a"):
+        ea.nbody(bodies, dt=dt, **SMALL)
+    for option in "static", "open":
+        assert ea.nbody(bodies, dt=dt, **{option: True}, **SMALL).last.time == pytest.approx(1e-4)
+
+
 def test_an_orbit_goes_on_from_the_table_that_a_run_returned():
     speed = np.sqrt(G * u.M_sun / u.au).to("km/s")
     bodies = QTable({"position": [[0, 0, 0], [1, 0, 0]] * u.au, "mass": [1, 1e-4] * u.M_sun,

@@ -24,6 +24,7 @@ struct Comments : TableReader {
   Comments(const std::string& path, const Head& head) {
     origin = path;
     columns = head.columns;
+    decode_annotations(annotations_in_astropy(head.comments), *this);
     decode_annotation_comment(head.comments, *this);
   }
   void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}

@@ -20,6 +20,8 @@ constexpr char kAllKinds[] = "all";
 /// astropy describes the columns of the dataset NAME in a dataset whose name is NAME with this
 /// suffix.
 constexpr char kAstropySuffix[] = ".__table_column_meta__";
+/// Without that dataset, it saves our header as an attribute.
+constexpr char kAstropysAttribute[] = "EPOCHARR";
 /// So begins an attribute of a dataset that has a length, and no values.
 constexpr char kNetcdfDimension[] = "This is a netCDF dimension but not a netCDF variable";
 constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
@@ -59,6 +61,7 @@ class Hdf5Reader : public TableReader {
     snapshot.annotate(part, *this);
     if (type_of(part) != SIZE_MAX) snapshot_file = path;
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
+    decode_annotations(astropys_annotations_, *this);
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,
@@ -160,7 +163,12 @@ class Hdf5Reader : public TableReader {
     }
     rows = dataset.rows();
     Columns added = dataset.columns();
-    read_astropy_units(astropy_description(name), added);
+    const std::string description = astropy_description(name);
+    read_astropy_units(description, added);
+    if (prefix.empty()) {
+      astropys_annotations_ = description.empty() ? text_attribute(*file_, name, kAstropysAttribute)
+                                                  : annotations_in_astropy(description);
+    }
     Windows::Need need;
     dataset.add_need(need);
     const auto refusal = dataset.refusal() ? dataset.refusal() : windows_->refusal(need, origin);
@@ -178,6 +186,7 @@ class Hdf5Reader : public TableReader {
   std::string path_;
   std::shared_ptr<Windows> windows_;
   std::vector<Dataset> datasets_;
+  std::string astropys_annotations_;
   double common_mass_ = 0;  // If above 0, it is the last column.
 };
 

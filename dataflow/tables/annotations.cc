@@ -157,6 +157,23 @@ std::vector<std::string> astropy_property(const std::string& description, const 
   return values;
 }
 
+std::string annotations_in_astropy(std::string_view description) {
+  constexpr std::string_view kStart = "EPOCHARR: '";
+  std::size_t at = description.find(kStart);
+  if (at == std::string_view::npos) return "";
+  std::string text;
+  for (at += kStart.size(); at < description.size(); ++at) {
+    if (description[at] == '\'' && !description.substr(++at).starts_with('\'')) break;
+    if (description[at] != '\r' && description[at] != '\n') {
+      text += description[at];
+    } else {  // YAML folds a long line at a space.
+      text += ' ';
+      at = std::min(description.find_first_not_of("\r\n# ", at), description.size()) - 1;
+    }
+  }
+  return text;
+}
+
 void read_astropy_units(const std::string& description, Columns& columns) {
   const std::vector<std::string> units = astropy_property(description, columns, "unit");
   for (std::size_t i = 0; i < columns.size(); ++i) {

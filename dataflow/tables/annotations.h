@@ -25,6 +25,9 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
 /// Decodes such a comment, if `text` has one.
 void decode_annotation_comment(std::string_view text, TableReader& table);
 
+/// The annotations among the `meta` of astropy's description of a table, or an empty string.
+std::string annotations_in_astropy(std::string_view description);
+
 /// Sets the units that astropy's description of a table gives to its columns. That is YAML, at the
 /// top of an ECSV file or beside a dataset of HDF5.
 void read_astropy_units(const std::string& description, Columns& columns);

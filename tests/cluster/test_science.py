@@ -520,6 +520,15 @@ def test_a_name_with_a_slash_goes_through_hdf5(run, folder):
     assert_array_equal([np.load(folder / "back.npy")[name] for name in names], [MASS, RA, DEC])
 
 
+@pytest.mark.parametrize("name, options", [
+    ("in.ecsv", {}), ("in.h5", dict(path="bodies")), ("in.h5", dict(path="bodies", serialize_meta=True))])
+def test_the_header_is_found_wherever_astropy_saves_it(run, folder, name, options):
+    header = {"box": [1, 2, 3], "left_out": [f"the {number}'s list" for number in range(30)]}
+    Table([*POSITION.T], names=[*"xyz"], meta={"EPOCHARR": json.dumps(header)}).write(folder / name, **options)
+    assert run("pairs", name, "--edges", "0,0.1").result()["box"] == header["box"]
+    assert ", ".join(header["left_out"]) in run("import", name, "x", *STORE).stdout
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

@@ -1,0 +1,13 @@
+# A result that astropy had saved as ECSV or HDF5 was read as open space
+
+**How it showed.** `pairs` missed the pairs across the faces, and `nbody` went on from time 0, with exit code 0. As FITS the same table kept its box.
+
+**Cause.** astropy saves our header, `EPOCHARR` in a table's `meta`, in its YAML or in an attribute of the dataset. Neither was looked at.
+
+**Fix.** Both are read.
+
+**Test.** `test_the_header_is_found_wherever_astropy_saves_it` in tests/cluster/test_science.py.
+
+**Cost.** None.
+
+**Found by** an independent check of the clients' calls.

@@ -32,10 +32,14 @@ std::set<std::vector<std::byte>> netcdf_fill_values(hid_t dataset, const Column&
   const Handle type = element_type(column);
   for (const char* name : {"_FillValue", "missing_value"}) {
     const std::vector<double> numbers = numbers_attribute(dataset, ".", name);
-    if (numbers.size() != 1 || std::isnan(numbers[0]) || (column.type[1] == 'u' && numbers[0] < 0))
+    std::vector<std::byte> all(numbers.size() * value.size());
+    if (all.empty() || H5Aread(*Handle(H5Aopen(dataset, name, H5P_DEFAULT)), *type, all.data()) < 0)
       continue;
-    if (H5Aread(*Handle(H5Aopen(dataset, name, H5P_DEFAULT)), *type, value.data()) >= 0)
-      values.insert(value);
+    for (auto first = all.begin(); const double number : numbers) {
+      if (!std::isnan(number) && (column.type[1] != 'u' || number >= 0))
+        values.emplace(first, first + std::ssize(value));
+      first += std::ssize(value);
+    }
   }
   // A byte has no default, and neither has a variable that was made without filling.
   const Handle creation(H5Dget_create_plist(dataset));
@@ -76,14 +80,18 @@ void Dataset::take_netcdf_attributes(hid_t file, Column& column) {
     return H5Aexists(dataset, name) > 0 &&
            numbers_attribute(dataset, ".", name) != std::vector{neutral};
   };
-  if (is_netcdf && (differs("scale_factor", 1) || differs("add_offset", 0))) {
+  // Before 4.4.1, netCDF did not sign its files. A cosmologist's `scale_factor` packs nothing.
+  const bool may_be_packed =
+      is_netcdf || H5Aexists(dataset, "DIMENSION_LIST") > 0 || H5Aexists(dataset, "add_offset") > 0;
+  if (may_be_packed && (differs("scale_factor", 1) || differs("add_offset", 0))) {
     refusal_ =
         origin_ + ": netCDF has packed it with a scale_factor or add_offset. Save it unpacked";
   }
   const auto fills = netcdf_fill_values(dataset, column, is_netcdf);
   if (fills.empty()) return;
   if (fills.size() > 1)
-    refusal_ = origin_ + ": its _FillValue and missing_value differ. Save it with one of them";
+    refusal_ = origin_ +
+               ": its _FillValue and missing_value give several numbers. Save it with one of them";
   const std::vector<std::byte>& fill = *fills.begin();
   if (kind == 'f') {
     missing_float_ = fill;

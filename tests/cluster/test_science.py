@@ -529,6 +529,17 @@ def test_the_header_is_found_wherever_astropy_saves_it(run, folder, name, option
     assert ", ".join(header["left_out"]) in run("import", name, "x", *STORE).stdout
 
 
+@pytest.mark.parametrize("attributes, message", [
+    ({"missing_value": [-999, -888]}, "one of them"), ({"missing_value": [np.nan, -999]}, "row 7 "),
+    ({"scale_factor": 2, "add_offset": 0}, "unpacked"), ({"scale_factor": 2, "DIMENSION_LIST": 0}, "unpacked"),
+    ({"scale_factor": 0.5, "missing_value": -999}, "row 7 ")])
+def test_lists_of_missing_values_and_older_packing_are_heeded(refused, folder, attributes, message):
+    with h5py.File(folder / "in.h5", "w") as file:
+        file.create_dataset("position", data=POSITION).attrs.update(attributes)
+        file["position"][7, 1] = -999
+    refused(message, "knn", "in.h5", "-o", "out.npy")
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

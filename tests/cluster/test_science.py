@@ -540,6 +540,13 @@ def test_lists_of_missing_values_and_older_packing_are_heeded(refused, folder, a
     refused(message, "knn", "in.h5", "-o", "out.npy")
 
 
+def test_the_mask_of_a_column_that_nbody_replaces_goes_with_it(run, folder):
+    table = Table([POSITION, np.ma.masked_greater(MASS, 1.5), MASS], names=["position", "mass", "total"])
+    table.write(folder / "in.fits", serialize_method="data_mask")
+    run("nbody", "in.fits", "--mass", "total", "--velocity", 0, "--steps", 0, "-o", "out.npy")
+    assert np.load(folder / "out.npy").dtype.names == ("id", "position", "velocity", "mass")
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

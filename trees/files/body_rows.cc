@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -19,12 +20,14 @@ using Role = PointDecoder::Role;
 constexpr char kIds[] = "ParticleIDs";
 
 /// Whether an input column must not be copied to the output. Either a later run would mistake it
-/// for the new positions, velocities or masses, or it holds forces from another time.
+/// for the new positions, velocities or masses, or it holds forces from another time. Its mask goes
+/// with it.
 bool is_superseded(const std::string& name) {
   static const std::set<std::string> kVectors{"position",   "coordinates",  "velocity",
                                               "velocities", "acceleration", "accelerations"},
       kScalars{"mass", "masses", "potential", "potentials"};
-  std::string stem = absl::AsciiStrToLower(hdf5::usual_name(name));
+  std::string stem =
+      absl::AsciiStrToLower(hdf5::usual_name(absl::StrReplaceAll(name, {{".mask", ""}})));
   if (kScalars.contains(stem)) return true;
   if (stem.ends_with("_0") || stem.ends_with("_1") || stem.ends_with("_2"))
     stem.resize(stem.size() - 2);

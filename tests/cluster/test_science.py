@@ -547,6 +547,15 @@ def test_the_mask_of_a_column_that_nbody_replaces_goes_with_it(run, folder):
     assert np.load(folder / "out.npy").dtype.names == ("id", "position", "velocity", "mass")
 
 
+def test_only_other_units_for_the_bodies_overrule_the_headers_G(run, folder):
+    Table([POSITION * u.pc, VELOCITY * u.km / u.s, MASS * u.Msun, MASS], names=["position", "velocity", "mass", "age"]).write(folder / "in.fits")
+    run("nbody", "in.fits", "--G", 43, "--steps", 0, "-o", "first.h5")
+    for units, said in ("age=Gyr", "G = 43, from the header"), ("position=pc", "G = 43, from the header"), ("position=kpc", "columns' units"):
+        assert said in run("nbody", "first.h5", "--steps", 0, "--units", units).stdout
+    run("tree", "first.h5", "--units", "position=kpc", "-o", "T", *STORE)
+    assert "columns' units" in run("nbody", "T", "--steps", 0, *STORE).stdout
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

@@ -267,6 +267,15 @@ std::vector<std::size_t> PointDecoder::columns_of(Role role) const {
   return columns;
 }
 
+bool PointDecoder::has_corrected_units() const {
+  for (const Role role : {Role::position, Role::velocity, Role::mass}) {
+    for (const std::size_t index : columns_of(role)) {
+      if (conversion_factor(table_->columns[index].unit, columns_[index].unit) != 1) return true;
+    }
+  }
+  return false;
+}
+
 /// `--units` corrects the name of a unit, and converts nothing. So the table's own name counts,
 /// unless the user says that the header is right.
 double PointDecoder::factor_from_header(int quantity, const Field& field) const {

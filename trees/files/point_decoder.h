@@ -42,6 +42,8 @@ class PointDecoder {
   /// The table's columns that are read for that role. Empty if all bodies have the same value.
   enum class Role { position, velocity, mass };
   std::vector<std::size_t> columns_of(Role role) const;
+  /// Whether the user has changed the unit of such a column.
+  bool has_corrected_units() const;
   const Doubts& doubts() const { return doubts_; }
   bool has_weights() const { return !weight_.empty() || common_weight_; }
   const Space& space() const { return space_; }

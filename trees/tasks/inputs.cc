@@ -79,8 +79,7 @@ double constant_in_header(const PointDecoder& input) {
   return constant;
 }
 
-GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_units,
-                                     bool is_comoving) {
+GravitationalConstant infer_constant(const PointDecoder& input, bool is_comoving) {
   const TableHeader& header = input.table().header;
   const std::string& origin = input.table().origin;
   if (!is_comoving && header.cosmology && header.cosmology->scale_factor != 1) {
@@ -93,7 +92,7 @@ GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_
                                       : ""));
   }
   const Units& units = input.units();
-  if (header.gravitational_constant && !has_chosen_units) {
+  if (header.gravitational_constant && !input.has_corrected_units()) {
     return {constant_in_header(input), false, {"from the header"}};
   }
   if (const std::optional<double> constant = constant_in(units)) {
@@ -295,14 +294,12 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
 }
 
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
-                                                    const ColumnChoice& chosen,
                                                     std::optional<double> given, bool is_comoving) {
   if (given && !(std::isfinite(*given) && *given >= 0)) {
     throw UsageError(fmt::format("--G must be finite and not below 0, not {}", *given));
   }
-  GravitationalConstant constant = given
-                                       ? GravitationalConstant{*given, false, {"as given"}}
-                                       : infer_constant(input, !chosen.units.empty(), is_comoving);
+  GravitationalConstant constant = given ? GravitationalConstant{*given, false, {"as given"}}
+                                         : infer_constant(input, is_comoving);
   std::vector<std::string>& lines = constant.explanation;
   lines[0] =
       fmt::format("G = {:.6g}, {}{}", constant.value, lines[0], describe_time_unit(input.units()));

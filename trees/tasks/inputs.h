@@ -68,7 +68,6 @@ struct GravitationalConstant {
 /// `chosen` is what the input was opened with. Throws UsageError, which asks for --G, if no G is
 /// `given` and the input has units that don't determine it.
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
-                                                    const ColumnChoice& chosen,
                                                     std::optional<double> given, bool is_comoving);
 
 /// Collective. Declares the task, so that no run is resumed with another reading of its inputs, and

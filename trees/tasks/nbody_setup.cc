@@ -175,8 +175,8 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   const bool takes_steps = !gravity::Leapfrog(physics).has_reached(goal);
   if (is_comoving && takes_steps) check_flat_lcdm(*header.cosmology, input.table().origin);
 
-  const GravitationalConstant constant = choose_gravitational_constant(
-      input, task.bodies.columns, task.gravitational_constant, is_comoving);
+  const GravitationalConstant constant =
+      choose_gravitational_constant(input, task.gravitational_constant, is_comoving);
   explanation.insert(explanation.end(), constant.explanation.begin(), constant.explanation.end());
   physics.gravitational_constant = constant.value;
   physics.mass_scale = input.mass_scale();

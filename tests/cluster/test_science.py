@@ -504,11 +504,11 @@ def test_the_header_follows_columns_that_were_converted(run, refused, folder, ep
     centres = QTable.read(folder / "fof.groups.fits")
     centres["centre"] = centres["centre"].to("Mpc")
     centres.write(folder / "centres.fits")
-    assert run("pairs", "centres.fits", "--position", "centre", "--edges", "0,1").result()["box"] == [10] * 3
+    assert run("pairs", "centres.fits", "--position", "centre", "--edges", "0,1", "--json").result()["box"] == [10] * 3
     fits.setval(folder / "in.fits", "TUNIT1", ext=1, value="Mpc/h")
     refused("can't be converted", "pairs", "in.fits", "--edges", "0,1")
     run("pairs", "in.fits", "--edges", "0,1", "--open")
-    assert run("pairs", "in.fits", "--edges", "0,1", "--units", "position=Mpc").result()["box"] == [10] * 3
+    assert run("pairs", "in.fits", "--edges", "0,1", "--units", "position=Mpc", "--json").result()["box"] == [10] * 3
 
 
 def test_a_name_with_a_slash_goes_through_hdf5(run, folder):
@@ -525,7 +525,7 @@ def test_a_name_with_a_slash_goes_through_hdf5(run, folder):
 def test_the_header_is_found_wherever_astropy_saves_it(run, folder, name, options):
     header = {"box": [1, 2, 3], "left_out": [f"the {number}'s list" for number in range(30)]}
     Table([*POSITION.T], names=[*"xyz"], meta={"EPOCHARR": json.dumps(header)}).write(folder / name, **options)
-    assert run("pairs", name, "--edges", "0,0.1").result()["box"] == header["box"]
+    assert run("pairs", name, "--edges", "0,0.1", "--json").result()["box"] == header["box"]
     assert ", ".join(header["left_out"]) in run("import", name, "x", *STORE).stdout
 
 
@@ -552,8 +552,18 @@ def test_only_other_units_for_the_bodies_overrule_the_headers_G(run, folder):
     run("nbody", "in.fits", "--G", 43, "--steps", 0, "-o", "first.h5")
     for units, said in ("age=Gyr", "G = 43, from the header"), ("position=pc", "G = 43, from the header"), ("position=kpc", "columns' units"):
         assert said in run("nbody", "first.h5", "--steps", 0, "--units", units).stdout
-    run("tree", "first.h5", "--units", "position=kpc", "-o", "T", *STORE)
+    run("tree", "first.h5", "--units", "position=kpc", "--name", "T", *STORE)
     assert "columns' units" in run("nbody", "T", "--steps", 0, *STORE).stdout
+
+
+def test_a_wildcard_must_not_match_the_runs_own_snapshots(run, refused, folder):
+    for part in range(2):
+        np.save(folder / f"part{part}.npy", POSITION + part)
+    options = "--steps", 2, "--dt", 1e-6, "--snapshot-every", 2, "-o"
+    refused("would take in the snapshot", "nbody", "./*.npy", *options, folder / "run.npy")
+    (folder / "out").mkdir()
+    run("nbody", "*.npy", *options, "out/run.npy")
+    run("nbody", "part*.npy", *options, "run.npy")
 
 
 def test_a_masked_value_is_no_coordinate(refused, folder):

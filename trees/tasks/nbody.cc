@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <charconv>
 #include <cmath>
@@ -49,6 +50,27 @@ void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input)
     std::from_chars(digits.data(), digits.data() + digits.size(), step);
     if (step > 0 && step % task.snapshot_every == 0 && step <= task.steps.value_or(step))
       check_snapshot_keeps_input(snapshot_of(task.output, step), input);
+  }
+}
+
+/// A restarted worker, or a resumed run, expands the input's wildcard again.
+void check_snapshots_escape_wildcard(const NbodyTask& task, const TableReader& input) {
+  constexpr std::uint64_t kSnapshotsToTry = 1000;
+  if (task.snapshot_every == 0 || task.output.is_array || !input.array.empty()) return;
+  const auto whole = [](const std::string& path) { return fs::absolute(path).lexically_normal(); };
+  const std::string& name = task.bodies.name;
+  const std::size_t wildcard = name.find_first_of("*?[");
+  if (wildcard == std::string::npos) return;
+  const fs::path pattern = whole(name.substr(0, name.find(':', wildcard)));
+  for (std::uint64_t count = 1;
+       count <= std::min(kSnapshotsToTry, task.steps.value_or(UINT64_MAX) / task.snapshot_every);
+       ++count) {
+    const std::string snapshot = snapshot_of(task.output, count * task.snapshot_every).name;
+    if (fnmatch(pattern.c_str(), whole(snapshot).c_str(), FNM_PATHNAME | FNM_PERIOD) != 0) continue;
+    throw UsageError(
+        fmt::format("'{}' would take in the snapshot {} after a restart; write the output to "
+                    "another folder, or narrow the wildcard",
+                    name, snapshot));
   }
 }
 
@@ -281,6 +303,7 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   }
   check_keeps_input(task.output, input.table());
   check_snapshots_keep_input(task, input.table());
+  check_snapshots_escape_wildcard(task, input.table());
   NbodySetup setup(task, opened);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);

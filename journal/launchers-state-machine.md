@@ -196,7 +196,7 @@ member, and stayed with it. Percent of a core, for launcher and etcd together, i
 ## What remains
 
 - A damaged member is believed where there is no second to ask, or if as the leader it has handed its database to a voter that was far behind.
-  Registrations have no checksum, and members' copies of them are not compared.
+  Both now need the loss of its [checkpoints](bugs/etcd-starts-on-a-damaged-database.md) too. Registrations have no checksum, and members' copies of them are not compared.
 - With three voters and one host away, a member that crashes waits for that host, as after a reboot.
 - A paused launcher now takes its member out of reach, since it keeps the member's ports.
 - The flood that we tested holds idle and half-open connections. One that fills the link, or that makes the launcher

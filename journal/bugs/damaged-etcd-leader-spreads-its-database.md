@@ -13,4 +13,4 @@ A leader that is shown to be the worse hands the leadership on. A member is eras
 If only two voters are up, and they differ with nothing to show which is right, no member is added until a third is back.
 
 **Independent check.** Of two voters one had a changed revision number, and the third was 20 s late. Nothing was erased until it came, and then only the damaged member. With a value of 3.9 MB beside the record, a new controller
-was at work about two seconds after the leader's death. A voter that is far behind still gets a damaged database: tests/known_bugs/damaged-etcd-leader-sends-its-database-to-a-late-member.
+was at work about two seconds after the leader's death. A voter that is far behind still got a damaged database, until [members started from checkpoints](etcd-starts-on-a-damaged-database.md).

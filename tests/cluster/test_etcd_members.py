@@ -14,7 +14,7 @@ import time
 
 import pytest
 
-from harness import copy_folder, wait_until
+from harness import copy_folder, send, wait_until
 from probed import Probed
 from programs import command_line, environment
 
@@ -480,9 +480,20 @@ def test_variables_that_are_meant_for_another_etcd_do_no_harm(make_hosts):
     assert all("other" in launcher.succeeds(60).stdout for launcher in launchers.values())
 
 
+def lose_the_checkpoints(job, host):
+    """Then the launcher can't mend a damaged database, and etcd starts on it."""
+    for checkpoint in job.hosts.member_folder(host).glob("*.checkpoint"):
+        checkpoint.write_bytes(b"")
+
+
 def roll_back_the_database(job, host, old_database):
-    """As etcd finds a database that has lost its newest pages: the record is an old one, but the
-    index of the last entry applied is not, so the log mends nothing."""
+    lose_the_newest_pages(job, host, old_database)
+    lose_the_checkpoints(job, host)
+
+
+def lose_the_newest_pages(job, host, old_database):
+    """The record is an old one, but the index of the last entry applied is not, so etcd applies
+    nothing again."""
     path = job.hosts.member_folder(host) / "member/snap/db"
     index_after_key = re.compile(rb"(?<=consistent_index).{8}", re.DOTALL)
     newest = max(index for index in index_after_key.findall(path.read_bytes()) if not index[0])
@@ -636,6 +647,7 @@ def test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member(mak
     victim, sound, late = crash_with_the_leader_ahead(job)
     database = job.hosts.member_folder(victim) / "member/snap/db"
     database.write_bytes(database.read_bytes().replace(record, record[:-1] + bytes([record[-1] ^ 1])))
+    lose_the_checkpoints(job, victim)
     markers = [job.hosts.member_folder(host) / "marker" for host in (sound, late)]
     for marker in markers:
         marker.touch()
@@ -644,6 +656,78 @@ def test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member(mak
     launch(late, expect=1)
     job.stop()
     assert all(marker.exists() for marker in markers)
+
+
+def test_a_damaged_leader_sends_a_sound_database_to_a_voter_that_is_far_behind(make_job):
+    job = make_job(3)
+    old_databases = run_a_second_job(job)
+    job.wait_for_voters([0, 1, 2])
+    victim = job.leader()
+    behind, sound = {0, 1, 2} - {victim}
+    job.hosts.block_port(behind, 14702)
+    write_many_times(job.hosts, victim)
+    job.goes_on(victim)
+    job.hosts.crash(0, 1, 2)
+    job.hosts.heal()
+    lose_the_newest_pages(job, victim, old_databases[victim])
+    job.launch(victim, behind)
+    job.goes_on(victim, behind)
+    job.launch(sound)
+    job.goes_on()
+    job.stop()
+
+
+def database_of_the_only_member(job):
+    return job.hosts.member_folder(0) / "member/snap/db"
+
+
+@pytest.mark.parametrize("damage", ["old pages", "garbage", "removed"])
+def test_the_database_of_the_only_member_is_made_again_from_its_log(make_job, damage):
+    job = make_job(2)
+    job.launch(0, 1)
+    job.goes_on()
+    job.stop()
+    database = database_of_the_only_member(job)
+    old_database = database.read_bytes()
+    job.launch(0, 1)
+    job.goes_on()
+    write_many_times(job.hosts, 0)
+    job.goes_on()
+    job.hosts.crash(0, 1)
+    if damage == "old pages":
+        lose_the_newest_pages(job, 0, old_database)
+    elif damage == "garbage":
+        database.write_bytes(database.read_bytes()[::-1])
+    else:
+        database.unlink()
+    job.launch(0, 1)
+    job.goes_on()
+    job.stop()
+
+
+def test_the_only_member_is_mended_when_a_bit_changes_under_it(make_job):
+    job = make_job(2)
+    job.launch(0, 1)
+    job.goes_on()
+    wait_until(lambda: list(job.hosts.member_folder(0).glob("*.checkpoint")), "a checkpoint")
+    wait_until(lambda: b'"reconfiguring":false' in database_of_the_only_member(job).read_bytes(), "the last status")
+    member, = job.hosts.pids(0, "etcd")
+
+    def change_the_status():
+        """Again and again, since etcd may have been about to write that page anew."""
+        send(member, signal.SIGSTOP)
+        time.sleep(0.2)
+        for found in re.finditer(rb"healthy_voters", os.pread(database.fileno(), 1 << 24, 0)):
+            os.pwrite(database.fileno(), b"i", found.start())
+        send(member, signal.SIGCONT)
+        time.sleep(0.5)
+        return member not in job.hosts.pids(0, "etcd")
+
+    with database_of_the_only_member(job).open("r+b") as database:
+        wait_until(change_the_status, "a restart")
+    job.goes_on()
+    job.goes_on()  # The first may have seen a count from before the restart.
+    job.stop()
 
 
 def test_a_store_goes_on_with_another_port(make_job):

@@ -11,7 +11,7 @@ ea_test(io_test SOURCES io/buffer_pool_test.cc platform/loop/real_loop_test.cc i
         DEPENDS ea_platform)
 ea_test(hosts_test SOURCES launcher/hosts/host_list_test.cc launcher/hosts/ports_test.cc
         DEPENDS ea_hosts)
-ea_test(ledger_test SOURCES ledger/backends/contract_test.cc
+ea_test(ledger_test SOURCES ledger/backends/checkpoints_test.cc ledger/backends/contract_test.cc
         ledger/backends/damaged_member_test.cc ledger/backends/etcd_ledger_test.cc
         ledger/backends/ledger_folder_test.cc ledger/backends/raft_log_test.cc
         ledger/backends/record_split_test.cc DEPENDS ea_hosts)

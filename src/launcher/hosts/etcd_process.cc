@@ -39,6 +39,8 @@ constexpr const char* kLogFolder = "member/wal";
 constexpr Duration kRestartDelay = 1s;
 /// The rollback mark is advanced this often, so a rollback by less than this goes unnoticed.
 constexpr Duration kFolderCheckPeriod = 20ms;
+/// How often to look whether a checkpoint is due.
+constexpr Duration kCheckpointPeriod = 200ms;
 constexpr int kMostCores = 4;
 constexpr int kNiceness = -5;
 
@@ -126,6 +128,7 @@ EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::strin
       folder_(std::move(folder)),
       program_(find_etcd()),
       mark_(folder_),
+      checkpoints_(folder_),
       proxy_({{hosts.etcd_client_url(hosts.self), folder_ / kClientSocket},
               {hosts.etcd_peer_url(hosts.self), folder_ / kPeerSocket}},
              tls_from_secret(secret, hosts.self)) {
@@ -226,6 +229,7 @@ Task<> EtcdProcess::run_once() {
     return hosts.etcd_peer_url(host_of_member_name(target));
   });
   fs::remove(folder_ / kSpareLogFile);
+  checkpoints_.restore();
   std::string fatal_line;
   const Process::OnLine keep_fatal_line = [&](std::string_view line) {
     if (is_fatal_line(line)) fatal_line = fmt::format(": {}", line);
@@ -250,18 +254,24 @@ Task<> EtcdProcess::run_once() {
   if (!is_failing_)
     monitoring::announce(LogLevel::warning, "this host's member of the ledger " + trouble_);
   if (exit.signal != SIGKILL) is_failing_ = true;
-  // etcd reports a damaged database by exiting with an error. If it were restarted, it would index
-  // what is left of the database, and answer from that. A full disk damages nothing.
-  has_crashed_ = healthy_process_runs_ && exit.code != 0 && !tells_of_full_disk(fatal_line);
+  // etcd reports a damaged database by exiting with an error. If it were restarted with no sound
+  // checkpoint, it would answer from what is left of the database. A full disk damages nothing.
+  const bool may_be_damaged = exit.code != 0 && !tells_of_full_disk(fatal_line);
+  if (may_be_damaged) checkpoints_.suspect_damage();
+  has_crashed_ = healthy_process_runs_ && may_be_damaged;
 }
 
-/// Keeps the mark fresh. If the folder is lost, it kills the member, which would otherwise go on
-/// voting with files that no restart can find.
+/// Keeps the mark and the checkpoints fresh. If the folder is lost, it kills the member, which
+/// would otherwise go on voting with files that no restart can find.
 Task<> EtcdProcess::watch_folder(const Process& process) {
   const fs::path key_file = folder_ / "key.pem";
   const Descriptor key(open(key_file.c_str(), O_RDONLY | O_CLOEXEC));
-  while (is_open_as(key, key_file)) {
+  for (Time checkpoint_due{}; is_open_as(key, key_file);) {
     if (is_intact_) mark_.advance();
+    if (healthy_process_runs_ && loop_.now() >= checkpoint_due) {
+      checkpoints_.keep_up();
+      checkpoint_due = loop_.now() + kCheckpointPeriod;
+    }
     co_await sleep(loop_, kFolderCheckPeriod);
   }
   monitoring::announce(

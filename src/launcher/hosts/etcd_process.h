@@ -1,7 +1,9 @@
 // This host's member of the launchers' own etcd, if it has one. The launcher uses etcd's command
-// line and API, and reads the end of its log (raft_log.h). It never writes to etcd's files.
+// line and API, and reads its log (raft_log.h). It writes to etcd's files only to put a checkpoint
+// back (checkpoints.h).
 #pragma once
 
+#include "launcher/hosts/checkpoints.h"
 #include "launcher/hosts/host_list.h"
 #include "launcher/hosts/rollback_mark.h"
 #include "launcher/process.h"
@@ -42,6 +44,7 @@ class EtcdProcess {
   /// Erases the member that is here, and starts the only member of a new cluster.
   void start_new_cluster(uint64_t token);
   void erase();
+  void suspect_database() { checkpoints_.suspect_damage(); }
 
  private:
   void run_with(std::vector<std::string> cluster_flags);
@@ -58,6 +61,7 @@ class EtcdProcess {
   const std::filesystem::path folder_;
   const std::filesystem::path program_;
   RollbackMark mark_;
+  Checkpoints checkpoints_;
   GuardingProxy proxy_;
   bool has_member_ = false;
   bool has_process_ = false;

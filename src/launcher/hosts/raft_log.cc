@@ -1,8 +1,8 @@
 #include "launcher/hosts/raft_log.h"
 
 #include <boost/endian/conversion.hpp>
+#include <cinttypes>
 #include <fstream>
-#include <set>
 
 #include "base/files.h"
 #include "base/hash.h"
@@ -40,39 +40,132 @@ std::string next_record(std::istream& file, uint64_t file_bytes) {
   return record;
 }
 
+/// The records of one file of the log, up to the first that is torn.
+class Records {
+ public:
+  explicit Records(const fs::path& path) : file_(path, std::ios::binary) {
+    if (!file_) throw_errno("open", path);
+    file_bytes_ = fs::file_size(path);
+  }
+
+  std::optional<Record> next() {
+    auto record = parse<Record>(next_record(file_, file_bytes_));
+    so_far_ = record.kind() == Record::CHECKSUM_SO_FAR
+                  ? record.checksum()
+                  : checksum(std::as_bytes(std::span(record.data())), so_far_);
+    if (record.kind() == Record::NONE || so_far_ != record.checksum()) return std::nullopt;
+    return record;
+  }
+
+ private:
+  std::ifstream file_;
+  uint64_t file_bytes_ = 0;
+  uint32_t so_far_ = 0;
+};
+
 struct FileEnd {
   LogEnd end;
   bool has_entry = false;
 };
 
 FileEnd read_file_end(const fs::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) throw_errno("open", path);
-  const uint64_t file_bytes = fs::file_size(path);
+  Records records(path);
   LogEnd entry, snapshot, committed_snapshot;
-  for (uint32_t so_far = 0;;) {
-    const auto record = parse<Record>(next_record(file, file_bytes));
-    const Record::Kind kind = record.kind();
-    so_far = kind == Record::CHECKSUM_SO_FAR
-                 ? record.checksum()
-                 : checksum(std::as_bytes(std::span(record.data())), so_far);
-    if (kind == Record::NONE || so_far != record.checksum()) break;
+  while (const std::optional<Record> record = records.next()) {
+    const Record::Kind kind = record->kind();
     // An entry replaces those from its index on. A snapshot counts once it is committed.
-    if (kind == Record::ENTRY) entry = end_in<raft_log::Entry>(record);
-    if (kind == Record::SNAPSHOT) snapshot = end_in<raft_log::Snapshot>(record);
-    if (kind == Record::STATE && parse<raft_log::State>(record.data()).commit() >= snapshot.index)
+    if (kind == Record::ENTRY) entry = end_in<raft_log::Entry>(*record);
+    if (kind == Record::SNAPSHOT) snapshot = end_in<raft_log::Snapshot>(*record);
+    if (kind == Record::STATE && parse<raft_log::State>(record->data()).commit() >= snapshot.index)
       committed_snapshot = snapshot;
   }
   return {std::max(entry, committed_snapshot), entry.index != 0};
 }
 
+/// Follows the log from a snapshot on, as etcd does when it starts.
+class Replay {
+ public:
+  explicit Replay(LogEnd snapshot) : start_(snapshot) {}
+
+  /// False if something is missing before this record.
+  bool take(const Record& record) {
+    const std::optional<uint32_t> before = std::exchange(checksum_, record.checksum());
+    switch (record.kind()) {
+      case Record::CHECKSUM_SO_FAR:
+        return !before || before == checksum_;
+      case Record::ENTRY:
+        return take_entry(end_in<raft_log::Entry>(record));
+      case Record::SNAPSHOT:
+        return take_snapshot(end_in<raft_log::Snapshot>(record));
+      case Record::STATE:
+        commit_ = parse<raft_log::State>(record.data()).commit();
+        return true;
+      default:
+        return true;
+    }
+  }
+  bool knows_its_start() const { return has_met_start_ && commit_ >= start_.index; }
+
+ private:
+  uint64_t last_index() const { return start_.index + terms_.size(); }
+  bool take_entry(LogEnd entry) {
+    if (entry.index <= start_.index) return true;
+    if (entry.index > last_index() + 1) return false;
+    terms_.resize(entry.index - start_.index);
+    terms_.back() = entry.term;
+    return true;
+  }
+  /// One that the leader has sent stands for entries that this log never had.
+  bool take_snapshot(LogEnd snapshot) {
+    has_met_start_ |= snapshot == start_;
+    return snapshot.index <= start_.index ||
+           (snapshot.index <= last_index() &&
+            terms_[snapshot.index - start_.index - 1] == snapshot.term);
+  }
+
+  const LogEnd start_;
+  bool has_met_start_ = false;
+  uint64_t commit_ = 0;
+  std::optional<uint32_t> checksum_;
+  /// Of the entries after the start.
+  std::vector<uint64_t> terms_;
+};
+
 }  // namespace
 
-LogEnd read_log_end(const fs::path& folder) {
-  std::set<fs::path, std::greater<>> newest_first;
+std::vector<fs::path> numbered_files(const fs::path& folder, std::string_view extension) {
+  std::vector<fs::path> files;
   for (const fs::directory_entry& file : fs::directory_iterator(folder)) {
-    if (file.path().extension() == ".wal") newest_first.insert(file.path());
+    if (file.path().extension() == extension) files.push_back(file.path());
   }
+  std::ranges::sort(files);
+  return files;
+}
+
+LogEnd place_in_name(const fs::path& file) {
+  LogEnd place;
+  sscanf(file.filename().c_str(), "%" SCNx64 "-%" SCNx64, &place.term, &place.index);
+  return place;
+}
+
+bool can_replay_from(const fs::path& folder, LogEnd snapshot) {
+  const std::vector<fs::path> files = numbered_files(folder, ".wal");
+  const auto after = std::ranges::find_if(
+      files, [&](const fs::path& file) { return place_in_name(file).index > snapshot.index; });
+  if (after == files.begin()) return false;
+  Replay replay(snapshot);
+  for (const fs::path& path : std::span(after - 1, files.end())) {
+    Records records(path);
+    while (const std::optional<Record> record = records.next()) {
+      if (!replay.take(*record)) return false;
+    }
+  }
+  return replay.knows_its_start();
+}
+
+LogEnd read_log_end(const fs::path& folder) {
+  std::vector<fs::path> newest_first = numbered_files(folder, ".wal");
+  std::ranges::reverse(newest_first);
   LogEnd end;
   for (const fs::path& path : newest_first) {
     const FileEnd found = read_file_end(path);

@@ -49,6 +49,7 @@ class RealLedgerEnv final : public LedgerEnv {
   bool member_has_crashed() const override { return member_->has_crashed(); }
   void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
   void erase_member() override;
+  void suspect_database() override { member_->suspect_database(); }
   Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override;
   EtcdApi& etcd(const LedgerBinding& binding) override;
   EtcdApi& local_etcd(uint64_t ledger) override;

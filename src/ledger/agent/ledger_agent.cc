@@ -680,6 +680,7 @@ Task<> LedgerAgent::compare_member_forever() {
     while (!member_is_healthy_) co_await sleep(loop_, kProbePeriod);
     try {
       co_await compare_member();
+      co_await check_checksums();
     } catch (const std::exception&) {
       // The disk has failed, or the member no longer leads.
     }
@@ -713,6 +714,21 @@ Task<> LedgerAgent::compare_member() {
       co_return co_await env_.local_etcd(binding.ledger).hand_leadership_to(other.id);
     }
   }
+}
+
+/// A member that fails a checksum needs no other's word. If no quorum has had it erased, its own
+/// log may mend it. That is tried once, since a restart takes its vote away for a while.
+Task<> LedgerAgent::check_checksums() {
+  const LedgerBinding binding = self_.binding;
+  if (env_.member_state() != MemberState::started) co_return;
+  const std::optional<LedgerEnv::Sample> own =
+      co_await env_.sample(options_.self, binding.ledger, 0);
+  if (!own || self_.binding != binding || env_.member_state() != MemberState::started) co_return;
+  if (!std::exchange(checksums_held_, own->is_intact) || own->is_intact) co_return;
+  env_.log(LogLevel::warning,
+           "this host's member of the ledger has a changed value; restarting it from its log");
+  env_.suspect_database();
+  start_member();
 }
 
 /// Whether a quorum of the voters, without this host's, have the same database as that on `host`.

@@ -97,6 +97,7 @@ class LedgerAgent {
   void note_probe(const std::optional<EtcdApi::Probe>& probe);
   Task<> compare_member_forever();
   Task<> compare_member();
+  Task<> check_checksums();
   Task<bool> speaks_for_a_quorum(std::string host, LedgerBinding binding);
 
   void start_member();
@@ -148,6 +149,8 @@ class LedgerAgent {
 
   bool member_is_healthy_ = false;
   uint64_t member_starts_ = 0;
+  /// At the latest check.
+  bool checksums_held_ = true;
   Time member_answered_at_ = started_;
   std::optional<Controller> controller_;
   Signal changed_;

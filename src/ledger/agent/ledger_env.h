@@ -204,6 +204,8 @@ class LedgerEnv {
   /// there are none.
   virtual void start_member(const std::vector<EtcdMember>& cluster) = 0;
   virtual void erase_member() = 0;
+  /// Its next start makes its database anew from as far back in its log as possible.
+  virtual void suspect_database() {}
 
   /// Makes a ledger with that status, and with that record unless it is empty. Unless it is in a
   /// site's etcd, its only member is on this host. Throws std::runtime_error.

@@ -1,0 +1,18 @@
+# With `--etcd`, a copy of a store shared the original's ledger, and could overwrite its data
+
+**How it showed.** A store was copied with `cp -a`. After one `verify` of the copy, the original ran no job, and got advice that could not work. If the same program ran on both,
+the original's launchers could join the copy's job. Their disks were then erased and refilled with the copy's data, and the job gave the copy's answer with exit code 0.
+
+**Cause.** `ledger.json` names the keys in the site's etcd, and is copied with the rest. Both stores then used one record, against which the original's disks were merely old.
+The launchers' own etcd is copied too, so there the two go apart, and are told apart by the authors of their commits.
+
+**Fix.** With a site's etcd, `ledger.json` also has the inode and the creation time of the folder that it was written in. A launcher whose folder has others keeps away from the ledger, and no empty host learns of the ledger from it.
+That ends when it hears a host of the job with an original folder, so one folder from a backup rejoins as before. If none answers, it prints the command with `--rebuild-ledger`, which gives the copy keys of its own.
+
+**Test.** In tests/cluster/test_rebuild_ledger.py: `test_a_copy_of_a_store_gets_its_own_ledger_in_a_sites_etcd`, and `test_folders_that_are_copied_one_at_a_time_keep_their_ledger_in_a_sites_etcd` for what must still work.
+
+**Cost.** With `--etcd`, a store whose folders were all copied takes `--rebuild-ledger` once. So does one that was moved to other file systems, which looks the same. A launcher's status has one more field.
+
+Three kinds of copy are not noticed, and need that option from the operator: one made before this version first ran on the store, a snapshot of a whole file system, and one that is first started together with a folder of the original.
+
+**Found by** an independent check of the operator's tools.

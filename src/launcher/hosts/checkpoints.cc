@@ -1,0 +1,153 @@
+#include "launcher/hosts/checkpoints.h"
+
+#include <fmt/format.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/files.h"
+#include "base/hash.h"
+#include "launcher/hosts/raft_log.h"
+#include "launcher/hosts/raft_log.pb.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+using raft_log::Checkpoint;
+
+/// A checkpoint has the name of its snapshot, with another extension.
+constexpr const char* kCheckpoint = ".checkpoint";
+constexpr const char* kSnapshot = ".snap";
+/// Stands for the beginning of the log. There is no such file.
+constexpr const char* kNoSnapshot = "0000000000000000-0000000000000000.snap";
+/// They are not synced, so a power loss may take the newest.
+constexpr size_t kNewestKept = 2;
+/// In the database, this is followed by the index of the last entry that it has applied.
+constexpr std::string_view kAppliedKey = "consistent_index";
+/// Far more than etcd applies between two snapshots.
+constexpr uint64_t kMostEntriesAfterSnapshot = 10'000;
+
+/// Empty if the file is missing or can't be read.
+std::string bytes_of(const fs::path& file) try {
+  return read_file(file).value_or("");
+} catch (const std::system_error&) {
+  return "";
+}
+
+uint32_t checksum_of(const Checkpoint& checkpoint, const fs::path& file) {
+  uint32_t sum = 0;
+  const std::string name = file.filename();
+  for (const std::string* part : {&name, &checkpoint.snapshot(), &checkpoint.database()})
+    sum = checksum(std::as_bytes(std::span(*part)), sum);
+  return sum;
+}
+
+/// The highest index up to `limit` that any page of the database claims to have applied.
+uint64_t applied_index_in(std::string_view database, uint64_t limit) {
+  uint64_t highest = 0;
+  for (size_t at = 0; (at = database.find(kAppliedKey, at)) != std::string_view::npos;) {
+    at += kAppliedKey.size();
+    if (database.size() - at < sizeof(uint64_t)) break;
+    const uint64_t index =
+        boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&database[at]));
+    if (index <= limit) highest = std::max(highest, index);
+  }
+  return highest;
+}
+
+void remove_newer(const fs::path& folder, const char* extension, LogEnd place) {
+  for (const fs::path& file : numbered_files(folder, extension)) {
+    if (place_in_name(file) > place) fs::remove(file);
+  }
+}
+
+}  // namespace
+
+Checkpoints::Checkpoints(const fs::path& folder)
+    : folder_(folder),
+      log_(folder / "member/wal"),
+      snapshots_(folder / "member/snap"),
+      database_(snapshots_ / "db") {}
+
+fs::path Checkpoints::latest_snapshot() const {
+  const std::vector<fs::path> files = numbered_files(snapshots_, kSnapshot);
+  return files.empty() ? snapshots_ / kNoSnapshot : files.back();
+}
+
+/// etcd writes the database before a snapshot of its own. One that the leader sends comes with a
+/// database, which waits under another name until etcd has put it in place.
+void Checkpoints::keep_up() try {
+  const fs::path snapshot = latest_snapshot();
+  const uint64_t index = place_in_name(snapshot).index;
+  const fs::path file = folder_ / snapshot.filename().replace_extension(kCheckpoint);
+  if (fs::exists(file) || fs::exists(snapshots_ / fmt::format("{:016x}.snap.db", index))) return;
+  Checkpoint checkpoint;
+  checkpoint.set_snapshot(bytes_of(snapshot));
+  checkpoint.set_database(bytes_of(database_));
+  // A transaction ends by changing the first pages, and until then it overwrites none that is in
+  // use. So if a second reading is the same, the first is of one moment.
+  if (checkpoint.database().empty() || bytes_of(database_) != checkpoint.database()) return;
+  if (checkpoint.snapshot().empty() != (index == 0)) return;
+  checkpoint.set_checksum(checksum_of(checkpoint, file));
+  replace_file(file, checkpoint.SerializeAsString(), Durability::cached);
+  remove_spare_ones();
+} catch (const std::system_error&) {
+  // The disk is full or has failed. The next call tries again.
+}
+
+/// Beside the newest, it keeps the first in each file of the log.
+void Checkpoints::remove_spare_ones() const {
+  const std::vector<fs::path> log_files = numbered_files(log_, ".wal");
+  const std::vector<fs::path> files = numbered_files(folder_, kCheckpoint);
+  std::ptrdiff_t previous = 0;
+  for (size_t i = 0; i + kNewestKept < files.size(); ++i) {
+    const std::ptrdiff_t begun = std::ranges::count_if(log_files, [&](const fs::path& log_file) {
+      return place_in_name(log_file).index <= place_in_name(files[i]).index;
+    });
+    if (std::exchange(previous, begun) == begun) fs::remove(files[i]);
+  }
+}
+
+void Checkpoints::restore() try {
+  const bool takes_oldest = std::exchange(suspects_damage_, false);
+  std::vector<fs::path> files = numbered_files(folder_, kCheckpoint);
+  if (files.empty() || has_log_lost_its_end()) return;
+  if (!takes_oldest) std::ranges::reverse(files);
+  for (const fs::path& file : files) {
+    if (put_back(file)) return;
+  }
+} catch (const std::system_error&) {
+  // The disk is full or has failed. etcd can start after any step of `put_back`.
+}
+
+/// Then the database may hold writes that nothing else does, and must stay.
+bool Checkpoints::has_log_lost_its_end() const {
+  const uint64_t snapshot = place_in_name(latest_snapshot()).index;
+  const uint64_t applied =
+      applied_index_in(bytes_of(database_), snapshot + kMostEntriesAfterSnapshot);
+  return std::max(snapshot, applied) > read_log_end(log_).index;
+}
+
+/// etcd starts from its latest snapshot, and needs a database that is no older than that. So the
+/// later snapshots go before the database does.
+bool Checkpoints::put_back(const fs::path& file) const {
+  Checkpoint checkpoint;
+  if (!checkpoint.ParseFromString(bytes_of(file)) || checkpoint.database().empty() ||
+      checkpoint.checksum() != checksum_of(checkpoint, file)) {
+    fs::remove(file);
+    return false;
+  }
+  const LogEnd place = place_in_name(file);
+  if (!can_replay_from(log_, place)) return false;
+  if (place.index != 0) {
+    replace_file(snapshots_ / file.filename().replace_extension(kSnapshot), checkpoint.snapshot(),
+                 Durability::synced);
+  }
+  remove_newer(folder_, kCheckpoint, place);
+  remove_newer(snapshots_, kSnapshot, place);
+  sync_folder(snapshots_);
+  replace_file(database_, checkpoint.database(), Durability::synced);
+  return true;
+}
+
+}  // namespace epocharray

@@ -63,8 +63,8 @@ Once a disk can count by the commit that it holds, the command need not write to
 moves its own disk to the new incarnation before the muster, in the checkpoint that it writes anyway. No program
 runs before all have, and the command's only write is the new ledger's first record.
 
-An old disk joins as empty, and is erased. That is refused if it is two or more epochs beyond the reopening:
-it then has saved epochs that the operator's list of hosts missed.
+An old disk joins as empty, and is erased. That is refused if it has a commit beyond the reopening,
+[other than one that was under way then](bugs/folder-of-a-reopened-copy-undoes-one-commit.md): it has saved epochs that the operator's list of hosts missed.
 
 ## Leases
 

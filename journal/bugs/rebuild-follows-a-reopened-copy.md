@@ -6,7 +6,7 @@ the other, and ended well. The store's last commit was lost.
 **Cause.** A disk that is one commit beyond a reopening was always taken to hold a commit that had been under way, and of which no program knew.
 
 **Fix.** That can't be so if two machines have recorded the commit, or if its run has finished. The plan is then refused, with both remedies, unless `--back-to-epoch` asks for it. Old disks count no more than before.
-If neither sign is there, or the ledger is the copy's too, [the bug is still open](../../tests/known_bugs/folder-of-a-reopened-copy-undoes-one-commit).
+The cases in which neither sign is there, or the ledger is the copy's too, have [their own fix](folder-of-a-reopened-copy-undoes-one-commit.md).
 
 **Test.** `a_rebuild_undoes_no_commit_for_a_folder_from_a_reopened_copy` in tests/cluster/test_store_files.py, and `ReopenPlan.ACommitThatWasSurelySavedIsGivenUpOnlyOnRequest`.
 

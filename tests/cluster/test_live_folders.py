@@ -8,9 +8,9 @@ import subprocess
 
 import pytest
 
-from harness import wait_until
+from harness import copy_folder, wait_until
 from programs import KIB
-from test_store_files import block_bytes
+from test_store_files import block_bytes, swap
 
 WORDS = 640 * 4 * KIB // 8
 ACCIDENTS = {
@@ -158,6 +158,28 @@ def test_a_start_on_a_ledger_that_lacks_the_last_commit_leaves_that_commit_whole
     refused = store.run("Driven.CheckAndWrite", expect=2, words=WORDS)
     assert refused.wait() != 0 and "restored from a backup" in refused.cause
     store.passes("Driven.CheckAndWrite", "--rebuild-ledger", expect=2, words=WORDS)
+
+
+@pytest.mark.parametrize("parts, copied", [(["machine-1"], "under a job"), (["machine-1", "ledger"], "between jobs")])
+def test_parts_of_a_reopened_copy_do_not_undo_the_one_commit_since(make_store, folder, parts, copied):
+    """Only one of the store's own machines is left, on which the second worker may just have prepared that commit."""
+    store, copy = make_store(workers=4, machines=2), make_store("copy", workers=4, machines=2)
+    job = wait_for_accident(store, folder, 3)
+    if copied == "between jobs":
+        job.kill()
+    copy_folder(store.path, copy.path)
+    copy.passes("Driven.MeasureTheDisks", "--rebuild-ledger")
+    shell(folder, "touch 'step 3.flag'")
+    if copied == "between jobs":
+        job = store.run("Driven.WaitsForAnAccident", "--resume", words=WORDS, write=3)
+    job.wait_for_output("done", store.workers)
+    job.kill()
+    for part in parts:
+        swap(store.path / part, copy.path / part)
+    refused = store.run("Driven.CheckAndWrite", *[] if "ledger" in parts else ["--rebuild-ledger"], words=WORDS)
+    assert refused.wait() != 0 and "was reopened without it" in refused.cause and "a copy of the store" in refused.cause
+    shutil.rmtree(store.path / "machine-1")
+    store.passes("Driven.CheckAndWrite", "--rebuild-ledger", expect=3, words=WORDS)
 
 
 def test_the_launcher_makes_its_own_files_again_and_keeps_other_jobs_out(make_store, folder):

@@ -55,10 +55,11 @@ bool DurableState::reconcile(const wire::LedgerRecord& record) {
   } else if (!has_last_commit(record)) {
     // The prepared epoch may be one that was committed. A disk that is behind keeps all it has.
   } else if ((raw(prepared->generation) < record.generation() && !is_inherited_) ||
-             incarnation().id() != record.incarnation().id()) {
+             is_undone(record.incarnation(), commit_id(incarnation(), *prepared))) {
     // Only now is it certain that the old root's swap will never land. But while no worker ran, the
-    // ledger may have been put back to before that swap, which only other disks can tell. So what
-    // an earlier process has prepared stays until `catch_up`.
+    // ledger may have been put back to before that swap, or replaced by a copy's, which only other
+    // disks can tell. So what an earlier process has prepared stays until `catch_up`, unless a
+    // reopening has undone just that.
     drop_prepared();
   }
   return has_last_commit(record);

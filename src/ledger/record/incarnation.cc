@@ -76,6 +76,10 @@ const wire::Incarnation::Ancestor* find_ancestor(const wire::Incarnation& incarn
   return found == ancestors.end() ? nullptr : &*found;
 }
 
+bool is_undone(const wire::Incarnation& incarnation, CommitId commit) {
+  return std::ranges::count(incarnation.undone(), commit, decode) > 0;
+}
+
 std::string why_not_replaceable(const wire::Incarnation& disk, CommitId committed,
                                 const wire::Incarnation& ledger) {
   if (find_ancestor(disk, ledger.id()) != nullptr) {
@@ -83,12 +87,14 @@ std::string why_not_replaceable(const wire::Incarnation& disk, CommitId committe
   }
   const wire::Incarnation::Ancestor* ancestor = find_ancestor(ledger, committed.incarnation);
   if (ancestor == nullptr) return "has commits from a separate reopening of the store";
-  // The disk may be one commit ahead: that commit may have been under way when the old ledger was
-  // lost, so that no sync returned for it. If the disk is two ahead, the first of the two was
-  // confirmed as saved, and the reopening missed it.
-  if (raw(committed.stamp.epoch) > ancestor->last_epoch() + 1) {
-    return fmt::format("is at epoch {}, but the store was reopened without it at epoch {}",
-                       raw(committed.stamp.epoch), ancestor->last_epoch());
+  // The disk may have a commit that was under way when the old ledger was lost, so that no sync
+  // returned for it. The reopening knew of that one, since every member had prepared it. Any other
+  // was saved, and the reopening has missed it.
+  if (raw(committed.stamp.epoch) > ancestor->last_epoch() && !is_undone(ledger, committed)) {
+    return fmt::format(
+        "is at epoch {}, but the store was reopened without it at epoch {}. Either that folder or "
+        "the others may be from a copy of the store. Put the right ones back, or move it away",
+        raw(committed.stamp.epoch), ancestor->last_epoch());
   }
   return why_foreign(disk, committed, ledger, ancestor->last_epoch());
 }

@@ -44,6 +44,9 @@ std::string why_foreign(const wire::Incarnation& disk, CommitId committed,
 /// Null unless `incarnation` has replaced the one with that id, directly or through others.
 const wire::Incarnation::Ancestor* find_ancestor(const wire::Incarnation& incarnation, uint64_t id);
 
+/// Whether `commit` is among those that a reopening has knowingly undone.
+bool is_undone(const wire::Incarnation& incarnation, CommitId commit);
+
 /// A disk of incarnation `disk`, at the commit `committed`, has met the ledger of another
 /// incarnation. Unless it holds that ledger's last commit, such a disk is erased. If erasing it
 /// could destroy saved data, this returns the reason, worded to follow the disk's name. Otherwise

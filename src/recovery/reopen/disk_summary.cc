@@ -63,6 +63,10 @@ DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
   *summary.mutable_ledger() = metadata.ledger();
   *summary.mutable_committed() = state_of(manifest, metadata);
   for (const std::string& machine : machines_with_blocks(metadata)) summary.add_machines(machine);
+  if (manifest.last_prepared.epoch > manifest.committed.epoch) {
+    *summary.mutable_under_way() =
+        encode(commit_id(metadata.ledger().incarnation(), manifest.last_prepared));
+  }
   if (manifest.prepared) {
     metadata.apply(wire::parse<wire::Delta>(manifest.metadata.prepared_delta));
     store::resolve_prepared(manifest, true);

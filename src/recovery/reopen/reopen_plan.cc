@@ -131,6 +131,33 @@ const DiskSummary::State* usable_state(const DiskSummary& disk, const DiskSummar
 
 // ---- The new record
 
+void add_undone(wire::Incarnation& incarnation, CommitId commit) {
+  if (is_undone(incarnation, commit)) return;
+  auto& undone = *incarnation.mutable_undone();
+  if (undone.size() == kMaxAncestors) undone.DeleteSubrange(0, 1);
+  *undone.Add() = encode(commit);
+}
+
+/// A commit is made only once every member has prepared it. So if an absent disk has recorded one
+/// beyond `base`, these disks know its name. Those of an incarnation that was replaced before have
+/// no say: they may be the store's own, beside a folder from a copy of it.
+void note_undone_commits(wire::Incarnation& incarnation, const Disks& disks, const Disks& chosen) {
+  std::set<uint64_t> seen;
+  for (const DiskSummary* disk : disks) {
+    if (!seen.insert(incarnation_of(*disk).id()).second) continue;
+    for (const auto& older : incarnation_of(*disk).undone()) add_undone(incarnation, decode(older));
+  }
+  for (const DiskSummary* disk : disks) {
+    const auto has_replaced_it = [&](const DiskSummary* leader) {
+      return find_ancestor(incarnation_of(*leader), incarnation_of(*disk).id()) != nullptr;
+    };
+    if (disk->under_way().epoch() == incarnation.base().epoch() + 1 &&
+        std::ranges::none_of(chosen, has_replaced_it)) {
+      add_undone(incarnation, decode(disk->under_way()));
+    }
+  }
+}
+
 wire::Incarnation next_incarnation(const Disks& disks, const Disks& chosen, uint64_t random) {
   const CommitId base = committed(*chosen[0]);
   wire::Incarnation incarnation;
@@ -153,6 +180,7 @@ wire::Incarnation next_incarnation(const Disks& disks, const Disks& chosen, uint
   for (const DiskSummary* disk : disks) {
     add_ancestor(incarnation_of(*disk).id(), raw(base.stamp.epoch));
   }
+  note_undone_commits(incarnation, disks, chosen);
   return incarnation;
 }
 
@@ -266,25 +294,31 @@ std::string describe_damage(std::span<const DiskSummary> summaries) {
   return damaged.empty() ? "" : fmt::format(" These are damaged: {}.", fmt::join(damaged, ", "));
 }
 
-/// An earlier reopening may have undone a commit that was under way. But one that two machines have
-/// recorded, or whose run has finished, was saved. A reopening that lacks it was made on a copy of
-/// the store, or without any of those machines.
-void check_undoes_no_saved_commit(const Disks& disks, const DiskSummary& leader,
-                                  const wire::LedgerRecord& record) {
+/// Gives up the commits that are one beyond an earlier reopening. That is harmless if they were
+/// under way then. But one that the reopening knew nothing of, or that two machines have recorded,
+/// or whose run has finished, was saved: the reopening was made on a copy of the store, or without
+/// any of those machines. For such a commit this returns the words with which to refuse the plan.
+std::string give_up_missed_commits(const Disks& disks, const DiskSummary& leader,
+                                   wire::LedgerRecord& record) {
+  std::string refusal;
   std::set<std::string> machines;
   for (const DiskSummary* disk : disks) {
     const CommitId commit = committed(*disk);
     const auto* ancestor = find_ancestor(record.incarnation(), commit.incarnation);
-    if (ancestor == nullptr || raw(commit.stamp.epoch) <= ancestor->last_epoch()) continue;
+    if (ancestor == nullptr || raw(commit.stamp.epoch) != ancestor->last_epoch() + 1) continue;
     machines.insert(disk->ledger().own_machine());
-    if (machines.size() < 2 && disk->committed().run().state() != wire::Run::FINISHED) continue;
-    throw UsageError(fmt::format(
+    const bool was_saved = !is_undone(record.incarnation(), commit) || machines.size() > 1 ||
+                           disk->committed().run().state() == wire::Run::FINISHED;
+    add_undone(*record.mutable_incarnation(), commit);
+    if (!was_saved || !refusal.empty()) continue;
+    refusal = fmt::format(
         "{} has saved epoch {}, but {} was reopened without it at epoch {}. If that folder is from "
         "a copy of the store, move the folders of its machine away, or put the right ones back. "
         "Or go on from it, and give up that commit, with --back-to-epoch {}",
         disk->name(), raw(commit.stamp.epoch), leader.name(), ancestor->last_epoch(),
-        record.commit_epoch()));
+        record.commit_epoch());
   }
+  return refusal;
 }
 
 /// Commits are given up only if the operator has asked for just that.
@@ -316,6 +350,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
     if (disk->is_brief()) throw NeedsWholeSummary(disk - summaries.data());
   }
   ReopenPlan plan{first_record(disks, chosen, random, lease)};
+  const std::string missed_commit = give_up_missed_commits(disks, leader, plan.record);
 
   std::set<std::string> absent;
   for (const wire::Identity& identity : plan.record.identities()) absent.insert(identity.machine());
@@ -333,7 +368,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
   plan.absent_machines.assign(absent.begin(), absent.end());
   plan.damage = describe_damage(summaries);
   check_loses_no_commit(plan, summaries, back_to_epoch);
-  if (!back_to_epoch) check_undoes_no_saved_commit(disks, leader, plan.record);
+  if (!back_to_epoch && !missed_commit.empty()) throw UsageError(missed_commit);
 
   const uint64_t epoch = plan.record.commit_epoch();
   const std::string left_out = describe_left_out(plan);

@@ -128,7 +128,7 @@ class FileReplay {
     for (const uint64_t extent : prepare.dropped()) changes.dropped.push_back(ExtentId{extent});
     for (const uint64_t extent : prepare.gained()) changes.gained.push_back(ExtentId{extent});
     move_to(parent);
-    store_.prepared = commit;
+    store_.prepared = store_.last_prepared = commit;
     store_.changes = std::move(changes);
     store_.metadata.prepared_delta = std::move(*prepare.mutable_delta());
     return true;

@@ -31,6 +31,8 @@ struct Replayed : Contents {
   /// The latest commit that a frame of either file is known to name. It is later than `committed`
   /// if records have been lost, or if a checkpoint was interrupted.
   Stamp latest_named;
+  /// That of the log's last prepare, whatever its outcome.
+  Stamp last_prepared;
   /// Whether `committed` would be forgotten if one frame were lost.
   bool is_named_once = false;
   bool repeats_commits = false;  ///< As in the head.

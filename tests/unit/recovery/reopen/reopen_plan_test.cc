@@ -40,8 +40,12 @@ ReopenPlan plan(const std::vector<DiskSummary>& disks, Duration lease = 1s) {
   return plan_reopening(disks, random += 2, lease);
 }
 
-wire::Incarnation reopened_from(const DiskSummary& disk) {
-  return plan({disk}).record.incarnation();
+/// While the disk's next commit was under way.
+wire::Incarnation reopened_from(DiskSummary last) {
+  const uint64_t next_epoch = last.committed().commit().epoch() + 1;
+  *last.mutable_under_way() =
+      disk("", next_epoch, last.ledger().incarnation()).committed().commit();
+  return plan({last}).record.incarnation();
 }
 
 auto is_refused_as(const std::string& words) { return ThrowsMessage<UsageError>(HasSubstr(words)); }
@@ -144,6 +148,20 @@ TEST(ReopenPlan, ACommitThatWasSurelySavedIsGivenUpOnlyOnRequest) {
   disks.pop_back();
   disks[1].mutable_committed()->mutable_run()->set_state(wire::Run::FINISHED);
   EXPECT_THAT([&] { plan(disks); }, is_refused_as("--back-to-epoch 3"));
+}
+
+TEST(ReopenPlan, SoIsOneThatWasNotUnderWayAtTheReopening) {
+  const wire::Incarnation of_copy = plan({disk("a", 3)}).record.incarnation();
+  DiskSummary neighbour = disk("b", 3);
+  *neighbour.mutable_under_way() = disk("a", 4).committed().commit();
+  const std::vector disks{disk("copy", 3, of_copy), disk("a", 4), neighbour};
+  EXPECT_THAT([&] { plan(disks); }, is_refused_as("a has saved epoch 4, but copy was reopened"));
+
+  const CommitId missed = decode(disks[1].committed().commit());
+  EXPECT_THAT(why_not_replaceable({}, missed, of_copy), HasSubstr("reopened without it"));
+  const wire::Incarnation on_request = plan_reopening(disks, 1, 1s, 3).record.incarnation();
+  EXPECT_EQ(why_not_replaceable({}, missed, on_request), "");
+  EXPECT_EQ(why_not_replaceable({}, missed, reopened_from(disk("c", 9, on_request))), "");
 }
 
 TEST(ReopenPlan, AbandonedReopeningsNeverOutrankOneThatHasCommitted) {

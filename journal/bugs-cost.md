@@ -87,6 +87,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Python refuses to reduce an array that is masked in part | `.filled()` |
 | A worker has one more thread, and under a flood of datagrams its small reads go by TCP | `ulimit -u` |
 | In Python, [a task that a phase's body has given to a `ThreadPoolExecutor`](bugs/thread-of-an-aborted-attempt-writes-in-the-next.md) can't write once that body has raised. If it goes on serving later attempts, the phase fails | Submit it in each attempt, or outside any phase |
+| While another program has a worker's file [open for writing](bugs/store-through-an-open-mapping-leaves-one-copy.md), each sync reads all of that worker's blocks | Let it open the files only for reading |
 | A rebuild [refuses a disk with a saved commit that an earlier reopening lacks](bugs/rebuild-follows-a-reopened-copy.md), and [so does a job](bugs/folder-of-a-reopened-copy-undoes-one-commit.md) | Move the copy's folders away, or `--back-to-epoch` |
 | If a program's own threads write or contribute in a phase, [an abort in its body costs two retries](bugs/work-left-in-a-queue-counts-twice.md), and not one | `Phase::for_each` |
 | After an uncaught exception, [a Python worker waits only 5 s for its other threads](bugs/uncaught-error-waits-for-ever-for-a-thread.md) | Catch the exception, and wait for them |

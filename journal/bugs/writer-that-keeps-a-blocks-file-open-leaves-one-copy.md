@@ -16,5 +16,5 @@ The outside check's silent damage now goes through a mapping, so that it still n
 **Cost.** The kernel queues an event for each of the worker's own writes, and merges them. Each worker takes one of its user's fanotify groups instead of an inotify instance.
 
 **Independent check.** Writes through io_uring were not blamed on others: not for root, a plain user, or in namespaces of users and of processes. A plain user ran 270 workers, more than
-the limits of fanotify and inotify together. But the page cache does tell of an ordinary mapping, so that case is
-[an open bug](../../tests/known_bugs/store-through-an-open-mapping-leaves-one-copy), whose page says why that sign is not enough.
+the limits of fanotify and inotify together. But the page cache does tell of an ordinary mapping, so that case was
+a bug too. It has [its own fix](store-through-an-open-mapping-leaves-one-copy.md), which does use a lease.

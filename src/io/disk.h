@@ -65,8 +65,8 @@ class Disk {
     /// If not empty, a name that no longer leads to the file that was opened under it.
     std::string lost_name;
     std::vector<FileState> files;
-    /// Grows whenever another program writes to one of the files, or at the latest when it then
-    /// closes that file. Empty if the disk can't tell.
+    /// Grows whenever another program has written to one of the files, or has one open for writing.
+    /// On some systems it grows only when that file is closed. Empty if the disk can't tell.
     std::optional<uint64_t> other_writers;
   };
   struct Hole {

@@ -4,10 +4,9 @@ A system that goes on counting the first disk as a copy passes every other check
 """
 
 import contextlib
-import mmap
+import ctypes
 import os
 import struct
-import tempfile
 import time
 
 from aimed_ledger import go_on_or_reopen
@@ -120,38 +119,33 @@ def seconds_of_a_scrub(host):
     return max(10, stored / (8 << 20))
 
 
-def damage_through(mapping, damage, cluster):
-    """Damages a copy of the mapped file, and stores the pages that then differ."""
-    before = mapping[:]
-    with tempfile.TemporaryFile(buffering=0) as copy:
-        copy.write(before)
-        damage(copy, len(before), cluster)
-        after = os.pread(copy.fileno(), len(before), 0)
-    for at in range(0, len(before), mmap.PAGESIZE):
-        page = slice(at, at + mmap.PAGESIZE)
-        if after[page] != before[page]:
-            mapping[page] = after[page]
-    mapping.flush()
+def open_unseen(path):
+    """Opens it as a virus scanner does: the kernel tells nobody of what is done with a descriptor from fanotify."""
+    libc, add, opened = ctypes.CDLL(None), 0x1, 0x20
+    group = libc.fanotify_init(0, os.O_RDWR)
+    assert group >= 0 and libc.fanotify_mark(group, add, ctypes.c_uint64(opened), -1, bytes(path.absolute())) == 0
+    with os.fdopen(group, "rb", buffering=0) as events:
+        path.open("rb").close()
+        *_, descriptor, _ = struct.unpack("IBBHQii", events.read(24))
+    return os.fdopen(descriptor, "r+b", buffering=0)
 
 
 def silently(damage):
     """Nobody runs `verify`, and meanwhile the job works on its small arrays alone.
 
-    The files are changed through mappings that stay open. A write or a closing would tell the workers
-    what only the scrub should find.
+    An ordinary write, or a mapping, would tell the workers what only the scrub should find.
     """
     def damage_and_wait(cluster, host, second, *_):
         (cluster.folder / "spare-big").touch()
         cluster.await_commits()
         cluster.await_commits()
-        with contextlib.ExitStack() as open_files:
-            with paused(host.pids("client")):
-                for path in host.own_folder.glob("worker-*/blocks"):
-                    file = open_files.enter_context(path.open("r+b"))
-                    mapping = open_files.enter_context(mmap.mmap(file.fileno(), 0))
-                    damage_through(mapping, damage, cluster)
-            time.sleep(TIMEOUT + 2 * seconds_of_a_scrub(host))
-            cluster.await_commits(without=[host])
+        with paused(host.pids("client")):
+            for path in host.own_folder.glob("worker-*/blocks"):
+                with open_unseen(path) as file:
+                    damage(file, path.stat().st_size, cluster)
+                    os.fsync(file.fileno())
+        time.sleep(TIMEOUT + 2 * seconds_of_a_scrub(host))
+        cluster.await_commits(without=[host])
         (cluster.folder / "spare-big").unlink()
         lose_second(host, second)
     return damage_and_wait

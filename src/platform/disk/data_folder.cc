@@ -86,13 +86,14 @@ Descriptor DataFolder::lock_for_reading(const fs::path& path) {
 }
 
 std::error_code DataFolder::open(const std::vector<std::string>& names, bool try_direct) {
+  other_writers_.reset();
   files_.clear();
-  std::vector<fs::path> paths;
+  std::vector<OtherWriters::File> watched;
   for (const std::string& name : names) {
     if (const std::error_code error = open_file(name, try_direct)) return error;
-    paths.push_back(path_ / name);
+    watched.push_back({path_ / name, files_.back().descriptor.get()});
   }
-  other_writers_.emplace(paths);
+  other_writers_.emplace(std::move(watched));
   // No file is written until its name has been synced here. So only an empty file may still lack a
   // durable name.
   const bool may_be_new =
@@ -126,6 +127,15 @@ Disk::Examined DataFolder::examine() const {
   }
   if (other_writers_) found.other_writers = other_writers_->count();
   return found;
+}
+
+bool DataFolder::may_have_open_writer() const {
+  return other_writers_ && other_writers_->may_have_open_writer();
+}
+
+Disk::Examined DataFolder::examine_alone() {
+  const std::error_code error = other_writers_->look_for_open_writer();
+  return error ? Disk::Examined{error} : examine();
 }
 
 /// An inode's number is not given to another file while we hold the inode open.

@@ -46,6 +46,11 @@ class DataFolder {
   Disk::Examined examine() const;
   std::error_code find_holes(FileId file, std::vector<Disk::Hole>& holes) const;
 
+  /// If so, the last `examine` may have missed a writer. `examine_alone` does not, but no other use
+  /// of the files may be under way during it.
+  bool may_have_open_writer() const;
+  Disk::Examined examine_alone();
+
  private:
   std::error_code open_file(const std::string& name, bool try_direct);
   std::error_code sync_names() const;

@@ -31,6 +31,8 @@ struct MergedCall : DiskCall {
   std::vector<std::pair<DiskRequest, Done>> requests;
   std::list<MergedCall>::iterator position;
   ContiguousArea* area = nullptr;  ///< Of its bounce buffer.
+  bool is_foreign = false;         ///< A read of another worker's file.
+  bool runs_alone = false;         ///< No other call on our own files may be under way beside it.
 };
 
 /// Reads, writes and all other calls each have a queue, so that no kind waits behind another.
@@ -95,11 +97,21 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   void examine(std::function<void(Disk::Examined)> done) {
     const auto found = std::make_shared<Disk::Examined>();
-    run_on_thread([this, found] { return (*found = folder_->examine()).error; },
-                  [found, done = std::move(done)](std::error_code error) {
-                    found->error = error;
-                    done(std::move(*found));
-                  });
+    const auto is_unsure = std::make_shared<bool>(false);
+    const Done report = [found, done = std::move(done)](std::error_code error) {
+      found->error = error;
+      done(std::move(*found));
+    };
+    const auto look = [this, found, is_unsure] {
+      *found = folder_->examine();
+      *is_unsure = folder_->may_have_open_writer();
+      return found->error;
+    };
+    run_on_thread(look, [this, found, is_unsure, report](std::error_code error) {
+      if (error || !*is_unsure) return report(error);
+      run_on_thread([this, found] { return (*found = folder_->examine_alone()).error; }, report,
+                    /*runs_alone=*/true);
+    });
   }
 
   void find_holes(FileId file, std::function<void(std::error_code, std::vector<Disk::Hole>)> done) {
@@ -142,9 +154,10 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     return folder_->files().at(static_cast<size_t>(request.file));
   }
 
-  void run_on_thread(std::function<std::error_code()> work, Done done) {
+  void run_on_thread(std::function<std::error_code()> work, Done done, bool runs_alone = false) {
     const std::lock_guard lock(mutex_);
     MergedCall& call = add_call(Kind::truncate);
+    call.runs_alone = runs_alone;
     call.other_work = std::move(work);
     append(call, DiskRequest{}, std::move(done));
   }
@@ -187,6 +200,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     MergedCall& call = add_call(request.kind);
     call.descriptor = file_of(request).descriptor.get();
     call.is_direct = file_of(request).is_direct;
+    call.is_foreign = request.foreign_file != nullptr;
     call.is_for_blocks = request.is_for_blocks;
     call.offset = request.offset;
     call.bytes = request.bytes;
@@ -248,9 +262,11 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     for (size_t number = 0; number < kQueues; ++number) {
       Queue& queue = queues_[number];
       size_t& under_way = channel.under_way[number];
-      while (under_way < queue.depth && !queue.waiting.empty() && give_bounce_buffer(queue)) {
+      while (under_way < queue.depth && may_start_next(queue) && give_bounce_buffer(queue)) {
         MergedCall* call = queue.waiting.front();
         queue.waiting.pop_front();
+        own_calls_under_way_ += call->is_foreign ? 0 : 1;
+        is_one_running_alone_ = call->runs_alone;
         const bool suits_uring =
             call->is_direct && (!call->pieces.empty() || call->kind == Kind::sync);
         const bool is_second_try = static_cast<bool>(call->error);
@@ -258,11 +274,19 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         (uses_uring ? batch.for_uring : batch.for_threads).push_back(call);
         ++under_way;
       }
-      if (under_way == queue.depth && !queue.waiting.empty() && !batch.next_channel) {
+      if (under_way == queue.depth && may_start_next(queue) && !batch.next_channel) {
         batch.next_channel = choose_channel(number);
       }
     }
     return batch;
+  }
+
+  /// Once it is the turn of a call that runs alone, nothing else starts until that one has ended.
+  bool may_start_next(const Queue& queue) {
+    if (queue.waiting.empty() || is_one_running_alone_) return false;
+    const std::deque<MergedCall*>& others = queue_of(Kind::truncate).waiting;
+    if (others.empty() || !others.front()->runs_alone) return true;
+    return queue.waiting.front()->runs_alone && own_calls_under_way_ == 0;
   }
 
   /// Gives the first call in the queue a bounce buffer, if it needs one. False if none is free.
@@ -283,6 +307,8 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   bool retire(Channel& channel, MergedCall& call) {
     Queue& queue = queue_of(call.kind);
     --channel.under_way[queue_number(call.kind)];
+    own_calls_under_way_ -= call.is_foreign ? 0 : 1;
+    if (call.runs_alone) is_one_running_alone_ = false;
     if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
       call.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
     }
@@ -321,6 +347,8 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   std::mutex mutex_;  // For what follows, and for the calls that are waiting.
   std::vector<Channel> channels_;
   std::array<Queue, kQueues> queues_;
+  size_t own_calls_under_way_ = 0;
+  bool is_one_running_alone_ = false;
   bool is_poll_posted_ = false;
   bool is_closed_ = false;  // Set on the loop, which may therefore read it without the mutex.
 };

@@ -1,62 +1,212 @@
 #include "platform/disk/other_writers.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <pthread.h>
 #include <sys/fanotify.h>
+#include <sys/file.h>
 #include <sys/inotify.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <csignal>
 #include <cstring>
+#include <thread>
 
 namespace epocharray {
 namespace {
 
-namespace fs = std::filesystem;
+using File = OtherWriters::File;
+
+// ---- Events
+
+static_assert(FAN_OPEN == IN_OPEN && FAN_MODIFY == IN_MODIFY && FAN_CLOSE_WRITE == IN_CLOSE_WRITE);
+
+struct Event {
+  uint64_t mask;
+  size_t bytes;
+  bool may_be_own;
+};
 
 /// With FAN_REPORT_FID it needs no privilege, from Linux 5.13 on. The kernel merges one process's
 /// events on a file, so our own writes don't fill the queue.
-Descriptor watch_writes(const std::vector<fs::path>& files) {
+Descriptor watch_with_fanotify(const std::vector<File>& files) {
   Descriptor group(fanotify_init(FAN_REPORT_FID | FAN_NONBLOCK | FAN_CLOEXEC, O_RDONLY));
-  const auto watch = [&](const fs::path& file) {
-    return fanotify_mark(group.get(), FAN_MARK_ADD, FAN_MODIFY | FAN_CLOSE_WRITE, AT_FDCWD,
-                         file.c_str()) == 0;
+  const auto watch = [&](const File& file) {
+    return fanotify_mark(group.get(), FAN_MARK_ADD, FAN_OPEN | FAN_MODIFY | FAN_CLOSE_WRITE,
+                         AT_FDCWD, file.path.c_str()) == 0;
   };
   return std::ranges::all_of(files, watch) ? std::move(group) : Descriptor();
 }
 
-Descriptor watch_closes(const std::vector<fs::path>& files) {
+Descriptor watch_with_inotify(const std::vector<File>& files) {
   Descriptor group(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  const auto watch = [&](const fs::path& file) {
-    return inotify_add_watch(group.get(), file.c_str(), IN_CLOSE_WRITE) >= 0;
+  const auto watch = [&](const File& file) {
+    return inotify_add_watch(group.get(), file.path.c_str(), IN_OPEN | IN_CLOSE_WRITE) >= 0;
   };
   return std::ranges::all_of(files, watch) ? std::move(group) : Descriptor();
 }
 
-bool are_own_writes(std::string_view events) {
-  for (fanotify_event_metadata event{}; !events.empty(); events.remove_prefix(event.event_len)) {
-    std::memcpy(&event, events.data(), sizeof event);
-    if (event.mask != FAN_MODIFY || event.pid != getpid()) return false;
+Event fanotify_event_at(const char* bytes) {
+  fanotify_event_metadata event{};
+  std::memcpy(&event, bytes, sizeof event);
+  return {event.mask, event.event_len, event.pid == getpid()};
+}
+
+Event inotify_event_at(const char* bytes) {
+  inotify_event event{};
+  std::memcpy(&event, bytes, sizeof event);
+  return {event.mask, sizeof event + event.len, true};
+}
+
+// ---- Forks
+
+/// A forked child would keep the files open for writing, and so pass for another writer for as long
+/// as it lives. It has no use for them, and gets /dev/null in their place.
+class ClosedOnFork {
+ public:
+  static ClosedOnFork& get() {
+    static auto* const the_one = new ClosedOnFork;  // A disk may still be in use during the exit.
+    return *the_one;
   }
-  return true;
+
+  std::mutex mutex;
+  std::vector<int> descriptors;
+
+ private:
+  ClosedOnFork() {
+    pthread_atfork([] { get().mutex.lock(); }, [] { get().mutex.unlock(); },
+                   [] { get().in_child(); });
+  }
+
+  void in_child() {
+    const Descriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
+    for (const int descriptor : descriptors) dup3(nothing.get(), descriptor, O_CLOEXEC);
+    descriptors.clear();
+    mutex.unlock();
+  }
+};
+
+// ---- Leases
+
+/// A network file system refuses leases for reasons of its own, with the same error. Each sync
+/// would then read the whole disk, so only these are asked.
+bool has_plain_leases(const File& file) {
+  constexpr uint32_t kZfs = 0x2FC12FC1;
+  constexpr std::array<uint32_t, 6> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                           F2FS_SUPER_MAGIC, TMPFS_MAGIC,     kZfs};
+  struct statfs system {};
+  return fstatfs(file.descriptor, &system) == 0 &&
+         std::ranges::count(kLocal, static_cast<uint32_t>(system.f_type)) != 0;
+}
+
+/// The kernel refuses a read lease exactly if the file is open, or mapped, for writing. io_uring,
+/// or a child that is about to call exec, may hold on to our own closed descriptor for a moment.
+bool is_open_for_writing(int read_only) {
+  constexpr int kTries = 5;
+  // A writer that comes during the lease sends a signal. Unlike SIGIO, this one ends no process.
+  if (fcntl(read_only, F_SETSIG, SIGURG) != 0) return false;
+  for (int tries = 1; fcntl(read_only, F_SETLEASE, F_RDLCK) != 0; ++tries) {
+    if (errno != EAGAIN) return false;  // Leases are forbidden.
+    if (tries == kTries) return true;
+    std::this_thread::sleep_for(std::chrono::milliseconds(tries));
+  }
+  fcntl(read_only, F_SETLEASE, F_UNLCK);
+  return false;
+}
+
+/// Puts a new opening of the same file in the descriptor's place.
+bool reopen(int descriptor, int flags) {
+  const std::string path = fmt::format("/proc/self/fd/{}", descriptor);
+  const Descriptor opened(open(path.c_str(), flags | O_CLOEXEC));
+  return opened && dup3(opened.get(), descriptor, O_CLOEXEC) >= 0;
+}
+
+enum class Writer { none, found, unknown };
+
+/// Our own descriptor counts as a writer too, so it is read-only during the question.
+std::error_code find_writer(const File& file, Writer& writer) {
+  const int descriptor = file.descriptor;
+  const int direct = fcntl(descriptor, F_GETFL) & O_DIRECT;
+  // A new descriptor may not hear that one of this descriptor's writes has failed.
+  if (direct == 0 && fdatasync(descriptor) != 0) return {errno, std::generic_category()};
+  const std::lock_guard no_forks(ClosedOnFork::get().mutex);
+  // Nothing is in flight, so for now the folder's lock is enough to keep a successor out.
+  flock(descriptor, LOCK_UN);
+  writer = Writer::unknown;
+  if (access(file.path.c_str(), W_OK) == 0 && reopen(descriptor, O_RDONLY)) {
+    writer = is_open_for_writing(descriptor) ? Writer::found : Writer::none;
+    if (!reopen(descriptor, O_RDWR | direct)) return {errno, std::generic_category()};
+    if (direct == 0) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+  }
+  flock(descriptor, LOCK_EX | LOCK_NB);
+  return {};
 }
 
 }  // namespace
 
-OtherWriters::OtherWriters(const std::vector<fs::path>& files)
-    : fanotify_(watch_writes(files)), inotify_(fanotify_ ? Descriptor() : watch_closes(files)) {}
+OtherWriters::OtherWriters(std::vector<File> files)
+    : files_(std::move(files)),
+      fanotify_(watch_with_fanotify(files_)),
+      inotify_(fanotify_ ? Descriptor() : watch_with_inotify(files_)),
+      can_look_((fanotify_ || inotify_) && std::ranges::all_of(files_, has_plain_leases) &&
+                access("/proc/self/fd", X_OK) == 0) {
+  ClosedOnFork& forks = ClosedOnFork::get();
+  const std::lock_guard lock(forks.mutex);
+  for (const File& file : files_) forks.descriptors.push_back(file.descriptor);
+}
+
+OtherWriters::~OtherWriters() {
+  ClosedOnFork& forks = ClosedOnFork::get();
+  const std::lock_guard lock(forks.mutex);
+  for (const File& file : files_) std::erase(forks.descriptors, file.descriptor);
+}
 
 std::optional<uint64_t> OtherWriters::count() {
-  const Descriptor& group = fanotify_ ? fanotify_ : inotify_;
-  if (!group) return std::nullopt;
+  if (!fanotify_ && !inotify_) return std::nullopt;
   const std::lock_guard lock(mutex_);
+  read_events(false);
+  return count_;
+}
+
+bool OtherWriters::may_have_open_writer() {
+  const std::lock_guard lock(mutex_);
+  return can_look_ && was_opened_;
+}
+
+std::error_code OtherWriters::look_for_open_writer() {
+  const std::lock_guard lock(mutex_);
+  was_opened_ = false;
+  for (const File& file : files_) {
+    read_events(false);
+    Writer writer = Writer::unknown;
+    if (const std::error_code error = find_writer(file, writer)) return error;
+    read_events(true);
+    count_ += writer == Writer::found ? 1 : 0;
+    was_opened_ = was_opened_ || writer != Writer::none;
+  }
+  return {};
+}
+
+void OtherWriters::read_events(bool has_reopened) {
+  const uint64_t own_events = FAN_MODIFY | (has_reopened ? FAN_OPEN | FAN_CLOSE_WRITE : 0);
   std::array<char, 4096> events{};
   // Our own writes may go on meanwhile, so this stops once a read has emptied the queue.
   for (ssize_t bytes = events.size(); bytes > std::ssize(events) / 2;) {
-    bytes = read(group.get(), events.data(), events.size());
-    if (bytes > 0 && (inotify_ || !are_own_writes({events.data(), size_t(bytes)}))) ++count_;
+    bytes = read((fanotify_ ? fanotify_ : inotify_).get(), events.data(), events.size());
+    for (ssize_t at = 0; at < bytes;) {
+      const Event event = (fanotify_ ? fanotify_event_at : inotify_event_at)(events.data() + at);
+      at += static_cast<ssize_t>(event.bytes);
+      const uint64_t others = event.may_be_own ? event.mask & ~own_events : event.mask;
+      // An overflow of the queue counts as both.
+      was_opened_ = was_opened_ || others != 0;
+      count_ += (others & ~uint64_t{FAN_OPEN}) != 0 ? 1 : 0;
+    }
   }
-  return count_;
 }
 
 }  // namespace epocharray

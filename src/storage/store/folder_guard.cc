@@ -143,6 +143,7 @@ Task<> FolderGuard::check_blocks(const BlockTable& fresh, Record record) {
   // A suspect file counts as no copy before it has been mended, and this must come after that.
   if (is_suspect_) co_return;
   co_await require_intact(contents_.held, 1);
+  co_await check_manifest(true);
   other_writers_checked_ = *examined.other_writers;
 }
 

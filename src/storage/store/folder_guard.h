@@ -31,8 +31,9 @@ bool has_label(std::span<const std::byte, kLabelSlot.bytes> start_of_file, uint6
 ///   that file pass.
 /// - The manifest still holds the records that were written since the last check, and the spare
 ///   manifest's head has not changed.
-/// - No other program has written to the files. A copy from the same epoch has the right label, so
-///   after such a writer every block is read. If the disk can't tell, every new block is.
+/// - No other program has written to the files, or has them open for writing. A copy from the same
+///   epoch has the right label, so after such a writer every block is read, and the whole manifest.
+///   If the disk can't tell, every new block is.
 /// - No block lies in a hole. A file that was truncated and then extended again has holes, but
 ///   listing them is slow. That is done only if the file's allocated size is not what we expect,
 ///   or if our own writes may have filled holes that we did not know of.

@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <latch>
@@ -72,6 +75,31 @@ class FileDiskTest : public testing::TestWithParam<FileDiskOptions> {
   }
   void succeed(const std::vector<DiskRequest>& requests) {
     EXPECT_THAT(run(requests), Each(std::error_code()));
+  }
+
+  /// Meanwhile these requests must succeed.
+  std::optional<uint64_t> other_writers(const std::vector<DiskRequest>& requests = {}) {
+    std::latch done(1);
+    Disk::Examined examined;
+    loop.enter([&] {
+      disk->examine([&](Disk::Examined result) {
+        examined = std::move(result);
+        done.count_down();
+      });
+    });
+    succeed(requests);
+    done.wait();
+    return loop.enter([&] {
+      EXPECT_FALSE(examined.error);
+      return examined.other_writers;
+    });
+  }
+
+  bool can_find_open_writers() {
+    struct statfs system {};
+    EXPECT_EQ(statfs(file.c_str(), &system), 0);
+    return other_writers() && (system.f_type == EXT4_SUPER_MAGIC ||
+                               system.f_type == XFS_SUPER_MAGIC || system.f_type == TMPFS_MAGIC);
   }
 
   uint64_t allocated_bytes() const {
@@ -151,6 +179,50 @@ TEST_P(FileDiskTest, LeavesNothingInThePageCache) {
   EXPECT_EQ(std::ranges::count(is_cached, 1), 0);
   munmap(mapped, 4 * kMiB);
   close(descriptor);
+}
+
+TEST_P(FileDiskTest, AMappingCountsAsAWriterForAsLongAsItLasts) {
+  if (!can_find_open_writers()) GTEST_SKIP() << "no leases, or no events";
+  void* const mapping = mmap(nullptr, kPageBytes, PROT_READ | PROT_WRITE, MAP_SHARED,
+                             Descriptor(open(file.c_str(), O_RDWR)).get(), 0);
+  reopen();  // So no event tells of it.
+  const auto first = other_writers(), second = other_writers();
+  EXPECT_GT(first, 0U);
+  EXPECT_GT(second, first);
+  munmap(mapping, kPageBytes);
+  const auto last = other_writers();
+  EXPECT_EQ(other_writers(), last);
+}
+
+TEST_P(FileDiskTest, ReadersAndForkedChildrenAreNoWritersAndDisturbNoRequest) {
+  if (!can_find_open_writers()) GTEST_SKIP() << "no leases, or no events";
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
+  const Descriptor to_child(sockets[0]), to_parent(sockets[1]);
+  char byte = 0;
+  const pid_t child = fork();
+  if (child == 0) _exit(write(to_parent.get(), &byte, 1) + read(to_parent.get(), &byte, 1) != 2);
+  ASSERT_EQ(read(to_child.get(), &byte, 1), 1);
+
+  std::vector<DiskRequest> writes;
+  for (uint64_t page = 0; page < 200; page += 2) {
+    writes.push_back({Kind::write, {}, page * kPageBytes, 0, filled(kPageBytes, 'x')});
+  }
+  for (int round = 0; round < 10; ++round) {
+    const Descriptor reader(open(file.c_str(), O_RDONLY));
+    other_writers(writes);
+    EXPECT_NE(flock(reader.get(), LOCK_EX | LOCK_NB), 0);  // A successor would still have to wait.
+  }
+  // On a busy machine io_uring may let go of a descriptor late, which passes for a writer once.
+  bool has_settled = false;
+  for (int tries = 0; tries < 100 && !has_settled; ++tries) {
+    const auto before = other_writers();
+    const Descriptor reader(open(file.c_str(), O_RDONLY));
+    has_settled = other_writers() == before;
+  }
+  EXPECT_TRUE(has_settled);
+  EXPECT_EQ(write(to_child.get(), &byte, 1), 1);
+  waitpid(child, nullptr, 0);
 }
 
 TEST_P(FileDiskTest, ALimitOnFileSizeIsAFullDisk) {

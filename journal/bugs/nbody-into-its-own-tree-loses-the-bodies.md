@@ -6,7 +6,7 @@
 
 **Cause.** A run copies its input aside if the output replaces it. It compared the output's name with that of the tree's inner array.
 
-**Fix.** A tree's table goes by the tree's name. So a snapshot that would replace it is refused too.
+**Fix.** A tree's table goes by the tree's name. So a snapshot that would replace it is refused too. Since [a later fix](interrupted-nbody-leaves-zeros-for-its-input.md), the tree stays until the output is whole.
 
 **Test.** `test_nbody_may_replace_the_tree_that_it_started_from` in `tests/cluster/test_searches.py`.
 

@@ -152,6 +152,33 @@ def test_at_a_prompt_phases_mix_with_indexing_and_ctrl_c_loses_no_commit(folder)
     assert done.returncode == 0
 
 
+REPLACING = """
+import os, sys, threading, time, epocharray as ea, numpy as np
+job, ids = ea.join(), np.arange(100_000) + 5
+if "x" in job:
+    sys.exit(not np.array_equal(job["x"]["id"], ids))
+x = job.array("x", len(ids), [("id", "i8"), ("position", "f8", 3), ("velocity", "f4", 3), ("mass", "f4")])
+def fill(_):
+    x["id"], x["position"], x["mass"] = ids, np.random.default_rng(0).random((len(ids), 3)), 1
+job.phase("fill", fill)
+def die_once_replaced():
+    while "no longer" not in repr(x):
+        time.sleep(0.0002)
+    time.sleep(float(sys.argv[1]))
+    os.kill(os.getpid(), 9)
+threading.Thread(target=die_once_replaced).start()
+ea.nbody(job, x, steps=0, output="x")
+time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.005, 0.02])
+def test_an_array_that_an_output_replaces_is_old_or_new_whenever_the_job_dies(folder, delay_s):
+    for code in -signal.SIGKILL, 0:
+        assert subprocess.run([sys.executable, "-c", REPLACING, str(delay_s)], cwd=folder,
+                              env=os.environ | ENVIRONMENT, timeout=120).returncode == code
+
+
 def test_the_types_check(folder):
     (folder / "user.py").write_text(
         "import epocharray as ea\n"

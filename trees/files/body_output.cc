@@ -11,8 +11,6 @@
 namespace epocharray::trees {
 namespace {
 
-constexpr char kCopyOfInput[] = "_bodies.input";
-
 /// In a snapshot, it is enough if one kind of particle has the column.
 void check_kept_columns_exist(const PointDecoder& input, const Extras& extras) {
   for (const std::string& name : extras.keep) {
@@ -96,20 +94,11 @@ void BodyOutput::read_bucket(const RowShuffle& by_row, std::uint64_t bucket,
 }
 
 void BodyOutput::write_table(const RowShuffle& by_row) const {
-  BodyRows rows = parts_[0];
-  const TableReader& input = input_.table();
-  const bool replaces_source =
-      destination_.is_array && destination_.name == input.array && rows.copies_columns();
-  if (replaces_source) {
-    OutputTable(job_, {kCopyOfInput, true}, input.rows, input.columns).copy_from(input);
-    rows.copy_from(table_of(job_, job_.open(kCopyOfInput)));
-  }
   table_->write(by_row.schedule(), [&](Phase&, std::uint64_t bucket, const RowShuffle::Sink& sink) {
     read_bucket(by_row, bucket, [&](std::uint64_t first_row, std::span<const Body> bodies) {
-      rows.make(first_row, bodies, sink);
+      parts_[0].make(first_row, bodies, sink);
     });
   });
-  if (replaces_source) job_.open(kCopyOfInput).drop();
 }
 
 void BodyOutput::write_snapshot(const RowShuffle& by_row) const {

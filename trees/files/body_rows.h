@@ -20,8 +20,6 @@ class BodyRows {
   /// For the header's table of masses. If it is not 0, the output has no column of masses.
   double common_mass() const { return common_mass_; }
   bool copies_columns() const { return std::ranges::count(wanted_, true) > 0; }
-  /// From now on, copy from `table`, which has the same rows and columns as the input.
-  void copy_from(std::shared_ptr<const TableReader> table) { source_ = std::move(table); }
 
   /// `bodies` are those of consecutive rows from `first_row` on, which must lie in `rows()`. `sink`
   /// gets the output rows a few megabytes at a time, numbered from `rows().begin`.

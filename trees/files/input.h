@@ -28,5 +28,7 @@ RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std
 /// the job ends.
 RawArray import_table(Job& job, const std::string& name,
                       const std::shared_ptr<const TableReader>& table, bool check);
+/// Collective. Likewise, but any array or saved tree of that name goes in the same commit.
+void replace_array(Job& job, const std::string& name, const TableReader& table);
 
 }  // namespace epocharray::trees

@@ -9,7 +9,6 @@
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/dtype.h"
 #include "trees/files/input.h"
-#include "trees/files/saved_tree.h"
 
 namespace epocharray::trees {
 namespace {
@@ -118,9 +117,9 @@ PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& prod
   return results;
 }
 
-PassResults OutputTable::fill_array(const std::string& name, const Schedule& schedule,
-                                    const Produce& produce) const {
-  if (job_.exists(name)) drop_with_parts(job_, name);
+PassResults OutputTable::fill_scratch(const Schedule& schedule, const Produce& produce) const {
+  const std::string name = kRowsName;
+  if (job_.exists(name)) job_.open(name).drop();
   job_.phase("create " + name, [&](Phase& phase) {
     create_table_array(job_, phase, name, rows_, columns_, header_);
   });
@@ -138,8 +137,7 @@ PassResults OutputTable::fill(const Schedule& schedule, const Produce& produce,
                               bool is_direct) const {
   if (format_ != nullptr && format_->write == nullptr)
     return fill_file(schedule, produce, is_direct);
-  if (format_ == nullptr) return fill_array(name_, schedule, produce);
-  PassResults results = fill_array(kRowsName, schedule, produce);
+  PassResults results = fill_scratch(schedule, produce);
   const RawArray array = job_.open(kRowsName);
   copy_from(*table_of(job_, array));
   array.drop();
@@ -151,7 +149,8 @@ void OutputTable::abandon() const {
 }
 
 void OutputTable::copy_from(const TableReader& table) const {
-  if (format_ != nullptr && format_->write != nullptr) {
+  if (format_ == nullptr) return replace_array(job_, name_, table);
+  if (format_->write != nullptr) {
     format_->write(job_, table, *partial_);
     return partial_->publish();
   }

@@ -14,7 +14,7 @@ namespace epocharray::trees {
 
 struct Destination {
   std::string name;  ///< A path, or the name of an array.
-  /// Whether it is an array of the store. That replaces any array of the same name.
+  /// Whether it is an array of the store. That replaces any of the same name, once it is whole.
   bool is_array = false;
   Need need = Need::required;  ///< Of a file. An array is never given up.
 };
@@ -75,8 +75,8 @@ class OutputTable {
   /// `is_direct` as for FileWriter.
   PassResults fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
   PassResults fill_file(const Schedule& schedule, const Produce& produce, bool is_direct) const;
-  PassResults fill_array(const std::string& name, const Schedule& schedule,
-                         const Produce& produce) const;
+  /// For text, whose rows have no fixed place, and for an array, which must appear whole.
+  PassResults fill_scratch(const Schedule& schedule, const Produce& produce) const;
 
   Job& job_;
   std::string name_;

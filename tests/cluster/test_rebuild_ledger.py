@@ -212,6 +212,45 @@ def test_a_sites_etcd_that_lost_its_keys(make_hosts, folder):
         passes(launch(hosts, [0, 1], *site, expect=2))
 
 
+def test_a_copy_of_a_store_gets_its_own_ledger_in_a_sites_etcd(make_hosts, folder):
+    """The copy's job has one host more, which is empty."""
+    hosts = make_hosts(3)
+
+    def swap_with_the_other_store():
+        for host in range(3):
+            hosts.folder(host).mkdir(exist_ok=True)
+            hosts.folder(host).rename(folder / "aside")
+            (folder / f"other-{host}").rename(hosts.folder(host))
+            (folder / "aside").rename(folder / f"other-{host}")
+
+    with empty_etcd(hosts, folder / "site") as site:
+        passes(launch(hosts, [0, 1], *site, write=1))
+        for host in 0, 1:
+            copy_folder(hosts.folder(host), folder / f"other-{host}")
+        (folder / "other-2").mkdir()
+        swap_with_the_other_store()
+        stuck = launch(hosts, [0, 1, 2], *site, *IMPATIENT, expect=1, write=2)
+        for host in 0, 1:
+            assert advice_of(stuck[host]) and "was copied" in stuck[host].cause
+        assert stuck[2].wait(60) != 0 and not (hosts.launcher_folder(2) / "ledger.json").exists()
+        passes(launch(hosts, [0, 1, 2], *site, REBUILD, expect=1, write=2))
+        swap_with_the_other_store()
+        passes(launch(hosts, [0, 1], *site, expect=1, write=3))
+        swap_with_the_other_store()
+        passes(launch(hosts, [0, 1, 2], *site, expect=2))
+
+
+def test_folders_that_are_copied_one_at_a_time_keep_their_ledger_in_a_sites_etcd(make_hosts, folder):
+    hosts = make_hosts(2)
+    with empty_etcd(hosts, folder / "site") as site:
+        passes(launch(hosts, [0, 1], *site, write=1))
+        for host in 0, 1:
+            copy_folder(hosts.folder(host), folder / "backup")
+            shutil.rmtree(hosts.folder(host))
+            (folder / "backup").rename(hosts.folder(host))
+            passes(launch(hosts, [0, 1], *site, expect=1 + host, write=2 + host))
+
+
 def test_a_sites_etcd_that_is_full_says_so_and_needs_no_rebuild(make_hosts, folder):
     hosts = make_hosts(3)
     with empty_etcd(hosts, folder / "site", "--quota-backend-bytes=1000000") as site:

@@ -24,10 +24,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, history, epoch, authors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
                                    has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
-                                   binding, member, log_end, has_data, saved_epochs, lineage,
-                                   folder_place, obstacle, has_failed, disks, busy, is_at_work,
-                                   lacks_ledger, generation, epoch, is_welcome, job_is_over, age_ms,
-                                   workers_age_ms)
+                                   binding, is_copy, member, log_end, has_data, saved_epochs,
+                                   lineage, folder_place, obstacle, has_failed, disks, busy,
+                                   is_at_work, lacks_ledger, generation, epoch, is_welcome,
+                                   job_is_over, age_ms, workers_age_ms)
 
 namespace {
 
@@ -40,6 +40,8 @@ using namespace std::chrono_literals;
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kProbeLimit = 1s;
 constexpr const char* kHostsKey = "/hosts/";
+/// With a site's etcd, ledger.json also has the `identity_of` the folder that it was written in.
+constexpr const char* kFolderField = "folder";
 
 std::string prefix_of(const Settings& settings, uint64_t ledger) {
   return fmt::format("{}/{:016x}",
@@ -317,11 +319,21 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
   found.folder_place = settings_.folder_place;
   if (member_) member_->note_members(found.binding.members);
   found.member_is_intact = member_ && member_->is_intact();
+  if (member_ || found.binding.ledger == 0) return found;
+  const std::string written_in = read_checked_json(binding_file_).value().value(kFolderField, "");
+  found.is_copy = !written_in.empty() && written_in != identity_of(binding_file_.parent_path());
+  try {
+    if (written_in.empty()) save(found.binding);  // It is an older version's.
+  } catch (const std::system_error&) {
+    // The disk is full. The next launcher tries again.
+  }
   return found;
 }
 
 void RealLedgerEnv::save(const LedgerBinding& binding) {
-  replace_file(binding_file_, with_checksum(binding), Durability::synced);
+  Json contents = binding;
+  if (!member_) contents[kFolderField] = identity_of(binding_file_.parent_path());
+  replace_file(binding_file_, with_checksum(std::move(contents)), Durability::synced);
   if (member_) member_->note_members(binding.members);
 }
 

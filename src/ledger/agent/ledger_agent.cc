@@ -51,6 +51,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
            .is_listed_first = order_ == 0,
            .state = found.binding.ledger != 0 ? State::waiting : State::searching,
            .binding = std::move(found.binding),
+           .is_copy = found.is_copy,
            .has_data = found.has_data || !options_.renaming_advice.empty(),
            .saved_epochs = std::move(found.saved_epochs),
            .lineage = std::move(found.lineage),
@@ -62,7 +63,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
     self_.state = State::checking;
     summaries_ = env.summarize_disks();
   }
-  may_be_a_copy_ = self_.state == State::waiting && self_.lineage.epoch != 0;
+  may_be_a_copy_ = self_.state == State::waiting && (self_.lineage.epoch != 0 || self_.is_copy);
   member_is_due_ = self_.state == State::waiting && found.member_is_intact;
   if (member_is_due_ && !may_be_a_copy_) start_member();
   scope_.spawn(consult_peers_forever());
@@ -302,6 +303,7 @@ Task<> LedgerAgent::help_ledger_back() {
   }
   if (self_.state == State::waiting)
     compare_lineages(answers, std::set(asked.begin(), asked.end()).size());
+  if (self_.state == State::waiting && self_.is_copy) look_for_an_original(answers);
   if (may_be_a_copy_) co_return;
   if (member_is_due_) start_member();
   // A host at work compares no lineages, and must not pass on the epochs of a copy of the store.
@@ -336,7 +338,8 @@ void LedgerAgent::compare_lineages(const std::vector<LauncherStatus>& answers, s
     if (have_parted(self_.lineage, answer.lineage)) parted.push_back(answer.host);
   }
   hears_a_copy_ = !parted.empty();
-  const bool was_held = std::exchange(may_be_a_copy_, hears_a_copy_ || !has_compared);
+  const bool was_held =
+      std::exchange(may_be_a_copy_, hears_a_copy_ || !has_compared || self_.is_copy);
   if (was_held && !may_be_a_copy_) changed_.notify_all();
   if (!has_compared && !is_held_by_another_store(target().ledger))
     self_.obstacle = silent_ledger_obstacle(answers);
@@ -346,6 +349,23 @@ void LedgerAgent::compare_lineages(const std::vector<LauncherStatus>& answers, s
       "different ways. Put the right folder back. If this one is wrong, you may instead run: {}",
       fmt::join(parted, ", "), options_.move_aside_command);
   if (2 * parted.size() > asked) fail(self_.obstacle);
+}
+
+/// A site's etcd is not copied with a store. If a copy of the store committed there, the original's
+/// disks would pass for old ones, and be refilled. A single folder that comes from a backup is no
+/// second store, which the job's other hosts show.
+void LedgerAgent::look_for_an_original(const std::vector<LauncherStatus>& answers) {
+  if (hears_a_copy_) return;
+  self_.obstacle =
+      "this host's folder was copied, or moved to another file system, and no host answers whose "
+      "folder was not. A copy of a store needs a ledger of its own in the site's etcd. If this is "
+      "one, its ledger is what is missing";
+  const auto is_original = [this](const LauncherStatus& answer) {
+    return answer.binding.ledger == self_.binding.ledger && !answer.is_copy;
+  };
+  if (!std::ranges::any_of(answers, is_original)) return;
+  env_.save(self_.binding);
+  self_.is_copy = false;
 }
 
 /// A quarantined member that last knew itself as the only voter would elect itself, whatever the
@@ -519,6 +539,7 @@ void LedgerAgent::forget_ledger() {
   env_.erase_member();
   env_.save({});
   self_.binding = {};
+  self_.is_copy = false;
   enter(State::forgotten);
 }
 

@@ -72,6 +72,7 @@ class LedgerAgent {
   Task<> create(bool tentative, std::string record);
   Task<> help_ledger_back();
   void compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked);
+  void look_for_an_original(const std::vector<LauncherStatus>& answers);
   void take_newer_list(const LedgerBinding& newer);
   std::vector<std::string> witnesses() const;
   std::vector<std::string> witnesses_of_only_voter() const;

@@ -76,6 +76,9 @@ struct LauncherStatus {
   bool is_listed_first = false;
   LauncherState state = LauncherState::searching;
   LedgerBinding binding;
+  /// Its folder is a copy, and the keys that `binding` names in a site's etcd may still serve the
+  /// original. That ends once it hears a launcher of that ledger whose folder is no copy.
+  bool is_copy = false;
   MemberState member = MemberState::none;
   /// Only while its member is quarantined.
   LogEnd log_end;
@@ -179,6 +182,8 @@ class LedgerEnv {
     Lineage lineage;
     uint32_t folder_place = 0;
     std::map<std::string, uint32_t> recorded_places;
+    /// As in LauncherStatus. `save` ends it.
+    bool is_copy = false;
   };
   virtual Found examine_folder() = 0;
   /// Only what the workers' disks tell, as they are now. They may be in use.

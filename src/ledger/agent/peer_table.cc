@@ -89,6 +89,7 @@ LedgerBinding PeerTable::best_known_ledger(uint64_t only) const {
   LedgerBinding best;
   for (const auto& [host, entry] : entries_) {
     if (entry.ledger() == 0 || (only != 0 && entry.ledger() != only)) continue;
+    if (only == 0 && entry.status.is_copy) continue;
     if (best.ledger == 0 || rank(entry.status.binding) > rank(best)) best = entry.status.binding;
   }
   best.member_id = 0;
@@ -169,6 +170,7 @@ std::string PeerTable::sign_of_a_store() const {
     if (entry.status.state < LauncherState::searching) return host + " runs with --rebuild-ledger";
     if (entry.status.state == LauncherState::creating && tells_of_full_disk(entry.status.obstacle))
       return entry.status.obstacle;
+    if (entry.status.is_copy) return host + " has a copy of a store, which needs --rebuild-ledger";
     if (entry.status.state > LauncherState::searching) return host + " has a ledger";
     return host + " has data, but no host that answers knows its ledger";
   }

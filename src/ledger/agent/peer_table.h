@@ -24,7 +24,8 @@ class PeerTable {
   /// Whether enough hosts have answered to tell which store most of them belong to.
   bool has_sample() const { return count_believed() >= sample_size(); }
   /// The ledger that most hosts belong to, with the newest list of its members that any of them
-  /// has. With `only`, no other ledger counts. Its `ledger` is 0 if there is none.
+  /// has. With `only`, no other ledger counts, and without it no copied folder does. Its `ledger`
+  /// is 0 if there is none.
   LedgerBinding best_known_ledger(uint64_t only = 0) const;
   /// Whether most hosts belong to a ledger other than `ledger`.
   bool outvotes(uint64_t ledger) const;

@@ -112,9 +112,9 @@ struct Settings {
   std::vector<std::string> etcd_endpoints;
   /// This store's keys in etcd begin with it.
   std::string etcd_prefix;
-  /// If the launchers run that etcd: its cluster id, and the URL at which this host's launcher
-  /// lists etcd's members.
+  /// Its cluster id, or 0 for any.
   uint64_t etcd_cluster_id = 0;
+  /// If the launchers run that etcd: the URL at which this host's launcher lists its members.
   std::string launcher_url;
   /// If the site runs that etcd: PEM files, each optional.
   std::string etcd_ca_file;

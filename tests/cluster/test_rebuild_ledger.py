@@ -6,10 +6,12 @@ import shlex
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
-from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
+from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, send, wait_until
+from probed import Probed
 from programs import KIB, command_line, environment
 
 REBUILD = "--rebuild-ledger"
@@ -285,6 +287,24 @@ def test_urls_of_two_clusters_are_refused(make_hosts, folder):
              "http://localhost:2480", "--initial-cluster-token", "other")
     with empty_etcd(hosts, folder / "first") as site, empty_etcd(hosts, folder / "second", *flags):
         are_refused(launch(hosts, [0, 1], "--etcd", f"{site[1]},{other}", write=1), "members of one etcd")
+
+
+def test_a_second_cluster_that_is_silent_at_the_start_is_never_believed(make_hosts, folder):
+    hosts = make_hosts(2)
+    job, other = Probed(hosts, folder), f"http://{hosts.addresses[-1]}:2479"
+    flags = ("--listen-client-urls", other, "--advertise-client-urls", other, "--listen-peer-urls",
+             "http://localhost:2480", "--initial-cluster-token", "other")
+    with empty_etcd(hosts, folder / "first") as site:
+        first, = hosts.pids(1, "etcd")
+        job.launch(0, 1, options=("--etcd", f"{site[1]},{other}"))
+        job.goes_on()
+        with empty_etcd(hosts, folder / "second", *flags):
+            send(first, signal.SIGSTOP)
+            time.sleep(4)  # The workers turn to the other URL.
+            send(first, signal.SIGCONT)
+            job.goes_on()
+            assert not any("went back" in each.stderr for each in job.launchers.values())
+            assert all(other in each.stderr for each in job.launchers.values())
 
 
 def test_a_job_whose_list_a_sites_etcd_will_not_take_is_refused(make_hosts, folder):

@@ -201,7 +201,11 @@ class HostLauncher {
       try {
         found = co_await within(loop_, kMemberLimit, cluster_at(one));
       } catch (const std::runtime_error&) {
-        // That member is down.
+        monitoring::announce(
+            LogLevel::warning,
+            fmt::format("{} of --etcd does not answer, so it is not known to be of one cluster "
+                        "with the others",
+                        urls[index]));
       }
       if (found == cluster) continue;
       throw UsageError(fmt::format(

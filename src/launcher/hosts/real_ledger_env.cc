@@ -85,15 +85,19 @@ std::string encode_status(const LauncherStatus& status) {
 
 class RealLedgerEnv::Api final : public EtcdApi {
  public:
-  explicit Api(RealLedgerEnv& env) : env_(env), client_(env.loop_, tls_for_etcd(env.settings_)) {}
+  explicit Api(RealLedgerEnv& env) : env_(env), client_(env.loop_, tls_for_etcd(env.settings_)) {
+    // A URL that was silent when the launcher checked them may be of another cluster.
+    if (env.settings_.etcd_endpoints.size() > 1) client_.keep_to_one_cluster();
+  }
 
   Api& aim(uint64_t ledger, const std::vector<std::string>& endpoints) {
     prefix_ = prefix_of(env_.settings_, ledger);
     client_.set_endpoints(endpoints);
-    client_.require_cluster_id(env_.member_ ? ledger : 0);
+    if (env_.member_) client_.require_cluster_id(ledger);
     return *this;
   }
   void use_endpoint(size_t index) { client_.use_endpoint(index); }
+  uint64_t cluster_id() const { return client_.cluster_id(); }
   std::string endpoint_in_use() const { return client_.current_endpoint(); }
   Task<Json> create(const ClusterStatus& status, std::string_view record) {
     return client_.call("kv/txn", create_ledger_request(prefix_, status, record, random_id()));
@@ -224,12 +228,12 @@ RealLedgerEnv::~RealLedgerEnv() = default;
 
 void RealLedgerEnv::point_at(const LedgerBinding& binding, Settings& settings) const {
   settings.etcd_prefix = prefix_of(settings_, binding.ledger);
+  settings.etcd_cluster_id = member_ ? binding.ledger : any_voter_->cluster_id();
   if (!member_) return;
   settings.etcd_endpoints = endpoints_of(binding);
   // Workers begin with the first endpoint, so that is the one which this launcher knows to answer.
   std::ranges::rotate(settings.etcd_endpoints,
                       std::ranges::find(settings.etcd_endpoints, any_voter_->endpoint_in_use()));
-  settings.etcd_cluster_id = binding.ledger;
   settings.launcher_url = hosts_.launcher_url(hosts_.self).text();
 }
 

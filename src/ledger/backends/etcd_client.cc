@@ -87,9 +87,11 @@ Task<> EtcdClient::try_to_return_to(std::string host) {
 
 Json EtcdClient::parse_own_reply(const HttpResponse& response, uint64_t revision_seen) {
   Json reply = etcd::parse_reply(response);
+  if (cluster_id_ == 0 && keeps_to_one_cluster_)
+    cluster_id_ = etcd::number_at(reply.at("header"), "cluster_id");
   if (cluster_id_ == 0) return reply;
   if (etcd::number_at(reply.at("header"), "cluster_id") != cluster_id_) {
-    throw std::runtime_error("it is another store's");
+    throw std::runtime_error("it is another store's, or of another cluster than the rest");
   }
   const uint64_t revision = etcd::number_at(reply.at("header"), "revision");
   if (revision < revision_seen && endpoints_.size() > 1) {

@@ -30,6 +30,9 @@ class EtcdClient {
   /// than one that the client had seen before the request. Only a member with a damaged database
   /// gives such an answer.
   void require_cluster_id(uint64_t cluster_id);
+  /// Requires the id of the first cluster that answers.
+  void keep_to_one_cluster() { keeps_to_one_cluster_ = true; }
+  uint64_t cluster_id() const { return cluster_id_; }
   /// The index wraps around. Without this call the client begins with a random endpoint.
   void use_endpoint(size_t index) { cursor_ = index; }
   /// Adds `extra` to the timeout of each try. A try that is given up costs the server a new
@@ -74,6 +77,7 @@ class EtcdClient {
   Duration failure_timeout_{};
   Duration extra_timeout_{};
   uint64_t cluster_id_ = 0;
+  bool keeps_to_one_cluster_ = false;
   /// The highest in any answer of that cluster.
   uint64_t revision_seen_ = 0;
 };

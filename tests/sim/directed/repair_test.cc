@@ -26,6 +26,26 @@ TEST(Repair, WorkResumesWithinTheTimeoutPlusFiveSeconds) {
   });
 }
 
+#ifndef __SANITIZE_ADDRESS__  // It takes 8 s and 1 GB even without.
+TEST(Repair, FourHundredMachinesLoseTheirRoot) {
+  Script script({.machines = std::vector(400, 1)}, {create_and_fill, rewrite, do_nothing});
+  script.run_to_epoch(1);
+  script.faults.destroy(script.machine(0));
+  EXPECT_GT(script.finish()["extents_repaired"], 0);
+}
+#endif
+
+TEST(Repair, AJobOfHoursLosesTwoMachines) {
+  Script script({.machines = {1, 1, 1, 1, 1}, .failure_timeout = 1min},
+                {create_and_fill, computing_for(1h), rewrite, computing_for(1h), read_all});
+  script.run_to_epoch(2);
+  script.faults.destroy(script.machine(0));
+  script.run_to_epoch(4);
+  script.faults.destroy(script.machine(3));
+  EXPECT_GT(script.finish()["extents_repaired"], 0);
+  EXPECT_GT(script.cluster.world.now(), 2h);
+}
+
 TEST(Repair, ARestartedWorkerRejoinsWithoutCopying) {
   auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, read_all});

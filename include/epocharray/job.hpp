@@ -295,9 +295,10 @@ class Job : public Accumulating {
   /// each phase. Both are called on a thread that the library starts.
   ///
   /// A replay throws UsageError if the loop now has another number of items. For that it calls
-  /// `describe` once on the caller's thread, outside a phase. It can't if `describe` has used an
-  /// array's contents or changed anything, and then checks only a loop that has not ended. If such
-  /// a loop also depends on inputs outside the store, put their number into `name`.
+  /// `describe` once on the caller's thread, outside a phase, and shows it the records that it read
+  /// at first. Reading others throws. It can't if `describe` has changed anything, or read more
+  /// than 16 KiB, and then checks only a loop that has not ended. If such a loop also depends on
+  /// inputs outside the store, put their number into `name`.
   ///
   /// By default, saves come as often as they can while costing 2% of the time. Items that call
   /// Phase::safepoint, and above all Phase::overlap_saves, make saves cheaper and so more frequent.

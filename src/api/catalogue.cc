@@ -152,7 +152,7 @@ RawArray detail::Client::handle(const wire::Array& array) {
 
 void detail::Client::edit(const wire::Edit& edit) {
   if (rules_.has_left()) throw UsageError(fmt::format("'{}' came after leave", name_of(edit)));
-  rules_.note_use();
+  rules_.note_try_to_change();
   if (rules_.is_in_phase()) return edit_now(edit);
   if (rules_.style() == Style::phases) return edit_in_small_phase(edit);
   if (!rules_.is_in_setup()) {
@@ -218,6 +218,7 @@ void detail::Client::make_setup() {
 }
 
 void detail::Client::begin_access() {
+  if (kept_reads_.is_serving()) return;
   rules_.begin_access();
   if (!has_caught_up_ && rules_.is_in_setup()) {
     runtime_.enter([&](Worker& worker) {
@@ -236,6 +237,8 @@ void detail::Client::before_telling_size(ArrayId id) {
 }
 
 void detail::Client::begin_change() {
+  if (kept_reads_.is_serving()) kept_reads_.miss();
+  rules_.note_try_to_change();
   leftover_work_.note_change();
   if (rules_.has_changes()) return;
   if (rules_.is_in_setup()) {

@@ -111,6 +111,18 @@ std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
   return checkouts;
 }
 
+std::optional<size_t> detail::wants_single_reads(const ArrayState& array,
+                                                 std::span<const Range> ranges) {
+  KeptReads& kept = array.client->kept_reads();
+  if (!kept.wants_single_reads(0)) return std::nullopt;
+  size_t bytes = 0;
+  for (const Range range : ranges) {
+    array.check_bounds(range);
+    bytes += range.size() * array.info.record_bytes;
+  }
+  return kept.wants_single_reads(bytes) ? std::optional(bytes) : std::nullopt;
+}
+
 /// The HitGate is checked after the frame is pinned. A sync closes that gate before it looks for
 /// pins. So either the sync sees this pin, or this thread sees the closed gate.
 [[gnu::flatten]] detail::Hit detail::try_hit(const ArrayState* array, Range range) noexcept {
@@ -162,8 +174,12 @@ Checkout<const std::byte> RawArray::read(Range range) const {
     return Checkout<const std::byte>({hit.data, bytes, hit.pin});
   }
   check_in_one_block(for_access(state_), range);
+  detail::KeptReads& kept = state_->client->kept_reads();
+  if (kept.is_serving()) return kept.read(*state_, range);
   const detail::SmallCall timed(*state_, range.size(), monitoring::SmallCalls::reads);
-  return only(open_reads(*state_, {&range, 1}));
+  Checkout<const std::byte> checkout = only(open_reads(*state_, {&range, 1}));
+  kept.note_read(*state_, range, checkout.span());
+  return checkout;
 }
 
 Checkout<std::byte> RawArray::write(Range range) const {
@@ -177,7 +193,16 @@ Checkout<std::byte> RawArray::overwrite(Range range) const {
 }
 
 std::vector<Checkout<const std::byte>> RawArray::read_batch(std::span<const Range> ranges) const {
-  return open_reads(for_access(state_), ranges);
+  const ArrayState& array = for_access(state_);
+  if (!wants_single_reads(array, ranges)) return open_reads(array, ranges);
+  std::vector<Checkout<const std::byte>> checkouts;
+  for (Range rest : ranges) {
+    while (!rest.empty()) {
+      const uint64_t end = array.end_of_blocks(rest.begin, 1, rest.end);
+      checkouts.push_back(read({std::exchange(rest.begin, end), end}));
+    }
+  }
+  return checkouts;
 }
 
 std::vector<Checkout<std::byte>> RawArray::write_batch(std::span<const Range> ranges) const {
@@ -192,6 +217,7 @@ std::vector<Checkout<std::byte>> RawArray::overwrite_batch(std::span<const Range
 
 void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
   const ArrayState& array = for_access(state_);
+  if (array.client->kept_reads().is_serving()) return;
   if (intent == Intent::read && ranges.size() == 1 && keep_if_one_cached_block(array, ranges[0])) {
     return;
   }

@@ -30,6 +30,9 @@ inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range ran
 std::vector<Checkout<std::byte>> open_writes(const ArrayState& array, std::span<const Range> ranges,
                                              Intent intent);
 
+/// As KeptReads::wants_single_reads. If it does, this returns the size of the ranges.
+std::optional<size_t> wants_single_reads(const ArrayState& array, std::span<const Range> ranges);
+
 /// Times a single read or write of a few records that was not a hit, so that the report can say
 /// when a batch would have been faster. It does nothing for a larger range.
 class SmallCall {

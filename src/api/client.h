@@ -6,6 +6,7 @@
 #include "api/accumulators.h"
 #include "api/array_handles.h"
 #include "api/contribution.h"
+#include "api/kept_reads.h"
 #include "api/leftover_work.h"
 #include "api/rules.h"
 #include "api/runtime.h"
@@ -23,6 +24,7 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Rules& rules() { return rules_; }
+  KeptReads& kept_reads() { return kept_reads_; }
   LeftoverWork& leftover_work() { return leftover_work_; }
   /// For collective calls. Other threads use `ask`.
   const Worker::RankInfo& rank_info();
@@ -146,6 +148,7 @@ class Client {
   Contribution contribution_;
   Accumulators accumulators_;
   Rules rules_;
+  KeptReads kept_reads_;
   LeftoverWork leftover_work_;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;

@@ -157,6 +157,11 @@ void RawArray::gather(std::span<const uint64_t> indices, std::span<std::byte> in
   const ArrayState& array = for_access(state_);
   detail::check_indices(array.info, indices, into.size());
   if (indices.size() > 1 && are_consecutive(indices)) return get(indices.front(), into);
+  if (array.client->kept_reads().wants_single_reads(into.size())) {
+    const size_t bytes = array.info.record_bytes;
+    for (size_t n = 0; n < indices.size(); ++n) get(indices[n], into.subspan(n * bytes, bytes));
+    return;
+  }
   const size_t window = share_of(array, kGatherWindow);
   for (size_t first = 0; first < indices.size(); first += window) {
     gather_window(array, indices.subspan(first, std::min(window, indices.size() - first)),
@@ -166,6 +171,14 @@ void RawArray::gather(std::span<const uint64_t> indices, std::span<std::byte> in
 
 void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const {
   const ArrayState& array = for_access(state_);
+  if (wants_single_reads(array, ranges) == into.size()) {
+    for (const Range range : ranges) {
+      const size_t bytes = range.size() * array.info.record_bytes;
+      get(range.begin, into.first(bytes));
+      into = into.subspan(bytes);
+    }
+    return;
+  }
   array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {
     return attempt.access().get_scattered(array.id, ranges, into);
   });

@@ -10,8 +10,10 @@ namespace epocharray::detail {
 namespace {
 
 constexpr char kCount[] = "for_each.count";
-/// 1 if no worker's `describe` needed a phase, so that a replay may call it.
+/// 1 if a replay may call `describe`: it changed nothing, and read no more than can be kept.
 constexpr char kIsCheckable[] = "for_each.checkable";
+/// What it read on rank 0, if anything.
+constexpr char kReads[] = "for_each.reads";
 
 /// A list of more items might not fit in a sync's results.
 constexpr uint64_t kMostItemsToList = 1 << 20;
@@ -56,8 +58,11 @@ void LongLoop::check_saved_count() {
   const Results saved = results_of(*first);
   if (saved.integer(kIsCheckable) == 0) return;
   uint64_t count = 0;
+  const auto describe = [&] {
+    client_.rules().changes_anything([&] { count = describe_().count; });
+  };
   try {
-    count = describe_().count;
+    if (!client_.kept_reads().serve(saved.gathered_bytes(kReads), describe)) return;
   } catch (const std::exception&) {
     return;  // A loop that has ended does not need its inputs. Any other will call it again.
   }
@@ -95,7 +100,9 @@ bool LongLoop::take_in(wire::Outcome outcome) {
   wire::Outcome own;
   for (wire::Reduction& reduction : *outcome.mutable_reductions()) {
     const std::string& name = reduction.name();
-    if (name == kUnfinishedItems || name == kCount || name == kIsCheckable) continue;
+    if (name == kUnfinishedItems || name == kCount || name == kIsCheckable || name == kReads) {
+      continue;
+    }
     *own.add_reductions() = std::move(reduction);
   }
   results_.push_back(results_of(std::move(own)));
@@ -119,10 +126,15 @@ void LongLoop::run_attempt(const Phase& phase) try {
 }
 
 void LongLoop::describe_in_phase() {
-  const bool needs_phase = client_.rules().needs_phase([&] { items_ = describe_(); });
+  bool has_changed = false;
+  const std::optional<std::string> reads = client_.kept_reads().keep(
+      [&] { has_changed = client_.rules().changes_anything([&] { items_ = describe_(); }); });
   if (saved_count_ != 0) return check_count(items_.count, saved_count_);
   phase_->max(kCount, items_.count);
-  phase_->min(kIsCheckable, needs_phase ? 0 : 1);
+  phase_->min(kIsCheckable, reads && !has_changed ? 1 : 0);
+  if (reads && !reads->empty() && client_.rank_info().rank == 0) {
+    phase_->gather_bytes(kReads, 0, std::as_bytes(std::span(*reads)));
+  }
 }
 
 /// Returns this worker's queue. An item that has outlasted an abort and may go on is running

@@ -44,7 +44,6 @@ void Rules::exit_phase() {
 }
 
 void Rules::begin_access() {
-  note_use();
   if (is_between_phases_) {
     throw UsageError(
         "an array's contents were used outside a phase, where a replay would see a later state");
@@ -52,17 +51,16 @@ void Rules::begin_access() {
   if (style_ == Style::undecided && !is_interactive_) has_accessed_early_ = true;
 }
 
-void Rules::check_contribution() {
-  note_use();
+void Rules::check_contribution() const {
   if (is_between_phases_) throw UsageError(kContributedOutsidePhase);
 }
 
-bool Rules::needs_phase(const std::function<void()>& action) {
-  has_seen_use_ = false;
+bool Rules::changes_anything(const std::function<void()>& action) {
+  has_seen_change_ = false;
   is_watching_ = true;
   const Finally stop_watching([this] { is_watching_ = false; });
   action();
-  return has_seen_use_;
+  return has_seen_change_;
 }
 
 bool Rules::has_nothing_to_lose() const {

@@ -14,7 +14,7 @@ inline constexpr char kContributedOutsidePhase[] =
 /// gives the same result only if the program keeps to some rules, which this class enforces: each
 /// `check` and `begin` throws UsageError for a breach.
 ///
-/// Any thread may call the const methods, `begin_access`, `check_contribution`, `note_use` and
+/// Any thread may call the const methods, `begin_access`, `note_try_to_change` and
 /// `note_change`. The rest are for collective calls.
 class Rules {
  public:
@@ -37,12 +37,12 @@ class Rules {
 
   /// Call it before any use of an array's contents, except a cache hit.
   void begin_access();
-  void check_contribution();
-  /// Runs `action`, and returns whether any thread did meanwhile what only a phase may do: used an
-  /// array's contents, contributed, or changed the catalogue. Each of those calls `note_use`.
-  bool needs_phase(const std::function<void()>& action);
-  void note_use() {
-    if (is_watching_) has_seen_use_ = true;
+  void check_contribution() const;
+  /// Runs `action`, and returns whether any thread wrote meanwhile, contributed, or changed the
+  /// catalogue. Each of those calls `note_try_to_change`. No read is a cache hit meanwhile.
+  bool changes_anything(const std::function<void()>& action);
+  void note_try_to_change() {
+    if (is_watching_) has_seen_change_ = true;
   }
   /// Whether a read may be a cache hit, and so go past `begin_access`.
   bool allows_hits() const { return !is_between_phases_ && !is_watching_; }
@@ -75,7 +75,7 @@ class Rules {
   std::atomic<bool> has_changes_ = false;
   std::atomic<bool> is_between_phases_ = false;
   std::atomic<bool> is_watching_ = false;
-  std::atomic<bool> has_seen_use_ = false;
+  std::atomic<bool> has_seen_change_ = false;
   std::atomic<bool> has_accessed_early_ = false;
   std::atomic<bool> has_skipped_items_ = false;
 };

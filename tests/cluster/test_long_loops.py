@@ -59,6 +59,15 @@ def test_a_loop_that_has_ended_is_not_skipped_with_another_number_of_items(make_
     store.passes(name, "--resume", items=saved)
 
 
+def test_nor_is_one_whose_count_depends_on_an_array_too(make_store):
+    store, name = make_store(), "Driven.ALongLoopThatIsDescribedByAnArrayEnds"
+    store.passes(name, items=1000)
+    refused = store.run(name, "--resume", items=2000)
+    assert refused.wait() == 1 and re.search(r"'mixed' has 20\d\d items.* 10\d\d", refused.cause)
+    store.passes(name, "--resume", items=1000)
+    make_store(workers=6).passes(name, "--resume", items=1000)
+
+
 def test_what_a_loop_keeps_for_a_replay_does_not_grow_with_its_items(make_store):
     store = make_store()
     for options in (), ("--resume",):

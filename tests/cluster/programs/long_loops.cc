@@ -5,6 +5,7 @@
 #include <chrono>
 #include <csignal>
 #include <future>
+#include <numeric>
 #include <thread>
 
 #include "program.h"
@@ -281,6 +282,47 @@ TEST(Driven, TwoLongLoopsThatEnd) {
   const auto from_array = [&]() noexcept { return Items{count.get(0)}; };
   job.for_each("stored", from_array, body);
   set_count(0);
+}
+
+/// The loop's count comes both from outside and from an array, which is gone by the end of the run.
+TEST(Driven, ALongLoopThatIsDescribedByAnArrayEnds) {
+  Job job = Job::join();
+  const Words table = job.array<uint64_t>("table", 10'000);
+  const uint64_t edge = table.records_per_block();
+  job.phase("set", [&](Phase&) {
+    if (job.rank() != 0) return;
+    for (uint64_t index = 0; index < edge + 2; ++index) table.set(index, index % 7);
+  });
+  const auto describe = [&] {
+    const std::vector<Range> ranges{{edge - 2, edge + 2}, {5, 5}, {1, 3}};
+    std::vector<uint64_t> values(12);
+    table.get(edge - 2, std::span(values).first(4));
+    table.gather(std::vector<uint64_t>{6, 2}, std::span(values).subspan(4, 2));
+    table.get_scattered(ranges, std::span(values).last(6));
+    for (const auto& part : table.read_batch(ranges)) values.push_back(part[0]);
+    values.push_back(table.get(3));
+    return Items{std::accumulate(values.begin(), values.end(), uint64_t{parameter("ITEMS")})};
+  };
+  const auto nothing = [](Phase&, uint64_t) {};
+  for (const Results& save : job.for_each("mixed", describe, nothing)) {
+    EXPECT_THAT(save.names(), testing::IsEmpty());
+  }
+  // These can't be checked, and so must not be refused.
+  const auto by_size = [&] {
+    try {
+      return Items{table.get(job.size()) * 0 + 4};
+    } catch (const UsageError&) {
+      return Items{0};
+    }
+  };
+  const auto reads_all = [&] {
+    std::vector<uint64_t> all(table.size());
+    table.get(0, all);
+    return Items{all[6]};
+  };
+  job.for_each("by size", by_size, nothing);
+  job.for_each("reads all", reads_all, nothing);
+  table.drop();
 }
 
 /// The first items last for twenty saves, and each of those lists every other item by itself.

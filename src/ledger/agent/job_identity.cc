@@ -1,13 +1,10 @@
 #include "ledger/agent/job_identity.h"
 
 namespace epocharray {
-namespace {
 
 bool could_be_a_folder_of(const JobIdentity& job, const std::string& folder) {
   return folder.starts_with(job.common_start) && folder.ends_with(job.common_ending);
 }
-
-}  // namespace
 
 void JobIdentity::learn_from(const JobIdentity& other) {
   if (other.command != command) return;

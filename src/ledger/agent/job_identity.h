@@ -23,6 +23,9 @@ struct JobIdentity {
   void learn_from(const JobIdentity& other);
 };
 
+/// Whether that --dir has the common parts of the job's.
+bool could_be_a_folder_of(const JobIdentity& job, const std::string& folder);
+
 /// Whether the two differ in at least two of their program, their hosts and their folder. One alone
 /// may differ within a job: a host is added with a longer list, mounts its disk elsewhere, or
 /// starts the program through a wrapper. Workers compare their own commands before they join a job.

@@ -185,6 +185,8 @@ Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> host
   std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   some_were_silent_ = answers.size() < hosts.size();
   for (const LauncherStatus& answer : answers) {
+    // A launcher that answers after this one has begun may be of the next job.
+    if (self_.state == State::ready) break;
     if (answer.host != self_.host && !is_foreign(self_, answer)) self_.job.learn_from(answer.job);
   }
   co_return peers_.update(hosts, std::move(answers), asked_at, self_);
@@ -294,6 +296,7 @@ Task<> LedgerAgent::help_ledger_back() {
   const LedgerEnv::PollOptions options{.with_disks = self_.state == State::waiting &&
                                                      self_.lineage.epoch != 0 &&
                                                      self_.binding.member_id != 0};
+  const Duration asked_at = age();
   const std::vector<LauncherStatus> answers = co_await ask(asked, options);
   if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
     co_return fail(
@@ -301,9 +304,10 @@ Task<> LedgerAgent::help_ledger_back() {
         "it with an empty --dir, as after: " +
         options_.move_aside_command);
   }
-  if (self_.state == State::waiting)
+  if (self_.state == State::waiting && !is_held_by_the_job_before(answers, asked_at)) {
     compare_lineages(answers, std::set(asked.begin(), asked.end()).size());
-  if (self_.state == State::waiting && self_.is_copy) look_for_an_original(answers);
+    if (self_.is_copy) look_for_an_original(answers, asked_at);
+  }
   if (may_be_a_copy_) co_return;
   if (member_is_due_) start_member();
   // A host at work compares no lineages, and must not pass on the epochs of a copy of the store.
@@ -324,6 +328,23 @@ Task<> LedgerAgent::help_ledger_back() {
   if (!may_start_without_quorum(status(), answers, /*is_slow=*/age() >= kGrace)) co_return;
   if (!is_only_voter(self_)) co_return start_member();
   if (without_witness(self_, answers, witnesses()).empty()) co_await start_after_witnesses();
+}
+
+/// The job before may have run on a copy of this store, which no commit tells apart yet. Its
+/// members have the ids and the ports of ours, so this host keeps away until they are gone.
+bool LedgerAgent::is_held_by_the_job_before(const std::vector<LauncherStatus>& answers,
+                                            Duration asked_at) {
+  const auto other = std::ranges::find_if(answers, [&](const LauncherStatus& answer) {
+    return answer.binding.ledger == self_.binding.ledger && answer.member != MemberState::none &&
+           may_be_the_job_before(answer, asked_at) &&
+           !could_be_a_folder_of(answer.job, self_.job.folder);
+  });
+  if (other == answers.end()) return false;
+  may_be_a_copy_ = hears_a_copy_ = true;
+  self_.obstacle =
+      fmt::format("{} still runs the ledger of the job before, with --dir {}. Wait for its end",
+                  other->host, other->job.folder);
+  return true;
 }
 
 /// The members of two copies of a store have the same ids and different logs, which Raft would mix.
@@ -354,14 +375,16 @@ void LedgerAgent::compare_lineages(const std::vector<LauncherStatus>& answers, s
 /// A site's etcd is not copied with a store. If a copy of the store committed there, the original's
 /// disks would pass for old ones, and be refilled. A single folder that comes from a backup is no
 /// second store, which the job's other hosts show.
-void LedgerAgent::look_for_an_original(const std::vector<LauncherStatus>& answers) {
+void LedgerAgent::look_for_an_original(const std::vector<LauncherStatus>& answers,
+                                       Duration asked_at) {
   if (hears_a_copy_) return;
   self_.obstacle =
       "this host's folder was copied, or moved to another file system, and no host answers whose "
       "folder was not. A copy of a store needs a ledger of its own in the site's etcd. If this is "
       "one, its ledger is what is missing";
-  const auto is_original = [this](const LauncherStatus& answer) {
-    return answer.binding.ledger == self_.binding.ledger && !answer.is_copy;
+  const auto is_original = [&](const LauncherStatus& answer) {
+    return answer.binding.ledger == self_.binding.ledger && !answer.is_copy &&
+           !may_be_the_job_before(answer, asked_at) && !are_different_jobs(self_.job, answer.job);
   };
   if (!std::ranges::any_of(answers, is_original)) return;
   env_.save(self_.binding);

@@ -71,8 +71,9 @@ class LedgerAgent {
   Task<> create_if_all_are_empty();
   Task<> create(bool tentative, std::string record);
   Task<> help_ledger_back();
+  bool is_held_by_the_job_before(const std::vector<LauncherStatus>& answers, Duration asked_at);
   void compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked);
-  void look_for_an_original(const std::vector<LauncherStatus>& answers);
+  void look_for_an_original(const std::vector<LauncherStatus>& answers, Duration asked_at);
   void take_newer_list(const LedgerBinding& newer);
   std::vector<std::string> witnesses() const;
   std::vector<std::string> witnesses_of_only_voter() const;

@@ -194,6 +194,10 @@ bool is_foreign(const LauncherStatus& self, const LauncherStatus& peer) {
   return !shares_ledger && are_different_jobs(self.job, peer.job);
 }
 
+bool may_be_the_job_before(const LauncherStatus& peer, Duration age) {
+  return peer.workers_age_ms * 1ms > age && (age < kTimeToHearOfEnd || peer.job_is_over);
+}
+
 bool have_parted(const Lineage& one, const Lineage& other) {
   const uint64_t epoch = std::min(one.epoch, other.epoch);
   const auto after_one = one.authors.upper_bound(epoch);

@@ -69,6 +69,10 @@ class PeerTable {
 /// Whether `peer` is neither of the ledger nor of the job of `self`. It then counts as silent.
 bool is_foreign(const LauncherStatus& self, const LauncherStatus& peer);
 
+/// Whether the job of `peer` was running before a launcher started that has run for `age`, and is
+/// over or may be about to say so.
+bool may_be_the_job_before(const LauncherStatus& peer, Duration age);
+
 /// Whether the two are known to have different commits for one epoch, as copies of a store have.
 bool have_parted(const Lineage& one, const Lineage& other);
 

@@ -124,7 +124,27 @@ bool are_of_one_incarnation(const std::vector<Settings>& workers) {
 /// Whether the disk's commit is of an unfinished run of this worker's command.
 bool holds_unfinished_run(const DiskSummary& disk, const Settings& worker) {
   const wire::Run& run = disk.committed().run();
-  return run.state() != wire::Run::FINISHED && is_same(run.command(), purpose_of(worker).command());
+  return run.has_command() && run.state() != wire::Run::FINISHED &&
+         is_same(run.command(), purpose_of(worker).command());
+}
+
+/// Whether these disks show that this launch's job has saved something, or may just have.
+bool has_own_job_saved(const std::vector<Settings>& workers) {
+  return std::ranges::any_of(readable_disks(workers), [&](const DiskSummary& disk) {
+    return std::ranges::count(disk.ledger().launches(), workers.front().launch) != 0 &&
+           (disk.ledger().run() == disk.committed().run().id() || disk.has_prepared());
+  });
+}
+
+/// The start that goes on with what this launch was to do. If it was to begin anew, and has saved
+/// nothing, --resume would take up the run before. A host among several can't be sure of that. So
+/// it gives no option, and then goes along with hosts that resume, or asks what is meant.
+Start start_to_go_on(const JobOptions& options, const std::vector<Settings>& workers) {
+  if (asks_to_resume(options.worker.start) || has_own_job_saved(workers) ||
+      !holds_unfinished_run(latest_disk(workers), workers.front())) {
+    return resuming(options);
+  }
+  return options.is_on_several_hosts ? Start::plain : options.worker.start;
 }
 
 /// A host that joined a running job is in nobody's --hosts. No disk tells it from one that the
@@ -161,6 +181,7 @@ std::string rebuild_advice(const JobOptions& options, const std::vector<Settings
   const DiskSummary disk = latest_disk(workers);
   Start start =
       holds_unfinished_run(disk, workers.front()) ? resuming(options) : options.worker.start;
+  if (options.worker.start == Start::over && !has_own_job_saved(workers)) start = Start::over;
   // This host can't tell whether the job has started over by now. The new ledger will ask.
   if (options.is_on_several_hosts && options.worker.start == Start::over) start = Start::plain;
   const char* const when =
@@ -224,14 +245,17 @@ std::string with_advice(std::string cause, const JobOptions& options,
   if (trouble == std::end(kPassingTroubles)) return cause;
   const std::string advice = fmt::format("{}. {}, {}run", cause, trouble->second,
                                          options.is_on_several_hosts ? "on each host " : "");
+  const Start start = start_to_go_on(options, workers);
   if (is_named(kSilentMembers)) {
-    return fmt::format("{} the same command with --resume. {}", advice,
+    return fmt::format("{} the same command {}. {}", advice,
+                       asks_to_resume(start) ? "with --resume" : "without --start-over",
                        rebuild_advice(options, workers));
   }
   if (own_run_command().empty()) {
-    return advice + " the same command again, with --resume if it has that option";
+    return advice + " the same command again" +
+           (asks_to_resume(start) ? ", with --resume if it has that option" : "");
   }
-  return advice + " this: " + own_command_with(resuming(options), "", options);
+  return advice + " this: " + own_command_with(start, "", options);
 }
 
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {

@@ -760,6 +760,34 @@ def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_expor
     assert answers(*back, hosts.launch(2, *words, env=ENV)) == {9}
 
 
+def test_what_a_start_over_that_saved_nothing_prints_does_not_resume_the_run_before(half_way, folder):
+    hosts, _ = half_way(2)
+    hosts.crash(0, 1)
+    (folder / "hold").unlink()
+    alone = hosts.launch(0, *OPTIONS, "--start-over", "--start-timeout", 1, "--unavailable-timeout", 4,
+                         *steps(), env=ENV)
+    assert "--resume" not in printed_by(alone)
+
+
+@pytest.mark.parametrize("options", [[], ["--start-over"]])
+def test_nor_does_it_on_one_host(run, stop_at, start, folder, options):
+    (folder / "steps.py").write_text(STEPS.replace('wait_while("joined")', """
+if os.path.exists("crowded"):
+    raise OSError(24, "Too many open files")
+"""))
+    stop_at("hold", *steps())
+    (folder / "crowded").touch()
+    words = printed_by(run(*options, *steps()))
+    (folder / "crowded").unlink()
+    assert answers(start(*words, env=ENV)) == {9}
+
+
+def test_nor_does_it_on_one_host_without_a_ledger(run, stop_at, start, folder):
+    stop_at("hold", *steps())
+    shutil.rmtree(folder / "store/ledger")
+    assert answers(start(*printed_by(run("--start-over", *steps())), env=ENV)) == {9}
+
+
 def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
     assert answers(run(*steps())) == {6}
     stop_at("import", "--", "nice", *steps()[1:])

@@ -49,8 +49,9 @@ std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord
 
 LastCommit last_commit_in(const fs::path& store_folder) {
   if (!fs::exists(ledger_folder_of(store_folder) / "record")) {
-    if (fs::exists(data_folder_of(store_folder, machine_name(0) + "/0")) ||
-        fs::exists(store_folder / machine_name(1))) {
+    if (holds_store(store_folder) &&
+        (fs::exists(data_folder_of(store_folder, machine_name(0) + "/0")) ||
+         fs::exists(store_folder / machine_name(1)))) {
       throw UsageError(fmt::format(
           "{0} has workers' folders, but the ledger is empty. To make a new ledger from the "
           "workers' disks, run: epocharray run --rebuild-ledger --dir {0} -- true",

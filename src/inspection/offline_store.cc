@@ -19,11 +19,12 @@ std::set<fs::path> worker_folders_in(const fs::path& folder, int depth = 2) {
   std::error_code unreadable;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, unreadable)) {
     if (!entry.is_directory(unreadable)) continue;
-    if (entry.path().filename().string().starts_with("worker-")) {
+    // A host may be named like a worker, so look inside first.
+    auto within = depth > 1 ? worker_folders_in(entry.path(), depth - 1) : std::set<fs::path>();
+    if (within.empty() && entry.path().filename().string().starts_with("worker-")) {
       found.insert(entry.path());
-    } else if (depth > 1) {
-      found.merge(worker_folders_in(entry.path(), depth - 1));
     }
+    found.merge(within);
   }
   return found;
 }

@@ -51,6 +51,21 @@ def test_the_survivor_of_two_hosts_exports_the_last_commit(make_hosts, start, fo
         assert fingerprint(hosts.folder(host)) == before
 
 
+@pytest.mark.parametrize("stem", ["machine", "worker"])
+def test_hosts_may_be_named_like_the_stores_own_folders(make_hosts, start, folder, stem):
+    hosts, names = make_hosts(2), [f"{stem}-0", f"{stem}-1"]
+    (folder / "names").write_text("".join(f"{address} {name}\n" for address, name in zip(hosts.addresses, names)))
+    with_names = ["sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', folder / "names"]
+    for array in "xy":
+        program = f"import epocharray; job = epocharray.join(); job.array('{array}', 9, 'u8')[job.rank] = 7; job.sync()"
+        for launcher in [start("run", "--hosts", ",".join(names), "--host", names[host], "--dir", hosts.folder(host),
+                               "--secret-file", hosts.secret_file, "--", sys.executable, "-c", program,
+                               env=ENVIRONMENT, wrapper=[*hosts.wrapper(host), *with_names]) for host in (0, 1)]:
+            launcher.succeeds()
+    start("export", "y", "y.npy", "--dir", hosts.folder(1)).succeeds()
+    assert np.load(folder / "y.npy").sum() == 14
+
+
 def stopped_store_without_ledger(start, folder, machines):
     job = start("run", "--workers", 4, "--machines", machines, "--dir", "store", *OPTIONS,
                 env=ENVIRONMENT)

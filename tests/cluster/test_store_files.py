@@ -407,6 +407,13 @@ def test_a_rebuild_undoes_no_commit_for_a_folder_from_a_reopened_copy(make_store
     assert f"at epoch {saved}" in store.passes("Driven.MeasureTheDisks", "--rebuild-ledger").stderr
 
 
+def test_a_machines_folder_is_refused_as_a_dir_and_the_store_stays_usable(store, start):
+    before = fingerprint(store.path)
+    job = start("run", "--dir", store.path / "machine-0", "--", "true")
+    assert job.wait() != 0 and "the folder above it" in job.cause
+    assert fingerprint(store.path) == before
+
+
 def test_another_block_size_is_refused(store):
     job = store.command("run", "--block-size", "8KiB", "--", EPOCHARRAY, "ls")
     assert job.wait() != 0 and "blocks of 4096 bytes" in job.cause

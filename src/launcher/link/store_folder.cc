@@ -308,7 +308,11 @@ bool is_a_stores_name(const std::string& name) {
 }
 
 bool holds_store(const fs::path& folder) {
-  return fs::exists(folder / kShapeFile) || !shape_of_folders(folder).empty();
+  if (fs::exists(folder / kShapeFile)) return true;
+  // A host may be named like a pretend machine, but only a host's folder has a launcher.
+  const auto is_a_hosts = [](const auto& machine) { return has_had_a_launcher(machine.second); };
+  return std::ranges::none_of(numbered_folders(folder, "machine-"), is_a_hosts) &&
+         !shape_of_folders(folder).empty();
 }
 
 void check_is_for_one_host(const fs::path& folder) {
@@ -320,6 +324,11 @@ void check_is_for_one_host(const fs::path& folder) {
         fmt::format("{} holds part of a store on several hosts. Give this command to "
                     "`epocharray run --hosts` as its program, or choose another --dir",
                     folder.string()));
+  }
+  for (const auto& [worker, data] : numbered_folders(folder, "worker-")) {
+    if (!has_written_files(data)) continue;
+    throw UsageError(fmt::format("{} is one machine's part of a store. Give the folder above it",
+                                 folder.string()));
   }
 }
 

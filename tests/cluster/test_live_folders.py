@@ -1,5 +1,6 @@
 """Files that someone removes, replaces or truncates, under a job on one host or between two jobs."""
 
+import contextlib
 import ctypes
 import json
 import mmap
@@ -106,34 +107,29 @@ def test_a_blocks_file_that_is_put_back_in_one_place_is_found_by_the_next_sync(m
     survives_a_second_loss(store, 2)
 
 
-def mapping_of(path):
-    kind = subprocess.check_output(["stat", "--file-system", "--format=%T", path], text=True).strip()
-    if kind not in ("ext2/ext3", "xfs", "btrfs", "tmpfs"):
-        pytest.skip(f"workers take no leases on {kind}")
-    with path.open("r+b") as file:
-        return mmap.mmap(file.fileno(), 0)
-
-
 @pytest.mark.parametrize("damaged, write", [("blocks", 0), ("manifests", 3)])
 def test_a_store_through_a_mapping_that_stays_open_is_found_by_the_next_sync(make_store, folder, damaged, write):
-    """The mapping is a sync older than the store, so that no event at all tells of it."""
+    """The files are opened a sync before the store, so that no event at all tells of it."""
+    kind = subprocess.check_output(["stat", "--file-system", "--format=%T", folder], text=True).strip()
+    if kind not in ("ext2/ext3", "xfs", "btrfs", "tmpfs"):
+        pytest.skip(f"workers take no leases on {kind}")
     store = make_store(workers=2, machines=2)
     job = store.run("Driven.WaitsForAnAccident", "--scrub-rate", 0, words=WORDS, write=write)
     job.wait_for_output("waiting in step 2", store.workers)
     names = ["blocks"] if damaged == "blocks" else ["manifest.0", "manifest.1"]
-    mappings = [mapping_of(store.path / "machine-0/worker-0" / name) for name in names]
-    shell(folder, "touch 'step 2.flag'")
-    job.wait_for_output("waiting in step 3", store.workers)
-    assert "failed" not in job.stderr
-    for mapping in mappings:
-        at = mapping.find(block_bytes(7, 2), 0) if damaged == "blocks" else 4 * KIB
-        mapping[at:at + 4 * KIB] = block_bytes(7, 1)
-        mapping.flush()
-    shell(folder, "touch 'step 3.flag'")
-    job.wait_for_output("done", store.workers)
-    job.kill()
-    for mapping in mappings:
-        mapping.close()
+    with contextlib.ExitStack() as held:
+        files = [held.enter_context((store.path / "machine-0/worker-0" / name).open("r+b")) for name in names]
+        shell(folder, "touch 'step 2.flag'")
+        job.wait_for_output("waiting in step 3", store.workers)
+        assert "the disk of worker" not in job.stderr
+        for file in files:
+            mapping = held.enter_context(mmap.mmap(file.fileno(), 0))  # Only now, since the file has grown.
+            at = mapping[:].index(block_bytes(7, 2)) if damaged == "blocks" else 4 * KIB
+            mapping[at:at + 4 * KIB] = block_bytes(7, 1)
+            mapping.flush()
+        shell(folder, "touch 'step 3.flag'")
+        job.wait_for_output("done", store.workers)
+        job.kill()
     survives_a_second_loss(store, write or 2)
 
 

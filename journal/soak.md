@@ -36,6 +36,23 @@ has our reading: queues that etcd allocates for each peer are untouched pages at
 whether a run meets the mark depends on whether that step falls before minute 20. We could move a replacement there, or have those
 pages touched at the start, but either would only raise the reference. We did neither.
 
+### Whether anything of ours grows
+
+A later soak missed the mark again, with 57 and 66 MiB. So we watched the leader of four members, while each of the others was wiped in turn, every 20 s.
+
+| | Entries applied | The collector's goal, MiB | Resident and anonymous, MiB | Goroutines | Descriptors | Keys | Database, KiB |
+|---|---|---|---|---|---|---|---|
+| Before the first replacement | 6,515 | 36.3 | 27 | 149 | 59 | 6 | 64 |
+| After the 28th | 31,301 | 46.3 | 57 | 151 | 58 | 6 | 72 |
+| 80 s later | 35,366 | 36.8 | 47 | | | | |
+
+The goal is 1.25 times what is live, and **it comes back to where it was.** It rose in between because etcd trims no log for a while after it has sent a database, and we gave it no rest. We use no leases and no watchers,
+history is compacted every 100 revisions, and the log is cut at every 1,000 entries. Each replacement leaves 39 lines of etcd's metrics behind, and that is all.
+
+A profile of the heap confirms the reading above. Some 22 MB of what is live are etcd's queues and buffers for its three peers. Their sizes are constants in etcd. They are counted from the start, but are resident only once they are written or
+allocated again. So the resident memory climbs toward the heap's size, which does not change. Neither etcd nor Go has an option against that. We could only touch those pages at the start, which would
+make every job pay for a better figure. **So the script still fails on this mark, and the mark stands.**
+
 ## Two things that looked like leaks
 
 - **The launcher's status file and memory** grew in a straight line for ten minutes. That is the history of checkouts, which holds up to 160

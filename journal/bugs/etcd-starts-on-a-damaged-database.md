@@ -14,6 +14,7 @@ with a checksum (`Checkpoints`). Before every start it puts the newest back, and
 Damage to a running member may get into a checkpoint. So the first checkpoint in each file of the log is kept too, and the oldest is used after a crash, or when a member that no quorum has erased fails a checksum.
 
 The database stays as it is if the log does not reach from the checkpoint to its end without a hole, or if the database is ahead of the log. So a member forgets nothing that it had.
+On a disk that is nearly full no checkpoint is taken or put back, since etcd needs what room is left.
 
 Not built: a rebuild that the launchers begin by themselves, since they can't tell a silent host from a lost one; and a member with a later epoch that outranks a quorum, since one damaged member could then get sound ones erased.
 

@@ -1,10 +1,12 @@
 #include "launcher/hosts/checkpoints.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <boost/endian/conversion.hpp>
 
 #include "base/files.h"
+#include "base/free_space.h"
 #include "base/hash.h"
 #include "launcher/hosts/raft_log.h"
 #include "launcher/hosts/raft_log.pb.h"
@@ -26,6 +28,8 @@ constexpr size_t kNewestKept = 2;
 constexpr std::string_view kAppliedKey = "consistent_index";
 /// Far more than etcd applies between two snapshots.
 constexpr uint64_t kMostEntriesAfterSnapshot = 10'000;
+/// A database grows while many entries are applied at once, so one copy's room is not enough.
+constexpr uint64_t kRoomInCopies = 4;
 
 /// Empty if the file is missing or can't be read.
 std::string bytes_of(const fs::path& file) try {
@@ -74,6 +78,14 @@ fs::path Checkpoints::latest_snapshot() const {
   return files.empty() ? snapshots_ / kNoSnapshot : files.back();
 }
 
+/// The last free bytes are for etcd itself.
+bool Checkpoints::has_room() const {
+  const uint64_t bytes = fs::exists(database_) ? fs::file_size(database_) : 0;
+  const Descriptor folder(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::optional<FreeSpace> space = free_space_at(folder.get());
+  return !space || space->has_room_for_metadata(kRoomInCopies * bytes);
+}
+
 /// etcd writes the database before a snapshot of its own. One that the leader sends comes with a
 /// database, which waits under another name until etcd has put it in place.
 void Checkpoints::keep_up() try {
@@ -81,6 +93,7 @@ void Checkpoints::keep_up() try {
   const uint64_t index = place_in_name(snapshot).index;
   const fs::path file = folder_ / snapshot.filename().replace_extension(kCheckpoint);
   if (fs::exists(file) || fs::exists(snapshots_ / fmt::format("{:016x}.snap.db", index))) return;
+  if (!has_room()) return;
   Checkpoint checkpoint;
   checkpoint.set_snapshot(bytes_of(snapshot));
   checkpoint.set_database(bytes_of(database_));
@@ -111,7 +124,7 @@ void Checkpoints::remove_spare_ones() const {
 void Checkpoints::restore() try {
   const bool takes_oldest = std::exchange(suspects_damage_, false);
   std::vector<fs::path> files = numbered_files(folder_, kCheckpoint);
-  if (files.empty() || has_log_lost_its_end()) return;
+  if (files.empty() || !has_room() || has_log_lost_its_end()) return;
   if (!takes_oldest) std::ranges::reverse(files);
   for (const fs::path& file : files) {
     if (put_back(file)) return;

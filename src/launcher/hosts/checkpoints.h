@@ -30,6 +30,7 @@ class Checkpoints {
 
  private:
   std::filesystem::path latest_snapshot() const;
+  bool has_room() const;
   void remove_spare_ones() const;
   bool has_log_lost_its_end() const;
   bool put_back(const std::filesystem::path& checkpoint) const;

@@ -228,8 +228,8 @@ Task<> EtcdProcess::run_once() {
   proxy_.open_way_out(folder_ / kWayOutSocket, [&hosts = hosts_](const std::string& target) {
     return hosts.etcd_peer_url(host_of_member_name(target));
   });
-  fs::remove(folder_ / kSpareLogFile);
   checkpoints_.restore();
+  fs::remove(folder_ / kSpareLogFile);
   std::string fatal_line;
   const Process::OnLine keep_fatal_line = [&](std::string_view line) {
     if (is_fatal_line(line)) fatal_line = fmt::format(": {}", line);

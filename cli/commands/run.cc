@@ -20,7 +20,7 @@ constexpr const char* kExamples = R"(Examples:
   On each of three hosts, with the same secret:
     epocharray run --hosts a,b,c --workers-per-host 10 --secret-file ~/secret \
         --dir /scratch/store -- ./simulate in.h5
-  Under Slurm, or with `mpirun --map-by ppr:1:node` in place of srun:
+  Under Slurm (docs/operations.md has the options that mpirun needs):
     srun --ntasks-per-node 1 --no-kill epocharray run --workers-per-host 10 \
         --secret-file ~/secret --dir /scratch/store -- ./simulate in.h5)";
 

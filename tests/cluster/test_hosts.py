@@ -3,16 +3,18 @@ import concurrent.futures
 import json
 import os
 import random
+import re
 import shutil
 import socket
 import ssl
 import subprocess
+import sys
 import threading
 import time
 
 import pytest
 
-from harness import BUILD, EPOCHARRAY, TEST_PROGRAMS, children, wait_until
+from harness import BUILD, EPOCHARRAY, ROOT, TEST_PROGRAMS, children, wait_until
 
 PROBE = TEST_PROGRAMS / "ledger_probe"
 
@@ -361,6 +363,15 @@ def site_etcd(lone_host, folder):
             etcd.kill()
 
 
+def test_a_sites_etcd_with_users_is_refused_with_the_remedy(lone_host, site_etcd, folder):
+    url, _, certificates = site_etcd
+    for words in "user add root:root", "user grant-role root root", "auth enable":
+        subprocess.run(f"etcdctl --endpoints {url} --cacert ca.crt --cert site.crt --key site.key "
+                       f"--dial-timeout 60s --command-timeout 60s {words}".split(), cwd=folder, check=True)
+    job = lone_host("--hosts", lone_host.address, "--dir", "store", "--etcd", url, *certificates, "--", "true")
+    assert job.wait(60) != 0 and "Leave out --etcd" in job.cause
+
+
 def test_each_store_has_its_own_keys_in_the_sites_etcd(lone_host, site_etcd, folder):
     url, misnamed, certificates = site_etcd
     hosts = [lone_host.address[:-1] + last for last in "12"]
@@ -385,15 +396,60 @@ def test_each_store_has_its_own_keys_in_the_sites_etcd(lone_host, site_etcd, fol
     assert job.wait(60) == 1 and "certificate verify failed" in job.stderr
 
 
-@pytest.mark.skipif(not shutil.which("mpirun"), reason="Open MPI is not installed")
-def test_hosts_come_from_mpirun(make_hosts, folder):
-    hosts = make_hosts(3)
-    shell = folder / "shell"  # Stands in for ssh, and gives each host its address as its name.
+needs_mpirun = pytest.mark.skipif(not shutil.which("mpirun"), reason="Open MPI is not installed")
+
+
+def remote_shell(hosts, folder):
+    """Stands in for ssh, and gives each host its address as its name."""
+    shell = folder / "shell"
     shell.write_text("#!/bin/sh\nhost=$1; shift\ncase $host in\n" + "".join(
         f"{address}) namespace={hosts.namespace(host)};;\n"
         for host, address in enumerate(hosts.addresses)) + "esac\n"
         'exec ip netns exec $namespace unshare --uts sh -c "hostname $host; $*"\n')
     shell.chmod(0o700)
+    return shell
+
+
+UNTIL_A_LOSS = """
+import time, epocharray as ea
+job = ea.join()
+x = job.array("x", 10, "i8")
+def step(phase):
+    phase.sum("workers", 1)
+    time.sleep(0.1)
+while job.phase("step", step)["workers"] == 4:
+    print("all four", flush=True)
+print("went on", flush=True)
+"""
+
+
+@needs_mpirun
+def test_the_documented_mpirun_lets_the_job_survive_a_node(make_hosts, folder):
+    hosts, log = make_hosts(4), folder / "mpirun.log"
+    shell = remote_shell(hosts, folder)
+    (folder / "program.py").write_text(UNTIL_A_LOSS)
+    options = re.search(r"mpirun (--map-by.*) epocharray run", (ROOT / "docs/operations.md").read_text())[1]
+    with log.open("w") as output:
+        mpirun = subprocess.Popen(
+            [shell, hosts.addresses[0], f"mpirun --allow-run-as-root {options} --bind-to none",
+             f"--mca plm_rsh_agent {shell} --host {','.join(hosts.addresses)}", EPOCHARRAY,
+             f"run --secret-file {hosts.secret_file} --cache 8MiB -- {sys.executable} {folder}/program.py"],
+            stdin=subprocess.DEVNULL, stdout=output, stderr=output,
+            env=os.environ | {"TMPDIR": str(folder), "PYTHONPATH": str(BUILD / "python")})
+    try:
+        wait_until(lambda: "all four" in log.read_text(), "a step")
+        hosts.crash(3)
+        wait_until(lambda: log.read_text().count("went on") == 3 or mpirun.poll() is not None, "the end")
+        assert log.read_text().count("went on") == 3, log.read_text()[-2000:]
+    finally:
+        hosts.crash(*range(4))
+        mpirun.wait()
+
+
+@needs_mpirun
+def test_hosts_come_from_mpirun(make_hosts, folder):
+    hosts = make_hosts(3)
+    shell = remote_shell(hosts, folder)
     output = subprocess.check_output(
         [shell, hosts.addresses[0], "mpirun --allow-run-as-root --map-by ppr:1:node --bind-to none",
          f"--mca plm_rsh_agent {shell} --host {','.join(hosts.addresses)}", EPOCHARRAY,

@@ -205,7 +205,12 @@ Json put_if_unchanged(std::string_view key, uint64_t revision, std::string_view 
 Json parse_reply(const HttpResponse& response) {
   Json reply = Json::parse(response.body, nullptr, false);
   if (!reply.is_object()) {
-    throw std::runtime_error(fmt::format("HTTP status {}, and no JSON", response.status));
+    // With users and roles, etcd's gateway says in plain text that it ignores a CommonName.
+    const bool has_users = response.body.starts_with("CommonName");
+    throw std::runtime_error(
+        has_users ? "it has users and roles, which epocharray can't use. Leave out --etcd, or name "
+                    "one without `auth enable`"
+                  : fmt::format("HTTP status {}, and no JSON", response.status));
   }
   if (response.status == 200) return reply;
   std::string message = reply.value("message", "an unnamed error");

@@ -18,7 +18,8 @@ std::set<fs::path> worker_folders_in(const fs::path& folder, int depth = 2) {
   std::set<fs::path> found;
   std::error_code unreadable;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, unreadable)) {
-    if (!entry.is_directory(unreadable)) continue;
+    // A folder that a printed command has moved aside is no part of the store.
+    if (!entry.is_directory(unreadable) || entry.path().extension() == ".old") continue;
     // A host may be named like a worker, so look inside first.
     auto within = depth > 1 ? worker_folders_in(entry.path(), depth - 1) : std::set<fs::path>();
     if (within.empty() && entry.path().filename().string().starts_with("worker-")) {

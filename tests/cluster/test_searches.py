@@ -462,6 +462,14 @@ def in_python(run, code):
                f"import epocharray as ea; job = ea.join(); {code}")
 
 
+def test_a_resume_does_not_claim_a_tree_that_was_dropped(in_store_with_tree):
+    run = in_store_with_tree
+    resume = "tree", "in.npy", "--name", "T", "--threads", 1, "--resume"
+    run(*resume).succeeds()
+    run("drop", "T").succeeds()
+    assert (refused := run(*resume)).wait() == 2 and "was dropped" in refused.stderr
+
+
 def test_the_arrays_of_a_saved_tree_are_dropped_only_with_it(in_store_with_tree, folder):
     run = in_store_with_tree
     run("nbody", "T", "--dt", 1e-6, "--threads", 1).succeeds()

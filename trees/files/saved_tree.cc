@@ -67,6 +67,12 @@ void save_tree(Job& job, const std::string& name, const Tree& tree,
     job.array<std::uint8_t>(name, 0);
     phase.set_attribute(tree_attribute_of(name), saved.dump());
   });
+  if (!job.exists(name)) {
+    throw UsageError(
+        fmt::format("the tree '{}' was dropped after this run had saved it. Leave out --resume to "
+                    "build it again",
+                    name));
+  }
 }
 
 Tree open_saved_tree(Job& job, const std::string& name) {

@@ -9,7 +9,10 @@
 Nothing is killed: that would lose the program's last output, and no other worker can take over. So exit code 0 means what it did. A process that a debugger holds is left alone.
 A frozen cgroup or a hung disk looks like work, and is waited for, now with that line in the log.
 
-**Test.** `test_a_worker_that_is_paused_after_leaving_is_continued_and_a_slow_one_is_awaited` in `tests/python/test_exit_codes.py`, also under wrappers. `test_storms.py` is unchanged.
+A host on which every worker was paused before the job's end had the same wait, since none told its launcher of that end. While all of its workers are silent, a launcher now asks the other hosts each second,
+and continues its workers once those say that the job is over. If it misses them, because it was paused or cut off itself, it still waits until somebody continues a worker.
+
+**Test.** `test_a_host_whose_only_worker_is_paused_ends_with_the_job` and `test_a_worker_that_is_paused_after_leaving_is_continued_and_a_slow_one_is_awaited` in `tests/python/test_exit_codes.py`, also under wrappers. `test_storms.py` is unchanged.
 
 **Cost.** A program that has left can't be kept paused for more than 2 s and two failure timeouts, unless its launcher is paused too, as by `scontrol suspend`. One that works for longer than that adds a line to the log.
 

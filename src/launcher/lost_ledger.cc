@@ -204,21 +204,36 @@ std::string move_aside_command(const fs::path& folder) {
                      quoted_for_shell(path.string() + ".old"));
 }
 
-std::string renaming_advice(const fs::path& folder) {
+std::string renaming_advice(const fs::path& folder, const JobOptions& options) {
   const auto has_data = [](const fs::path& part) { return has_written_files(part / "worker-0"); };
   if (has_data(folder)) return "";
+  std::set<fs::path> parts;
   std::error_code unreadable;
   for (const fs::path& other : fs::directory_iterator(folder.parent_path(), unreadable)) {
-    if (other.extension() == ".old" || !holds_store(other) || !has_data(other)) continue;
-    return fmt::format(
-        "{} holds part of a store, from a job in which a host had that name. For a new store, "
-        "choose "
-        "another --dir. If it was this host, list it by that name again. Or rename its folder, and "
-        "then rebuild the ledger: {} && mv -T {} {}",
-        other.string(), move_aside_command(folder), quoted_for_shell(other),
-        quoted_for_shell(folder));
+    if (other.extension() != ".old" && holds_store(other) && has_data(other)) parts.insert(other);
   }
-  return "";
+  if (parts.empty()) return "";
+  const std::string finding = fmt::format(
+      "{} holds part of a store, from a job in which a host had that name. For a new store, choose "
+      "another --dir",
+      parts.begin()->string());
+  if (options.worker.shared_disk) {
+    // Every host sees all folders. The listed hosts without one take those without a host, in turn.
+    size_t turn = 0;
+    bool is_before = true;
+    for (const std::string& host : options.hosts) {
+      is_before &= host != folder.filename();
+      const bool has_part = parts.erase(folder.parent_path() / host) != 0;
+      turn += is_before && !has_part;
+    }
+    if (turn >= parts.size()) return finding + ". No folder is left for this host to take";
+    parts.erase(parts.begin(), std::next(parts.begin(), std::ptrdiff_t(turn)));
+  }
+  return fmt::format(
+      "{}. If it was this host, list it by that name again. Or rename its folder, and then rebuild "
+      "the ledger: {} && mv -T {} {}",
+      finding, move_aside_command(folder), quoted_for_shell(*parts.begin()),
+      quoted_for_shell(folder));
 }
 
 std::string with_advice(std::string cause, const JobOptions& options,

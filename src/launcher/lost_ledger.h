@@ -26,7 +26,7 @@ std::string move_aside_command(const std::filesystem::path& folder);
 
 /// For a host whose own `folder` has no data, while another beside it has. The host may have been
 /// listed under that folder's name before. Empty if there is no such folder.
-std::string renaming_advice(const std::filesystem::path& folder);
+std::string renaming_advice(const std::filesystem::path& folder, const JobOptions& options);
 
 /// Adds the command to run to the cause of a job's failure, if the cause is a lost or outdated
 /// ledger, missing machines, a full disk or an unfinished run. The workers must have ended.

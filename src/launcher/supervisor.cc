@@ -21,6 +21,7 @@ constexpr Duration kTimeToNotice = 2s;
 /// From SIGTERM to SIGKILL.
 constexpr Duration kTimeToStop = 3s;
 constexpr Duration kFolderCheckPeriod = 250ms;
+constexpr Duration kSilenceCheckPeriod = 1s;
 constexpr Duration kRestartDelay = 100ms;
 constexpr int kMaxRestartDoublings = 5;
 constexpr uint64_t kReservedDescriptors = 64;
@@ -74,6 +75,7 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
 Task<Outcome> Supervisor::run(RestOfJob* rest) {
   rest_ = rest;
   timers_.spawn(keep_checking_folder());
+  if (rest_ != nullptr) timers_.spawn(watch_for_end_elsewhere());
   TaskGroup running(loop_);
   for (Worker& worker : workers_) {
     running.spawn(keep_running(worker));
@@ -102,6 +104,12 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
     note_success(folder_, workers_.front().settings, job_end_ ? job_end_->generation : 0);
   }
   co_return outcome;
+}
+
+void Supervisor::note_no_start(const Outcome& outcome) try {
+  monitor_.finish(outcome.exit_code, outcome.cause);
+} catch (const UsageError& unwritten_report) {
+  monitoring::announce(LogLevel::warning, unwritten_report.what());
 }
 
 std::optional<Supervisor::Failure> Supervisor::verdict() const {
@@ -454,6 +462,21 @@ Task<> Supervisor::see_workers_out() {
   for (;;) {
     continue_paused_workers();
     co_await sleep(loop_, patience);
+  }
+}
+
+Task<> Supervisor::watch_for_end_elsewhere() {
+  while (!job_is_over()) {
+    co_await sleep(loop_, kSilenceCheckPeriod);
+    uint64_t generation = 0;
+    bool are_silent = true;
+    for (const monitoring::WorkerState& worker : monitor_.status().workers) {
+      generation = std::max<uint64_t>(generation, worker.generation);
+      are_silent &= monitoring::is_silent(worker);
+    }
+    if (!are_silent || !any_joined_) continue;
+    const bool has_ended = co_await rest_->has_ended_after(generation);
+    if (has_ended) continue_paused_workers();
   }
 }
 

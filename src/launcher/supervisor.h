@@ -47,7 +47,7 @@ class Supervisor {
   /// Called before each start of a process, for settings that change while a job runs.
   using Refresh = std::function<void(Settings&)>;
 
-  /// For a job on several hosts. Each call returns a cause of failure, or nothing.
+  /// For a job on several hosts. A string that a call returns is a cause of failure.
   class RestOfJob {
    public:
     virtual ~RestOfJob() = default;
@@ -55,6 +55,8 @@ class Supervisor {
     virtual Task<std::optional<std::string>> await_rank_zero(JobEnd end) = 0;
     /// Called again and again while a worker has been without the ledger for too long.
     virtual Task<std::optional<std::string>> why_give_up(std::string trouble) = 0;
+    /// Whether the other hosts say that the job is over, in a later generation than this.
+    virtual Task<bool> has_ended_after(uint64_t generation) = 0;
   };
 
   /// `folder` is this host's. Throws UsageError if the host can't support so many workers.
@@ -68,6 +70,9 @@ class Supervisor {
   /// Returns when no worker is left and the verdict is known, and has printed the result by then.
   /// Await it once.
   Task<Outcome> run(RestOfJob* rest = nullptr);
+
+  /// For a launcher that ends without `run`, so that its status tells why.
+  void note_no_start(const Outcome& outcome);
 
   /// Ends the job because the launcher got this signal. A second call ends it at once.
   void stop(int signal);
@@ -144,6 +149,8 @@ class Supervisor {
   Task<> stop_all_after(Duration delay);
   /// For when a worker has left the job.
   Task<> see_workers_out();
+  /// For when all workers here are paused, so that none will tell of the job's end.
+  Task<> watch_for_end_elsewhere();
   void stop_stragglers();
   void continue_paused_workers();
 

@@ -372,6 +372,12 @@ def test_a_sites_etcd_with_users_is_refused_with_the_remedy(lone_host, site_etcd
     assert job.wait(60) != 0 and "Leave out --etcd" in job.cause
 
 
+def test_a_program_that_changes_its_folder_finds_the_certificates_of_the_sites_etcd(lone_host, site_etcd, folder):
+    url, _, certificates = site_etcd
+    lone_host("--hosts", lone_host.address, "--etcd", url, *certificates, "--", "env", "--chdir=/",
+              EPOCHARRAY, "generate", "uniform", "-n", 10, "-o", folder / "points.npy").succeeds(60)
+
+
 def test_each_store_has_its_own_keys_in_the_sites_etcd(lone_host, site_etcd, folder):
     url, misnamed, certificates = site_etcd
     hosts = [lone_host.address[:-1] + last for last in "12"]

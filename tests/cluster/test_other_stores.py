@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import copy_folder, wait_until
+from harness import EPOCHARRAY, copy_folder, wait_until
 from programs import command_line, environment
 from test_full_disks import mount  # noqa: F401
 from test_rebuild_ledger import (IMPATIENT, PROGRAM, REBUILD, advice_of, are_refused, empty_etcd, launch,
@@ -233,3 +233,39 @@ def test_renamed_hosts_make_no_new_store_and_say_how_to_go_on(make_hosts):
         subprocess.run(renaming, shell=True, check=True)
     passes(launch(hosts, [0, 1], REBUILD, expect=1, write=2))
     passes(launch(hosts, [0, 1], expect=2))
+
+
+def test_renamed_hosts_on_a_shared_disk_each_take_another_folder(make_hosts, start, folder):
+    hosts = make_hosts(5)
+
+    def run(among, *words):
+        return [start("run", "--hosts", ",".join(hosts.addresses[each] for each in among), "--dir", "store",
+                      "--shared-disk", "--secret-file", hosts.secret_file, *words,
+                      wrapper=hosts.wrapper(host)) for host in among]
+
+    for launcher in run([0, 1], "--", EPOCHARRAY, "generate", "uniform", "-n", 10, "--array", "kept"):
+        launcher.succeeds(90)
+    renamed = run([2, 3, 4], *IMPATIENT, "--", EPOCHARRAY, "ls")
+    assert all(launcher.wait(90) != 0 for launcher in renamed) and "No folder is left" in renamed[2].cause
+    for launcher in renamed[:2]:
+        renaming = launcher.cause.partition("rebuild the ledger: ")[2].partition(". If ")[0]
+        subprocess.run(renaming, shell=True, check=True, cwd=folder)
+    assert "kept" in "".join(each.succeeds(90).stdout for each in run([2, 3], REBUILD, "--", EPOCHARRAY, "ls"))
+
+
+def test_a_lone_host_exports_beside_a_folder_that_was_moved_aside(make_hosts, start, folder):
+    hosts = make_hosts(2)
+    generate = "generate", "uniform", "-n", 10, "--array", "kept"
+    for launcher in hosts.launch_all("--", EPOCHARRAY, *generate).values():
+        launcher.succeeds(90)
+    start(*generate, "--dir", "other", "--workers", 1).succeeds()
+    (folder / "other/machine-0").rename(f"{hosts.launcher_folder(1)}.old")
+    start("export", "kept", "kept.npy", "--dir", hosts.folder(1)).succeeds()
+
+
+def test_the_status_of_a_launcher_that_found_no_ledger_has_its_cause(make_hosts, start):
+    hosts = make_hosts(3)
+    alone = hosts.launch(0, *IMPATIENT, "--", "true")
+    code = alone.wait(90)
+    status = start("status", "--dir", hosts.folder(0), "--json").succeeds().result()
+    assert status["exit_code"] == code != 0 and status["outcome"] in alone.stderr

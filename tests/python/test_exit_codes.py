@@ -135,6 +135,19 @@ def test_workers_in_another_process_group_end_with_their_launcher(run, number):
             send(pid, signal.SIGKILL)
 
 
+def test_a_host_whose_only_worker_is_paused_ends_with_the_job(make_hosts, folder):
+    (folder / "program.py").write_text(PREAMBLE + """
+while job.phase("meet", lambda phase: (time.sleep(0.05), phase.max("size", job.size)))["size"] < 3:
+    pass
+job.phase("pause", lambda _: job.rank == job.size - 1 and first_time() and die(signal.SIGSTOP))
+""")
+    launchers = make_hosts(3).launch_all("--cache", "16MiB", "--failure-timeout", 4, "--unavailable-timeout", 60,
+                                         "--", sys.executable, "program.py", env=ENVIRONMENT)
+    for launcher in launchers.values():
+        launcher.wait(120)
+    assert any("continuing it" in launcher.stderr for launcher in launchers.values())
+
+
 def test_a_worker_that_joins_after_its_launcher_has_ended_does_not_run(start, folder):
     (folder / "program.py").write_text(f"""
 import os, time

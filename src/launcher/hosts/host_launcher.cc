@@ -132,7 +132,16 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .open_ports_command = fmt::format(
           "firewall-cmd --add-port={0}-{1}/tcp && firewall-cmd --permanent --add-port={0}-{1}/tcp",
           hosts.etcd_client_url(hosts.self).port, hosts.etcd_peer_url(hosts.self).port),
-      .renaming_advice = options.folder.empty() ? "" : renaming_advice(folder.path())};
+      .renaming_advice = options.folder.empty() ? "" : renaming_advice(folder.path(), options)};
+}
+
+/// What the command makes of an exception.
+Outcome outcome_of(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const UsageError& refusal) {
+  return {.exit_code = 2, .cause = refusal.what()};
+} catch (const std::exception& failure) {
+  return {.exit_code = 1, .cause = failure.what()};
 }
 
 /// Lives on the loop.
@@ -274,7 +283,10 @@ class HostLauncher {
   void stop(int signal) {
     stopping_ = true;
     if (stage_ == Stage::working) return supervisor_.stop(signal);
-    if (stage_ == Stage::finding_ledger) outcome_ = stopped_by(signal, options_);
+    if (stage_ == Stage::finding_ledger) {
+      outcome_ = stopped_by(signal, options_);
+      supervisor_.note_no_start(outcome_);
+    }
     scope_.clear();
     finish();
   }
@@ -322,6 +334,7 @@ class HostLauncher {
   LedgerAgent agent_;
   OtherHosts other_hosts_;
   Scope scope_{[this](std::exception_ptr error) {
+    if (stage_ == Stage::finding_ledger) supervisor_.note_no_start(outcome_of(error));
     stage_ = Stage::done;
     promise_.set_exception(std::move(error));
   }};
@@ -334,6 +347,11 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   options.machines = 1;
   options.is_on_several_hosts = true;
   options.hosts = hosts.hosts;
+  // The workers open these, and a program may change its working folder before it joins.
+  Settings& site = options.worker;
+  for (std::string* file : {&site.etcd_ca_file, &site.etcd_cert_file, &site.etcd_key_file}) {
+    if (!file->empty()) *file = fs::absolute(*file);
+  }
   check_options(options);
   if (options.rebuild_ledger && hosts.order() == hosts.hosts.size()) {
     throw UsageError("with --rebuild-ledger, every host must be in --hosts");

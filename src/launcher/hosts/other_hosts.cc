@@ -108,6 +108,20 @@ std::vector<std::string> OtherHosts::witnesses() const {
   return hosts;
 }
 
+/// A launcher that was stopped alone says so too, so none may be at work.
+Task<bool> OtherHosts::has_ended_after(uint64_t generation) {
+  const std::vector<std::string> hosts = witnesses();
+  const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
+  const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  bool is_over = false;
+  for (const LauncherStatus& one : answers) {
+    if (!shares_ledger(one) || one.generation <= generation) continue;
+    if (one.is_at_work) co_return false;
+    is_over |= one.job_is_over;
+  }
+  co_return is_over;
+}
+
 /// This host's launcher is asked like any other.
 Task<OtherHosts::Survey> OtherHosts::ask(std::vector<std::string> hosts) {
   if (std::ranges::count(hosts, settings_.host) == 0) hosts.push_back(settings_.host);

@@ -16,6 +16,7 @@ class OtherHosts final : public Supervisor::RestOfJob {
 
   Task<std::optional<std::string>> await_rank_zero(JobEnd end) override;
   Task<std::optional<std::string>> why_give_up(std::string trouble) override;
+  Task<bool> has_ended_after(uint64_t generation) override;
   /// For a launcher that has waited in vain for the ledger since its start. It has seen no job
   /// running, and may be the start of one whose ports are closed. So silence does not count.
   Task<bool> is_worth_waiting();

@@ -79,7 +79,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Where each host has its own copy of an input, each copy is read once more | A shared file system |
 | A launcher needs about one descriptor for each worker of the job | `ulimit -Hn` |
 | An added host whose cache is too small for the work leaves, and the job goes on | A larger `--cache` there |
-| Gravity leaves threads idle if each has under about 11 MiB of cache | A larger `--cache` |
+| Gravity leaves threads idle if each has under about 11 MiB of cache, or [in a box](bugs/periodic-gravity-passes-the-memory-bound-in-a-small-cache.md) 22 MiB, and more at a fine `--accuracy` | A larger `--cache` |
 | A host that hears from no other of its job keeps trying, and does not end by itself. So does one that is started without reach of the ledger, while it hears the job at work | Stop it |
 | After steps with `--open`, [the output of `nbody` has no box](bugs/nbody-in-open-space-keeps-the-old-box.md) | `--box` |
 | In a disturbed or random box, [a few points leave the mesh](bugs/accuracy-missed-at-a-neutral-point-on-a-mesh.md), and the forces may take 2.5 times as long | |

@@ -18,4 +18,4 @@ Gravity then took up to a fifth longer.
 **Independent check.** One worker took a step of `nbody` on 600,000 clustered points, with 1 to 8 threads in 8 to 64 MiB of cache. In open space it took
 38 to 46 MiB beyond its cache, also at an accuracy of 1e-4. In a periodic box, four threads in 64 MiB took 40, but **three threads in 16 MiB took 50 to 51.** The main job, which
 has the bound of 48, is in open space. Runs on pretend hosts that were resumed with larger caches and fewer threads gave the bits of a clean run.
-The excess in a box is [an open bug](../../tests/known_bugs/periodic-gravity-passes-the-memory-bound-in-a-small-cache).
+The excess in a box was [mended later](periodic-gravity-passes-the-memory-bound-in-a-small-cache.md).

@@ -1,8 +1,11 @@
 """The main job, small: its answers, its bounds, and the same answers whatever fails on the way."""
+import contextlib
 import signal
 import time
 
-from harness import SANITIZED
+import pytest
+
+from harness import SANITIZED, peak_rss_bytes
 
 JOB = ("bench", "job", "--json", "--workers", 4, "--machines", 2, "--cache", "32MiB")
 DIGESTS = ("neighbour_digest", "motion_digest")
@@ -29,6 +32,21 @@ def test_many_threads_keep_the_bound_of_a_small_cache(start):
     figures = start("bench", "job", "--json", "--workers", 2, "--cache", "64MiB", "--threads", 16,
                     "-n", 2_000_000, "--steps", 1, "--failure-timeout", 30).succeeds(300).result()
     assert figures["ok"] and (SANITIZED or figures["rss_over_cache_mib"] <= 32 + 16)
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
+@pytest.mark.parametrize("distribution", ["clustered", "uniform"], ids=["multipoles", "mesh"])
+def test_many_threads_keep_the_bound_in_a_periodic_box(start, distribution):
+    start("generate", distribution, "-n", 250_000, "-o", "points.npy", "--workers", 1, "--threads", 1).succeeds()
+    nbody = start("nbody", "points.npy", "--box", 1, "--steps", 1, "--dt", 1e-6, "--softening", 1e-4,
+                  "--workers", 1, "--threads", 8, "--cache", "48MiB", "--failure-timeout", 30)
+    peak_bytes = 0
+    while nbody.process.poll() is None:
+        with contextlib.suppress(OSError, LookupError):  # The worker has not begun, or has ended.
+            peak_bytes = max(peak_bytes, peak_rss_bytes(nbody.workers()[0]))
+        time.sleep(0.01)
+    nbody.succeeds()
+    assert 0 < peak_bytes >> 20 <= 48 + 32 + 16
 
 
 def test_unkind_points_have_the_same_neighbours_and_another_digest_fails_the_job(start):

@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include "trees/gravity/mesh/stored_mesh.h"
+#include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -19,9 +20,11 @@ constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
 constexpr double kMostReservedShare = 0.375;
 constexpr std::uint64_t kSolverBytesBeside = 5 << 20, kLeastSolverBytes = 1 << 20;
 /// However small its pools are, a solver needs about this much for the cells and lists of one call.
-/// So only as many threads solve as that share pays for, and kSolversBeside more.
-constexpr std::uint64_t kBytesPerCall = 4 << 20;
-constexpr int kSolversBeside = 2;
+/// So only as many threads solve as that share and kCallBytesBeside pay for, and at least one.
+constexpr std::uint64_t kBytesPerCall = 4 << 20, kCallBytesBeside = 8 << 20;
+/// In a box a call opens more cells, the more so at a fine accuracy. Half of this goes to its
+/// lists, for which even ample pools have no room.
+constexpr std::uint64_t kBytesPerCallInBox = 8 << 20;
 /// Where the cache can spare it, a solver gets enough to keep the leaves of the last few batches
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
@@ -29,7 +32,7 @@ constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
 /// In a large job, the connections use up the memory that a worker may have beside its cache. To
 /// make up for that, this much of the solvers' ample memory stays untouched for each peer.
 constexpr std::uint64_t kBytesPerPeer = 8 << 10;
-/// Up to here a thread makes a whole mesh in less time than the syncs of its passes would take.
+/// Up to here a worker makes a whole mesh in less time than the syncs of its passes would take.
 constexpr std::uint64_t kMostPointsForOwnMesh = 1 << 18;
 
 Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
@@ -53,16 +56,23 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     : job_(job),
       tree_(tree),
       settings_(settings),
-      shares_mesh_(tree.layout.points > kMostPointsForOwnMesh),
+      stores_mesh_(tree.layout.points > kMostPointsForOwnMesh),
+      has_chosen_mesh_(stores_mesh_ || !tree.space.periodic()),
       threads_(job.threads()) {
   validate(settings, tree.space);
-  if (shares_mesh_) mesh_ = store_mesh(job, tree, settings);
+  if (stores_mesh_) mesh_ = store_mesh(job, tree, settings);
+  const bool is_box = tree.space.periodic();
+  const std::uint64_t call_bytes =
+      is_box ? kBytesPerCallInBox * std::max(1.0, tuning::room_for(settings.accuracy))
+             : kBytesPerCall;
+  const std::uint64_t list_bytes = is_box && job.threads() > 1 ? call_bytes / 2 : 0;
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
-  if (job.threads() * Solver::memory_bytes() <= most_share * job.pinnable_bytes()) {
+  if (job.threads() * (Solver::memory_bytes() + list_bytes) <= most_share * job.pinnable_bytes()) {
     const std::uint64_t bytes =
         std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(),
                    Solver::memory_bytes(), kAmpleSolverBytes);
     scratch_.emplace(job, bytes);
+    if (list_bytes > 0) reservation_.emplace(job, list_bytes);
     const std::uint64_t for_peers = kBytesPerPeer * (job.size() - 1) / job.threads();
     solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
     return;
@@ -72,7 +82,8 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     reserved_bytes = std::min(most_share, kMostReservedShare) * job.pinnable_bytes();
     reservation_.emplace(job, reserved_bytes / job.threads());
   }
-  thread_limit_ = job.limit_threads(kSolversBeside + reserved_bytes / kBytesPerCall);
+  thread_limit_ = job.limit_threads(
+      std::max<std::uint64_t>(1, (kCallBytesBeside + reserved_bytes) / call_bytes));
   solver_bytes_ = std::max(kLeastSolverBytes, kSolverBytesBeside / job.threads());
 }
 
@@ -85,7 +96,18 @@ TreeForces::~TreeForces() {
 void TreeForces::finish() {
   for (std::unique_ptr<PerThread>& thread : threads_) thread.reset();
   thread_limit_.reset();
-  if (std::exchange(mesh_, nullptr)) drop_mesh(job_, tree_);
+  if (std::exchange(mesh_, nullptr) && stores_mesh_) drop_mesh(job_, tree_);
+}
+
+/// The other threads wait for the first. If an abort stops that one, the next begins again.
+const Mesh* TreeForces::mesh() {
+  const std::lock_guard lock(mesh_mutex_);
+  if (!has_chosen_mesh_) {
+    StoredTreeReader reader(tree_);
+    mesh_ = mesh_in_memory(reader, settings_, instruction_sets().back());
+    has_chosen_mesh_ = true;
+  }
+  return mesh_.get();
 }
 
 std::span<const Force> TreeForces::of(const Batch& batch) {
@@ -94,9 +116,10 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
   if (!mine) {
     if (reservation_) reservation_->get<std::byte>(0);
+    const Mesh* shared_mesh = mesh();
     std::byte* lent = scratch_ ? scratch_->get<std::byte>(solver_bytes_).data() : nullptr;
     auto made = std::make_unique<PerThread>(tree_, settings_, lent, solver_bytes_);
-    if (shares_mesh_) made->solver.set_mesh(mesh_.get());
+    made->solver.set_mesh(shared_mesh);
     mine = std::move(made);
   }
   const absl::Cleanup release = [&] { mine->reader.release(); };

@@ -1,6 +1,8 @@
 // The solver at work on a tree in arrays.
 #pragma once
 
+#include <mutex>
+
 #include "dataflow/passes/thread_scratch.h"
 #include "trees/gravity/solver.h"
 #include "trees/sweep.h"
@@ -24,14 +26,18 @@ class TreeForces {
  private:
   struct PerThread;
 
+  const Mesh* mesh();
+
   Job& job_;
   const Tree& tree_;
   Settings settings_;
-  bool shares_mesh_;  // Otherwise each solver decides on a mesh, and makes its own.
+  bool stores_mesh_;  // Otherwise each worker decides on a mesh, and makes its own in memory.
+  std::mutex mesh_mutex_;
+  bool has_chosen_mesh_;
   std::unique_ptr<const Mesh> mesh_;
   std::uint64_t solver_bytes_ = 0;
   std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
-  // Otherwise this shrinks the cache. It is never touched.
+  // This shrinks the cache by what the solvers take from the heap. It is never touched.
   std::optional<ThreadScratch> reservation_;
   std::shared_ptr<void> thread_limit_;
   std::vector<std::unique_ptr<PerThread>> threads_;

@@ -1,0 +1,24 @@
+# In a periodic box, gravity with several threads passed the bound on memory
+
+**How it showed.** A worker may take 48 MiB beyond its cache. One step of `nbody --box 1` took this much, in MiB:
+
+| Points | Threads | Cache | Before | After |
+|---|---|---|---|---|
+| 600,000 clustered | 2 | 16 | 53 | 43 |
+| 600,000 clustered | 8 | 48 | 67 | 42 |
+| 600,000 uniform | 8 | 48 | 52 | 37 |
+| 250,000 uniform | 8 | 48 | 101 | 37 |
+| 250,000 uniform | 1 | 16 | 46 | 48 |
+
+**Cause.** A solver was counted as 4 MiB beside its pools. In a box it took 7, and 22 at an accuracy of 1e-4: more cells are pinned at once, and its lists are longer.
+And for up to 262,144 points each thread made a mesh of its own, which took up to 11 MiB with its scratch.
+
+**Fix.** A box counts its own figure, which grows with the accuracy. It limits the threads in a small cache, and a large cache gives up room for the lists. A worker's threads share one mesh.
+Five runs with different caches and threads gave the same bits as before.
+
+**Test.** `test_many_threads_keep_the_bound_in_a_periodic_box` in tests/cluster/test_bench_job.py.
+
+**Cost.** In a box, threads may stay idle if each has under about 22 MiB of cache, or 70 MiB at an accuracy of 1e-4. One solver always runs, and at finer accuracies than the default it may
+need more than a small cache can give up: that is [still open](../../tests/known_bugs/fine-accuracy-passes-the-memory-bound-in-a-small-cache).
+
+**Found by** an independent check of [an earlier fix](gravity-passes-the-memory-bound-in-a-small-cache.md).

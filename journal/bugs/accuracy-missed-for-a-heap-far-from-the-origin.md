@@ -9,7 +9,7 @@ And a cell one step wide could get a radius of 0, since its box's centre rounded
 
 **Test.** `ASoftenedHeapFarFromTheOrigin` and `ASoftenedSeriesThatEndsInCoincidentPoints` in tests/unit/trees/gravity/accuracy_test.cc.
 
-**Cost.** Such a heap is summed directly, in a time that grows with the square of its points. Exactly coincident points are not.
+**Cost.** Such a heap was summed directly, in a time that grew with the square of its points, until [a later fix](heap-is-summed-directly.md).
 
 **Independent check.** The tests fail without the fix, and pass with Clang and AddressSanitizer. The cost is real: 10,000 bodies within 1e-13 took 3 s, and 40,000, which had taken 0.05 s, were stopped after 40.
 The same heap among as many other bodies, a heap of 1e-9, and clusters 1e8 and 1e9 from the origin took as long as before. Coincident points with a tiny softening, far from the origin, now take a walk each:

@@ -64,6 +64,7 @@ struct Cell {
   /// The cell is a region, and the cells around it have been prefetched.
   mutable bool neighbours_requested;
   std::uint8_t kind;  ///< Each kind has a tree of cells to itself, over the same nodes.
+  bool is_heap;       ///< Its Multipole has a residual.
   mutable std::uint64_t last_use;  ///< By the clock of its CellCache.
   mutable const Cell* children;    ///< Two in a row. Null until opened, and for a group.
   const Group* group;              ///< Null unless the cell is a group.

@@ -77,6 +77,9 @@ class CellCache {
     kinds_.select(reader_.read_sources(*cell.node), cell.kind, selected_);
     return selected_;
   }
+  /// Multipole::residual of each of the cell's children, in the solver's units. Cells have no room
+  /// for it, so it is read again, and only below a heap.
+  std::array<std::optional<Position>, 2> residuals_below(const Cell& cell);
   /// The children of a cell above the leaves. Null if they are being fetched, or have no room.
   const Cell* open_if_resident(const Cell& cell) {
     const bool can_open =

@@ -56,12 +56,23 @@ void add(Sums sums, double mass, Pair pair, const Position& toward) {
   sums[3] -= mass * pair.depth;
 }
 
+Position toward_nearest_image(const Position& from, const Position& to, const Space& space) {
+  Position toward = space.difference(to, from);
+  for (int axis = 0; axis < 3 && space.periodic(); ++axis) {
+    // Across a face, shifting the coordinate at the far end keeps the last digits.
+    const double length = space.length(axis), plain = to[axis] - from[axis];
+    if (plain > length / 2) toward[axis] = (to[axis] - length) - from[axis];
+    if (plain < -length / 2) toward[axis] = to[axis] - (from[axis] - length);
+  }
+  return toward;
+}
+
 /// `alpha` is chosen so that only nearest images are within reach. It is 0 in open space.
 void add_nearest_images(const Point& probe, std::span<const Point> sources,
                         const Settings& settings, const Space& space, double alpha, Sums sums) {
   const double own_length = length_of(probe, settings);
   for (const Point& source : sources) {
-    const Position toward = space.difference(source.position, probe.position);
+    const Position toward = toward_nearest_image(probe.position, source.position, space);
     const double r = std::sqrt(squared_distance(toward, {}));
     if (source.id != probe.id) {
       const double length = std::max(own_length, length_of(source, settings));

@@ -1,5 +1,6 @@
 #include "trees/gravity/multipole.h"
 
+#include <bit>
 #include <cmath>
 #include <cstring>
 
@@ -9,10 +10,15 @@
 namespace epocharray::trees::gravity {
 namespace {
 
+double largest_coordinate(const Position& position) {
+  return std::max({std::abs(position[0]), std::abs(position[1]), std::abs(position[2])});
+}
+
 /// Works on four points at a time, which every processor's vectors can hold.
 std::array<float, kMoments> moments_of(std::span<const Point> points, const Multipole& cell) {
   using Floats = float __attribute__((vector_size(16)));
   const double per_radius = 1 / cell.radius, per_mass = 1 / cell.mass;
+  const Position residual = cell.residual.value_or(Position{});
   Floats sums[kMoments] = {};
   for (std::size_t first = 0; first < points.size(); first += 4) {
     const auto each = [&](auto value) EA_INLINE {
@@ -22,7 +28,8 @@ std::array<float, kMoments> moments_of(std::span<const Point> points, const Mult
     Floats offset[3];
     unroll<0, 3>([&](auto axis) EA_INLINE {
       offset[axis] = each([&](std::size_t i) {
-        return (cell.centre[axis] - points[std::min(i, points.size() - 1)].position[axis]) *
+        return (cell.centre[axis] - points[std::min(i, points.size() - 1)].position[axis] +
+                residual[axis]) *
                per_radius;
       });
     });
@@ -46,11 +53,28 @@ double distance_to_farthest_corner(const Position& from, const Box& box) {
   return std::sqrt(squared_distance(from, corner));
 }
 
+/// Whether they are a heap together, and the true centres of both are known.
+bool form_heap(const Multipole& a, const Multipole& b) {
+  if ((a.radius > 0 && !a.residual) || (b.radius > 0 && !b.residual)) return false;
+  const double size = std::sqrt(squared_distance(a.centre, b.centre)) + a.radius + b.radius;
+  return size > 0 && size <= kHeapSize * largest_coordinate(a.centre);
+}
+
 Multipole merge(const Multipole& a, const Multipole& b, const Box& box) {
   Multipole result{.mass = a.mass + b.mass};
   const double share_of_b = result.mass > 0 ? b.mass / result.mass : 0.5;
+  if (form_heap(a, b)) result.residual.emplace();
+  const auto residual_of = [&](const Multipole& cell, int axis) {
+    return result.residual && cell.residual ? (*cell.residual)[axis] : 0;
+  };
+  const auto between = [&](const Multipole& from, const Multipole& to, int axis) {
+    return (to.centre[axis] - from.centre[axis]) +
+           (residual_of(to, axis) - residual_of(from, axis));
+  };
   for (int axis = 0; axis < 3; ++axis) {
-    result.centre[axis] = a.centre[axis] + share_of_b * (b.centre[axis] - a.centre[axis]);
+    const double step = residual_of(a, axis) + share_of_b * between(a, b, axis);
+    result.centre[axis] = a.centre[axis] + step;
+    if (result.residual) (*result.residual)[axis] = (a.centre[axis] - result.centre[axis]) + step;
   }
   const auto reach = [&](const Multipole& child) {
     return std::sqrt(squared_distance(result.centre, child.centre)) + child.radius;
@@ -62,7 +86,7 @@ Multipole merge(const Multipole& a, const Multipole& b, const Box& box) {
   for (const Multipole* child : {&a, &b}) {
     float offset[3];
     for (int axis = 0; axis < 3; ++axis) {
-      offset[axis] = (result.centre[axis] - child->centre[axis]) / result.radius;
+      offset[axis] = between(*child, result, axis) / result.radius;
     }
     add_moments(child->moments.data(), child->mass / result.mass, offset,
                 child->radius / result.radius, result.moments.data());
@@ -70,16 +94,50 @@ Multipole merge(const Multipole& a, const Multipole& b, const Box& box) {
   return result;
 }
 
-template <class T>
-T load(const std::byte* summary, int index = 0) {
-  T value;
-  std::memcpy(&value, summary + index * sizeof value, sizeof value);
-  return value;
+struct StoredPart {
+  Position centre;
+  double radius, mass;
+  std::array<float, kMoments> moments;
+  std::uint64_t points;  // Or a HeapWord.
+};
+
+// The store compresses only records that fill rows of a multiple of 32 bytes, and at most 512.
+static_assert((sizeof(Node) + sizeof(StoredPart)) % 32 == 0);
+
+/// A heap keeps its residual in the bits that its count can spare, so that the trees of runs which
+/// earlier versions have stopped are still read.
+struct HeapWord {
+  std::uint64_t points : 15;
+  std::int64_t x : 16, y : 16, z : 16;  // In units of `residual_unit`.
+  std::uint64_t is_heap : 1;
+};
+
+/// At least 2^-15 steps of float64, so half a step fits in 16 bits.
+double residual_unit(const Position& centre) { return 0x1p-67 * largest_coordinate(centre); }
+
+Part load(const std::byte* summary, int index) {
+  StoredPart stored;
+  std::memcpy(&stored, summary + index * sizeof stored, sizeof stored);
+  Part part{{stored.centre, stored.radius, stored.mass, stored.moments}, stored.points};
+  if (const auto word = std::bit_cast<HeapWord>(stored.points); word.is_heap) {
+    const double unit = residual_unit(stored.centre);
+    part.multipole.residual = {word.x * unit, word.y * unit, word.z * unit};
+    part.points = word.points;
+  }
+  return part;
 }
 
-template <class T>
-void store(const T& value, std::byte* summary, int index = 0) {
-  std::memcpy(summary + index * sizeof value, &value, sizeof value);
+void store(const Part& part, std::byte* summary, int index = 0) {
+  const auto& [centre, radius, mass, moments, residual] = part.multipole;
+  StoredPart stored{centre, radius, mass, moments, part.points};
+  if (const double unit = residual_unit(centre); residual && std::isnormal(unit)) {
+    const auto units = [&](int axis) {
+      return std::lround(part.multipole.residual->at(axis) / unit);
+    };
+    stored.points = std::bit_cast<std::uint64_t>(HeapWord{
+        std::min<std::uint64_t>(part.points, kLeafPoints), units(0), units(1), units(2), true});
+  }
+  std::memcpy(summary + index * sizeof stored, &stored, sizeof stored);
 }
 
 Part merge(const Part& a, const Part& b, const Box& box) {
@@ -103,27 +161,37 @@ Multipole multipole_of(std::span<const Point> points) {
     farthest = std::max(farthest, squared_distance(result.centre, point.position));
   }
   result.radius = std::sqrt(farthest);
-  if (result.radius > 0 && mass > 0) result.moments = moments_of(points, result);
+  if (result.radius == 0) return result;
+  if (result.radius <= kHeapSize * largest_coordinate(result.centre)) {
+    Position& residual = result.residual.emplace();
+    for (int a = 0; a < 3 && mass > 0; ++a)
+      residual[a] = (origin[a] - result.centre[a]) + first_moment[a] / mass;
+  }
+  if (mass > 0) result.moments = moments_of(points, result);
   return result;
 }
 
 void read_parts(TreeReader& tree, int kind, std::uint64_t first, std::span<Node> nodes,
                 Part* parts) {
   const std::size_t bytes = tree.summary_bytes();
-  alignas(Part) std::byte stored[2 * Settings::kMostLengths * sizeof(Part)];
+  alignas(StoredPart) std::byte stored[2 * Settings::kMostLengths * sizeof(StoredPart)];
   EA_CHECK(nodes.size() * bytes <= sizeof stored);
   tree.read_nodes(first, nodes, stored);
-  for (std::size_t i = 0; i < nodes.size(); ++i) parts[i] = load<Part>(stored + i * bytes, kind);
+  for (std::size_t i = 0; i < nodes.size(); ++i) parts[i] = load(stored + i * bytes, kind);
 }
 
 Multipole read_root(TreeReader& tree, Node& root) {
   Part whole;
-  for (std::size_t kind = 0; kind * sizeof(Part) < tree.summary_bytes(); ++kind) {
+  for (std::size_t kind = 0; kind * sizeof(StoredPart) < tree.summary_bytes(); ++kind) {
     Part part;
     read_parts(tree, kind, 0, {&root, 1}, &part);
     whole = merge(whole, part, root.box);
   }
   return whole.multipole;
+}
+
+std::size_t MultipoleSummarizer::summary_bytes() const {
+  return kinds_.count() * sizeof(StoredPart);
 }
 
 void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
@@ -141,8 +209,7 @@ void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
 void MultipoleSummarizer::of_parent(const Node& parent, Child first, Child second,
                                     std::byte* out) const {
   for (int kind = 0; kind < kinds_.count(); ++kind) {
-    store(merge(load<Part>(first.summary, kind), load<Part>(second.summary, kind), parent.box), out,
-          kind);
+    store(merge(load(first.summary, kind), load(second.summary, kind), parent.box), out, kind);
   }
 }
 

@@ -1,6 +1,8 @@
 // What is stored with each node of a tree, so that far points can attract without being read.
 #pragma once
 
+#include <optional>
+
 #include "trees/gravity/indices.h"
 #include "trees/gravity/kinds.h"
 #include "trees/node.h"
@@ -13,7 +15,15 @@ struct Multipole {
   double radius = 0;  ///< No point is farther from the centre.
   double mass = 0;
   std::array<float, kMoments> moments{};  ///< Dimensionless, as operators.h defines them.
+  /// Only in a *heap*, which is so small that the rounding of `centre` shows: from there to the
+  /// true centre of mass. The moments are then about the true one.
+  std::optional<Position> residual;
 };
+
+/// The largest radius of a heap, as a share of its centre's largest coordinate.
+inline constexpr double kHeapSize = 0x1p-29;
+/// A stored residual leaves this share of the centre's rounding.
+inline constexpr double kResidualRounding = 0x1p-13;
 
 /// `points` must not be empty.
 Multipole multipole_of(std::span<const Point> points);
@@ -26,11 +36,8 @@ inline constexpr std::uint32_t kLeafPoints = 256;
 /// single softening length.
 struct Part {
   Multipole multipole;
-  std::uint64_t points = 0;
+  std::uint64_t points = 0;  ///< Above the leaves it only tells whether there are any.
 };
-
-// The store compresses only records that fill rows of a multiple of 32 bytes, and at most 512.
-static_assert((sizeof(Node) + sizeof(Part)) % 32 == 0);
 
 /// Copies one node or two, and their parts of that kind.
 void read_parts(TreeReader& tree, int kind, std::uint64_t first, std::span<Node> nodes,
@@ -47,7 +54,7 @@ class MultipoleSummarizer : public Summarizer {
   /// that uses the shape.
   TreeShape shape() const { return {.leaf_points = kLeafPoints, .summarizer = this}; }
 
-  std::size_t summary_bytes() const override { return kinds_.count() * sizeof(Part); }
+  std::size_t summary_bytes() const override;
   void of_leaf(const Node& leaf, std::span<const Point> points, std::byte* out) const override;
   void of_parent(const Node& parent, Child first, Child second, std::byte* out) const override;
 

@@ -57,24 +57,28 @@ void PointWalk::switch_to(int image) {
   shift_ = cells_.shifts()[image];
 }
 
-Position PointWalk::toward(const double* source) const {
-  const auto along = [&](int i) { return toward_image(own_position_[i], source[i], shift_[i]); };
+Position PointWalk::toward(const double* source, const Residual& residual) const {
+  const auto along = [&](int i) {
+    return toward_image(own_position_[i], source[i], shift_[i]) + (residual ? (*residual)[i] : 0);
+  };
   return {along(0), along(1), along(2)};
 }
 
-void PointWalk::add(const Cell& source) {
+void PointWalk::add(const Cell& source, const Residual& residual) {
   const Range range = source.node->points;
   if (source.is_leaf() && source.leaf_points == 1 && source.kind == softening_.kind &&
       index_ >= range.begin && index_ < range.end) {
     met_itself_ = true;
     return;
   }
-  if (is_far(source)) return add_multipole(source);
+  if (is_far(source, residual)) return add_multipole(source, residual);
   if (source.group != nullptr || (source.is_leaf() && source.radius == 0))
     return add_points(source);
   path_.push_back(&source);
   if (!cells_.is_resident(source)) look_ahead();
-  cells_.for_each_child(source, [this](const Cell& child) { add(child); });
+  const auto residuals = cells_.residuals_below(source);
+  cells_.for_each_child(
+      source, [&](const Cell& child) { add(child, residuals[&child - source.children]); });
   path_.pop_back();
 }
 
@@ -99,28 +103,30 @@ void PointWalk::request_below(const Cell& source, Allowance& left) {
   }
 }
 
-bool PointWalk::is_far(const Cell& source) const {
-  const double squared = squared_distance(toward(source.centre), {}),
+bool PointWalk::is_far(const Cell& source, const Residual& residual) const {
+  const double squared = squared_distance(toward(source.centre, residual), {}),
                own = power<2>(softening_.own());
   // Float32 has rounded the centre of a cell within a leaf by a share of that leaf's size, and
   // float64 every centre but that of coincident points.
   double squared_size = source.stored
                             ? power<2>(double{source.radius})
                             : source.node->box.squared_diagonal() * power<2>(cells_.units().length);
-  if (squared_size > 0) squared_size += power<2>(source.coarseness());
+  if (squared_size > 0)
+    squared_size += power<2>(source.coarseness() * (residual ? kResidualRounding : 1));
   if (power<2>(double{source.mass}) * (squared + squared_size) >
       power<2>(most_pull_) * power<3>(squared + own))
     return false;
   if (source.radius == 0) return true;
   // The test of Viewpoints::far_enough.
-  const double gap = std::sqrt(squared + own) - kRimMargin * source.radius;
+  const double radius = source.radius + (residual ? std::sqrt(squared_distance(*residual, {})) : 0);
+  const double gap = std::sqrt(squared + own) - kRimMargin * radius;
   const double reach = squared + own * (1 - tuning::kSofteningDiscount);
-  const double need = strictness_ * source.error_coefficient * source.spread * source.radius;
+  const double need = strictness_ * source.error_coefficient * source.spread * radius;
   return !(gap <= 0 || need > reach * gap);
 }
 
-void PointWalk::add_multipole(const Cell& source) {
-  const auto [x, y, z] = toward(source.centre);
+void PointWalk::add_multipole(const Cell& source, const Residual& residual) {
+  const auto [x, y, z] = toward(source.centre, residual);
   const double separation[3] = {-x, -y, -z};
   const double squared = dot(separation, separation), length = softening_.with(source);
   if (squared + length == 0) return;  // Coincident points ignore each other.

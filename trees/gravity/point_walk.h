@@ -50,17 +50,19 @@ class PointWalk {
   bool met_itself() const { return met_itself_; }
 
  private:
+  using Residual = std::optional<Position>;  // Of a source, if it is a heap and that is known.
+
   struct Allowance {
     int tests, requests;
   };
 
   void switch_to(int image);
-  Position toward(const double* source) const;
-  void add(const Cell& source);
+  Position toward(const double* source, const Residual& residual = {}) const;
+  void add(const Cell& source, const Residual& residual = {});
   void look_ahead();
   void request_below(const Cell& source, Allowance& left);
-  bool is_far(const Cell& source) const;
-  void add_multipole(const Cell& source);
+  bool is_far(const Cell& source, const Residual& residual = {}) const;
+  void add_multipole(const Cell& source, const Residual& residual);
   void add_points(const Cell& source);
 
   CellCache& cells_;

@@ -17,6 +17,7 @@ class LeafSolver {
   bool solve(Evaluation& evaluation, const Target& leaf, Interactions sources, bool may_wait) {
     evaluation_ = &evaluation;
     leaf_ = leaf.cell;
+    is_beside_heap_ = is_beside_heap();
     group_opening_test_.set_may_wait(may_wait);
     point_opening_test_.set_may_wait(may_wait);
     const Outcome outcome = solve_groups(leaf, sources, {0, kLanes});
@@ -48,6 +49,31 @@ class LeafSolver {
   };
 
   enum class Outcome { solved, incomplete, too_wide };
+
+  /// The vector kernels take a heap's centre as it is rounded, which shows nearby unless softening
+  /// hides it. Only a tiny leaf takes a multipole from so near.
+  bool is_beside_heap() const {
+    const double reach = tuning::kRoundingOfCells * leaf_->coarseness() / evaluation_->accuracy;
+    if (leaf_->radius > reach || evaluation_->softening.own() >= reach) return false;
+    for (const Position& shift : evaluation_->cells.shifts()) {
+      for (const Cell& root : evaluation_->roots) {
+        if (has_heap_within(reach + leaf_->radius, root, shift)) return true;
+      }
+    }
+    return false;
+  }
+
+  bool has_heap_within(double reach, const Cell& cell, const Position& shift) const {
+    Position toward;
+    for (int i = 0; i < 3; ++i)
+      toward[i] = toward_image(leaf_->centre[i], cell.centre[i], shift[i]);
+    if (squared_distance(toward, {}) > power<2>(reach + kRimMargin * cell.radius)) return false;
+    if (cell.is_heap || cell.is_leaf() || cell.radius == 0) return cell.is_heap;
+    bool found = false;
+    evaluation_->cells.for_each_child(
+        cell, [&](const Cell& child) { found = found || has_heap_within(reach, child, shift); });
+    return found;
+  }
 
   /// `which` are places among the leaf's groups.
   Outcome solve_groups(const Target& leaf, Interactions sources, Range which) {
@@ -132,6 +158,7 @@ class LeafSolver {
   }
 
   [[gnu::noinline]] void solve_group(const Target& target, int group_lane) {
+    if (is_beside_heap_) return leave_to_lone_walks(target);
     const Cell& cell = *target.cell;
     GroupSum sum(target, *leaf_, scattered_indices(cell), evaluation_->softening);
     const Interactions far = far_.of(group_lane), close = close_.of(group_lane);
@@ -237,6 +264,7 @@ class LeafSolver {
 
   Evaluation* evaluation_ = nullptr;
   const Cell* leaf_ = nullptr;
+  bool is_beside_heap_ = false;
 
   // Scratch space, kept to reuse its memory.
   std::vector<const Cell*> groups_;

@@ -3,6 +3,7 @@
 
 #include <numbers>
 
+#include "epocharray/errors.hpp"
 #include "helpers.h"
 #include "trees/gravity/direct.h"
 #include "trees/gravity/ewald.h"
@@ -190,6 +191,29 @@ TEST(Accuracy, ASoftenedHeapFarFromTheOrigin) {
   }
 }
 
+/// Without the true centres of its cells, each point's walk is a direct sum.
+TEST(Accuracy, ASoftenedHeapIsNotSummedDirectly) {
+  struct CountingTree : MemoryTree {
+    using MemoryTree::MemoryTree;
+    std::span<const SourcePoint> read_sources(const Node& leaf) override {
+      ++reads;
+      return MemoryTree::read_sources(leaf);
+    }
+    std::uint64_t reads = 0;
+  };
+  Dice dice(1);
+  Catalogue catalogue{.settings = {.softening = 1e-3}};
+  for (int i = 0; i < 5000; ++i) {
+    const auto [x, y, z] = dice.in_ball(1e-13);
+    catalogue.add({90 + x, 30 + y, 60 + z}, dice.between(0.1, 10));
+  }
+  EXPECT_LT(solve(catalogue).error, 1);
+  CountingTree tree(catalogue.points, tree_shape());
+  Solver solver(tree, catalogue.settings);
+  solve_all(solver, tree.points(), false);
+  EXPECT_LT(tree.reads, 10 * catalogue.points.size());
+}
+
 /// Its innermost cells are one step of float64 wide, and some points are alone in their leaves.
 TEST(Accuracy, ASoftenedSeriesThatEndsInCoincidentPoints) {
   for (int seed = 0; seed < 8; ++seed) {
@@ -261,6 +285,21 @@ TEST(Accuracy, AStarAmongDustOfAlmostNoMass) {
     catalogue.add({0, 0, 0}, 1);
     for (int i = 0; i < 1000; ++i) catalogue.add(dice.in_cube(), dust);
     EXPECT_LT(solve(catalogue).error, 1) << dust;
+  }
+}
+
+TEST(Accuracy, APullOnTheHeaviestBodyThatFloat32WouldLoseIsRefused) {
+  for (const int count : {100, 1000}) {
+    const auto with = [&](double size, double mass) {
+      Dice dice(1);
+      Catalogue catalogue;
+      for (int i = 0; i < count; ++i)
+        catalogue.add(dice.in_ball(size), i == 7 ? 1e10 : mass / count);
+      return solve(catalogue).error;
+    };
+    EXPECT_THROW(with(1e22, 1), UsageError);
+    EXPECT_LT(with(1e22, 0), 1);
+    EXPECT_LT(with(1e19, 1), 1);
   }
 }
 
@@ -380,6 +419,43 @@ Catalogue balanced(int seed, double accuracy) {
   add(dice.on_sphere(dice.below(5) ? dice.between(1e-12, 1e-4) : 0), 1, dice.below(2));
   return catalogue;
 }
+
+/// Up to three shapes, from one to ten million steps of float64 wide, perhaps close together.
+Catalogue heaps(int seed) {
+  Dice dice(seed);
+  Catalogue catalogue{.space = seed % 8 == 7 ? Space::cube(1) : Space()};
+  const bool is_periodic = catalogue.space.periodic();
+  Settings& settings = catalogue.settings;
+  settings.accuracy = std::array{1e-1, 1e-2, 1e-3, 1e-3, 1e-4, 1e-5}[dice.below(6)];
+  settings.kernel = dice.below(4) ? Kernel::plummer : Kernel::spline;
+  const double far = is_periodic ? 1 : dice.between(1, 1e4), step = 0x1p-53 * far;
+  const auto length = [&] { return step * dice.between(1, 1e11); };
+  settings.softening = dice.below(4) ? length() : 0;
+  const bool has_kinds = dice.below(6) == 0;
+  Position centre = dice.below(4) ? dice.on_sphere(far) : Position{far, 0, 0};
+  for (int left = 1 + dice.below(3); left > 0; --left) {
+    const double scale = step * dice.between(1, dice.below(3) ? 300 : 1e7),
+                 mass = dice.between(1e-18, 1e-15);
+    const double unevenness = dice.below(3) * 2;
+    if (has_kinds) settings.kinds.push_back({catalogue.points.size(), length()});
+    for (Position at : random_shape(dice.between(100, is_periodic ? 700 : 2500), dice)) {
+      for (int axis = 0; axis < 3; ++axis) at[axis] = centre[axis] + scale * at[axis];
+      catalogue.add(at, mass * std::exp(unevenness * dice.normal()));
+    }
+    for (double& x : centre) x += dice.normal() * step * dice.between(1, 1e4);
+  }
+  if (has_kinds) settings.softening = settings.kinds[0].length;  // Only `floor_for` uses it.
+  return catalogue;
+}
+
+using Heaps = testing::TestWithParam<int>;
+TEST_P(Heaps, MeetTheirAccuracy) {
+  EXPECT_LT(solve(heaps(GetParam()), GetParam() % 5 == 0).error, 1);
+}
+INSTANTIATE_TEST_SUITE_P(Some, Heaps, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(AcrossAFace, Heaps, testing::Values(7));
+INSTANTIATE_TEST_SUITE_P(ATinyLeafBesideAHeap, Heaps, testing::Values(264, 1607, 1717));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Heaps, testing::Range(0, 3000));
 
 using Balanced = testing::TestWithParam<std::tuple<double, int>>;
 TEST_P(Balanced, MeetsItsAccuracy) {

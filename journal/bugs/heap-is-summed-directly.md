@@ -1,0 +1,21 @@
+# Gravity on a heap that is a few steps of float64 wide took quadratic time
+
+**How it showed.** After [an earlier fix](accuracy-missed-for-a-heap-far-from-the-origin.md), 40,000 bodies within 1e-13, at 100 from the origin, took over 40 s in place of 0.05. In microseconds for a body, at the default accuracy:
+
+| Bodies | Softened, before | After | Unsoftened, before | After |
+|---|---|---|---|---|
+| 40,000 | 870 | 0.6 | 2,700 | 420 |
+| 2 to 4 million | 31,000 | 0.5 | 43,000 | 630 |
+
+**Cause.** A cell's centre is rounded to float64. Walks opened every cell for which that would show, which in such a heap is every cell.
+
+**Fix.** A node whose radius is below 2^-29 of its coordinates stores the rest of its centre, to 2^-14 of a step, and has its moments about the true centre. Walks use that.
+It lies in spare bits of the node's count of points, so nodes keep their size, and the tree of a run that an earlier version stopped is still read. Other trees give the same bits as before.
+
+Sharing one walk among coincident bodies was tried first. It left 20 s of the 40.
+
+**Test.** `ASoftenedHeapIsNotSummedDirectly`, which counts reads, and `Heaps`, in tests/unit/trees/gravity/accuracy_test.cc.
+
+**Cost.** Without softening each body of a heap still takes a walk, but its time no longer grows with the heap. At an accuracy of 1e-5 a softened body took up to 100 microseconds.
+
+**Found by** an independent check of that fix.

@@ -1,0 +1,13 @@
+# The pull of light bodies on a heavy one was lost in float32
+
+**How it showed.** 99 bodies of mass 0.01 and one of 1e10 lay within 1e22, as with lengths in cm and masses in solar masses. The pull on the heavy one, 1e-44 without G, had a bit or none, and `--accuracy` was missed with exit code 0.
+
+**Cause.** The refusal of forces that float32 can't hold looked only at the total mass.
+
+**Fix.** It also looks at the mass beside the heaviest body, by following the heavier child down the tree. Mostly the first level settles it.
+
+**Test.** `APullOnTheHeaviestBodyThatFloat32WouldLoseIsRefused` in tests/unit/trees/gravity/accuracy_test.cc.
+
+**Cost.** Such a catalogue needs other units. Bodies without any mass are accepted as before.
+
+**Found by** an independent check of the clients' calls.

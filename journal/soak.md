@@ -53,6 +53,9 @@ A profile of the heap confirms the reading above. Some 22 MB of what is live are
 allocated again. So the resident memory climbs toward the heap's size, which does not change. Neither etcd nor Go has an option against that. We could only touch those pages at the start, which would
 make every job pay for a better figure. **So the script still fails on this mark, and the mark stands.**
 
+A soak of 18 minutes on a busy host, with 9,192 epochs, a fault every 45 s and [checkpoints of etcd's database](bugs/etcd-starts-on-a-damaged-database.md), had no breach. Etcd's memory reached 66 MiB in minute 9, and then stayed within 1.5 MiB.
+The sync's time and the descriptors missed the mark too. The launcher had 138 to 149 descriptors in the first minute, 127 around the reference, and 138 to 142 in the last.
+
 ## Two things that looked like leaks
 
 - **The launcher's status file and memory** grew in a straight line for ten minutes. That is the history of checkouts, which holds up to 160

@@ -77,6 +77,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A header whose [units don't convert to the columns'](bugs/converted-positions-keep-the-old-box.md) is refused where its box or time is needed | `--box`, `--units`, or no header |
 | `nbody` refuses a wildcard that [would match its own snapshots](bugs/wildcard-takes-in-the-runs-own-snapshots.md) | Another folder for the output |
 | `nbody` refuses units in which [the pull on the heaviest body](bugs/pull-on-a-heavy-body-underflows-float32.md) is below 1e-40, without G | Other units |
+| A CSV output with [text that only looks like numbers](bugs/text-of-digits-is-changed-by-csv.md), such as `007`, begins with a comment | `comment="#"` for pandas or astropy |
 | Where each host has its own copy of an input, each copy is read once more | A shared file system |
 | A launcher needs about one descriptor for each worker of the job | `ulimit -Hn` |
 | An added host whose cache is too small for the work leaves, and the job goes on | A larger `--cache` there |

@@ -157,6 +157,16 @@ bool starts_with_names(std::string_view text, const Dialect& dialect) {
   return any_text && !any_value;
 }
 
+std::vector<std::string> text_columns(std::string_view comments) {
+  const std::size_t start = comments.find(kTextColumns);
+  if (start == std::string_view::npos) return {};
+  std::string names(comments.substr(start + kTextColumns.size()));
+  const Dialect dialect;
+  Lines lines(names, dialect);
+  lines.next();
+  return {lines.fields().begin(), lines.fields().end()};
+}
+
 Head read_head(const InputFile& file) {
   const std::string& path = file.path();
   std::string text = read_lines(file, {0, std::min(kHeadBytes, file.size())});

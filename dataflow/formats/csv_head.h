@@ -6,6 +6,9 @@
 namespace epocharray::dataflow::csv {
 
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+/// Begins a comment that names columns whose text would be changed if it were read as numbers, as
+/// "007" would.
+inline constexpr std::string_view kTextColumns = "# epocharray reads as text: ";
 
 struct Head {
   Dialect dialect;
@@ -17,6 +20,9 @@ struct Head {
 
 /// Whether the first line, after any comments, holds names rather than values.
 bool starts_with_names(std::string_view text, const Dialect& dialect = {});
+
+/// The names after kTextColumns, if the comments have that.
+std::vector<std::string> text_columns(std::string_view comments);
 
 /// Knows ECSV by its first line, and TSV by the file's name.
 Head read_head(const InputFile& file);

@@ -89,6 +89,7 @@ class CsvReader : public TableReader {
           head.dialect.separator != dialect_.separator) {
         throw UsageError(fmt::format("{}: its columns are not those of {}", path, paths_[0]));
       }
+      for (std::string& name : text_columns(head.comments)) text_columns_.insert(std::move(name));
       head = {.data = head.data, .lines = head.lines};
       merge_annotations(comments, *this);
     }
@@ -171,8 +172,10 @@ class CsvReader : public TableReader {
       if (!chunks_.empty()) {
         std::memcpy(static_cast<void*>(&evidence), &words[index * kEvidenceWords], sizeof evidence);
       }
+      const bool has_text = evidence.has_text != 0;
+      if (text_columns_.contains(columns[index].name)) evidence.has_text = 1;
       columns[index].type = evidence.type();
-      if (evidence.has_text == 0) continue;
+      if (!has_text) continue;
       const std::int64_t at = text_places[index];
       first_text[columns[index].name] = place(chunks_[at >> 32], at & UINT32_MAX);
     }
@@ -213,6 +216,7 @@ class CsvReader : public TableReader {
   std::vector<std::string> paths_;
   InputFiles inputs_;
   Dialect dialect_;
+  std::set<std::string> text_columns_;
   std::vector<Chunk> chunks_;
   RowRanges rows_by_chunk_;
   mutable Recent<InputFile> opened_;

@@ -47,9 +47,13 @@ void print_field(std::string_view field, std::string& text) {
   text += field;
 }
 
-void print_text(std::span<const std::byte> element, std::string& text) {
+std::string_view text_in(std::span<const std::byte> element) {
   const std::string_view padded(reinterpret_cast<const char*>(element.data()), element.size());
-  print_field(padded.substr(0, padded.find_last_not_of('\0') + 1), text);
+  return padded.substr(0, padded.find_last_not_of('\0') + 1);
+}
+
+void print_text(std::span<const std::byte> element, std::string& text) {
+  print_field(text_in(element), text);
 }
 
 /// One column of the file: a column of the table, or one element of it.
@@ -124,15 +128,40 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
                    "values. Write .npy, .h5 or .fits instead");
 }
 
-/// The first row comes with the `head`.
+/// How a column of text would be read back. The greatest over its values counts.
+enum Reading : std::int64_t { kAsTheSameNumbers, kAsOtherNumbers, kAsText };
+
+Reading reading_of(std::string_view text) {
+  if (text.empty() || csv::is_plain_number(text)) return kAsTheSameNumbers;
+  return csv::is_number(text) || csv::is_missing(text) ? kAsOtherNumbers : kAsText;
+}
+
+/// A whole line, or an empty string.
+std::string comment_on_text(const std::vector<Field>& fields,
+                            const std::vector<std::int64_t>& readings) {
+  std::string line;
+  for (std::size_t i = 0; i < readings.size(); ++i) {
+    if (readings[i] != kAsOtherNumbers) continue;
+    line += line.empty() ? csv::kTextColumns : ",";
+    print_field(fields[i].name, line);
+  }
+  return line.empty() ? "" : line + '\n';
+}
+
+/// The first row comes with the `head`. Raises each field's entry of `readings`, if that is given.
 std::string text_of(const TableReader& table, const std::vector<Field>& fields,
-                    const std::string& head, Range range) {
+                    const std::string& head, Range range, std::span<std::int64_t> readings) {
   std::string text = range.begin == 0 ? head : "";
   const std::uint64_t bytes = row_bytes(table.columns);
   std::vector<std::byte> rows(range.size() * bytes);
   if (!rows.empty()) table.read_all(range.begin, rows);
   for (std::uint64_t row = 0; row < rows.size(); row += bytes) {
     for (const Field& field : fields) {
+      if (field.print == print_text && !readings.empty()) {
+        std::int64_t& reading = readings[&field - fields.data()];
+        reading = std::max<std::int64_t>(
+            reading, reading_of(text_in({&rows[row + field.offset], field.bytes})));
+      }
       const std::size_t start = text.size();
       field.print({&rows[row + field.offset], field.bytes}, text);
       if (std::string_view(text).substr(start) == field.null)
@@ -159,20 +188,25 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
   const std::uint64_t step =
       std::max(kMinChunkBytes / row_bytes(table.columns), table.rows / kMaxChunks) + 1;
   const std::uint64_t chunks = table.rows / step + 1;
-  const auto text_of_chunk = [&](std::uint64_t chunk) {
-    return text_of(table, fields, head, {chunk * step, std::min((chunk + 1) * step, table.rows)});
+  const auto text_of_chunk = [&](std::uint64_t chunk, std::span<std::int64_t> readings = {}) {
+    return text_of(table, fields, head, {chunk * step, std::min((chunk + 1) * step, table.rows)},
+                   readings);
   };
 
   const Results measured = job.phase("measure the output", [&](Phase& phase) {
     phase.for_each(chunks, [&](std::uint64_t chunk) {
-      phase.gather<std::uint64_t>("bytes", chunk, text_of_chunk(chunk).size());
+      std::vector<std::int64_t> readings(fields.size());
+      phase.gather<std::uint64_t>("bytes", chunk, text_of_chunk(chunk, readings).size());
+      phase.reduce("readings", Reduce::max, readings);
     });
   });
   std::vector<std::uint64_t> offsets = measured.gathered<std::uint64_t>("bytes");
+  const std::string comment = comment_on_text(fields, measured.integers("readings"));
+  offsets.at(0) += comment.size();
   std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::uint64_t{0});
 
   partial.fill("write the output", Schedule::even(chunks, 1, 1), [&](Phase&, std::uint64_t chunk) {
-    const std::string text = text_of_chunk(chunk);
+    const std::string text = (chunk == 0 ? comment : "") + text_of_chunk(chunk);
     File file(partial.path(), O_WRONLY);
     file.write(offsets[chunk], std::as_bytes(std::span(text)));
     file.close();

@@ -194,6 +194,14 @@ bool is_missing(std::string_view field) {
 
 bool is_number(std::string_view field) { return number_in<double>(field).has_value(); }
 
+bool is_plain_number(std::string_view field) {
+  const auto is_shortest = [&](auto number) {
+    return number && fmt::format("{}", *number) == field;
+  };
+  return is_shortest(number_in<std::int64_t>(field)) ||
+         is_shortest(number_in<std::uint64_t>(field)) || is_shortest(number_in<double>(field));
+}
+
 bool parse(std::string_view field, char kind, std::span<std::byte> value) {
   switch (kind) {
     case 'i':

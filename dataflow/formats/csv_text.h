@@ -67,6 +67,9 @@ struct Evidence {
 bool is_comment(std::string_view text);
 bool is_missing(std::string_view field);
 bool is_number(std::string_view field);
+/// Whether the field is a number in its shortest form, which reading it as a number does not
+/// change.
+bool is_plain_number(std::string_view field);
 /// Stores the field in `value`, which must be zeros. `kind` is the letter of the type that Evidence
 /// chose. Returns false if the field does not fit it.
 bool parse(std::string_view field, char kind, std::span<std::byte> value);

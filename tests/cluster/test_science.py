@@ -644,6 +644,17 @@ def test_names_that_look_like_values_are_read_back_from_csv_or_refused(run, refu
     assert (back.dtype.names, back.tolist()) == (table.dtype.names, table.tolist())
 
 
+@pytest.mark.parametrize("last, has_comment", [(b"007", True), (b"12E3", True), (b"null", True), (b"7", False), (b"M 31", False)])
+def test_text_that_looks_like_numbers_is_not_changed_by_csv(run, folder, last, has_comment):
+    table = np.zeros(100_000, [("x", "i8"), ("a,b", "S4")])
+    table["x"], table["a,b"], table["a,b"][-1] = np.arange(len(table)), b"12", last
+    np.save(folder / "in.npy", table)
+    for command in ("import", "in.npy", "x"), ("export", "x", "out.csv"), ("import", "out.csv", "y"), ("export", "y", "back.npy"):
+        run(*command, *STORE)
+    assert (folder / "out.csv").read_text().startswith("#") == has_comment
+    assert_array_equal(np.load(folder / "back.npy").astype(table.dtype), table)
+
+
 @pytest.mark.parametrize("text, line", [
     ("0,1,2\n0.5,1.0,2.5\n", 1), (",0,1,2\n0,0.5,1.0,2.5\n", 1), ("0,1,2\n5,1,2\n", 1), ("0,1\n0.5,1.5\n", 1), ("0,1,2\n", 1),
     ("name,x\nVega,1\n#7,2\n", 3), ("name,x\n#1,1\n#2,2\n", 2), ("#7,2\nVega,1\n", 1),

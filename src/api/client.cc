@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "api/for_each.h"
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray::detail {
@@ -299,6 +300,8 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
 // ---- Outside phases
 
 void Client::retry_between_phases(const std::function<void()>& action) {
+  // Whoever runs the phase recovers, and may leave that phase while this thread is still here.
+  if (rules_.is_in_phase() || is_in_loop() || runtime_.save_gate().is_in_use()) return action();
   for (;;) {
     try {
       return action();

@@ -107,6 +107,14 @@ def test_workers_that_wait_for_a_core_let_saves_through(make_store):
     assert sum(map(int, re.findall(r"waited for a core (\d+) times", job.stdout))) > 0
 
 
+def test_an_item_that_takes_scratch_ends_once_others_have_finished_its_loop(make_store):
+    job = make_store(workers=3, machines=3).run("Driven.ScratchInAnItemOfALoopThatHasEnded",
+                                                "--failure-timeout", 3, "--threads", 1)
+    job.wait_for_output("the loop has ended")
+    os.kill(int(re.search(r"victim (\d+)", job.stdout)[1]), signal.SIGCONT)
+    job.succeeds()
+
+
 def test_a_paused_machine_drops_its_items_once_others_have_consumed_their_input(make_store):
     job = run_overlapping(make_store, *OFTEN, "--failure-timeout", 1)
     job.wait_for_output("began an item", times=30)

@@ -252,6 +252,27 @@ TEST(Driven, TheHelperOfAnItemThatMustEndCountsNothing) {
   EXPECT_EQ(items, 4);
 }
 
+/// The last worker stops itself within an item, and the others finish the loop without it.
+TEST(Driven, ScratchInAnItemOfALoopThatHasEnded) {
+  Job job = Job::join();
+  const bool is_victim = job.rank() == 2;
+  const auto body = [&](Phase&, uint64_t) {
+    if (!is_victim) return wait_for_flag("stopped");
+    Phase::overlap_saves([&] {
+      if (!is_first_time("stopped")) return;
+      say(fmt::format("victim {}", getpid()));
+      std::raise(SIGSTOP);
+      std::this_thread::sleep_for(300ms);  // Meanwhile the worker learns of the abort.
+      job.scratch(job.block_bytes());
+    });
+  };
+  const auto describe = [] { return Items{3}; };
+  job.for_each("items", describe, body);
+  say("the loop has ended");
+  const auto count = [](Phase& phase) { phase.sum("workers", 1); };
+  while (job.phase("wait", count).integer("workers") < 3) std::this_thread::sleep_for(50ms);
+}
+
 /// With FAIL, it fails after its first save.
 TEST(Driven, ALongLoopOfSoManyItems) {
   Job job = Job::join();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 #include <utility>
 
 #include "epocharray/errors.hpp"
@@ -130,6 +131,15 @@ std::vector<std::string> spelled_names(const Columns& columns) {
   std::vector<std::string> names;
   std::set<std::string> taken;
   for (const Column& column : columns) names.push_back(spellable(column.name, taken));
+  // A mask follows its column's spelling, or it could pass for the mask of another.
+  std::map<std::string, std::string> of_masks;
+  for (std::size_t i = 0; i < names.size(); ++i)
+    of_masks.emplace(columns[i].name + ".mask", names[i] + ".mask");
+  taken.clear();
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    const auto mask = of_masks.find(columns[i].name);
+    names[i] = spellable(mask == of_masks.end() ? names[i] : mask->second, taken);
+  }
   return names;
 }
 

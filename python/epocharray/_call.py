@@ -118,13 +118,8 @@ class Call(contextlib.ExitStack):
         options = self.options
         if options.get("position" if role == "input" else "reference_position", ["position"]) != ["position"]:
             return
-        if "velocity" in options:
-            may_move = options["velocity"] not in (["0"], ["0.0"])
-        else:
-            may_move = any(values.dtype.kind == "f" for name, values in rows.columns.items()
-                           if name not in ("position", "mass", options.get("mass")))
         has_box = "box" in options or ("box" in rows.annotations and not options.get("open"))
-        if has_box or (may_move and self.command == "nbody"):
+        if has_box or (self.command == "nbody" and rows.has_velocities(options)):
             raise UsageError(
                 f"{WORDS[role]}: coordinates are converted to ICRS, but "
                 f"{'a box is' if has_box else 'velocities are'} not. To stay in their own axes, give "

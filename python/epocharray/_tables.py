@@ -149,6 +149,11 @@ class Rows:
         from . import _science  # Only now, since it loads HDF5 and CFITSIO.
         return _science.units_of(self.descr, json.dumps(self.annotations), options)
 
+    def has_velocities(self, options: dict[str, Any]) -> bool:
+        """Whether a call with `options` would read any."""
+        from . import _science
+        return _science.has_velocities(self.descr, json.dumps(self.annotations), options)
+
     def save(self, path: str) -> None:
         """Writes a .npy file, a few megabytes at a time. The units go in a comment in its header."""
         header = (f"{{'descr': {self.descr}, 'fortran_order': False, 'shape': ({self.count},)}} "
@@ -269,7 +274,7 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
         mask = masks.get(name)
         if unit is not None and records[name].dtype.kind in "iuf":
             values = importlib.import_module("astropy.units").Quantity(
-                records[name], unit, dtype=records[name].dtype, copy=False)
+                records[name], unit, dtype=records[name].dtype, copy=False, subok=True)
             table[name] = values if mask is None else importlib.import_module("astropy.utils.masked").Masked(values, mask)
             continue
         if mask is not None:

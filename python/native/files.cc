@@ -48,9 +48,9 @@ py::tuple read_hdf5(const std::string& path, const std::string& part) {
                         contents);
 }
 
-/// The units in which a call with these keywords would read such a table.
-py::tuple units_of(const std::string& descr, const std::string& annotations,
-                   const py::dict& keywords) {
+/// How a call with these keywords would read such a table.
+PointDecoder decoder_for(const std::string& descr, const std::string& annotations,
+                         const py::dict& keywords) {
   struct Empty : TableReader {
     void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
   };
@@ -58,8 +58,20 @@ py::tuple units_of(const std::string& descr, const std::string& annotations,
   table->origin = "the points";
   table->columns = columns_of(Literal::parse(descr));
   decode_annotations(annotations, *table);
-  const PointDecoder decoder(table, Options(keywords).columns(), PointDecoder::Dynamics::read);
-  return py::make_tuple(decoder.units().length, decoder.units().velocity, decoder.units().mass);
+  return PointDecoder(table, Options(keywords).columns(), PointDecoder::Dynamics::read);
+}
+
+py::tuple units_of(const std::string& descr, const std::string& annotations,
+                   const py::dict& keywords) {
+  const PointDecoder::Units units = decoder_for(descr, annotations, keywords).units();
+  return py::make_tuple(units.length, units.velocity, units.mass);
+}
+
+bool has_velocities(const std::string& descr, const std::string& annotations,
+                    const py::dict& keywords) {
+  return !decoder_for(descr, annotations, keywords)
+              .columns_of(PointDecoder::Role::velocity)
+              .empty();
 }
 
 }  // namespace
@@ -68,6 +80,7 @@ void bind_files(py::module_& module) {
   module.def("import_file", import_file)
       .def("export_array", export_array)
       .def("read_hdf5", read_hdf5)
+      .def("has_velocities", has_velocities)
       .def("units_of", units_of);
 }
 

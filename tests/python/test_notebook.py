@@ -272,3 +272,25 @@ def test_kept_columns_with_units_come_back_as_they_were():
     bodies = ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies
     assert [bodies[name].unit for name in ("time", "where", "speed")] == [u.ns, u.deg, u.km / u.hour]
     assert bodies["time"].value.tolist() == [2**60 + 1] * 3 and bodies["where"][0] == "1:2:3"
+
+
+def test_kept_columns_of_logarithms_come_back():
+    table = Table({"position": np.eye(3), "g": [20.5] * 3, "logg": [4.5] * 3, "r": np.ma.array([1, 2, 3], mask=[1, 0, 0])},
+                  units={"g": u.ABmag, "logg": u.dex(u.cm / u.s**2), "r": u.ABmag})
+    bodies = ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies
+    assert bodies["g"][0] == 20.5 * u.ABmag and bodies["logg"].unit == table["logg"].unit
+    assert bodies["r"].mask.tolist() == [True, False, False] and bodies["r"].unit == u.ABmag
+
+
+def test_velocities_of_integers_are_not_left_unturned_and_other_floats_are_no_velocities():
+    places = SkyCoord([0, 1] * u.deg, [0, 0] * u.deg, [1, 1] * u.pc, frame="galactic")
+    at_start = dict(G=1, mass=1, steps=0, **SMALL)
+    with pytest.raises(ea.UsageError, match="converted to ICRS"):
+        ea.nbody(Table({"where": places, "velocity": [[0, 0, 0], [0, 30, 0]]}), **at_start)
+    assert not ea.nbody(Table({"where": places, "feh": [0.1, 0.2]}), **at_start).bodies["velocity"].any()
+
+
+def test_a_mask_stays_with_its_column_when_names_are_spelled_in_ascii():
+    table = Table({"position": np.eye(3), "\u03b1": [1, 2, 3], "\u03b2": np.ma.array([True] * 3, mask=[1, 0, 0])})
+    bodies = ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies
+    assert [bodies[name].tolist() for name in ("__", "___2")] == [[1, 2, 3], [None, True, True]]

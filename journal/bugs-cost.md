@@ -88,6 +88,9 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | Writing back a Python view is refused while a memoryview or a masked array still shows it | Write a copy |
 | A thread that gives a reduction or an attribute while another is in a sync gets `UsageError` | Wait for it before the sync |
 | Python refuses to reduce an array that is masked in part | `.filled()` |
+| An output array [is written twice](bugs/interrupted-nbody-leaves-zeros-for-its-input.md), and the one that it replaces keeps its space until the end | A larger `--disk`, or a file |
+| `nbody` refuses a snapshot's table whose [kinds were sorted, cut or joined](bugs/sorted-snapshot-table-loses-its-softening.md) | `--softening`, or sort by `PartType` |
+| A `SkyCoord` that moves in ICRS [is refused beside velocities or a box](bugs/skycoord-is-turned-and-its-velocities-are-not.md) | `coordinates.icrs`, or plain positions |
 | A worker has one more thread, and under a flood of datagrams its small reads go by TCP | `ulimit -u` |
 | In Python, [a task that a phase's body has given to a `ThreadPoolExecutor`](bugs/thread-of-an-aborted-attempt-writes-in-the-next.md) can't write once that body has raised. If it goes on serving later attempts, the phase fails | Submit it in each attempt, or outside any phase |
 | While another program has a worker's file [open for writing](bugs/store-through-an-open-mapping-leaves-one-copy.md), each sync reads all of that worker's blocks | Let it open the files only for reading |

@@ -11,3 +11,5 @@
 **Test.** `test_the_arrays_of_a_saved_tree_are_dropped_only_with_it` in `tests/cluster/test_searches.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. After `drop '_*'`, `nbody` still ran on the tree. `'_tree*'`, `'_tree[T].*'` and a part's name beside the tree's were refused, and the tree stayed.

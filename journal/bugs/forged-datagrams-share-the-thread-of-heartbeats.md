@@ -12,3 +12,5 @@ No job was seen to stall of that. But the rule is that work for strangers shares
 **Test.** `SmallReads.AForgedDatagramTakesNothingOfTheWorkersLoop` in `tcp_test`.
 
 **Cost.** A worker without `--tls` has one more thread and one more descriptor, and each datagram changes threads once. [bugs-cost.md](../bugs-cost.md) has the figures.
+
+**Independent check.** ThreadSanitizer found nothing in ten rounds of the datagrams' unit tests, nor in three real `fof` jobs. Two of those were under 570,000 forged datagrams, one with a worker killed meanwhile, and all gave the same bits. Five jobs of the outside check that forge, delay, drop, replay and flood had no breach. The test was not run without the fix.

@@ -11,3 +11,5 @@
 **Test.** `test_names_beyond_ascii_keep_their_units_and_masks` in `tests/python/test_notebook.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. With two such names, [one's mask went to the other](mask-goes-to-another-column-of-the-same-spelling.md). Not mended: a column of such a name that `nbody` copies has its unit parsed from text, so `km/h` comes back with the Hubble parameter, as it does from a FITS table.

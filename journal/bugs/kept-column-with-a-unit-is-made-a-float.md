@@ -11,3 +11,5 @@
 **Test.** `test_kept_columns_with_units_come_back_as_they_were` in `tests/python/test_notebook.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. Big-endian integers, booleans, `mag` and an unknown unit came back as they were. But the fix [broke magnitudes and dex](kept-logarithms-raise-after-the-run.md).

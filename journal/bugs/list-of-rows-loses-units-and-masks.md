@@ -11,3 +11,5 @@
 **Test.** `test_a_list_keeps_the_units_and_masks_of_its_items` in `tests/python/test_notebook.py`.
 
 **Cost.** A list in which only some items have units is refused. A list of Quantities gives a `QTable`.
+
+**Independent check.** The test fails without the fix. Lists of velocities and of masses in mixed units, of integer Quantities, and of weights with `np.ma.masked` gave the right answers. A list of a table's rows or of `SkyCoord`s is refused, as before.

@@ -11,3 +11,5 @@
 **Test.** `test_a_saved_tree_is_exported_from_disks_without_a_ledger` in `tests/cluster/test_searches.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. A store whose job was killed while it replaced a tree, and whose ledger was then removed, gave the tree's table bit for bit.

@@ -11,3 +11,5 @@
 **Test.** `test_a_mask_takes_no_value_of_its_column_and_comes_back` in `tests/python/test_notebook.py`.
 
 **Cost.** An output file, or a structured array, then has that further column.
+
+**Independent check.** The test fails without the fix. Masked positions and masses of `uint8` with a real 255, a `uint64` near its limit, a masked structured array, a masked Quantity, and `keep` of such a column were all right. A mask could [go to another column](mask-goes-to-another-column-of-the-same-spelling.md) if the names were not ASCII.

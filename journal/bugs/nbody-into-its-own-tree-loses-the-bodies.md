@@ -11,3 +11,5 @@
 **Test.** `test_nbody_may_replace_the_tree_that_it_started_from` in `tests/cluster/test_searches.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix. With a worker killed, and with the launcher killed or interrupted and `--resume`, a run into its own tree gave the same bits as one from a plain array without faults.

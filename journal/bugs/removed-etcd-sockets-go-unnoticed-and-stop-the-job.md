@@ -11,3 +11,5 @@
 **Test.** `test_a_member_whose_socket_was_removed_still_counts_when_another_is_lost` in `tests/cluster/test_etcd_members.py`.
 
 **Cost.** That member is away for a second or two, about two seconds after the removal.
+
+**Independent check.** The test's case of the peer socket fails without the fix. On three hosts the job went on after the removal of the leader's client socket, of `cert.pem`, of all sockets on all hosts at once, and of one socket several times in a row, each followed by the loss of a host. So it did with a host lost beforehand. `trusted-ca.pem` is not watched, and the job survived the leader's loss without it.

@@ -11,3 +11,5 @@
 **Test.** `test_the_program_gets_its_arguments_as_they_were_given` in `tests/cluster/test_launcher.py`.
 
 **Cost.** A stopped run with such an argument now counts as another command.
+
+**Independent check.** The test fails without the fix. Words in brackets arrived whole with and without `--`, options between and after the words were still read, and `drop '[A]'` dropped `A`.

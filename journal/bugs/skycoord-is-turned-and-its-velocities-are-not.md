@@ -11,3 +11,5 @@
 **Test.** `test_positions_are_not_turned_away_from_their_velocities_or_their_box` and `test_a_skycoord_that_moves_is_not_taken_to_be_at_rest` in `tests/python/test_notebook.py`.
 
 **Cost.** Whoever gave ICRS velocities beside coordinates in another frame must now give `coordinates.icrs`. `fof` still gives centres in ICRS, and velocities in the axes that it was given.
+
+**Independent check.** The test fails without the fix. A turned reference with a box is refused, and positions from another column are not. But the check [guessed wrongly which tables have velocities](turned-positions-beside-integer-velocities.md). An array of velocities that are all 0 is refused too: give `velocity=0`.

@@ -11,3 +11,5 @@
 **Test.** `test_a_snapshot_whose_rows_were_sorted_or_cut_gets_no_other_softening` in `tests/python/test_notebook.py`.
 
 **Cost.** Such a table needs `--softening`, and such a file must be sorted by `PartType` again. The header has one more key, `lost_softening`.
+
+**Independent check.** The test fails without the fix. A snapshot of four kinds kept its potential energy through FITS, .npy, CSV, HDF5, `keep="none"`, an import and a saved tree. Cut or doubled, in memory or by a wildcard, it was refused. Not caught: astropy's `vstack` of two tables of one kind each keeps the last header, with a warning of its own, and that header's length then holds for all rows.

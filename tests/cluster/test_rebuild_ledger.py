@@ -13,6 +13,7 @@ import pytest
 from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, send, wait_until
 from probed import Probed
 from programs import KIB, command_line, environment
+from test_full_disks import mount  # A fixture.
 
 REBUILD = "--rebuild-ledger"
 PROGRAM, WORDS = "Driven.CheckAndWrite", 100_000
@@ -240,6 +241,26 @@ def test_a_copy_of_a_store_gets_its_own_ledger_in_a_sites_etcd(make_hosts, folde
         passes(launch(hosts, [0, 1], *site, expect=1, write=3))
         swap_with_the_other_store()
         passes(launch(hosts, [0, 1, 2], *site, expect=2))
+
+
+def test_a_snapshot_of_a_file_system_is_a_copy_and_a_moved_store_is_none(mount, make_hosts, folder):
+    hosts, disk, clone = make_hosts(2), mount("ext4", folder / "disk"), mount("ext4", folder / "clone")
+
+    def launch_in(path, *options, **parameters):
+        hosts.folder = lambda host: path / str(host)
+        return launch(hosts, [0, 1], *site, *options, **parameters)
+
+    with empty_etcd(hosts, folder / "site") as site:
+        passes(launch_in(disk / "first", write=1))
+        (disk / "first").rename(disk / "store")
+        passes(launch_in(disk / "store", expect=1, write=2))
+        for command in (["umount", clone], ["fsfreeze", "-f", disk], ["cp", "image-0", "image-2"],
+                        ["fsfreeze", "-u", disk], ["mount", "-o", "loop", "image-2", clone]):
+            subprocess.run(command, cwd=folder)
+        for launcher in launch_in(clone / "store", *IMPATIENT, expect=2, write=3).values():
+            assert advice_of(launcher) and "was copied" in launcher.cause
+        passes(launch_in(clone / "store", REBUILD, expect=2, write=3))
+        passes(launch_in(disk / "store", expect=2))
 
 
 def test_folders_that_are_copied_one_at_a_time_keep_their_ledger_in_a_sites_etcd(make_hosts, folder):

@@ -40,8 +40,20 @@ using namespace std::chrono_literals;
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kProbeLimit = 1s;
 constexpr const char* kHostsKey = "/hosts/";
-/// With a site's etcd, ledger.json also has the `identity_of` the folder that it was written in.
+/// With a site's etcd, ledger.json also has the `identity_of` the folder that it was written in,
+/// and its own path.
 constexpr const char* kFolderField = "folder";
+constexpr const char* kPathField = "path";
+
+/// A snapshot of a file system has the original's identity. But unlike a store that was moved, it
+/// leaves the original where that was.
+bool is_another_file_of(uint64_t ledger, const fs::path& other, const fs::path& own) try {
+  const std::optional<Json> contents = read_checked_json(other);
+  return contents && contents->value("ledger", uint64_t{0}) == ledger &&
+         !fs::equivalent(other, own);
+} catch (const std::exception&) {
+  return false;
+}
 
 std::string prefix_of(const Settings& settings, uint64_t ledger) {
   return fmt::format("{}/{:016x}",
@@ -324,10 +336,14 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
   if (member_) member_->note_members(found.binding.members);
   found.member_is_intact = member_ && member_->is_intact();
   if (member_ || found.binding.ledger == 0) return found;
-  const std::string written_in = read_checked_json(binding_file_).value().value(kFolderField, "");
-  found.is_copy = !written_in.empty() && written_in != identity_of(binding_file_.parent_path());
+  const Json contents = read_checked_json(binding_file_).value();
+  const std::string written_in = contents.value(kFolderField, "");
+  const std::string written_at = contents.value(kPathField, "");
+  found.is_copy = (!written_in.empty() && written_in != identity_of(binding_file_.parent_path())) ||
+                  is_another_file_of(found.binding.ledger, written_at, binding_file_);
   try {
-    if (written_in.empty()) save(found.binding);  // It is an older version's.
+    // It was moved, or is an older version's.
+    if (!found.is_copy && written_at != fs::canonical(binding_file_)) save(found.binding);
   } catch (const std::system_error&) {
     // The disk is full. The next launcher tries again.
   }
@@ -336,7 +352,10 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
 
 void RealLedgerEnv::save(const LedgerBinding& binding) {
   Json contents = binding;
-  if (!member_) contents[kFolderField] = identity_of(binding_file_.parent_path());
+  if (!member_) {
+    contents[kFolderField] = identity_of(binding_file_.parent_path());
+    contents[kPathField] = fs::weakly_canonical(binding_file_).string();
+  }
   replace_file(binding_file_, with_checksum(std::move(contents)), Durability::synced);
   if (member_) member_->note_members(binding.members);
 }

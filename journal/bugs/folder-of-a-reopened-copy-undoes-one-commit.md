@@ -19,4 +19,8 @@ and whose absent host has come back. A rebuild still refuses them if two machine
 **Cost.** The ledger's record and its copies on the disks have one more list, of about 25 bytes for each undone commit and at most 256 entries. The formats keep their numbers, and older stores are read.
 But an earlier version's reopening listed nothing. A host that it left out, and that comes back with the commit that was under way, is refused until its folder is moved away.
 
+**Independent check.** The cluster tests fail without the fix. Jobs of this version and of two earlier ones were killed 126 times, 32 of them at a moment when only one machine had recorded a commit. This version then rebuilt
+the ledger without one machine, sometimes twice or with a kill on the way, and that machine's old folder came back. Every job went on, with the right answer. After an earlier version's reopening, such a folder was refused as the cost says.
+That was tried on one host only.
+
 **Found by** an independent check of the fixes.

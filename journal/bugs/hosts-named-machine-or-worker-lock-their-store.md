@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Independent check.** The test fails without the fix. `status`, `ls`, `export` and a rebuild work under both kinds of name. But [removing a lock file](hosts-named-machine-need-their-lock-file.md) brought the refusal back.
+
 **Found by** an independent check of the operator's tools.

@@ -14,4 +14,7 @@ were resumed until they ended. All gave the right answer, and passed `verify`.
 
 **Cost.** Such a worker uses up one of its `--max-restarts`.
 
+**Independent check.** The test fails without the fix. In 323 jobs of one to three workers, with phases or with a loop of their own, one call of `operator new` failed: each of the first 44 large ones in turn, or any at random. None hung or gave a wrong answer.
+About half ended with the error, and those with phases were then resumed to the right answer.
+
 **Found by** an independent check of the core.

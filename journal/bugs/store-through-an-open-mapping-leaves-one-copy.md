@@ -27,4 +27,8 @@ The outside check's silent damage now goes through a descriptor of which the ker
 
 **Cost.** After an open, the worker's disk is idle for one question. Nothing changes between opens. While another program keeps a file open for writing, even if it writes nothing, each sync reads that worker's whole disk.
 
+**Independent check.** The cluster test fails without the fix, and passes with inotify alone. In 13 jobs whose program kept forking, another program opened the files 13,000 to 30,000 times, for reading or for writing, or held them open while a worker
+was killed, and ran `cp -a`. They ran on ext4 and tmpfs, with and without io_uring, and with fanotify, inotify or neither. All answers were right, `verify` passed, and no open took more than 0.06 s. Opens during an `fsfreeze` of 3 to 30 s did no harm.
+The outside check's `aimed-scrub-three` passes, and with `--scrub-rate 0` it loses data, so its silent damage does still need the scrub.
+
 **Found by** an independent check of the fixes.

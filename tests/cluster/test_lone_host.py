@@ -56,7 +56,10 @@ def test_hosts_may_be_named_like_the_stores_own_folders(make_hosts, start, folde
     hosts, names = make_hosts(2), [f"{stem}-0", f"{stem}-1"]
     (folder / "names").write_text("".join(f"{address} {name}\n" for address, name in zip(hosts.addresses, names)))
     with_names = ["sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', folder / "names"]
-    for array in "xy":
+    for array in "wxy":
+        if array == "y":  # An operator may take the lock files for stale.
+            for host in 0, 1:
+                (hosts.folder(host) / names[host] / "launcher.lock").unlink()
         program = f"import epocharray; job = epocharray.join(); job.array('{array}', 9, 'u8')[job.rank] = 7; job.sync()"
         for launcher in [start("run", "--hosts", ",".join(names), "--host", names[host], "--dir", hosts.folder(host),
                                "--secret-file", hosts.secret_file, "--", sys.executable, "-c", program,

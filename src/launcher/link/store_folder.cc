@@ -309,8 +309,10 @@ bool is_a_stores_name(const std::string& name) {
 
 bool holds_store(const fs::path& folder) {
   if (fs::exists(folder / kShapeFile)) return true;
-  // A host may be named like a pretend machine, but only a host's folder has a launcher.
-  const auto is_a_hosts = [](const auto& machine) { return has_had_a_launcher(machine.second); };
+  // A host may be named like a pretend machine, but only a host's folder has a launcher's files.
+  const auto is_a_hosts = [](const auto& machine) {
+    return has_had_a_launcher(machine.second) || is_a_hosts_part(machine.second);
+  };
   return std::ranges::none_of(numbered_folders(folder, "machine-"), is_a_hosts) &&
          !shape_of_folders(folder).empty();
 }

@@ -311,8 +311,11 @@ class Job : public Accumulating {
   Results sync();
   /// Call it after EpochAborted or Fenced. It waits until the job runs again, from the job's last
   /// commit. That commit may be later than the last one that this worker saw. Returns at once if
-  /// nothing is wrong. Wait for the program's other threads first, or their work would count in the
-  /// next epoch.
+  /// nothing is wrong.
+  ///
+  /// If the abort came before the program's `sync`, its other threads may still hold work. So if
+  /// they write or contribute before the next `sync`, that throws EpochAborted too, as in `phase`.
+  /// Work that the program would not wait for before that sync must have ended before `recover`.
   ///
   /// Also call it once after setting up the arrays, before the first step. Without that, a resume
   /// can't tell the setup's drops and resizes from a step's, and throws UsageError if it meets one.

@@ -8,7 +8,7 @@ wrote during the retry, which handed them out again. With three kills of a worke
 **Fix.** The two need not be told apart, since a phase may be run any number of times. A body that returns has waited for its threads, and so for the old items too. So if a body has thrown, and
 threads other than its own and the library's write or contribute in that phase, the next attempt that returns is rolled back at its sync, and the one after it counts
 (src/api/leftover_work.h). The root of the sync aborts it. By then every body has returned, so this abort leaves no work behind, and causes no further one. It does not count toward the
-twelve errors. It holds for C++, C, Fortran and Python, and refuses no program. As before, an old item gets `Overlap`, or causes one, if the retry has given its rows to another worker. Work for which the retry does not wait is still open, as are `recover` and `Job::for_each`:
+twelve errors. It holds for C++, C, Fortran and Python, and refuses no program. As before, an old item gets `Overlap`, or causes one, if the retry has given its rows to another worker. Work for which the retry does not wait is still open, as is `Job::for_each`:
 tests/known_bugs/work-left-with-an-older-thread-counts-twice.
 
 **Test.** `Phases.WorkThatAnAbortedAttemptHasLeftWithAThreadCountsOnce` in tests/cluster/programs/phases.cc, and `test_work_that_an_aborted_attempt_has_left_in_a_queue_counts_once` in

@@ -340,7 +340,11 @@ Results Client::commit_own_epoch(Reads reads) {
     mine.mutable_own_sync()->set_doubt(
         runtime_.enter([&](Worker& worker) { return setup_.doubt(worker.metadata(), epoch()); }));
   }
-  wire::Outcome outcome = commit(std::move(mine), reads);
+  wire::Outcome outcome;
+  leftover_work_.sync([&](bool must_be_repeated) {
+    mine.set_must_be_repeated(must_be_repeated);
+    outcome = commit(std::move(mine), reads);
+  });
   contribution_.clear();
   return results_of(std::move(outcome));
 }
@@ -354,7 +358,12 @@ void Client::recover() {
       setup_.catch_up(worker.metadata(), epoch());
     });
   }
-  roll_back(wait_until_running);
+  leftover_work_.recover([this] {
+    const Generation before = rank_info_.stamp.generation;
+    const bool has_failed = runtime_.enter([](Worker& worker) { return worker.has_failure(); });
+    roll_back(wait_until_running);
+    return rank_info_.stamp.generation != before && !has_failed;
+  });
 }
 
 /// Waits until the job runs. If there was an abort, this takes the program back to the last commit.

@@ -19,6 +19,20 @@ bool LeftoverWork::run(const std::function<void()>& body) {
   return is_repeat_asked_ || (follows_throw && have_other_threads_changed_ && is_watching_);
 }
 
+void LeftoverWork::recover(const std::function<bool()>& action) {
+  begin_phase();  // The old work may write as soon as the job runs again.
+  if (action() && !has_sync_thrown_) has_thrown_ = true;
+  has_sync_thrown_ = false;
+  if (!has_thrown_) end_phase();
+}
+
+void LeftoverWork::sync(const std::function<void(bool)>& action) {
+  end_phase();
+  has_sync_thrown_ = true;
+  action(std::exchange(has_thrown_, false) && have_other_threads_changed_);
+  has_sync_thrown_ = false;
+}
+
 /// The library's own loops wait for their threads, also when they throw.
 void LeftoverWork::note_thread() {
   if (have_other_threads_changed_ || is_in_loop()) return;

@@ -23,6 +23,13 @@ class LeftoverWork {
 
   /// Runs one attempt's body. Returns whether the attempt must be repeated.
   bool run(const std::function<void()>& body);
+
+  /// For a program that calls `sync` and `recover` itself. Its body is all that it does up to a
+  /// sync, and has thrown if an abort kept it from that sync. Both run `action`, and `recover`'s
+  /// returns whether there was an abort. `sync`'s is told whether the attempt must be repeated.
+  void recover(const std::function<bool()>& action);
+  void sync(const std::function<void(bool)>& action);
+
   /// Call it before a write or a contribution.
   void note_change() {
     if (is_watching_.load(std::memory_order_acquire)) note_thread();
@@ -38,6 +45,7 @@ class LeftoverWork {
   std::atomic<bool> have_other_threads_changed_ = false;
   bool has_thrown_ = false;  // The latest body.
   bool is_repeat_asked_ = false;
+  bool has_sync_thrown_ = false;
 };
 
 /// LeftoverWork::ask_for_repeat, for the Python package. Call it in a phase's body.

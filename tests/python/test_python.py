@@ -61,6 +61,11 @@ def test_work_that_an_aborted_attempt_has_left_in_a_queue_counts_once(run):
     run("work_left_in_a_queue").succeeds()
 
 
+def test_so_it_does_in_a_program_that_calls_recover(run):
+    job = run("work_left_in_a_queue_before_recover", options=("--machines", 3, "--cache", "16MiB"))
+    assert "killed by signal 9" in job.succeeds().stderr
+
+
 def test_a_task_of_an_aborted_attempt_that_serves_later_ones_fails_the_job(run):
     job = run("task_that_serves_later_attempts")
     assert job.wait(60) == 1 and "must be submitted outside any phase" in job.cause

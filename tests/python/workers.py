@@ -1,4 +1,5 @@
 """Programs that the tests run as the workers of a job: workers.py NAME."""
+import contextlib
 import gc
 import os
 import pathlib
@@ -570,6 +571,46 @@ def work_left_in_a_queue(job):
     threading.Thread(target=serve, daemon=True).start()
     assert job.phase("add", body)["n"] == 1 and len(attempts) <= 3
     job.phase("check", lambda _: assert_array_equal(x[:], [0, 1, 0]))
+
+
+def work_left_in_a_queue_before_recover(job):
+    """Rank 0 has handed an item to its thread when another worker dies."""
+    x, items, is_retried = job.array("x", 2, "i8"), queue.Queue(), threading.Event()
+    queued, killed = pathlib.Path("queued"), pathlib.Path("killed")
+
+    def serve():
+        while True:
+            row = items.get()
+            is_retried.wait()
+            with contextlib.suppress(ea.EpochAborted, ea.Fenced):  # The sync raises it too.
+                x[row] += 1
+            items.task_done()
+
+    def step():
+        if job.rank == 0:
+            items.put(0)
+            if not queued.exists():
+                queued.touch()
+                while True:
+                    x[1] = 1  # Until the abort.
+                    time.sleep(0.01)
+            is_retried.set()
+            items.join()
+        elif job.rank == 1 and not killed.exists():
+            while not queued.exists():
+                time.sleep(0.01)
+            killed.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        job.attrs["done"] = True
+        job.sync()
+
+    threading.Thread(target=serve, daemon=True).start()
+    while True:
+        with contextlib.suppress(ea.EpochAborted, ea.Fenced):
+            job.recover()
+            if "done" not in job.attrs:
+                step()
+            return assert_array_equal(x[:], [1, 0])
 
 
 def task_that_serves_later_attempts(job):

@@ -14,3 +14,6 @@ open: tests/known_bugs/saved-loop-is-skipped-with-another-count.
 `describe` go one by one. The science commands read nothing there.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** Loops whose `describe` read a record that a later phase changed went through 23 kills and two resumes in five jobs. No count was refused, and all were exact. A resume with one more item
+was refused, and the next, with the old number, finished.

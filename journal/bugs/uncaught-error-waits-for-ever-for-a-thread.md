@@ -11,3 +11,6 @@
 **Cost.** A thread that needs longer than that is cut short, as it already was when any other worker of the host had exited.
 
 **Found by** the developers, by reading.
+
+**Independent check.** A job of one worker ends with 1 and the right cause, also from `with job:`. So does one of three, after `sys.exit` in a phase. `sys.exit` between phases still hangs, and with one worker so does
+`job.fail`: tests/known_bugs/exit-waits-for-ever-for-a-thread.

@@ -18,3 +18,8 @@ tests/python/test_python.py. With the three kills, every phase now counts 64.
 A sync's message has one more field, which is never stored.
 
 **Found by** an independent check, as the open half of [thread-of-an-aborted-attempt-writes-in-the-next.md](thread-of-an-aborted-attempt-writes-in-the-next.md).
+
+**Independent check.** Three workers were killed four or five times a job, and some jobs were also resumed. With queues in C++ and Python, OpenMP, `ThreadPool`, and C++ beside Python, no count was wrong.
+Before the fix the same Python queue counted 70 and 82. Eleven errors are still retried, and the twelfth fails the job. It works without a launcher and at a prompt. `knn`, `fof` and `nbody` repeated no phase through
+four kills each, and wrote the same bytes. Two gaps were found. A program that calls `recover` could be covered too ([work-left-before-recover-counts-twice.md](work-left-before-recover-counts-twice.md)). And if the retry
+gives an old item to another worker, the job still fails: tests/known_bugs/old-work-overlaps-the-retry.

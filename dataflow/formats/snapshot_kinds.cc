@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <limits>
 
 #include "dataflow/formats/snapshot.h"
 #include "dataflow/tables/combine.h"
@@ -54,6 +55,21 @@ std::string common_type(const std::string& a, const std::string& b) {
   if (a == b) return a;
   if (!widener_to<double>(a) || !widener_to<double>(b)) return "";
   return a[1] == 'f' || b[1] == 'f' ? "<f8" : a[1] == 'u' && b[1] == 'u' ? "<u8" : "<i8";
+}
+
+/// Gives a missing integer of one kind the joined column's mark. Returns false if a true value is
+/// the same as that mark.
+bool join_null(const Column& own, const std::byte* from, const Column& joined, std::byte* to) {
+  std::int64_t value = 0;
+  widener_to<std::int64_t>(own.type)(from, reinterpret_cast<std::byte*>(&value));
+  if (value != own.null) return value != joined.null;
+  const double nan = std::numeric_limits<double>::quiet_NaN();
+  if (joined.null) {
+    std::memcpy(to, &*joined.null, joined.element_bytes());
+  } else {
+    std::memcpy(to, &nan, sizeof nan);
+  }
+  return true;
 }
 
 class Stack : public TableReader {
@@ -121,8 +137,10 @@ class Stack : public TableReader {
       if (column.type.empty()) return;
       if (other.unit != column.unit) column.unit = Column::kMixedUnits;
       if (other.name != column.name) column.name = usual_name(column.name);
+      if (!column.null) column.null = other.null;
       indices.push_back(*index);
     }
+    if (column.type[1] == 'f') column.null.reset();
     if (find_column(columns, column.name)) return;
     columns.push_back(std::move(column));
     sources_.push_back(std::move(indices));
@@ -145,13 +163,19 @@ class Stack : public TableReader {
       const std::uint64_t value_bytes = column.bytes(), element = column.element_bytes();
       const std::byte* from = &source[offset_of(theirs, sources_[i][kind])];
       std::byte* to = &into[offset_of(columns, i)];
+      const bool has_other_null =
+          column.null != columns[i].null && (column.type[1] == 'i' || column.type[1] == 'u');
       for (std::uint64_t row = 0; row < count; ++row, from += their_bytes, to += bytes) {
         if (!widen) std::memcpy(to, from, value_bytes);
-        for (std::uint64_t j = 0; widen && j * element < value_bytes; ++j) {
-          if (widen(from + j * element, to + j * 8)) continue;
+        for (std::uint64_t j = 0; (widen || has_other_null) && j * element < value_bytes; ++j) {
+          const std::byte* own = from + j * element;
+          std::byte* joined = to + j * (widen ? 8 : element);
+          if ((!widen || widen(own, joined)) &&
+              (!has_other_null || join_null(column, own, columns[i], joined)))
+            continue;
           throw UsageError(fmt::format(
               "{}: row {} of '{}' can't be joined exactly with the other kinds' values, which have "
-              "another type. Give them one type, or read one kind at a time",
+              "another type or null value. Make those the same, or read one kind at a time",
               kind_tables[kind]->origin, first + row, column.name));
         }
       }

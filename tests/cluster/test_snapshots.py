@@ -112,6 +112,28 @@ def test_the_kinds_are_one_table(run, folder, write):
     assert_array_equal(np.load(folder / "out.npy")["ids"], cKDTree(points, boxsize=BOX).query(points, [2])[1])
 
 
+@pytest.mark.parametrize("first_type, first_null", [("i2", None), ("i2", -1), ("i8", -1), ("f4", None)])
+def test_each_kind_keeps_its_missing_integers(start, run, folder, first_type, first_null):
+    name = write_gadget(folder, particles(), files=1)
+    with h5py.File(folder / name, "a") as file:
+        for kind, dtype, null in (1, first_type, first_null), (4, "i2", -99), (5, "i2", None):
+            level = file.create_dataset(f"PartType{kind}/Level", data=np.full((len(file[f"PartType{kind}/Coordinates"]), 2), 7, dtype))
+            if null is not None:
+                level.attrs["_FillValue"] = level[3, 1] = null
+    run("import", name, "x", "--dir", "store")
+    run("export", "x", "out.h5", "--dir", "store")
+    with h5py.File(folder / "out.h5") as file:
+        level, null = file["Level"][:], file["Level"].attrs.get("null")
+    is_missing = np.isnan(level) if null is None else level == int(null)
+    assert np.argwhere(is_missing).tolist() == [[3, 1]] * (first_null is not None) + [[303, 1]]
+    assert (level[~is_missing] == 7).all()
+    if null is not None:
+        with h5py.File(folder / name, "a") as file:
+            file["PartType5/Level"][2, 0] = int(null)
+        command = start("import", name, "y", "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and "row 2 of 'Level' can't be joined exactly" in command.stderr
+
+
 def test_a_kind_that_was_added_by_hand_is_read_or_refused(start, run, folder):
     kinds = particles()
     name = write_gadget(folder, kinds, files=1)

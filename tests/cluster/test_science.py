@@ -566,6 +566,16 @@ def test_a_wildcard_must_not_match_the_runs_own_snapshots(run, refused, folder):
     run("nbody", "part*.npy", *options, "run.npy")
 
 
+def test_a_wildcard_must_not_match_the_snapshots_through_a_link(run, refused, folder):
+    (folder / "run[1]").mkdir()
+    (folder / "link").symlink_to("run[1]")
+    np.save(folder / "link/part.npy", POSITION)
+    options = "--steps", 2, "--dt", 1e-6, "--snapshot-every", 2, "-o"
+    for wildcard in "link/*.npy", "l*/*.npy", "r*/*.npy", f"{folder}/link/./*.npy":
+        refused("would take in the snapshot", "nbody", wildcard, *options, "run[1]/out.npy")
+    run("nbody", "link/*.npy", *options, "out.npy")
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

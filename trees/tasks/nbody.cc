@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
+#include <glob.h>
 
 #include <charconv>
 #include <cmath>
@@ -57,16 +58,27 @@ void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input)
 void check_snapshots_escape_wildcard(const NbodyTask& task, const TableReader& input) {
   constexpr std::uint64_t kSnapshotsToTry = 1000;
   if (task.snapshot_every == 0 || task.output.is_array || !input.array.empty()) return;
-  const auto whole = [](const std::string& path) { return fs::absolute(path).lexically_normal(); };
   const std::string& name = task.bodies.name;
   const std::size_t wildcard = name.find_first_of("*?[");
   if (wildcard == std::string::npos) return;
-  const fs::path pattern = whole(name.substr(0, name.find(':', wildcard)));
+  const fs::path pattern = name.substr(0, name.find(':', wildcard));
+  // Folders are compared by identity, since one may have several names.
+  const auto folder_of = [](const fs::path& path) { return path.parent_path() / "."; };
+  glob_t folders{};
+  glob(folder_of(pattern).c_str(), 0, nullptr, &folders);
+  const bool shares_folder =
+      std::ranges::any_of(std::span(folders.gl_pathv, folders.gl_pathc), [&](const char* folder) {
+        std::error_code ignored;
+        return fs::equivalent(folder, folder_of(task.output.name), ignored);
+      });
+  globfree(&folders);
+  if (!shares_folder) return;
   for (std::uint64_t count = 1;
        count <= std::min(kSnapshotsToTry, task.steps.value_or(UINT64_MAX) / task.snapshot_every);
        ++count) {
     const std::string snapshot = snapshot_of(task.output, count * task.snapshot_every).name;
-    if (fnmatch(pattern.c_str(), whole(snapshot).c_str(), FNM_PATHNAME | FNM_PERIOD) != 0) continue;
+    if (fnmatch(pattern.filename().c_str(), fs::path(snapshot).filename().c_str(), FNM_PERIOD) != 0)
+      continue;
     throw UsageError(
         fmt::format("'{}' would take in the snapshot {} after a restart; write the output to "
                     "another folder, or narrow the wildcard",

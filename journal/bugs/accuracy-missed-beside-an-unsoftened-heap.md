@@ -14,3 +14,5 @@ which is the rounding of float64, and the test has no such floor in a box. The f
 **Cost.** A walk for each such body.
 
 **Found by** the developers, with random heaps.
+
+**Independent check.** Half of the random heaps of [that check](heap-is-summed-directly.md) were unsoftened. Their worst rms was 0.25 of the accuracy.

@@ -11,3 +11,5 @@
 **Cost.** Other programs see `[Fe_H]`.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. The names `/`, `_`, `/a` and `a/b/` come back from one file, and Python's `nbody` returns `[Fe/H]`. A column named `.` is refused.

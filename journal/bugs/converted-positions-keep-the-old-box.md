@@ -12,3 +12,6 @@
 **Cost.** A table whose header is in `Mpc/h`, and whose positions say `Mpc`, needs `--box` or `--units` for a search, and for `nbody` must lose its header.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. A comoving snapshot that was converted from Mpc/h to kpc/h had the right box, softening, G and H0 from FITS, ECSV and HDF5. Outputs of runs with `--units` are read back with the same box and time.
+A GADGET snapshot with h, whose `Coordinates` have the attribute `units = "Mpc"`, now needs `--units`, as the message says. A converted table that has lost its units, as astropy's HDF5 does without `serialize_meta`, still keeps the old box.

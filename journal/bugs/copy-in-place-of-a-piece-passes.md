@@ -14,3 +14,5 @@ A piece of another run with the same header and as many rows still passes, since
 A catalogue in several files that was thinned out must have its total corrected.
 
 **Found by** an independent check of [an earlier fix](wildcard-reads-part-of-a-catalogue-of-haloes.md).
+
+**Independent check.** The tests fail without the fix. Reading it found no fault.

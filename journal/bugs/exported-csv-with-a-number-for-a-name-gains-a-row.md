@@ -12,3 +12,5 @@ about its names, quotes them all if it must, and is refused if that does not hel
 **Cost.** A table with such a name is refused as CSV if it has no rows, or no column of numbers whose name is text or a finite number.
 
 **Found by** an independent check of [an earlier fix](first-line-of-a-csv-shifts-all-rows.md).
+
+**Independent check.** The tests fail without the fix. What pandas writes with `QUOTE_ALL` and `QUOTE_NONNUMERIC` keeps its rows, with names and without. pandas and astropy read the quoted names.

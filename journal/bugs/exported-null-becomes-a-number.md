@@ -12,3 +12,5 @@
 **Cost.** Such a CSV column is read back as float64, or as text if that would lose digits. A reader of .npy other than NumPy may not expect the comment.
 
 **Found by** the developers, by reading.
+
+**Independent check.** The test fails without the fix. pandas and astropy take the empty field for missing, and pandas does so in a file of one column too. It then reads the column as float64, which rounds ids above 2^53.

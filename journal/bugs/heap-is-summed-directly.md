@@ -19,3 +19,6 @@ Sharing one walk among coincident bodies was tried first. It left 20 s of the 40
 **Cost.** Without softening each body of a heap still takes a walk, but its time no longer grows with the heap. At an accuracy of 1e-5 a softened body took up to 100 microseconds.
 
 **Found by** an independent check of that fix.
+
+**Independent check.** `nbody --forces` met its accuracy against direct sums in NumPy for 24 random sets of heaps, and against Ewald's sums for two heaps in a box, one of them across a face. The worst rms was 0.77 of what was asked.
+A run with a heap kept its bits through killed workers, and one that the version before had stopped was resumed. Catalogues without heaps, and a small main job, have the bits of that version.

@@ -12,3 +12,5 @@ A lone `scale_factor` elsewhere is left alone, since it may be the universe's.
 **Cost.** Such a dataset must be saved with one missing value, or unpacked.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. In files that the netCDF library wrote, one missing value becomes NaN, and a list of two is refused, even if no value is missing. No file from before 4.4.1 was at hand.

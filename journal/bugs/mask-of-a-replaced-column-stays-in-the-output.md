@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. Reading it found no fault.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of that fix.
+
+**Independent check.** The test fails without the fix. Files that the netCDF library wrote, in both of its HDF5 formats, are read with 1 and 0, and refused with a scale of 2 or an offset of 1.

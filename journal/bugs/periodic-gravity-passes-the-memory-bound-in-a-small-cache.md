@@ -22,3 +22,6 @@ Five runs with different caches and threads gave the same bits as before.
 need more than a small cache can give up: that is [still open](../../tests/known_bugs/fine-accuracy-passes-the-memory-bound-in-a-small-cache).
 
 **Found by** an independent check of [an earlier fix](gravity-passes-the-memory-bound-in-a-small-cache.md).
+
+**Independent check.** The test fails without the fix. With 1, 4 and 6 threads and 16 to 160 MiB, forces have the bits of the version before, and the cache changes none of them. They meet their accuracy against Ewald's sums.
+Runs on a shared mesh kept their bits through 4 and 20 killed workers, and when they were resumed from the version before.

@@ -11,3 +11,5 @@
 **Cost.** Such a catalogue needs other units. Bodies without any mass are accepted as before.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** A star among 3,000 bodies of 1e-30 of its mass is still accepted, and has the bits that it had before. The refusal was only read.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. Outputs of runs with `--units` for the positions or velocities, and `--G`, gave that G again.

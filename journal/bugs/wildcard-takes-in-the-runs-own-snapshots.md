@@ -11,3 +11,5 @@
 **Cost.** It ran before, as long as nothing failed.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. It missed [a folder with two names](wildcard-takes-in-snapshots-through-a-link.md).

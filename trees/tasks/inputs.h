@@ -65,8 +65,8 @@ struct GravitationalConstant {
   /// Where it comes from, and what of a snapshot's physics is left out.
   std::vector<std::string> explanation;
 };
-/// Throws UsageError, which asks for --G, if no G is
-/// `given` and the input has units that don't determine it.
+/// Throws UsageError, which asks for --G, if no G is `given` and the input has units that don't
+/// determine it.
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
                                                     std::optional<double> given, bool is_comoving);
 

@@ -24,8 +24,6 @@ DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
 VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
 # What messages call the rows that were given in memory.
 WORDS = {"input": "the points", "reference": "the reference"}
-# The columns that nbody writes itself.
-COMPUTED = ("position", "velocity", "mass", "acceleration", "potential")
 COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky")
 
 
@@ -100,8 +98,8 @@ class Call(contextlib.ExitStack):
                 value = rows[VALUES[name]].add_values(name, value)
             options[name] = _plain(name, value)
         if self.command == "nbody" and "input" in rows:
-            self._kept_units = {name: unit for name, unit in rows["input"].given_units.items()
-                                if name not in COMPUTED and not isinstance(unit, str)}
+            self._kept_units = {str(unit): unit for name, unit in rows["input"].given_units.items()
+                                if name not in _tables.COMPUTED and not isinstance(unit, str)}
         for name, table in rows.items():
             if table.is_turned:
                 self._check_may_be_turned(name, table)

@@ -18,6 +18,8 @@ from numpy.typing import NDArray
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
 MASK = ".mask"  # The column `a.mask` is the mask of `a`, as in astropy's files.
 BYTES_PER_WRITE = 16 << 20
+# The columns that nbody writes itself.
+COMPUTED = ("position", "velocity", "mass", "acceleration", "potential")
 
 
 def is_from_astropy(value: Any) -> bool:
@@ -250,7 +252,8 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
     """A part of an HDF5 file: a structured array, or a QTable with its units and header.
 
     By default a snapshot is a QTable, since its numbers would be misread without those.
-    `given_units` are those of the columns that were only copied from the user's table.
+    `given_units` are those of the columns that were only copied from the user's table. They go by
+    their text, since a column's name may have been spelled anew.
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
     descr, text, contents = _science.read_hdf5(path, part)
@@ -270,7 +273,9 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
             masks[name.removesuffix(MASK)] = records[name] | masks.get(name.removesuffix(MASK), False)
             del table[name]
     for name in table.colnames:
-        unit = given_units.get(name, astropy_unit(units[name])) if name in units else None
+        unit = astropy_unit(units[name]) if name in units else None
+        if name not in COMPUTED:
+            unit = given_units.get(units.get(name), unit)
         mask = masks.get(name)
         if unit is not None and records[name].dtype.kind in "iuf":
             values = importlib.import_module("astropy.units").Quantity(

@@ -294,3 +294,8 @@ def test_a_mask_stays_with_its_column_when_names_are_spelled_in_ascii():
     table = Table({"position": np.eye(3), "\u03b1": [1, 2, 3], "\u03b2": np.ma.array([True] * 3, mask=[1, 0, 0])})
     bodies = ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies
     assert [bodies[name].tolist() for name in ("__", "___2")] == [[1, 2, 3], [None, True, True]]
+
+
+def test_a_unit_stays_with_its_column_when_names_are_spelled_in_ascii():
+    table = QTable({"position": np.eye(3), "\u03c3": [1, 2, 3] * u.km / u.hour})
+    assert ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies["__"].unit == u.km / u.hour

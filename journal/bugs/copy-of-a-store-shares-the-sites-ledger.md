@@ -17,3 +17,7 @@ A snapshot of a whole file system has the original's inodes. So the file also ha
 [Some copies are still not noticed](../../tests/known_bugs/older-copy-shares-the-sites-ledger).
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Of the rule for snapshots, on two hosts. Its test fails at 46f49e04. A snapshot of ext4 was refused twice, and after `--rebuild-ledger` it and the original each counted on rightly. A copy of hard links was refused.
+A store went on through a symbolic link, a bind mount, moves, a new store in its old place, and jobs of 46f49e04 in between.
+A snapshot is not noticed once the original has been moved. And a store that is moved, and then copied back to its old place, takes `--rebuild-ledger` like that copy.

@@ -9,3 +9,5 @@
 **Test.** `all_hosts_are_told_if_the_first_has_no_room_for_the_ledger` in tests/cluster/test_full_disks.py.
 
 **Cost.** None.
+
+**Independent check.** All of three hosts ended with that cause. When room was made while they waited, the job gave the right answer.

@@ -10,3 +10,5 @@ The run took all of its steps, and then ended with "Give a --cache of", and no o
 **Test.** `test_a_kept_column_that_cannot_be_inflated_is_refused_before_the_first_step` in tests/cluster/test_snapshots.py.
 
 **Cost.** None.
+
+**Independent check.** The refusal came before the first step for HDF5, FITS, .npy and CSV output, with and without `--keep`, and also if only the second of two files had such chunks. With `--keep none` both inputs ran.

@@ -11,3 +11,5 @@
 **Test.** `test_kept_columns_of_logarithms_come_back` in `tests/python/test_notebook.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails at 46f49e04. ST and bolometric magnitudes, dex and decibels came back with their units, also as float32, as masked integers and in a column of two dimensions.

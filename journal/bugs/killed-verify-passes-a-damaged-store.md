@@ -9,3 +9,5 @@
 **Test.** `test_a_verify_that_is_killed_after_its_report_does_not_pass_a_damaged_store` in tests/cluster/test_array_on_hosts.py.
 
 **Cost.** None.
+
+**Independent check.** On two hosts with one damaged disk, the launchers were cut off from `verify` after each of its first six messages, and after its result, and the workers were then killed. No launcher exited with 0.

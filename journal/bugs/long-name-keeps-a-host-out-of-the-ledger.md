@@ -9,3 +9,5 @@
 **Test.** `EtcdLedger.AMembersUrlNamesItsHostAndFitsInTls` in tests/unit/ledger/backends/etcd_ledger_test.cc. The first case now has three voters.
 
 **Cost.** None. A name can still be too long, if its length and twice the number of those other bytes come to more than 242.
+
+**Independent check.** Three hosts got three voters, and the right answer in two jobs each, with names of 173 letters that had capitals and hyphens, with names of 75 times z, and with the names `a`, `az` and `z61`.

@@ -11,3 +11,6 @@
 **Test.** `test_a_mask_stays_with_its_column_when_names_are_spelled_in_ascii` in `tests/python/test_notebook.py`.
 
 **Cost.** Such a mask has another name in an output or an import.
+
+**Independent check.** The test fails at 46f49e04. Four Greek columns of booleans, integers and text kept their own masks, and so did one that was named in `keep`.
+But such a column [could get another unit](respelled-column-gets-another-unit.md). And a column of booleans named `β.mask`, in a table that has `α` and no `β`, still passes for the mask of `α`.

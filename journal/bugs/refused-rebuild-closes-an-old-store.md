@@ -10,3 +10,6 @@
 
 **Cost.** An older version's disks don't tell whether their run has finished. So on several hosts, a rebuild whose program is `ls` or `verify` now needs `--start-over`,
 as other programs did already. On one host, a rebuild without `--resume` still goes ahead, and closes the store to the older version.
+
+**Independent check.** After a refused `--rebuild-ledger --resume` on two hosts and on three, and a refused `--rebuild-ledger` on three, ac2ff59 finished its run with the right answer.
+With one of three disks wiped, `--rebuild-ledger --resume-changed` gave the right answer after such a refusal.

@@ -10,3 +10,5 @@
 With `--resume-changed` those stores went on, and so did one that grew from two hosts to three.
 
 **Cost.** The ledger of an older store begins to grow only once the first job's workers have started. Their first commit waits for that, as before.
+
+**Independent check.** A crashed run of ac2ff59 was refused with `--resume` on two hosts and on three, with another `--port`, and without `--resume`. That version then finished it with the right answer, and this one went on from there.

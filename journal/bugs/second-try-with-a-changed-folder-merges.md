@@ -14,3 +14,6 @@ Nothing had been saved, so all members have then read their files since the seco
 
 **Cost.** Those workers repeat their program's start, which does not count against `--max-restarts`. If a log in a named folder has grown meanwhile,
 they end with `another has begun` instead, and must be started again.
+
+**Independent check.** The changed file lay three levels down and kept its size and time, or was reached through a link. Both times the first try's woken workers ended with `another has begun`, and no answer was given.
+The second try then lacked the ledger's quorum, and ended with a command to go on.

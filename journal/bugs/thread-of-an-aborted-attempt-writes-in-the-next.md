@@ -21,3 +21,4 @@ a subclass of `Thread` that starts threads, an executor that is made on first us
 
 **Since then** such writes are dropped in place of refused ([refused-write-of-a-task-goes-unnoticed.md](refused-write-of-a-task-goes-unnoticed.md)), and most
 other threads are covered too ([work-left-in-a-queue-counts-twice.md](work-left-in-a-queue-counts-twice.md)).
+A second check kept a `ThreadPool` and an executor through six kills of workers on three hosts. Every row was counted rightly.

@@ -14,3 +14,5 @@ Under the same floods there were then 7,500 and 5,900 reads.
 
 **Independent check.** One test that counts datagrams [could now fail after a stall](test-of-datagrams-fails-after-a-stall.md), and is mended. The tests of small reads then passed five times on two crowded cores.
 By reading, the outside jobs ask only that some datagram is seen, and the cluster tests count none.
+
+**Independent check.** Three hosts checked about 78,000 small reads, and all were right. One was sent up to 5,000 forged datagrams a second for a while, and then another lost 30% of its datagrams. No phase read less than 44% of what the first had.

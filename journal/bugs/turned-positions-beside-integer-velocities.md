@@ -11,3 +11,6 @@
 **Test.** `test_velocities_of_integers_are_not_left_unturned_and_other_floats_are_no_velocities` in `tests/python/test_notebook.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails at 46f49e04. Velocities were refused as integers in `vx`, `vy` and `vz`, as named columns, and as values. Bodies at rest ran, also with `velocity=0` beside such a column,
+with a column of masses, and with a softening that has a unit.

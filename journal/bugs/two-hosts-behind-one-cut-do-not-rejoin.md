@@ -24,3 +24,5 @@ as behind a cut, so no design gives both the error and the rejoin. For the same 
   The test is `test_a_start_behind_closed_ports_ends_also_on_an_unfinished_run`.
 - Of four hosts, one lost its worker and kept its voter. Then two others fell silent. The two that were left waited, though with two voters of four they knew that no job could be
   going on. They now give up: `test_hosts_that_were_lost_in_turn_give_up_if_the_rest_can_have_no_quorum`.
+
+After those changes, a second check cut one of three hosts off for longer than the timeout, and it rejoined. A `--resume` behind closed ports ended with an error on all three, and gave the right answer once they were open.

@@ -12,3 +12,5 @@ list. Hosts that start together may differ, but only if they have the same `--ho
 `Runs.OnlyHostsThatStartTogetherWithOneListMayDiffer`.
 
 **Cost.** Protocol: a registration has a digest of `--hosts`. Hosts that are alike in their words and all of their inputs still count as added hosts.
+
+**Independent check.** B was started together with A, 0.3 and 2 s later, and after A's first step. Twice the job that lost the common host's folder ended with errors, and twice B ran after A had finished. No answer mixed the two.

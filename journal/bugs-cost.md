@@ -18,6 +18,17 @@ Nearly all of the job's extra time is in the steps of gravity, which now [measur
 7d4f477 ran against ac2ff59 in the same way. `bench sync` took 11.0 ms [10.5, 11.0] for 9.2 [9.0, 9.7]. The whole command `bench job`, from its start to its exit, took 52.7 s [49.3, 53.8]
 for 49.6 [47.5, 51.8]. That is another measure than the table's, so the two ratios can't be compared. Gravity in a periodic box, which later fixes have slowed, was not timed there.
 
+The fixes from 46f49e0 to 08db0ac ran in the same way. Both gave the same digests.
+
+| | 46f49e0 | 08db0ac | |
+|---|---|---|---|
+| `bench job`, s | 29.0 [26.6, 30.0] | 30.6 [28.9, 30.8] | 1.06 times |
+| `bench sync`, median in ms | 11.2 [11.2, 12.3] | 11.7 [11.7, 12.5] | 1.04 times |
+| `bench mixed` on 16 workers, thousand checkouts a second | 887 [857, 965] | 867 [866, 889] | 0.98 times |
+| Its 99th percentile, µs | 179 [179, 183] | 213 [204, 218] | 1.19 times |
+
+Only in the last row are the ranges apart. The likely cause is the [thread that reads datagrams](bugs/forged-datagrams-share-the-thread-of-heartbeats.md), which was not timed alone.
+
 All ran on one host. Between hosts, [signing each frame](bugs/stranger-relays-the-handshake.md) about doubles the CPU time of a block that is sent without `--tls`.
 No job was timed on separate machines. The figures in docs/benchmarks.md and docs/scaling.md are from before the fixes.
 
@@ -78,6 +89,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | `nbody` refuses a wildcard that [would match its own snapshots](bugs/wildcard-takes-in-the-runs-own-snapshots.md) | Another folder for the output |
 | `nbody` refuses units in which [the pull on the heaviest body](bugs/pull-on-a-heavy-body-underflows-float32.md) is below 1e-40, without G | Other units |
 | A CSV output with [text that only looks like numbers](bugs/text-of-digits-is-changed-by-csv.md), such as `007`, begins with a comment | `comment="#"` for pandas or astropy |
+| Under `mpirun`, a job [survives a node](bugs/mpirun-ends-the-job-when-a-node-fails.md) only with options that make its exit code useless | `epocharray status` |
 | Where each host has its own copy of an input, each copy is read once more | A shared file system |
 | A launcher needs about one descriptor for each worker of the job | `ulimit -Hn` |
 | An added host whose cache is too small for the work leaves, and the job goes on | A larger `--cache` there |

@@ -3,6 +3,8 @@
 **How it showed.** 64 million particles were deposited on a mesh of 16 MiB. By the documents that needs 64 MiB of disk. With 512 MiB the job
 ended with `OutOfDisk`, and `--resume` could only repeat that.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `UpdateLog` merged a level only once it had 64 runs. With many updates for each cell, each of those runs repeats most of the
 others' indices, so the log could take over a hundred times the array.
 

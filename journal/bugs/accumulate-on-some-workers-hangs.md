@@ -2,6 +2,8 @@
 
 **How it showed.** Rank 0 alone called `accumulate` before a loop. The job stood still for ever, without a message.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Rank 0 waited in the barrier. Another worker asked it for items, and that request was held until rank 0 reached the
 loop.
 

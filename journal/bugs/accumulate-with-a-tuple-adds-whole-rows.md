@@ -3,6 +3,8 @@
 **How it showed.** Three points that were counted into a 4 x 4 mesh, as one would with `np.add.at`, gave a histogram whose sum was
 24.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `Accumulator.add` took a tuple for a list of rows, and broadcast the value over each of them.
 
 **Fix.** A tuple that NumPy would take as indices of several axes raises `IndexError`, which says to use a flat array and

@@ -2,6 +2,8 @@
 
 **How it showed.** Light bodies around a small, heavy ball had an rms error of up to 6e-3 at the default of 1e-3, with exit code 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The tolerance is for each interaction, and assumes that errors average out. A clump reaches a distant group in dozens of
 parts, and the error is that of the group's own series, which is the same for all of them. Nothing measured the real error.
 

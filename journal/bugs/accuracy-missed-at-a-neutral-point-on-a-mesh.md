@@ -3,6 +3,8 @@
 **How it showed.** A lattice of 1,000 to 2,000 bodies with a few heavy ones, or a ring of them, missed the accuracy by up to 24 times. Nearly all of the error lay in a few
 bodies at which the heavy ones' pulls cancel.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A mesh errs by a share of the pull of nearby lumps. Multipoles redo a point whose force is far below their estimate, but the mesh had only its sample of 256.
 
 **Fix.** The third differences of the mesh's potential tell how hard nearby lumps pull. A point that feels under a tenth of that is left to walks. If a call has over 128 such

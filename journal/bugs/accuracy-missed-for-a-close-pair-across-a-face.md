@@ -3,6 +3,8 @@
 **How it showed.** Two bodies 1e-15 of the box apart, one at each end of an axis, attracted with an error of several percent, with exit code 0.
 A thousand such pairs among other bodies missed the accuracy 17 times over.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The distance to an image went through a number as large as the box, which rounds it to 1e-16 of the side.
 The walks that measure the error rounded in the same way, and so saw nothing.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Random hard catalogues missed `--accuracy` by up to 1.6 times, at a few points near the middle of a face. A finer tolerance changed nothing.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The field of the far images is a polynomial, whose degree had been fitted to boxes with mass everywhere. With all mass on a corner it converges
 far more slowly: degree 13 was off by 3e-5 of the mean density times the side, where 1e-7 was assumed.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A softened heap of points 1e-13 across, at a distance of 100 from the origin, missed the accuracy by up to 120 times. So did close points 1e6 from the origin, by up to 34 times.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The centre of a cell is rounded to float64, which was a large part of its distance. The walks that measure the error took the same cells.
 And a cell one step wide could get a radius of 0, since its box's centre rounded to a face.
 

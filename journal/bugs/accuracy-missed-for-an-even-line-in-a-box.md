@@ -2,6 +2,8 @@
 
 **How it showed.** Ten evenly spaced bodies on a line feel no force. At an accuracy of 1e-5 their error was 5.8 times what the floor allows, and at 1e-4 it was 1.25 times.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The far images take small cells for multipoles. Those of a line are all alike, so their errors add up to ten times the precision asked for. The walks use the same far images, and saw nothing.
 The polynomial's float32 coefficients put the walks off by up to 0.9 of the floor, too.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Initial conditions with gas and dark matter, of 12^3, 24^3, 48^3 or 96^3 each, had a regular pattern of false forces. So had one lattice with tracers.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A lattice beats with a mesh whose cells are about 0.7 to 0.9 of its spacing. The mesh avoided that range, but took the spacing from the
 count of all points, which for two lattices aims at that very range. Nothing measured the mesh's error.
 

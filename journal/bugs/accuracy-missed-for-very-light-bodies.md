@@ -2,6 +2,8 @@
 
 **How it showed.** A star among dust of 1e-18 of its mass had a force that was all error, and the rms missed by 88 times. Close pairs of such grains among heavy bodies lost their pull on each other, and missed by 49 times.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The dust's pull fell below the solver's least tolerance, and then below float32. The walks' floor was 1e-14 of what the outermost body feels, far more than the star does.
 And whether a neighbour was lost in the rounding was judged by the mass of its whole group.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** About one in 300 sets of 600 bodies of very uneven masses, on three lines, missed the default accuracy by up to 1.5 times. One or two bodies had nearly all of the error.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** AVX2's square root has 12 bits. Between two heavy neighbours a body may feel a hundredth of their pulls, and yet not so much less than its group's estimate that it is redone. The sample lacked it.
 On lines of 17,000 such bodies the worst was 20 times the accuracy off, which only a small set can't absorb.
 

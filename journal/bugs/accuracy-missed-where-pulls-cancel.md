@@ -3,6 +3,8 @@
 **How it showed.** A body near the centre of a symmetric shape could have a force that was all error, and that one body
 broke the rms. The documents had made this an exception. Of 3,000 such catalogues, 490 missed.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The walks that redo such a body stopped refining at 1e-4 of the pulls. They took cells whole whose float32
 mass or centre was off by more than the force, and had the spline's constants only as float32. And not every such body
 was redone: at a coarse accuracy its error could hide that it was weak, and a lone body was compared with a fiftieth of

@@ -3,6 +3,8 @@
 **How it showed.** In the check of the promises (seeds 12005 and 12012), a job grew to six hosts and lost four. Each host had a `--dir` of its own.
 The next host got the job's command, with the two that were left as its `--hosts`, and ended with "runs another job". Nothing was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A launcher learned how its job's folders vary only from launchers with the very same `--hosts`. One that was added or restarted with a
 list of its own never did. To a newcomer it then differed in both its hosts and its folder, which marks [another job](two-jobs-that-share-a-host-merge.md).
 

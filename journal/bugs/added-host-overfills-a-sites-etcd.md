@@ -3,6 +3,8 @@
 **How it showed.** A site's etcd took 1,250 bytes in a request. Two hosts ran `nbody`. A third joined with 20 workers, and the whole job failed with
 "a job of 22 workers is too large for the ledger". With etcd's default limit that takes some 45,000 workers.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** If etcd refused the list, the view change turned all workers away, also those that were at work.
 
 **Fix.** It is then finished with the hosts that were members before. The record names the launches that were left out, whose workers end with an error and the remedy.

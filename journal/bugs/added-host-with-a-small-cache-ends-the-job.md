@@ -3,6 +3,8 @@
 **How it showed.** Two hosts with 128 MiB ran `nbody`. A third joined with 3 MiB, and the whole job failed with "this work was planned with
 3792640 bytes for each of 1 threads". Any program that pinned more than the new host's cache failed in the same way. Nothing was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Work is sized for the caches of the hosts that are there when it is planned. The new host threw `CacheExhausted`, and an error of
 one worker ends the job.
 

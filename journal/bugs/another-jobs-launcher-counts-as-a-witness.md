@@ -3,6 +3,8 @@
 **How it showed.** Of three hosts, one lagged and one had an old disk. The third, with the last commit, was busy with another job. The first two went
 on from the old epoch.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `may_start_without_quorum` took any launcher that answered on a member's host for that member's witness.
 
 **Fix.** A witness belongs to the same ledger, or is a launcher of the same job that has lost its files. Any other counts as silent. An empty launcher

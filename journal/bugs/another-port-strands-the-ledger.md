@@ -2,6 +2,8 @@
 
 **How it showed.** The second job on a store had `--port 15000`. All hosts were sound, but the launchers ended with "there is no ledger to use", and offered `--rebuild-ledger`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** etcd keeps its members' URLs in its own data, so they went on dialling the old port.
 
 **Fix.** A member's URL has no port any more, and only spells out its host (`member_url`). etcd dials it through a web proxy on a Unix socket in its own folder. The launcher serves that,

@@ -3,6 +3,8 @@
 **How it showed.** Programs end with `if job.rank == 0: print(...)`. When rank 0 was killed or paused there, nobody
 printed, and the job succeeded.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The others had passed that line with other ranks. They rolled back in the last barrier, got new ranks,
 and finished it. A SIGKILL after the barrier was excused.
 

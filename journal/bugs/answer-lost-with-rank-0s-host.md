@@ -3,6 +3,8 @@
 **How it showed.** A program gives its answer on rank 0 after `job.leave()`. That host lost power just then. Nobody gave the
 answer, and every launcher that was left exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Once the last barrier had ended the job, no launcher looked at another host.
 
 **Fix.** Workers tell their launcher which generation passed the barrier, and where its rank 0 was. The ledger's record keeps that

@@ -3,6 +3,8 @@
 **How it showed.** A C++ program set an attribute and a sum, and then ran its first phase. Neither was saved, and the exit code
 was 0. After the first phase the same calls threw.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** They were allowed while the program might still call `sync`, and the first phase cleared them. Only Python had a guard
 of its own.
 

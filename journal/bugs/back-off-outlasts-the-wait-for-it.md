@@ -3,6 +3,8 @@
 **How it showed.** On two machines, with `--failure-timeout 60`, a worker was killed three times in one epoch. It was excluded for 120 s.
 The job could not go on without it, and ended with "only machine machine-0 is here".
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The back-off is 2, 4 or 8 failure timeouts, but the job waits for `--unavailable-timeout`, which does not grow with those.
 
 **Fix.** A back-off lasts at most half of `--unavailable-timeout` (`back_off_after`), and a joiner reads the ledger at least eight times

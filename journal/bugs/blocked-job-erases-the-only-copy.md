@@ -3,6 +3,8 @@
 **How it showed.** A job ended with `no copy is within reach`, and had emptied a disk that was behind or damaged: one just restored from a backup,
 say.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A worker whose disk lacked the last commit installed that commit's metadata, which erases the disk, before the block report had shown
 whether the others had the data.
 

@@ -3,6 +3,8 @@
 **How it showed.** A running worker's `blocks` was copied, and put back in place after the epoch's writes. The sync returned, and the loss
 of one other machine then lost data.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The file's label changes only with a record of the manifest, so a copy from the same epoch passed every check.
 
 **Fix.** The worker watches its files with inotify. Once another program has closed one that it had open for writing, a seal reads back its

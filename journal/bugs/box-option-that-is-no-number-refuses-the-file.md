@@ -3,6 +3,8 @@
 **How it showed.** `knn snap.hdf5 --box 1.25,1,1` was refused for `LONG_X=(4/3.)`. So were `--open` and `import`, none
 of which needs that option.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The reader of the header threw, before anybody knew whether its box was wanted.
 
 **Fix.** The header now has no box, but the reason why (`box_doubt`), which stays with the rows. Only a command that

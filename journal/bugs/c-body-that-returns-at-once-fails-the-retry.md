@@ -3,6 +3,8 @@
 **How it showed.** A body held one checkout while it asked for another, and returned the abort's status, as the header demands.
 The next attempt failed the job with "checkouts still held".
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** C has no unwinding, so nothing ended the first checkout.
 
 **Fix.** `ea_run_phase` cancels the open checkouts when a body fails. They are not freed, so a program that ends them itself

@@ -3,6 +3,8 @@
 **How it showed.** A Python thread asked for attributes and arrays while the main thread ran phases that set attributes. Workers
 died of SIGSEGV within seconds.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The replay's catalogue, the list of handles and the ranks were replaced after a commit or an abort, with no lock.
 
 **Fix.** The catalogue and the list of handles are read and changed only on the worker's loop, and callers get copies. The ranks

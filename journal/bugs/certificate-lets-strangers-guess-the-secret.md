@@ -2,6 +2,8 @@
 
 **How it showed.** With the secret `andromeda`, one connection to a launcher and a word list were enough to find it.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A launcher shows its certificate to every caller, and the key in it is a plain function of the secret. Eight bytes were accepted as a
 secret, and so was a file that every user could read.
 

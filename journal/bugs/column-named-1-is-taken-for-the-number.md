@@ -3,6 +3,8 @@
 **How it showed.** A table had the columns 0 to 5, as pandas names them. `nbody --position 0,1,2 --velocity 3,4,5` took
 y for the masses, and `pairs` took it for the weights of a reference that had none. Both exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The defaults were passed on as the words `1` and `0`, and a column of that name comes before the number.
 
 **Fix.** A default is spelled so that it names no column.

@@ -3,6 +3,8 @@
 **How it showed.** A `libisal.so.2` that another user had left in the working folder was run by `epocharray
 --version`, as built by `make` or installed by pip. The built shared libraries had the same hole.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** CMake pads the search path of a target that will be installed with colons, and the loader takes an empty
 entry for the working folder.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In the launchers' simulator, a commit went ahead with three live voters of five, and the next loss took the quorum for good.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The root went by a status that was written before the second loss. The controller's polls can take seconds, and the job had recovered sooner.
 
 **Fix.** A generation's first commit counts, without question, only on voters whose hosts are in that generation. If it would need others, the root swaps in a status that makes commits wait (`StatusReading::doubt`).

@@ -3,6 +3,8 @@
 **How it showed.** An import of four columns in chunks of a million rows took 300 MiB beyond a cache of 64 MiB. It now
 takes 31.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Each dataset kept an inflated chunk for each thread, up to 256 MiB, and none of it came out of the cache.
 
 **Fix.** All datasets and files of a table share one pool (`hdf5::Windows`). It takes up to a quarter of the cache,

@@ -2,6 +2,8 @@
 
 **How it showed.** A thread called `job.sum("n", 1)` again and again, while the main thread synced 50 times. Of 5,069 contributions the syncs returned 10, and no call failed.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A sync copied the worker's contributions at its start, and cleared them at its end.
 
 **Fix.** The sync closes them as it copies them. Until it ends, a reduction or an attribute gets UsageError, as a write does.

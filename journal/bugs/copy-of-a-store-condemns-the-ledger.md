@@ -4,6 +4,8 @@
 refused, as it should be. But the next job, with all the right folders, ended with `the workers' disks record later commits than the ledger does`,
 and needed `--rebuild-ledger`. No data was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The copy had run for longer, and has the same ledger id. If the controller polled its launcher before that had ended, it held the copy's
 epoch against the ledger, and that verdict is final. Launchers at work could pass the epoch on, too.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With 10,000 edges from 179.9999 to 180 degrees, a pair was counted up to 7e-5 degrees below its angle. The documents promise 2e-6.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** An edge whose chord had rounded to the one before it became the next float64, and those steps added up.
 
 **Fix.** Such an edge stays where it is, and its bin is empty. `count_pairs` accepts an edge that repeats. A user's edges must still ascend.

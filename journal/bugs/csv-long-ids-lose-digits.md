@@ -2,6 +2,8 @@
 
 **How it showed.** Two ids of 24 digits became the same float64 in `import` and in the columns that `nbody` copies.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `Evidence::add` counted an integer that fits no integer type as a real number.
 
 **Fix.** Such a column is text, unless a double keeps all digits of each of those integers, as it does for a mass in grams.

@@ -3,6 +3,8 @@
 **How it showed.** pandas wrote five stars, two of them named `#1` and `#b`, without quotes. `import` stored three, and
 exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Every line that began with `#` was skipped.
 
 **Fix.** Such a line is refused if it has the fields of a row, no blank follows the `#`, and the first column is text or

@@ -2,6 +2,8 @@
 
 **How it showed.** `knn` on a table from Excel took 3 of 5 rows, gave the later ones wrong ids, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Every line that began with `#` was skipped.
 
 **Fix.** The errors of spreadsheets, as English versions write them, are missing values, and a line that begins with one

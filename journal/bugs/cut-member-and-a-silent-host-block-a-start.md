@@ -2,6 +2,8 @@
 
 **How it showed.** Of six hosts, one with a member came back with etcd's ports closed, and the one without a member stayed down. Four sound members could reach each other, but no worker started.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A fourth member started only once every listed host had said what its disks record. That made up for ranking the members by an index which lagged by 200 ms, and was not even saved durably.
 
 **Fix.** The launcher reads the term and index at the end of a quarantined member's log from etcd's files (`read_log_end`), and members are ranked by those, as Raft does. Any quorum of the best four

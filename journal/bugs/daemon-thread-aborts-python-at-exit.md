@@ -3,6 +3,8 @@
 **How it showed.** A monitor thread called `job.counters()` in a loop. After the job had been left, workers died with SIGABRT, and
 the launcher exited with 134.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The thread came back for the GIL while the interpreter was ending. Python then ends the thread, by an unwinding that
 met a `noexcept` destructor.
 

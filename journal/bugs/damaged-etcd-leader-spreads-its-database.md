@@ -2,6 +2,8 @@
 
 **How it showed.** Of three hosts one came back empty, and the leader's database had lost its newest pages. The new member got that database, the two outvoted the sound one, and the job needed `--rebuild-ledger`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The controller compared its own member with another only before it declared the ledger outdated. And members were compared by revision alone, which a damaged leader raised by its own writes.
 
 **Fix.** `compare_members` holds two members' checksums, epochs, revisions and contents against each other. A controller writes nothing, and adds and promotes nobody, until another voter bears its member out.

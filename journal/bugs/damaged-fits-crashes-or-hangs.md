@@ -3,6 +3,8 @@
 **How it showed.** Of 156 files with a run of zeros, 32 aborted the worker and one hung it. A wrong `ZNAXIS1` or `ZTILELEN`
 crashed it too, and an ASCII table with `NAXIS1 = 0` killed it with SIGFPE.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Each tile went unchecked to CFITSIO's `fits_uncompress_table`, which trusts the header's sizes. Nothing checked
 `NAXIS1` before it was divided by.
 

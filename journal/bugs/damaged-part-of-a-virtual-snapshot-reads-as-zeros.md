@@ -4,6 +4,8 @@
 particles had position 0 and mass 0, and the command exited with 0. So it was with a missing part below a virtual source, and with
 raw external storage that was cut short.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** HDF5 takes a source that it can't open for one that is not written yet, and returns the fill value. We only checked
 that each source's file existed.
 

@@ -4,6 +4,8 @@
 length passed. One of two long runs then failed the first check, with an input that held a whole datagram under a good signature.
 Seven inputs that were made by hand from the fuzzer's dictionaries did the same.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The test was wrong. libFuzzer learns the bytes that a program compares, and the test compares what was sent with what
 arrives. All inputs had one secret. So the fuzzer could put one input's datagram in the place of another's, and the signature was
 rightly accepted. Replays are refused a layer higher, by cookies and the numbers of calls.

@@ -3,6 +3,8 @@
 **How it showed.** A job with `--dir .` overwrote the user's `status.json`. It moved into a folder `ledger`, which
 `--rebuild-ledger` then deleted, with any `ledger.old`. A launcher on several hosts likewise deleted `etcd.old`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Whatever had one of the store's names was taken for the store's.
 
 **Fix.** A new store refuses a folder whose `status.json`, `shape.json` or `ledger` is not a store's. A

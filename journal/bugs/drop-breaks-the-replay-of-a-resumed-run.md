@@ -3,6 +3,8 @@
 **How it showed.** An operator dropped an old result to make room, and the resumed program created an array of that name. A
 replacement worker still saw the old array, and failed the job. So did every further `--resume`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The run saved only its phases, so a replay never learnt of the drop. The resumed workers had seen it only by chance.
 
 **Fix.** A sync that is no phase, and changes the catalogue of a run with saved phases, saves the catalogue under the ordinal of

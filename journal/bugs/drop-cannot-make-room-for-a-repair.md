@@ -3,6 +3,8 @@
 **How it showed.** Three hosts were at 89% of their quotas, and one was lost for good. Jobs ended with `OutOfDisk`, as they should. But so did
 `drop` of the array whose space would have been enough, and so did `export` and `verify`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Every commit waited for the lost copies to be rebuilt, and only a commit could free the room for them.
 
 **Fix.** In `drop`, `export` and `verify` a worker says in the sync's first round if its repairs found no room. If the epoch changes no block,

@@ -2,6 +2,8 @@
 
 **How it showed.** The arrays were dropped, and the restarted workers then ended with `there is no array named ...`.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only the workers' memory said that this job had dropped the arrays. To a restarted worker, a name that was gone looked like one that was mistyped.
 
 **Fix.** The ledger's record says whether the present job is a visit that has committed. If so, and no argument matches an array any more, `drop` ends well.

@@ -3,6 +3,8 @@
 **How it showed.** Two of three hosts were left, with room for one of two arrays. A job ended with `OutOfDisk`, rightly. `drop` of the other
 array then ended in the same way, and only a larger disk or another host got out of it.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The first commit after a loss waited until the arrays that stay had two copies again, and the dropped array's slots were freed only
 after that commit. The job that failed had also filled the disks with rebuilt copies of the array that was to go.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A host asked to join while `epocharray drop 'p*'` ran on three others. The arrays were dropped, and the job then failed on every host.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The host was admitted at the commit that dropped the arrays. Its worker began the command from the start, found no array of that name,
 and failed the job.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The call returned an error, which a program that is giving up ignores. If it then returned 0, so did the launcher.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Making a string of the null pointer threw before the job was failed, and freeing the job then left it in the usual way.
 
 **Fix.** A null cause stands for "ea_fail was given no cause".

@@ -3,6 +3,8 @@
 **How it showed.** With `--dir "$STORE"` and the variable unset, `import` said that it had stored the rows, exited
 with 0, and left no store.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** An empty path stood for no `--dir`, while the commands checked only that the option was given.
 
 **Fix.** Every command refuses an empty `--dir`, and asks whether a variable is unset.

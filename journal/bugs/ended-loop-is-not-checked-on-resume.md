@@ -3,6 +3,8 @@
 **How it showed.** A loop over 200 files ended, and the job stopped later. Resumed with 300 files, it skipped the loop and exited
 with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only `describe` knows the count. A replay did not call it, because it may read arrays, which have changed since.
 
 **Fix.** The loop's first save records the count, and whether any worker's `describe` has used an array's contents, contributed or

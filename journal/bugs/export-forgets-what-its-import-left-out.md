@@ -3,6 +3,8 @@
 **How it showed.** A file had masses as long doubles. `nbody` refused it and its import, but ran on an export of that
 import with all masses 1, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** What a reader had left out was kept beside the header, and outputs record only the header.
 
 **Fix.** The list is now a part of `TableHeader`, so it goes wherever the rows go. `nbody` clears it, since its output

@@ -2,6 +2,8 @@
 
 **How it showed.** `epocharray run --hosts ... -- epocharray export ... --dir X` failed with `in use`, although that option is documented as ignored.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A worker of `export` read the disks in `--dir` directly whenever that folder had no ledger, which is so for any host's part of a store.
 Had X been another store's folder, its array of that name would have been exported in place of the job's.
 

@@ -4,6 +4,8 @@
 back intact, and another host's disk was lost. A third of the array had no copy, also for `--rebuild-ledger` and for `export` from the bare disks,
 although only one disk was ever lost. An independent check found this in the fix of [drop-cannot-make-room-for-a-repair](drop-cannot-make-room-for-a-repair.md).
 
+**Found by** an independent check.
+
 **Cause.** A disk that has missed a commit counted as empty. That was safe only while every commit first made two copies without it.
 
 **Fix.** A commit that skips repairs names its parent, and the metadata lists those names until an ordinary commit is made. A disk that has

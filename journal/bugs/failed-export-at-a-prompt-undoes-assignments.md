@@ -3,6 +3,8 @@
 **How it showed.** After `x[:] = 7`, an export to a folder that did not exist raised an error about the path. The corrected export
 succeeded, and wrote zeros.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The assignments shared their epoch with the next phase, and were rolled back with it. The next phase then recovered
 without a word.
 

@@ -4,6 +4,8 @@
 `job.fail`, after an exception behind `| tee`, and after one worker's `_exit(0)` in a phase, whatever became of the
 others.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The supervisor believed the first exit code of 0, before it looked at what that worker had reported.
 
 **Fix.** `Supervisor::verdict` decides success in one place, from reports. Workers now also report that they join,

@@ -3,6 +3,8 @@
 **How it showed.** An array with the fields ra, dec and mass was assigned a table of mass, ra and dec. The mass became the right
 ascension. h5py, which our page names as the model, matches by name.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `Array.__setitem__` left the conversion to NumPy, which goes by position.
 
 **Fix.** A value with the same names is matched by name, in nested records too, and also if it is one record or a list of them.

@@ -4,6 +4,8 @@
 without a commit. The next `--resume` began anew, on the finished arrays. And a resume that was stopped after the last barrier could not be resumed:
 it said that there was nothing to resume.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only a commit cleared the list of commands that had begun and saved nothing. And the launcher's note named the run's first launch, which the
 ledger had forgotten by then, so that it passed for a start that never joined.
 

@@ -3,6 +3,8 @@
 **How it showed.** Three hosts could reach each other's launchers and etcd, but not each other's workers. With `--unavailable-timeout 20` they had excluded each other
 204 times after 16 minutes, and said that "the job has gone on to epoch 0 without" each of them.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The ledger did record that the job should give up. But a new store's disks hold no commit until its workers have met, and a worker without the last commit
 replaced every cause by its own, which is always retried.
 

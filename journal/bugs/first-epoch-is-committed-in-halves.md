@@ -3,6 +3,8 @@
 **How it showed.** A program that calls `sync` itself wrote, set the attribute that counts its steps, and created an array. A
 worker died before the sync. The write had been saved and the attribute had not, so the step was taken twice, with exit code 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The creation was a hidden commit, which took the epoch's writes along and left its contributions behind.
 
 **Fix.** The changes of the catalogue before a program's first write, contribution, phase, `sync` or `recover` are now its *setup*

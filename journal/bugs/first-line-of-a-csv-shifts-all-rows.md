@@ -4,6 +4,8 @@
 file without names, a first row such as `1.5,NA,2.5` became the names, and was lost. Both exited with 0. And since a
 line of tabs had become a row, a stray tab at the end of a TSV file had it refused.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A line of numbers was always a row, and text above numbers always a name.
 
 **Fix.** A first line `0,1,2,...` is refused unless a comment above it names the columns, since it may as well be a row.

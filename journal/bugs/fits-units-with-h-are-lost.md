@@ -3,6 +3,8 @@
 **How it showed.** Two QTables in `Mpc/littleh` and `kpc/littleh` were matched as if they had one unit, with exit code
 0. One in plain Mpc was accepted as well.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** FITS can't express h. So astropy writes no `TUNIT`, and describes the column in comments.
 
 **Fix.** A column without `TUNIT` takes its unit from that description, as in ECSV and HDF5.

@@ -3,6 +3,8 @@
 **How it showed.** It was found by reading, and then by flipping each bit of a last record's header. With a store at epoch 2, and epoch 3 prepared and rolled back,
 one bit made the manifest tell of epoch 3. A reopening would then have gone on from an epoch that was aborted. No released version had this.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The mend for [rot in the last record](lone-damaged-disk-passes-for-an-old-commit.md) believed the stamp of a frame whose checksum was wrong, if it named
 the prepared commit. But a rollback's frame names the parent, which may differ from that in one bit.
 

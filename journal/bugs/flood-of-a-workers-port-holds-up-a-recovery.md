@@ -4,6 +4,8 @@
 connections that it had. When another worker was killed, the flooded one seemed silent, and nothing was committed for up to 12 s.
 The script showed that in one of two runs.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The stranger called faster than the worker accepted, so the listener's queue in the kernel was full. The kernel dropped
 a peer's call like any other, and repeated it only after 1, 3 and 7 s. Our fairness between sources began only once their calls
 were accepted.

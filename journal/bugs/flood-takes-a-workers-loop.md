@@ -3,6 +3,8 @@
 **How it showed.** A stranger flooded one of three workers for 10 s, on a crowded machine. That worker's I/O thread used 0.7 s of CPU time without a flood, 2.4 s under
 forged greetings, and 2.7 s under forged datagrams. With the datagrams, commits fell from 171 to 90. An [earlier check](handshake-flood-stalls-job.md) had seen them fall from 17 a second to 1.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The worker's own loop accepted every connection and checked its greeting, and read every datagram, as fast as they came.
 
 **Fix.** A thread of its own accepts connections, and hands them over once they are proven (`Acceptor`), as on the launcher's ports.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two galaxies of 9 and 11 `dex(solMass)` made a group of 20 `dex(solMass)`, with its centre in the wrong place.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Nothing looked at the unit of the masses.
 
 **Fix.** If `fof` finds such a column by itself, the masses count as unknown, and the groups' masses are NaN. `nbody` refuses the

@@ -4,6 +4,8 @@
 slab. If a whole item of the sweep is such a sheet, the job ends with an error, in every attempt. That takes thousands
 of items, so it was shown only with less room.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The shuffle of the links is sized before they are found.
 
 **Fix.** An item that has too many links reports their number, and sends no more. A second sweep then finds all links

@@ -3,6 +3,8 @@
 **How it showed.** A slanting filament of 11 points covered 0.92 of the box and crossed a face. With `--link 0.1` its
 centre came out at x = 0.497 instead of 0.77.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A group is unwrapped at its widest run of empty slabs. Slabs that a link spans counted as empty too, if the
 link crossed a face or joined two fragments.
 

@@ -3,6 +3,8 @@
 **How it showed.** Two copies of a store each ran a job. One was given a machine's folder from the other, and then read a mixture of both, with exit
 code 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A commit was named by the store, the incarnation, the generation and the epoch, all of which two copies count alike.
 
 **Fix.** The name also has the commit's author: the random id of the generation's first process. The ledger and every disk list the epochs at which

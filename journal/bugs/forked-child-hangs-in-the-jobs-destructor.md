@@ -3,6 +3,8 @@
 **How it showed.** A C++ worker forked, and the child returned from `main`. It never ended, and its parent and the job waited for
 it.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The destructor called `leave` in the child, which has none of the library's threads.
 
 **Fix.** In a forked child the destructors of a Job, a write checkout and Scratch do nothing, and an uncaught exception is not the

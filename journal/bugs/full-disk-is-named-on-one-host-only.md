@@ -3,6 +3,8 @@
 **How it showed.** In the check of the promises, seed 11108, another program filled the disk of one of five hosts. The job ended, as it may. But four
 launchers said only `its program threw an exception`, so the operator there learnt neither the cause nor the remedy. Nothing was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The C++ program called `sync` itself, and caught `OutOfDisk` outside the scope of its `Job`. The destructor can't read the exception, and
 only a failed phase left it a cause to give. The others heard of the job's end before they heard of the abort.
 

@@ -3,6 +3,8 @@
 **How it showed.** `generate` wrote more than an ext4 or XFS disk holds. The job often ended with "can't reach the ledger" and advised
 `--rebuild-ledger`. `drop`, `export` and `--resume` then failed in the same way. The tests had used tmpfs, which hides this.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Workers took the last free block, and kept the aborted epoch's space until a later commit, which needs the ledger. The ledger
 gave up its reserve at the first error, while the workers were still writing, so they took that too.
 

@@ -3,6 +3,8 @@
 **How it showed.** The hosts' ext4 disks were smaller than `--disk`, and a job wrote more than fits. etcd died with "no space left on device".
 From then on `drop`, `export`, `ls` and `verify` all ended with "there is no ledger to use", and advised `--rebuild-ledger`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Nothing kept room for etcd, whose folder is on the workers' disk. Only workers could free space, and they start after the ledger.
 
 **Fix.** Workers stop short of the last free blocks, and give back a failed epoch's space, as

@@ -3,6 +3,8 @@
 **How it showed.** One of three hosts had no room for its worker's first manifest. The other two ended with `OutOfDisk`, and named that worker. Its own host said "the job has gone on
 to epoch 0 without worker", waited for `--unavailable-timeout`, and ended with "only machine ... is here", or with "can't reach the ledger".
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A worker whose disk lacks the last commit after an abort took itself for left behind, and replaced the abort's cause. This one had only failed to catch up.
 
 **Fix.** If its own generation has ended for lack of room, the worker gets that cause.

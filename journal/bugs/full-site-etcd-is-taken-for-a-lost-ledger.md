@@ -3,6 +3,8 @@
 **How it showed.** Each commit adds some 475 bytes to the history of a site's etcd, which by default keeps all of it and stops at 2 GiB.
 With a small quota, the job ended with `can't reach the ledger`, and advised `--rebuild-ledger`, which can't help.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Nobody was told that the history must be compacted, and etcd's `database space exceeded` was not recognised.
 
 **Fix.** It now counts as a full disk. The message has the three commands that make room, the option that prevents it, and the command that resumes the job.

@@ -2,6 +2,8 @@
 
 **How it showed.** With all but eight frames taken as scratch, every gather of 2,000 records failed.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A gather starts more loads than there are free frames. A load that found all frames pinned could not tell the other
 loads' pins from the program's, and threw.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Eight threads that each gathered 2 million records took 240 MiB beyond the cache, where the documents allow 48.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Each thread sorted up to 2 million indices at a time, in vectors that grew by doubling.
 
 **Fix.** The threads of a worker share that window, and the slices that go to the loop.

@@ -2,6 +2,8 @@
 
 **How it showed.** A comoving run had an H0 of 147 for 100, and `--length-unit Mpc/h` was wrong by a factor of h.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** GIZMO writes `UNIT_LENGTH_IN_CGS` and `UNIT_MASS_IN_CGS`, which its source defines as GADGET's units over
 `HubbleParam`. We took them for GADGET's.
 

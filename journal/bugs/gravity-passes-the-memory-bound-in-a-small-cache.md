@@ -3,6 +3,8 @@
 **How it showed.** `bench job` on 32 workers took 51 MiB beyond a cache of 16 MiB, where 48 are allowed. With a cache of
 32 MiB, two threads took 62 MiB more and four took 90. They now take 39 and 47.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** If the cache could not lend 11.5 MiB for each thread's solver, they lay beside it in full.
 
 **Fix.** Such solvers now share 5 MiB, and the cache gives up three eighths for several of them. Their pools are only

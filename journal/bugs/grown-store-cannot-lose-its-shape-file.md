@@ -3,6 +3,8 @@
 **How it showed.** A store on one host was made with 2 workers, and grown to 4. Its `shape.json` was damaged, and removed as the message said.
 Jobs of 2 and of 4 workers then ended with `no copy is within reach`, although every folder was sound.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A worker's machine depends on the order in which the store grew. Without the file the launcher laid the workers out as for a new store,
 so it made empty folders and ignored the real ones.
 

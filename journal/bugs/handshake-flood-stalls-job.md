@@ -2,6 +2,8 @@
 
 **How it showed.** Under 700 ClientHellos a second at each host's ports of etcd, a job of 15 commits a second made none.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The thread that forwards Raft's heartbeats and the workers' commits also did the cryptography for unproven clients, in a group of their
 choice, and thousands of those could queue ahead of each heartbeat.
 

@@ -4,6 +4,8 @@
 caller's greetings to a live worker, and both ends accepted them. The stranger could read and change nothing, and the live worker
 refused requests that were meant for another. But the caller blamed the wrong thing.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** With TLS the proof named no endpoint at all, so that workers could be behind a NAT.
 
 **Fix.** With TLS it names the listener's address, as the ledger lists it. A NAT does not change that.

@@ -3,6 +3,8 @@
 **How it showed.** A firewall cut one host off from etcd's ports alone. The job went on committing with it. Some commits later another
 host was lost, and the job waited with "no copy is within reach".
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only the root needs the ledger during a generation, but every worker does in a view change. So the cut showed only at the
 next fault, and then counted as a second loss at the same moment.
 

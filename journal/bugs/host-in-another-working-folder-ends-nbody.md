@@ -3,6 +3,8 @@
 **How it showed.** Three hosts ran `nbody in.npy`. One was killed, and was given the same command in another folder, as a study's loop or a new login does. It joined the job,
 found another `in.npy`, and every host exited with an error.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Our own commands had no inputs to compare, since they check their files themselves. But a worker does that only once it is a member, and its error is then the job's.
 
 **Fix.** On several hosts, the working folder is an input of such a command, if one of its words looks like a file's relative path. The host is refused, and the job goes on.

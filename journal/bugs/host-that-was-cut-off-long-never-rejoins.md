@@ -3,6 +3,8 @@
 **How it showed.** One of three hosts was cut off, and the others went on. After `--unavailable-timeout` its launcher exited with 1,
 and printed a command with `--rebuild-ledger`. When the link was back, nobody was there to rejoin.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `Worker::recover` gave up on the ledger, though it can't tell a lost ledger from a cut of its own link.
 
 **Fix.** On several hosts the worker keeps trying, and tells its launcher, which asks the members' hosts and a sample of the rest

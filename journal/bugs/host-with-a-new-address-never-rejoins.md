@@ -3,6 +3,8 @@
 **How it showed.** A lost host came back with a new address, while packets for its old one were dropped. The other workers went on dialling the old
 address, and the job stayed on two machines for good.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `Dialer` forgot a name's addresses only when a dial failed with an error. A dial to a silent address is cancelled long before that. In
 the same way, neither it nor `HttpClient` ever got past a silent first address of a name that has several.
 

@@ -3,6 +3,8 @@
 **How it showed.** One host's launcher was killed, and its script went on to the next job of a study. That host joined the running job, which exited
 with 0 and a mean of 340 where 1 was due. A stray `ls` killed the job, and another program exited with 0 without having run.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The digest of the command was compared only among late hosts, and was forgotten at the first commit.
 
 **Fix.** The record keeps the job's command, and every registration and request to join is held against it (`may_join`). A worker of another command

@@ -3,6 +3,8 @@
 **How it showed.** A study passed its parameter in a variable. One host's launcher was killed, and its script went on to the next value. That host
 joined the running job, and six steps that each add 1 gave 303, with exit code 0. `--resume -- env N=100 PROGRAM` likewise took up the run of `PROGRAM`.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only the command's words were compared. The one digest of everything else could not be used, since a host that comes back always differs in something.
 
 **Fix.** A job and its run record a digest for each input: each variable, the working folder, the program and each named file (`Inputs`). A host that

@@ -3,6 +3,8 @@
 **How it showed.** A job crashed, half way or after its last barrier. The operator ran a job of `export` to look at the arrays, and then brought the hosts back with the job's
 command. The program began on the arrays as they were: six steps that each add 1 gave 9 or 12, with exit code 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A store remembered only the run that made its last commit, and `export` commits so that it can be resumed itself.
 
 **Fix.** The run of an export carries the command, the state and the finishing launches of the run before it, and hands them on to further exports. A plain start of that command on several hosts

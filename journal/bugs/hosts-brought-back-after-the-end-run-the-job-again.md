@@ -3,6 +3,8 @@
 **How it showed.** All hosts crashed after the job's last barrier, while the program was writing its results. They were brought back with the job's
 command, and ran it again on the finished arrays. Six steps that each add 1 gave 12, with exit code 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A finished run was always begun anew, because running a command twice is allowed. The ledger can't know whether the program reached its end.
 
 **Fix.** Each launcher notes what became of its launches (`launcher/link/starts.h`), and the record keeps those of the job that finished the run.

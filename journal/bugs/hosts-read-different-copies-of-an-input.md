@@ -3,6 +3,8 @@
 **How it showed.** Each of two hosts had the input on its own disk, and one row had been corrected on one of them.
 `import` exited with 0. Which version of that row it stored depended on which worker read it.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Copies were compared by 16 pages only.
 
 **Fix.** If the workers see different times for the files, they have different copies. One worker for each copy then

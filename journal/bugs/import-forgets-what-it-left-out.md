@@ -4,6 +4,8 @@
 tree of that file it ran with all velocities 0 and all masses 1, and exited with 0. So did `ea.nbody` for a table in
 memory whose masses were Python objects, or one number.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only the reader of a file knew what it had left out, and of several files only the first was asked. The Python
 package left out such columns without a record.
 

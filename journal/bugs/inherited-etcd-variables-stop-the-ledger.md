@@ -3,6 +3,8 @@
 **How it showed.** With `ETCD_NAME` or `ETCD_DATA_DIR` in the launcher's environment, a job on several hosts never
 got a ledger, and no message said why.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** etcd reads each of its options from a variable too, and exits if a flag shadows one. Other variables,
 such as `ETCD_WAL_DIR`, would have changed the member silently.
 

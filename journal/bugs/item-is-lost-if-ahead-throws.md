@@ -3,6 +3,8 @@
 **How it showed.** The prefetch hook of a loop of 40 items threw, and the phase caught that. It committed 39 items, and the job
 exited with 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The item had left the queue when the hook was called, and only items that were still queued counted as skipped.
 
 **Fix.** An exception from `ahead` marks the phase as having skipped items, so it fails even if it catches the exception. So does

@@ -3,6 +3,8 @@
 **How it showed.** Eight items each added 1 to a sum on a thread of their own, while they read in `overlap_saves`. After a kill
 the sum was 10, with exit code 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The recovery gave two waiting items to other workers, and ended them after the next attempt had begun. They had left
 their overlap by then, so their threads were let through, and made the items hold the gate again.
 

@@ -3,6 +3,8 @@
 **How it showed.** After the loss of a machine's folder, a job that made no commit exited with 0 at once, and `status` showed two copies.
 One more loss then lost data.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Only a prepare waited for the repairs. The status counted a worker's missing copies only while it was rebuilding them.
 
 **Fix.** Each worker finishes its repairs before the barrier that ends the job, syncs what it has mended, and looks whether its files are

@@ -3,6 +3,8 @@
 **How it showed.** One of two hosts was brought back after the other had given up. Its job committed nothing, and printed a command with `--resume`.
 That command started from the first phase: six steps that each add 1 gave 10, with exit code 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The ledger had one id of a run, which every view change of a new job overwrote, even if that job could never commit.
 
 **Fix.** The ledger keeps the run of the last commit apart from that of the present job, and only a commit replaces it. A run whose job gave up for

@@ -3,6 +3,8 @@
 **How it showed.** An independent check ran `nbody` on a compressed file in which one column, which only the output needs, had chunks too large for the cache.
 The run took all of its steps, and then ended with "Give a --cache of", and no output. Without `--dir` its work was lost.
 
+**Found by** an independent check.
+
 **Cause.** [The bound on memory](compressed-hdf5-passes-the-memory-bound.md) refuses a chunk when it is read, and kept columns are first read when the output is written.
 
 **Fix.** A table knows, from the opening of all of its files, which columns it would refuse. The trial of the output, before the first step, refuses to keep those.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check killed a host's only worker between its two last messages to the launcher. That launcher printed the list of corrupt blocks, and exited with 0.
 
+**Found by** an independent check.
+
 **Cause.** `verify` handed over its result first, and its failure second. A launcher that has a result does not miss a worker that is killed after the job's end.
 
 **Fix.** `verify` reports the failure first.

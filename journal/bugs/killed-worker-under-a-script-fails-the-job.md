@@ -3,6 +3,8 @@
 **How it showed.** The program was a script that ended in `"$@"`, without `exec`. One worker got SIGKILL, and the
 launcher stopped the others and exited with 137.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A shell gives its child's death by signal N as the exit code 128 + N, and the supervisor took that for
 the program's own failure.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `knn -k 32` with two threads, 4 MiB of cache and blocks of 4 KiB failed while it wrote its output.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** That of [gather-exhausts-a-cache-that-has-free-frames](gather-exhausts-a-cache-that-has-free-frames.md): the shuffle
 takes most of the cache as scratch, and then reads scattered ranges.
 

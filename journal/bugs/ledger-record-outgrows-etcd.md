@@ -2,6 +2,8 @@
 
 **How it showed.** 400 hosts of 32 workers with long names waited for `--unavailable-timeout`, ended with `request is too large`, and advised `--rebuild-ledger`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The record names each worker's host three times, which made 160 bytes a worker, and etcd takes 1.5 MiB in one request.
 
 **Fix.** The record's base is compressed, to 32 bytes a worker. The launchers' etcd takes 4 MiB, which is enough for the 60,000 workers that a job may have.

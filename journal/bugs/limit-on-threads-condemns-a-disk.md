@@ -3,6 +3,8 @@
 **How it showed.** Under `ulimit -u 20`, workers ended again and again with "the disk of worker ... failed", for "Operation canceled" or "Resource temporarily unavailable".
 A user's other jobs can use that limit up at any time. Nothing was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The disk's threads end when they are idle. If no new one could be started, the call got that error as its result. And io_uring cancels a call for which the kernel gets no thread.
 
 **Fix.** Without a thread for the disk, the I/O thread makes the call itself. A call that io_uring has cancelled is made again by the threads.

@@ -3,6 +3,8 @@
 **How it showed.** `knn` ran under `ulimit -u` from 1 to 44. At 15, 16 and 17 it hung. At other values, and under a low `ulimit -v`, workers aborted with
 "terminate called without an active exception", or the only message was "Resource temporarily unavailable".
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** If only some of its threads start, Asio's pool waits in its constructor for those that have. The ledger of one host used such a pool, and so did the lookups of hosts' names.
 `RealLoop` did not stop the threads that it had started either.
 

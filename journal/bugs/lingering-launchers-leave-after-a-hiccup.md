@@ -3,6 +3,8 @@
 **How it showed.** Two of four hosts had lost their workers, and their launchers stayed for their members of the
 ledger. In a cut of 3 s both exited, and the job lost its quorum.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A host that missed one poll was taken to have finished.
 
 **Fix.** Unless the job is known to be over, a silent host counts as busy until it has been silent for

@@ -2,6 +2,8 @@
 
 **How it showed.** With `--hosts fe80::1%eth0,...` every launcher aborted at its start.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The address goes into the certificate of the host's member of the ledger, which has no place for an interface.
 
 **Fix.** It is refused, with what to give instead.

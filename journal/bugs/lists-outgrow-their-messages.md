@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. No job has met these: most need terabytes, or millions of separate blocks for one worker.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Nothing limited a worker's list of discards, the extents of a scatter's resolution, the items given to a thief, the
 indices of accumulated updates, a sync's lists of changed blocks and of moves, or the sum of all attributes.
 

@@ -3,6 +3,8 @@
 **How it showed.** With the ledger and one of two machines lost, and one bit flipped in the other's manifest, `export` wrote zeros for four
 of six parts and exited with 0. `--rebuild-ledger` went back likewise, and the later records were then cut off.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The replay saw intact records behind the bad one, but kept only a text of that. The plan took the highest commit that could be
 replayed.
 

@@ -3,6 +3,8 @@
 **How it showed.** The ledger and one of two machines were lost, and the last record of the other's manifest turned to zeros. `export` and
 `--rebuild-ledger` went on from the commit before, and exited with 0, although the later commit's sync had returned.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** One frame was all that told of the commit, and a page of zeros is also what a power loss before that write leaves.
 
 **Fix.** A worker that confirms a commit names it a second time, in the last page of its spare manifest. The replay already looked at every page of both

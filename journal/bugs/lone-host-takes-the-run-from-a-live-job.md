@@ -3,6 +3,8 @@
 **How it showed.** The first of two hosts rebooted, and its link stayed down for longer than `--start-timeout`. The live host was then turned away,
 and the job gave 29 where 20 was due. If the host had an old disk, `--rebuild-ledger --resume` repeated all saved phases.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A generation that could never commit replaced the run and retired the live job's launches. It also wrote the new run to the old disk, from
 which a reopening took it.
 

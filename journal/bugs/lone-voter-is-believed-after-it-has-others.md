@@ -2,6 +2,8 @@
 
 **How it showed.** docs/guarantees.md had it as a known gap. In a test, a swap won on the damaged first member alone, although two sound voters refused it.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A worker that knew one voter asked its launcher for more only every five seconds.
 
 **Fix.** After each read and each swap that has won, such a worker asks the member for its list of members, which etcd 3.4 keeps apart from its database.

@@ -3,6 +3,8 @@
 **How it showed.** One call of 4 million ranges of an unwritten array answered no ping for 16 s. The epoch was aborted, and the
 next worker that ran the item fell silent in turn.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Nothing in such a call has to wait, so it never left the loop.
 
 **Fix.** `Turn` lets long work yield after 20 ms. Scattered reads, batches of checkouts, the prefetcher and discards use it.

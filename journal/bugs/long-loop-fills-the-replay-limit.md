@@ -3,6 +3,8 @@
 **How it showed.** A loop of 2^20 items that contributed nothing ended at its 1025th save, having used up the 1 GiB that a run may
 keep for replay. Each worker then had 2 GB of memory.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Every save kept its whole list of unfinished items for good, once in the metadata and once in the Results.
 
 **Fix.** Saving a phase empties the list of the one before it. A replay needs to know only that such a save was not the last. The

@@ -3,6 +3,8 @@
 **How it showed.** A loop over 200 files was stopped, and resumed with 300 or with 100. It ran the rest of the old 200, and exited
 with 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A save listed the unfinished items, but not how many items there were.
 
 **Fix.** Each save records the count, and an attempt whose `describe` gives another throws UsageError with both numbers. A loop

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check ran three hosts with names of 130 letters. The job ran, but each new member was removed again, since it did not answer.
 
+**Found by** an independent check.
+
 **Cause.** [A member's URL](another-port-strands-the-ledger.md) spelled its host in hexadecimal, and TLS takes no server name of more than 255 bytes.
 
 **Fix.** `member_url` keeps digits and the letters a to y, and spells only the other bytes in hexadecimal.

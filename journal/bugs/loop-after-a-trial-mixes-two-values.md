@@ -4,6 +4,8 @@
 went on to N=2. The two formed one job, the array mixed both values, and both exited with 0. That needed no trial if the hosts also differed in a variable of their own,
 if the parameter was in a file on each host, or if one host was two turns behind.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A host told the others one checksum for each of its launches, of all variables together. It forgot those before its last success, and told none if it repeated that success.
 
 **Fix.** A host tells which values it has left behind, for each variable and file. If another host has one of them now, they must agree in that input (`allow_own_inputs`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Under a limit on processes or address space, the job sat with no progress and no message.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The saver had started, and waited for threads that never came. The calling thread, unwinding, waited for the saver.
 
 **Fix.** All threads are started first, and wait. The saver is started last. If any can't start, none runs, and the call throws

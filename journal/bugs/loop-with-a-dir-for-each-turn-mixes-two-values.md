@@ -3,6 +3,8 @@
 **How it showed.** Each host ran `for N in 1 2; do N=$N epocharray run --dir store-$N ...`. One host's first launcher was killed before the job had formed. Its second made a new store
 with the other's first. The array mixed both values, and both exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The hosts of a job may differ in `--dir`, and in variables of their own. What shows that [a loop has gone on](loop-after-a-trial-mixes-two-values.md) is kept in `--dir`, and the new one was empty.
 
 **Fix.** Before it starts its workers, a launcher also looks for its own earlier launches under the `--dir` that the other hosts have (`recall_starts`).

@@ -3,6 +3,8 @@
 **How it showed.** A worker scattered many records into an extent, one block of which was corrupt in every copy. It then read 0 for a record
 of that block which it had not written. Seed 2197641 of the simulator failed for this.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The replica staged the block with zeros for the missing bytes, and kept the error for the sync alone. A writer that had forgotten
 which bytes it wrote was given the whole staged block. The error also stayed if the block was then written whole.
 

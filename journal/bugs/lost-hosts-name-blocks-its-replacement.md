@@ -2,6 +2,8 @@
 
 **How it showed.** One of three hosts was deleted with its name, and a new host took its place. Its etcd never started, so the next loss ended the job.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A new member of etcd looks up the URL of every listed member before it joins. Of three voters a silent one stays listed until a fourth has a vote.
 
 **Fix.** Members are listed by URLs that etcd does not look up, and the launcher finds the host when one is dialled: see [the fix for another port](another-port-strands-the-ledger.md).

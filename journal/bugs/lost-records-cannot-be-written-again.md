@@ -3,6 +3,8 @@
 **How it showed.** One machine was lost, and the other copy of one block was corrupt. A phase that overwrote exactly those records failed
 with `DataUnavailable`, as did every other sync on that store.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The repair gave up a whole extent if one block failed, and did not ask whether that block had been written anew.
 
 **Fix.** The repair notes lost blocks one by one. If each of them has been staged by the prepare, the extent's other blocks are staged

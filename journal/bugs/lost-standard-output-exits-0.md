@@ -3,6 +3,8 @@
 **How it showed.** With standard output on a full disk, `pairs --json`, `ls` and `run` wrote nothing, warned of
 nothing, and succeeded. So did a job whose `--report` could not be written, with a warning.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `print_line` ignored the result of its write, and `main` never checked the last flush.
 
 **Fix.** A line that standard output refuses goes to standard error, and the failure is remembered. The job runs

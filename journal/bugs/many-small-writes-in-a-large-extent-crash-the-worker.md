@@ -3,6 +3,8 @@
 **How it showed.** With 4 MiB blocks, one worker set the even elements of 20 million floats, and another then set an odd one. The
 first died of a broken invariant in every attempt. A `write_batch` of as many ranges did the same.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The answer to a recall, the used bytes of a lock-ahead and a batch's claim each listed all their intervals in the head of
 one message, which is limited to 16 MiB.
 

@@ -3,6 +3,8 @@
 **How it showed.** `bench job` with 16 threads took 73 MiB beyond a cache of 64 MiB, and with 32 threads 101 MiB beyond one of 128 MiB.
 The bound is 48 MiB.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A solver needs about 4 MiB for the cells and lists of one call, however small its pools are. Every thread had a solver, and the
 cache can give up only three eighths of itself for them.
 

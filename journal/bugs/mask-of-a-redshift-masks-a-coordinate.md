@@ -3,6 +3,8 @@
 **How it showed.** A table had X, Y, Z and a redshift z that was masked in 25 of 50 rows. `knn --skip-bad` left out
 those sound rows, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The mask's name was matched in any case.
 
 **Fix.** A mask is not taken if its name is exactly that of another column's mask.

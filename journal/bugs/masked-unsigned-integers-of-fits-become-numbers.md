@@ -2,6 +2,8 @@
 
 **How it showed.** `pairs --weight w` gave a masked row the weight 999999, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** By the standard, `TNULL` is the stored value, to which `TZERO` is added. astropy writes the value after that
 addition, so the two never matched.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `phase.min("brightest", magnitudes.min())` gave 0 in place of 12, because all magnitudes of one slice were masked. An array that was masked in part added its -999.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The conversion to numbers dropped the mask.
 
 **Fix.** A value that is wholly masked contributes nothing. One that is masked in part gets UsageError, which names `.filled()`.

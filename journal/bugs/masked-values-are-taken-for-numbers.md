@@ -3,6 +3,8 @@
 **How it showed.** The value beneath a mask was used if the mask was a column of an ECSV file. A blank field in a scaled column of
 an ASCII FITS table was read as a stored 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A mask counted only if it had NumPy's type for booleans, and `True` and `False` are text. Blanks were looked for only
 in unscaled columns.
 

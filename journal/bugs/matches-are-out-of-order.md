@@ -3,6 +3,8 @@
 **How it showed.** On a grid of spacing 0.1, 755 of 29,292 pairs followed a pair with the same row, the same distance
 and a higher reference row.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The pairs were sorted by their squared distance, and different squares can have the same root, or the same
 angle on the sky.
 

@@ -3,6 +3,8 @@
 **How it showed.** Another user kept sending requests on one connection. The launcher no longer read its workers' pipes, and ignored SIGTERM. The job
 made no commit for 27 of 30 s.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The metrics were served on the launcher's loop, by a coroutine that gave way only when its socket would block.
 
 **Fix.** A port without TLS serves its clients on its own thread, since none of them is ever proven. So not even thousands of readers take

@@ -3,6 +3,8 @@
 **How it showed.** docs/cosmology.md said that its files work. `nbody` refused those for SWIFT, as a universe with
 Omega_m = 0, and offered only `--static`.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** That output of monofonIC has units, a box and a redshift, but neither Omega_m nor h (its
 src/plugins/output_swift.cc). SWIFT takes them from its parameter file. The masses give only Omega_m h^2.
 

@@ -4,6 +4,8 @@
 removed, or if a snapshot was moved just after it got its name. The bodies were in the store, and no command got them
 out.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A resumed run must pass through the phases that it has saved. Those had fixed the partial file, and nothing
 could end its writing except success.
 

@@ -3,6 +3,8 @@
 **How it showed.** A run with `--velocity 0` copied those columns to its output. The next run started from the new
 positions and the old velocities, with exit 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** CSV spells the output's velocity as `velocity_0`, `velocity_1` and `velocity_2`, and those names were looked
 for after `vx`.
 

@@ -3,6 +3,8 @@
 **How it showed.** One black hole whose velocity was written as integers, or not at all, made a whole galaxy start at rest. So did
 long doubles in HDF5, and an `NA` in a CSV file. A kind that `NumPart_Total` did not count was left out in silence.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The check for other columns that could be velocities or masses looked only at the columns of numbers that had survived
 the reading.
 

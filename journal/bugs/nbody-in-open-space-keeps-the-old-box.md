@@ -2,6 +2,8 @@
 
 **How it showed.** After steps with `--open`, the output's header still had the box. A later `nbody`, `knn` or `fof` on it took space for periodic, and wrapped the bodies that had escaped.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The output's header began as the input's, and only a periodic space was recorded in it.
 
 **Fix.** Once bodies have taken a step in open space, their header has no box. With `--steps 0` nothing has moved, and the box stays.

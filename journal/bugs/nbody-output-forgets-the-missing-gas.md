@@ -3,6 +3,8 @@
 **How it showed.** The first run said that its density lacked the gas, so that H0 was wrong. A run from its output took
 the same wrong H0 in silence.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The output is a snapshot whose header counts only the kinds that it has. The other kinds were not recorded,
 and a reader took them from those counts alone.
 

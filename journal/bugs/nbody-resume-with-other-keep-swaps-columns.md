@@ -3,6 +3,8 @@
 **How it showed.** A run was stopped while it wrote its output, and resumed with `--keep metal`. In HDF5 the dataset
 `age` then held the values of `metal`, with exit 0. For .npy and FITS every worker aborted.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The creation of the file was replayed, with the old places of the columns, while the columns came from the
 new command line.
 

@@ -3,6 +3,8 @@
 **How it showed.** With `latest.h5` a link to `run_000004.h5`, `nbody latest.h5 --snapshot-every 2 -o run.h5` renamed
 its own step 4 over the input, and then failed because the input had changed.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The check at the start took the step's number from the input's name as it was given, and `latest` has none.
 
 **Fix.** The check also looks at the name that the link leads to. And each snapshot's name is compared with the input

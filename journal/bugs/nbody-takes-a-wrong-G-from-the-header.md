@@ -3,6 +3,8 @@
 **How it showed.** A SWIFT run with `G: 1` got forces of 6.7e-8 of the right ones. An output of `nbody` whose positions astropy
 had converted, or of which another column of masses was chosen, kept its old G.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** SWIFT writes the run's G only under `PhysicalConstants/InternalUnits`, and we read `PhysicalConstants/CGS`. And our
 outputs recorded G as a bare number.
 

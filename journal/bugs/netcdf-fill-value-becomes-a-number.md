@@ -3,6 +3,8 @@
 **How it showed.** netCDF4 wrote a table with one masked row to a `.h5` file. `knn` took -999, or 9.97e36, for its
 coordinates, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The attribute `_FillValue` was not read, and neither was netCDF's default.
 
 **Fix.** `_FillValue`, `missing_value`, or else the default in a file that netCDF wrote, is an integer column's null

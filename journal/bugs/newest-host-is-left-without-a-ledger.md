@@ -3,6 +3,8 @@
 **How it showed.** A fourth host asked to join `verify` just before its end. The other three exited with 0. The fourth said that it was
 `waiting for the program to end` on the first, and was still waiting 90 s later. It showed in two runs of six.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A launcher with a member of the ledger stays until the other hosts are done with it. It went by a list of hosts that was up to
 two seconds old. So the ledger was gone before the newest host had read that the job had succeeded.
 

@@ -3,6 +3,8 @@
 **How it showed.** Other files took the last inode of an ext4 disk. On one host, every command that starts a job failed with "the ledger is
 out of disk". On three hosts, etcd could not make its sockets, and the launchers gave up waiting for a ledger. Nothing was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The ledger makes a new file for each record and each registration, and etcd makes sockets and files. The launcher's reserve held
 only bytes.
 

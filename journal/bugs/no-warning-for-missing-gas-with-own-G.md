@@ -3,6 +3,8 @@
 **How it showed.** H0 was 0.917 for 1, and the velocities 4% too low. docs/nbody.md promises a warning when the masses fall short
 of Omega_m.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** H0 was derived from the bodies' mass, and that same mass was then checked against it.
 
 **Fix.** If H0 comes from the density and kinds of particle were left out, the promised warning names them, and says to give

@@ -2,6 +2,8 @@
 
 **How it showed.** One machine's blocks were corrupt, and the other machine was put back to a backup. The job failed with "its only copy is corrupt", and had by then erased the restored disk.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A disk that is behind was erased once the block report had found every extent on another disk. A report reads no blocks.
 
 **Fix.** The report also says which disks are old or damaged, and are still named by the map. The others then read their copies of those extents, and report again without the

@@ -3,6 +3,8 @@
 **How it showed.** A host was restored to a time when it had the ledger's only member, or its database had lost revisions. The others read its old
 list of members, and erased their own. Only `--rebuild-ledger` went on.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A lone voter started without anybody's answer. And a launcher erased its member on the word of a status that was older than its own
 `ledger.json`.
 

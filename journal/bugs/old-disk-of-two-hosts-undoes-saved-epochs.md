@@ -3,6 +3,8 @@
 **How it showed.** The host with the ledger's only member came back with an old disk while the other was cut off. With a third host it read old values
 and committed. When the second returned, its disk was overwritten.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A lone voter was its own quorum, and needed nobody's answer. Only members' hosts told what their disks record. And any disk at a lower
 epoch passed for an ancestor of the ledger's commit.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A job with `--failure-timeout 86400` was stopped. The next job sat in its first sync for twelve hours, and said nothing.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A lease lasted half the failure timeout, and a commit waits out the leases of workers that are gone.
 
 **Fix.** A lease lasts at most 10 s, and so does the wait after `--rebuild-ledger`. A wait of more than 4 s is logged, with its length.

@@ -4,6 +4,8 @@
 The next start ended, rightly, with "Was the ledger restored from a backup? Nothing was erased". But the printed `--rebuild-ledger` then found no copy
 of half of the records, in six tries of six, and the store could not be opened again.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only each machine's first worker records a commit before the sync returns. The others have prepared it, and record it up to 200 ms later.
 At the next start the first workers refused the ledger. Meanwhile the others believed it, and recorded a rollback.
 

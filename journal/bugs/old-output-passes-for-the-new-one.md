@@ -3,6 +3,8 @@
 **How it showed.** The partial file of an export was removed while it was written. The command said `wrote 1500000 rows
 to out.csv` and exited with 0, but `out.csv` was last week's.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** If the rename found no partial file, any file with the name was taken as proof that an aborted attempt had
 renamed it already.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `knn snap.0.hdf5` took 1,000 of 4,000 particles, and exited with 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `NumFilesPerSnapshot` was taken from the run's `Parameters` before the `Header`.
 
 **Fix.** The `Header` comes first.

@@ -3,6 +3,8 @@
 **How it showed.** ac2ff59 was stopped in `fof`, `pairs`, `match` or a large periodic `nbody`. `--resume` with this version failed, because those phases
 have changed. By then it had raised the ledger's format, so ac2ff59 refused the store too.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A run without a recorded command was taken up by any `--resume`, and its phases were compared only after the job had begun.
 
 **Fix.** Such a run counts as one of another command. `--resume` is refused before the ledger or a worker's disk is written, and says to finish the run with

@@ -3,6 +3,8 @@
 **How it showed.** A worker was refilled, and an older copy of its `manifest.1` then landed on that file. Syncs returned, but at its next
 start the disk was at the old commit, so they had left one copy. Seeds 2108489 and 2188165 of the simulator failed for this.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The head with the higher sequence number was believed, and a refill begins those numbers again. The check at each prepare read
 back only the file in use.
 

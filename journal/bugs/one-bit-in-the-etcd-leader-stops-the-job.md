@@ -2,6 +2,8 @@
 
 **How it showed.** After a crash everywhere, one bit of the record was changed in the member that was then elected. No worker started, and all launchers asked for `--rebuild-ledger`, with two sound members up.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The controller could not read the record from its own member, and tried again for ever, in silence. Members were compared only by revision, so that one was never erased.
 
 **Fix.** Launchers compare the contents of the record and the status too, as in [the fix of a damaged leader](damaged-etcd-leader-spreads-its-database.md). A member that fails a checksum is erased

@@ -2,6 +2,8 @@
 
 **How it showed.** Five hosts came back, one with etcd's ports closed. No worker started, although four members could reach each other.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Only a bare quorum of quarantined members starts, and the one that was cut off counted as one of them for ever.
 
 **Fix.** After ten seconds one more member starts for each host that could have been silent and is not. It first learns what the disks of all listed hosts

@@ -3,6 +3,8 @@
 **How it showed.** After a reboot, one host had a flipped bit in a member's address, or in a machine's number. It waited for a host that did not
 exist, or asked for more machines. The two sound hosts waited for it, and gave up. No message named the file.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Neither file had a checksum, so damage that left valid JSON was believed.
 
 **Fix.** Both files have a key `checksum`. A damaged file is named in a warning, and counts as missing. The host then asks the others for the ledger,

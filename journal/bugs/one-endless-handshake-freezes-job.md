@@ -3,6 +3,8 @@
 **How it showed.** A stranger offered early data to etcd's ports on two hosts, and then sent empty records without end: no commit for 35 s. A user
 who had taken a dead launcher's ports did the same to all who dialled there, with HelloRequest messages. Frozen launchers ignored SIGTERM.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** OpenSSL skips such records within one call, for as long as it can read any. That call was made on the loop, so no timeout could fire.
 
 **Fix.** A handshake may read only so much, at either end: 8 KiB and the limit on certificates. That limit is 1 KiB between holders of the secret,

@@ -3,6 +3,8 @@
 **How it showed.** Half of the listed hosts had one store in `--dir`, and half another. Each half ran the whole program, and all exited with 0. Lists
 in different orders made several ledgers for a new job.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A launcher refused only if most hosts belonged to other ledgers. And every host that was first in its own list made a ledger.
 
 **Fix.** A launcher that hears of a second ledger asks all listed hosts. It goes on only if its ledger is in use on two hosts already, or if no other

@@ -2,6 +2,8 @@
 
 **How it showed.** A chunked POST whose trailer had a field of 66,000 bytes ended the launcher with `std::length_error`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Beast's limit on the header does not cover a trailer, and it throws at a field of over 65,533 bytes. The port caught only
 `runtime_error`. A response could do the same to whoever had dialled a server without TLS.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Results that a user had made private became readable by everybody when the command was run again.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** An output is a new file that is renamed over the old one, so it had the default mode and group.
 
 **Fix.** The partial file takes the mode and the group of the file that it will replace before any row is written. Its

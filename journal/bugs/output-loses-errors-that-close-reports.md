@@ -3,6 +3,8 @@
 **How it showed.** On an sshfs mount that was a little short of room, `export` and `knn` reported success, and the last
 rows of the file were zeros. A resumed job could do the same with rows of earlier saves.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Such a file system reports a failed write later, and only to the descriptor that wrote. Each item wrote
 through a descriptor of its own, whose `close` was not checked, and the `fsync` before a save used another. Headers were
 written in the same way. A failed direct write was taken for a refused alignment, and its error was dropped too.

@@ -4,6 +4,8 @@
 The link was cut as the root committed. The reader saw the new value, and after `--rebuild-ledger` without its host the store had the old
 one.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** That of [read-sees-an-unconfirmed-commit](read-sees-an-unconfirmed-commit.md): reads went on between applying a commit and
 confirming it.
 

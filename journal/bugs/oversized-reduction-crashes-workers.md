@@ -3,6 +3,8 @@
 **How it showed.** A worker that gathered that much died of a broken invariant, again and again, and nothing named the limit of 4
 MiB.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The size was checked only where contributions are combined. A leaf of the sync tree sent its own unchecked.
 
 **Fix.** Each worker checks its own contribution before it sends it. The sync is refused on all workers, as for any other that is

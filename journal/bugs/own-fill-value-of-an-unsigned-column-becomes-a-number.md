@@ -3,6 +3,8 @@
 **How it showed.** A uint16 column of weights was written with `null=99`. `pairs` gave the masked row the weight 99, and
 exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** astropy writes `TNULL = 99` for the value 99. By the standard, that stands for 99 + `TZERO`. And astropy copies
 the `TNULL` of another program's file as it is, so in a table that it wrote either may be meant.
 

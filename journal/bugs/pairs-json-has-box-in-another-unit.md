@@ -3,6 +3,8 @@
 **How it showed.** For points in Mpc and options in kpc, the edges were in kpc and the box was 99.99999999999999. The
 documented estimator then gave -1 for random points.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The box was printed in the points' unit. It was off in its last bits, since the factor between two units was
 the quotient of two rounded sizes in cm.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Without a job, the call failed with an OSError, although up to 10,000 edges are allowed.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** All edges were one word of the command, and Linux limits a word to 128 KiB.
 
 **Fix.** A long list is given in several words, which the command joins.

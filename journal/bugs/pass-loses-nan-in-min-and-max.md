@@ -2,6 +2,8 @@
 
 **How it showed.** One item of a pass gave NaN to `phase.max`. The result was NaN or 0.5, depending on when the pass had saved.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `PassResults` combined the saves with a third copy of the core's rule, and this copy used `std::min` and `std::max`
 bare. Its integer sum was signed, too.
 

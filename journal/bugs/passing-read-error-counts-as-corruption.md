@@ -3,6 +3,8 @@
 **How it showed.** A single failed read of a block's only copy ended the job with `DataUnavailable`, although the next read would have
 worked.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The store tried each read of a block once. So did the inspector, for blocks and for manifests.
 
 **Fix.** A read of a committed block is tried three times, and so is each read of the inspector. A staged block is still read once, since it

@@ -2,6 +2,8 @@
 
 **How it showed.** With the last of three parts removed, `import` stored 200 of 300 rows, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** HDF5 ends such a dataset at the first source that is missing, and reports only that shape.
 
 **Fix.** The mappings still have the shape that the author gave, until the library is asked for the present one. The

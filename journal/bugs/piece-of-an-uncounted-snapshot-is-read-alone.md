@@ -3,6 +3,8 @@
 **How it showed.** `knn snap.2.hdf5` took 63 of 375 particles, and exited with 0. The header had no
 `NumFilesPerSnapshot`, or said 1.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only a count above 1 made a file stand for others, although `NumPart_Total` showed that it was a piece.
 
 **Fix.** The files that are numbered alike are taken if they have the same header, and their particles add up to the

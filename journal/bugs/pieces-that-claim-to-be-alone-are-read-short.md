@@ -3,6 +3,8 @@
 **How it showed.** `import run.2.hdf5` took a third of the particles, and exited with 0, if the pieces' numbers had
 gaps, began at 1 or had leading zeros. If a piece was missing, one name or a wildcard gave a short table too.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The other pieces were looked for by counting from 0. If those did not add up to `NumPart_Total`, the file was
 taken for a cut-out.
 

@@ -3,6 +3,8 @@
 **How it showed.** Hosts that were brought back with the job's command, after an upgrade, ran the program from its first phase on the half-finished arrays.
 They gave no warning.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** ac2ff59 recorded no command, so its run was taken for one of another command, over which a job may begin.
 
 **Fix.** The run may as well be of this command, and then a plain start must not repeat it. So it is refused, with nothing changed, unless the old record

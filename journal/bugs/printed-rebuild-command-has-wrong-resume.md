@@ -3,6 +3,8 @@
 **How it showed.** A host that came back to a lost ledger printed a command without `--resume`, which repeated the saved phases. A new job that found
 the ledger damaged printed one with it, which gave the answer of the job before. Both exited with 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The option was guessed from the launcher's own command line, and from the words of the error.
 
 **Fix.** The disks record the run with its command, and note when it has finished. The printed command gains `--resume` only if this host's disks hold

@@ -3,6 +3,8 @@
 **How it showed.** An independent check ran `epocharray run -- setsid python program.py`, and a script that ended in
 `python program.py &`. Both exited with 0 at once, and no phase had run.
 
+**Found by** an independent check.
+
 **Cause.** `setsid` forks when it leads a process group, as a worker does. The worker's process ended with 0 before
 anything had joined, so the launcher took it for a program that never joins, such as `true`.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With most of the cache taken as scratch, a put of many blocks failed, though some frames were free.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** It took up to 16 frames at once, by the size of the whole cache, and they counted as the program's own pins.
 
 **Fix.** Its window is worked out from the frames that scratch leaves, and falls to one block if the program's checkouts leave too

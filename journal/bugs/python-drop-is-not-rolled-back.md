@@ -3,6 +3,8 @@
 **How it showed.** A script dropped a saved array, created it anew, and failed before its only `sync`. The saved data were gone,
 although docs/python.md says that a drop rolls back. At a prompt the same held after a sync too.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Until a program had called `sync` or `recover`, each change of the catalogue was a commit of its own, and an
 interactive job never left that state.
 

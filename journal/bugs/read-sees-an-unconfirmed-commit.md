@@ -3,6 +3,8 @@
 **How it showed.** About one seed in 50,000 failed, among them 1029342, 1098170 and 2090196. The ledger was lost between a commit and its
 confirmation, and the store was reopened one epoch back, without the root's machine. A worker of that machine had read the commit's bytes.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A sync applies the commit and begins the next attempt before it confirms the commit. Reads that overlap a save were allowed all
 that time.
 

@@ -3,6 +3,8 @@
 **How it showed.** In one of some 20,000 seeds of the launchers' simulator, a saved epoch was committed again. The power failed 60 ms after a removal had left three voters, and a commit had come between.
 One member came back with an old disk, another was cut off, and a host that had recorded the commit was late.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only a bare quorum of quarantined members may start. The launchers still had the longer list in `ledger.json`, so they started three. Two of those lacked the commit, and were a quorum of the real three.
 
 **Fix.** With three voters, the controller makes commits wait while the launcher of a healthy one still lists a voter that was removed, for ten seconds at most.

@@ -3,6 +3,8 @@
 **How it showed.** A fourth host had joined a job of three, and held blocks. After the ledger was lost, the printed command listed the first three only.
 The fourth host refused its own command, and on the others it gave that host's disk up for lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The command is the launcher's own command line, and a host that joins is in nobody's `--hosts`.
 
 **Fix.** The advice now names every host that holds blocks and is not listed, and says what to add to `--hosts`. It is not added for the operator,

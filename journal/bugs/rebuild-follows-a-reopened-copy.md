@@ -3,6 +3,8 @@
 **How it showed.** A store of two machines was copied, the copy was reopened, and the store made one more commit. With one machine's folder from the copy, `--rebuild-ledger` went on from that folder, erased
 the other, and ended well. The store's last commit was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A disk that is one commit beyond a reopening was always taken to hold a commit that had been under way, and of which no program knew.
 
 **Fix.** That can't be so if two machines have recorded the commit, or if its run has finished. The plan is then refused, with both remedies, unless `--back-to-epoch` asks for it. Old disks count no more than before.

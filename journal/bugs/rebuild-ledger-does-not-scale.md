@@ -2,6 +2,8 @@
 
 **How it showed.** With 400 real launchers and long names, the first one took 100 s of processor time and 6 GB, and then said that it took no part itself.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Each of the 4,000 summaries listed all 4,000 workers, and all extents of the store. The first launcher fetched and parsed them all, twice, and
 copied its own for every poll. It also merged the disks' lists of extents one by one, which grows with the square of the disks too.
 

@@ -3,6 +3,8 @@
 **How it showed.** A command finished, was started again, and was stopped before its first commit. The ledger was lost. `--rebuild-ledger --resume`
 skipped every phase, and exited with 0 and the first run's answer, if the second start had never joined, or a `verify` had come after it.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The disks named only the last job that was admitted. The launcher's note of the start was ignored in a rebuild, since it could only be read
 against the ledger's lists of launches.
 

@@ -3,6 +3,8 @@
 **How it showed.** A job ran on two hosts. Two more started the same command with another variable, and listed one of the first. Their workers were rightly refused.
 But their launchers had been given voters meanwhile, and exited with them. The sound job was left with two voters of four, and ended with `can't reach the ledger`.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The controller took any launcher of the ledger for a spare. Whether a host may join is decided later, by its workers.
 
 **Fix.** While a job runs, a host that the controller's launcher did not list is a spare only once its workers have run in the job, or have found that they may join it.

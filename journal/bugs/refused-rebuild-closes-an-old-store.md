@@ -2,6 +2,8 @@
 
 **How it showed.** ac2ff59 was stopped in a run. This version's `--rebuild-ledger --resume` said to finish it with that version, which then refused the ledger's format.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The launcher made the new ledger, and only its workers asked whether they may take up the run.
 
 **Fix.** If the disks' run has no recorded command, `plan_rebuild` asks that before anything is written.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check crashed a job of ac2ff59 on two hosts, and one on three. This version refused `--resume`, and said "Nothing was changed, so finish it with that version". That version then ended with "there is no ledger to use".
 
+**Found by** an independent check.
+
 **Cause.** [The fix for another port](another-port-strands-the-ledger.md) gave etcd's members new URLs as soon as a launcher led the ledger, and so before any worker could refuse. The older version can neither read nor dial those.
 
 **Fix.** While the record has format 1, the controller renews no URL and adds no member. It does both once this version's workers have written the record.

@@ -3,6 +3,8 @@
 **How it showed.** After their addresses had changed, the same hosts with the same `--dir` made a second store. The program read zeros, and exited
 with 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A launcher looked only into the folder that has its present name.
 
 **Fix.** A launcher without data of its own looks at the other folders in `--dir`. If one has data, the host does not count as empty, so no new store

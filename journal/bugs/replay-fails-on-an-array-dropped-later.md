@@ -3,6 +3,8 @@
 **How it showed.** A program that calls `sync` itself created `work` last, and dropped it in its second step. A replacement
 worker, and every `--resume`, failed with "the store has no array 'work'".
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** After passing the last saved creation the replay jumped to the present catalogue, and only then opened the array by
 name.
 

@@ -4,6 +4,8 @@
 store with exit code 0, six of them although they called `recover` before their first step. One setup extended an array if it was there, and a
 later step created it. Another opened an earlier run's array, which a step dropped: the replay made it again, full of zeros.
 
+**Found by** an independent check.
+
 **Cause.** Those lines had nothing to do when the run began, so the saved setup had no edit to pass over. The replay ran them on the last commit.
 
 **Fix.** A `recover` that ends the setup takes back its edits of arrays that steps have created, dropped, replaced or resized since.

@@ -4,6 +4,8 @@
 found, and lost the snapshots of its saved steps. One took its step from an array's size, and took its steps twice. Two began each
 step by replacing an array, or by resizing two, and went on without that. All exited with 0.
 
+**Found by** an independent check.
+
 **Cause.** A replay that had caught up made every drop that the saved setup lacked. `size` did not count as a question to catch up
 for. A second resize erased the doubt about the first, and there was none about an array that a step had replaced.
 

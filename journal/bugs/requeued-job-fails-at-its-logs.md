@@ -2,6 +2,8 @@
 
 **How it showed.** The script asks Slurm not to requeue it, but `sbatch --requeue` overrides that. The second start then failed at `mkdir`. The script of ac2ff59 has the same line.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A requeued job keeps its id, after which the folder of its logs is named.
 
 **Fix.** The folder's name also has the number of the restart.

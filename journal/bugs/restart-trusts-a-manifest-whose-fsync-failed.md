@@ -3,6 +3,8 @@
 **How it showed.** On ext4 with `data=journal` the device refused one page of a manifest, once. The worker was restarted, later syncs
 returned, and the job ended with 0. After a remount that manifest was corrupt, and the disk was back at the commit before the error.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Linux keeps such a page in its cache, marks it clean, and lets the next fsync succeed. The next process read the record from the
 cache, although it had asked for O_DIRECT, and appended behind the hole.
 

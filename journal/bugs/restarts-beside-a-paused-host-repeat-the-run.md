@@ -3,6 +3,8 @@
 **How it showed.** Two of three hosts crashed and got the job's command again while the third was paused. They began a new run on the half-finished
 arrays, and twenty steps that each add 1 gave 28, with exit code 0. With `--resume` the paused hosts were turned away when they woke.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The view change took a job for dead if none of its workers registered in time. It then replaced the run, and retired the job's launches.
 
 **Fix.** The ledger and the disks record the run of the last commit, with its command and how it ended, and `ledger/record/runs.h` decides from that.

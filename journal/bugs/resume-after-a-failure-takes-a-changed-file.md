@@ -3,6 +3,8 @@
 **How it showed.** A run saved one of two steps, and failed. A file that its command names was changed, and the run was resumed. The answer was 101, where 2 or 200 was due,
 with a warning and exit code 0. A variable that was added or removed passed likewise.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A failed run was held only to the values of its variables, so that its program could be mended. But nothing tells a mended script from changed parameters.
 
 **Fix.** That exception is gone: every resume is held to all of its run's inputs. The refusal names `--resume-changed` for a mended program, after which the run has the new inputs.

@@ -3,6 +3,8 @@
 **How it showed.** A run was stopped after six of ten steps. An `export` of a mistyped name followed, or a program that only read. `--resume` then ran
 all ten steps, gave 16, and said nothing.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Every job without `--resume` replaced the ledger's run as soon as its workers were listed. The disks still had the old run's phases, but
 under an id that nothing asked for.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `simulate in=params` was stopped, `params` was changed, and `--resume` went on without a word. So did `simulate --log-file=log params`.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only a word that begins with a dash was split at `=`. And a word was taken for an output if the one before it began like an output's option, even if that had its value already.
 
 **Fix.** `paths_in` splits every word, and an option that has its value takes no second one. `out=FILE` and `log=FILE` count as outputs.

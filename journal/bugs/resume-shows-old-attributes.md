@@ -3,6 +3,8 @@
 **How it showed.** A program read its step from an attribute, and then opened its array. With `--resume` it got no attribute, but
 the array of six steps, and took all ten steps again. The exit code was 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The replay showed the catalogue of the run's start until the saved creations had been passed, and then jumped to the
 present without a word.
 

@@ -3,6 +3,8 @@
 **How it showed.** `fill.py 1` finished. `fill.py 1000` was stopped before its workers had joined. The same command with `--resume` skipped every
 phase, and exited with 0 and the first job's result.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `--resume` took whichever run the ledger had, and compared no command.
 
 **Fix.** A run is recorded with a digest of its command, and `--resume` refuses another command's run. `--resume-changed` asks for it all the same,

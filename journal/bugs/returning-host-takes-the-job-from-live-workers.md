@@ -3,6 +3,8 @@
 **How it showed.** The launcher of a host of 192 workers was killed, and run again at once. After 81 s it began a job of its own, and the two live
 hosts ended with `another has begun`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Workers look at the registrations in the order of their ranks, and the dead workers of a crashed host kept their places in that order. So
 the live workers would have looked only after the returning host's start timeout.
 

@@ -3,6 +3,8 @@
 **How it showed.** A rule that counted the queries within each source's kth distance found 0 pairs instead of 16,000.
 The same points had their distances as queries.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The results lie in an array of their own, which `Tree::get` lays over the points.
 `StoredTreeReader::read_points` went past it, to the points' own arrays.
 

@@ -4,6 +4,8 @@
 degrees. A later correction of the positions' unit converted the saved box, but not the points. `--length-unit` was
 forgotten.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The saved list of units was taken only if none was given. The box was converted from the unit that the points
 had when the tree was built. The recipe had no place for `--length-unit`.
 

@@ -3,6 +3,8 @@
 **How it showed.** With NaN in 30% of the masses, `pairs` counted 3,328 pairs in a tree that was saved with
 `--skip-bad`, and 6,729 in its file. `fof --skip-bad` also dropped such points from its groups.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `tree` and `fof` read velocities and masses, and a bad one spoiled the row. A command that reads fewer
 columns took the tree as it was.
 

@@ -3,6 +3,8 @@
 **How it showed.** `with x.read(0, 10) as view: x[::-1] = view` saved 9 8 7 6 5 5 6 7 8 9, with no error. `Array::scatter` from a
 read checkout did the same in C++.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A read checkout is the cached block itself, and a scatter writes into that block record by record. It so read records
 that it had already replaced.
 

@@ -3,6 +3,8 @@
 **How it showed.** With blocks of 1 MiB, a permutation that was inverted in place had a quarter of its records wrong, and the job
 exited with 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Beyond 65,536 indices, `ScatterOrder` scans the caller's indices again for each slice. Earlier slices had overwritten
 them by then.
 

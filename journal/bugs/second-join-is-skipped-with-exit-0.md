@@ -3,6 +3,8 @@
 **How it showed.** A second `with ea.join()`, or the second half of `sh -c 'epocharray generate ... && epocharray
 knn ...'` under one launcher, never ran, and the job succeeded.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A process that found its job ended took itself for a replacement that had come late, and called
 `_Exit(0)`.
 

@@ -3,6 +3,8 @@
 **How it showed.** The first try hung on two of four hosts. The user changed a variable of the environment, or the end of an input file, and started
 the command on the other two. The first try woke and joined it. All exited with 0, and half of the rows had each try's value.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Late hosts kept the run if a digest was equal. That digest had no environment, no `--option=FILE`, and only a file's first MiB.
 
 **Fix.** `digest_of_inputs` covers the working folder, the size and time of each named file, and the environment without what logins and batch systems

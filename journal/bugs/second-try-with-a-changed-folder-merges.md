@@ -3,6 +3,8 @@
 **How it showed.** The first try hung on two of four hosts, before its first commit. The user changed a file in a folder that the command names, and started
 the command on the other two. The first try woke and joined the second, and all exited with 0. A file that the command does not name did the same.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The digest that late hosts compared covered only plain files that the command names.
 
 **Fix.** Late hosts also compare what is in the named folders, and begin a job of their own if that differs. But no digest sees all that a program reads.

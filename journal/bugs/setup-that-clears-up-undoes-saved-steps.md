@@ -3,6 +3,8 @@
 **How it showed.** A program read its step, and then dropped any snapshots that it found. On `--resume` it dropped those of its own
 saved steps. So did a program whose run had begun without any edit. One that began with `resize(0)` lost its log.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Those lines had nothing to do when the run began, so the saved setup lacked them. A replay took them for the beginning of
 a step. A run with an empty setup was not replayed at all.
 

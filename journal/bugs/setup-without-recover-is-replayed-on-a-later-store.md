@@ -4,6 +4,8 @@
 made a dropped array again. Both exited with 0. Others first asked for something that had changed, and then replaced an array whose
 size was another by now. They failed in every replay with "has N records, not M", also with `recover`.
 
+**Found by** an independent check.
+
 **Cause.** The first two edits were missing from the saved setup, and were taken for a step's. In the others the saved creation was
 found, but was then compared with the array that had replaced it.
 

@@ -3,6 +3,8 @@
 **How it showed.** Three hosts got the same folder, as on NFS or Lustre. Nothing said so, and `verify` ended with
 "every block is intact on two machines".
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Each host makes a folder of its own in `--dir`, and never looked whether the others' were beside it.
 
 **Fix.** A launcher refuses a `--dir` that has the folder of another listed host, or that `statfs` shows to be on a

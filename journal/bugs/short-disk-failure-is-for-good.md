@@ -3,6 +3,8 @@
 **How it showed.** While one machine's files refused writes, its restarted worker failed the whole job with "can't
 use the data folder". While reads failed, it used up `--max-restarts` within a second, and never came back.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Every error in opening the folder counted as the user's mistake, and restarts for a failed disk counted
 like those after a kill.
 

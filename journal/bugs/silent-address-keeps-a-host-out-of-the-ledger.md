@@ -2,6 +2,8 @@
 
 **How it showed.** Each name had two addresses, and packets for the first were dropped. The job ran, but its ledger stayed with one member, and the warning blamed the firewall.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** etcd dialled its peers itself. It tried one address after the other, and gave up before it reached the second.
 
 **Fix.** etcd dials through the launcher, which tries a host's addresses side by side, as workers do: see [the fix for another port](another-port-strands-the-ledger.md).

@@ -3,6 +3,8 @@
 **How it showed.** `pairs` said "the edges must ascend from 0 or more, but 2 is followed by 2", of edges that did
 ascend.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Angles become chords, and all of these round to 2. Two close edges could also round to one in a change of
 units.
 

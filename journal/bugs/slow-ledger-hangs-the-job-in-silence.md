@@ -2,6 +2,8 @@
 
 **How it showed.** A site's etcd answered every request after more than half the failure timeout. The job made no step, and logged nothing.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A lease counts from when it was asked for. So every read succeeded, and granted a lease that had expired. Nothing limited the wait.
 
 **Fix.** Each worker counts for how long it has had no lease, whatever the reason (`Lease::limit_lapses`). That also covers a lease that

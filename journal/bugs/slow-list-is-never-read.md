@@ -3,6 +3,8 @@
 **How it showed.** A job of 1,000 workers on a starved machine ended with `can't reach the ledger`, whatever its `--failure-timeout`. 4,000 stand-ins for workers
 on a busy machine kept five members of etcd occupied with handshakes that they had given up.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The timeout of a try grew after each failure, but only to 3 s, and any quick answer set it back. Each read of the list begins with a small
 request, so the large one never had more than 2 s. Clients that were turned away all came back after 50 ms.
 

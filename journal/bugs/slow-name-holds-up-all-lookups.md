@@ -3,6 +3,8 @@
 **How it showed.** An independent check lost one of three hosts, and took its name out of /etc/hosts. The name server did not answer, so each lookup of that name took ten seconds.
 A sound host was left out of the job for some 20 s, and the lost host's replacement had no member of the ledger when the job ended.
 
+**Found by** an independent check.
+
 **Cause.** Each loop looked names up on one thread, one after the other. Calls to the lost host kept that thread busy, so every new connection to a sound host ran out of time.
 
 **Fix.** Lookups run on 16 threads, and all who ask for one name at a time share one of them (`Lookups` in platform/tcp/address.cc).

@@ -3,6 +3,8 @@
 **How it showed.** In the check of the promises (shape `three`, seed 11303), a link flapped at the job's end, and two hosts finished without the third.
 That one could not reach the ledger for some seconds. By then the other launchers had left, and etcd with them. It exited with 1. Nothing was lost.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only the ledger tells such a host that the job has succeeded. Launchers with a member stayed for it at most two failure timeouts and 5 s,
 and left at once if it missed a single poll. The logs show that one had left before its time was up.
 

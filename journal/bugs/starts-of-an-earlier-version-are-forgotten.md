@@ -2,6 +2,8 @@
 
 **How it showed.** Two hosts crashed after the last barrier, and were brought back with a newer build. Six steps that each add 1 gave 12, with exit code 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The lines of `launcher.starts` [had become JSON](loop-after-a-trial-mixes-two-values.md), and the old ones were passed over as torn.
 
 **Fix.** Their command, launch and fate are read. Their checksum of the variables has no use any more.

@@ -3,6 +3,8 @@
 **How it showed.** A halo from a z = 0 snapshot was run with `--open` to time 1, and then from that output to time 2: that took 3
 units of time. And a static GADGET-2 box with an `Omega0` was taken for a cosmological one once its time was 1.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The time was recorded only if the header had no cosmology, and not whenever the run was static. And a header that does
 not say whether space expands is judged by its `Time`.
 

@@ -3,6 +3,8 @@
 **How it showed.** With standard output on a full disk, `epocharray run -- epocharray generate ...` exited with 1, as it should. But
 `status` said "succeeded". So it did when the file of `--report` could not be written.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The launcher saved its verdict, and only then printed the result and wrote the report.
 
 **Fix.** It prints the result before it decides. If the report fails, it saves the status again, as a failure. Other hosts are told

@@ -4,6 +4,8 @@
 `recover` before the first. Resumed after its first step, it took the second without that edit, and exited with 0. Another program's
 setup cleared up after earlier runs, and one of its steps began with a drop. Its resume dropped what a step had saved.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Both make the calls, and leave the store, of a program that means something else. So no replay can be right for both. The
 replay guessed: from the number of saved syncs in the first case, and from the edits that steps had begun with in the second.
 

@@ -3,6 +3,8 @@
 **How it showed.** A program that calls `sync` itself began each step by growing or replacing an array, with no `recover` before the
 first. Resumed when one step was saved, it took its second step without that edit, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The first step's edits are saved as the setup, and only a second step shows that they are repeated. Up to then the calls
 and the store equal those of a program that makes the edit once, so no replay can be right for both.
 

@@ -3,6 +3,8 @@
 **How it showed.** Another user made the folder first, with mode 777. Through links in it the launcher overwrote a
 file in the owner's home, and the other user got the private key of the job's etcd.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Any folder that existed was accepted, and files were opened through links.
 
 **Fix.** `check_is_private` refuses a store's folder that another user owns or can write to, or in which another

@@ -4,6 +4,8 @@
 another worker, and that worker's signed answers back. The caller took them for the first worker's. A worker refuses a request that is meant
 for another, so no wrong bytes came of it, but each such refusal would fail the read.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** An answer did not say who had sent it.
 
 **Fix.** It carries the checksum of its sender's address, under the signature. If that is not the address that was called, the call is made

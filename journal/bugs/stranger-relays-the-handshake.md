@@ -3,6 +3,8 @@
 **How it showed.** Another user bound a dead worker's port, and passed the three greetings between a caller and a live worker. Both ends then
 trusted that user, who answered a fetch with "this block is zeros". The job exited with 0 and a wrong sum.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A greeting said nothing of the connection that it was for, and without `--tls` nothing after the greetings was authenticated.
 
 **Fix.** The second and third greetings are signed over both endpoints. The listener's alone would not do: a stranger can hold a caller until the

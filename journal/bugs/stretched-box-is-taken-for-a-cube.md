@@ -2,6 +2,8 @@
 
 **How it showed.** With `LONG_X=4`, 15,055 of 20,000 nearest neighbours were wrong.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** These codes keep one number in `BoxSize`, and the shape in the group `Config`. We read only the former.
 
 **Fix.** Each side is multiplied by `LONG_X`, or divided by 2 to the power of `LONG_X_BITS`, and so on. A file in which such an

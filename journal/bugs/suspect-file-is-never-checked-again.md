@@ -3,6 +3,8 @@
 **How it showed.** A seed of the simulator damaged the blocks files of two machines, so that some blocks had no copy. The program wrote
 those again. A hole was later punched in one of the files, and the next commit had one copy of a block.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The suspicion was cleared only if the repair had mended every block. A suspect file is not searched for new holes, and so this
 one never was again.
 

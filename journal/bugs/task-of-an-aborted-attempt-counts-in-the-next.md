@@ -3,6 +3,8 @@
 **How it showed.** A phase gave its items to a `ThreadPoolExecutor` that was made outside the body, and a worker was killed. One task's result raised the abort, and
 the others ran on. Twelve items were counted as 15, with exit code 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** `phase.sum`, `min`, `max` and `gather` went straight to the job. Only `share` and `for_each` checked that their attempt was still running.
 
 **Fix.** They go through the phase's handle, which raises UsageError once its body has ended.

@@ -3,6 +3,8 @@
 **How it showed.** `test_the_text_of_an_exception_is_the_cause_even_if_others_report_its_effect_first` failed once, under AddressSanitizer on a crowded machine.
 With the launcher held up for 0.15 s after each start, it and two of its neighbours failed.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The tests were wrong. Their worker 0 tells of worker 1's failure, and could exit before worker 1 had been started. The launcher then rightly starts no more workers.
 
 **Fix.** Worker 0 waits until worker 1 is there. The reports, their order and the checks are unchanged.

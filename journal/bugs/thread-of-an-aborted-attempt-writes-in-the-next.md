@@ -3,6 +3,8 @@
 **How it showed.** A body started a thread, or gave tasks to a pool that was made outside it, and an abort ended the body first. The thread did `x[row] += 1` during the retry, which did so
 too. With three kills of a worker, rows held up to 5 in place of 3, with exit code 0. So it went with `job.sum` and attributes.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A write names no attempt, and counts in whichever is running.
 
 **Fix.** For tasks only. `join` wraps `ThreadPoolExecutor.submit`, so that a task knows the attempt that it came from. Once that body has raised, its writes and contributions get

@@ -4,6 +4,8 @@
 arrays, the phase committed without some of them.
 With several workers the same mistake ends as "out of step".
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A creation takes the next free id in one visit to the loop, and is made in another.
 
 **Fix.** An attempt refuses to create an array under another's id, with a UsageError that names both.

@@ -3,6 +3,8 @@
 **How it showed.** An independent check of the [limit on useless datagrams](flood-takes-a-workers-loop.md) sent a worker 4,000 a second. Small reads, one after another, fell from about 9,000 in 5 s to 25.
 That was so for the flooded worker's own reads from 30 hosts, and for reads from it while another worker of its host answered. No answer was wrong.
 
+**Found by** an independent check.
+
 **Cause.** Real datagrams waited behind the forged ones for longer than their timeout. Callers should then have turned to TCP. But any answer from a host, however late and from whichever worker, made its path count as sound.
 
 **Fix.** A worker sends no requests as datagrams for a second after its port has had to rest. And a worker that leaves one unanswered is sent none for two seconds (`Paths`).

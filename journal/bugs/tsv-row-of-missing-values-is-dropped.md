@@ -3,6 +3,8 @@
 **How it showed.** pandas writes a line of one tab for an object without a position. That line was skipped, so every later result
 belonged to the wrong row.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `Lines::next` skipped a line of blanks, and counted the tab as one even where it is the separator.
 
 **Fix.** A line that holds the separator is a row, unless the separator is a space.

@@ -3,6 +3,8 @@
 **How it showed.** One of five hosts was cut off, and the job rebuilt its copies. Then a second host ended up on its side of the cut, and the other three went on.
 After `--unavailable-timeout` both launchers exited with 1. A launcher that was started during a cut did the same, even if it heard the others at work.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Hosts that reached each other took themselves for two losses at once, which no job is promised to survive. But these were lost in turn.
 A launcher that had yet to start its workers asked nobody before it gave up.
 

@@ -3,6 +3,8 @@
 **How it showed.** The empty hosts of a second job joined the ledger of a first, which they found on a host in both lists. Both jobs printed one wrong
 answer, with exit code 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** A launcher took the ledger of any launcher that had the secret.
 
 **Fix.** Launchers show their program, their set of hosts and their `--dir` (`JobIdentity`). One that differs in two of the three is of another job:

@@ -3,6 +3,8 @@
 **How it showed.** Job A ran on hosts 0 and 1. Job B had the same words and `--dir` but another variable, and was started on hosts 1, 2 and 3. Hosts 2
 and 3 joined A, which exited with 0 and a wrong answer.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Launchers let `--hosts` alone differ, because a host may be added with a longer list, and workers compared only their words.
 
 **Fix.** [Workers compare their inputs](host-with-another-environment-joins-the-job.md), so B's hosts end with `another job is running`, whatever their

@@ -3,6 +3,8 @@
 **How it showed.** A job that ended with "nothing is committed", or with "none of the workers that are here has the store's last commit",
 did not say what to do. The guarantees promise that such a message says what to run.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** `with_advice` did not know those two causes.
 
 **Fix.** It has one table of the causes after which a job can be resumed, each with what has to come first. Both are in it.

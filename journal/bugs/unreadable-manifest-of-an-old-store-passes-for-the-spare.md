@@ -3,6 +3,8 @@
 **How it showed.** A store of ac2ff59 had lost its ledger and one of two machines. Every read of the other's manifest in use failed. `export` wrote epoch 2 for epoch 5,
 with a note about a corrupt head, and exited with 0. No released version had this.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** [A spare may be unreadable](unreadable-spare-manifest-stops-a-rebuild.md). If the file in use can't be read at all, the replay takes the other. Only the
 [second record of a commit](lone-disk-without-its-last-record-goes-back-a-commit.md) shows that this one is out of date, and ac2ff59 wrote none.
 

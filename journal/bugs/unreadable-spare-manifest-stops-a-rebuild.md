@@ -2,6 +2,8 @@
 
 **How it showed.** With reads of one worker's spare manifest failing, `--rebuild-ledger` ended with "can't read", although that file holds nothing that is needed. Nor could that worker start.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Both files of a manifest were read whole, and any error was fatal.
 
 **Fix.** After an error a file is read page by page, and a page that stays unreadable counts as corrupt. That is accepted only in the file that the replay finds to be the spare. In the file

@@ -3,6 +3,8 @@
 **How it showed.** The writer of the last of three parts had stopped after creating its dataset, or half way through its
 chunks. `import` stored those particles at 0, and exited with 0, whether a `%b` pattern or a list named the sources.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** HDF5 gives the fill value wherever it has stored nothing, and the source had the right shape.
 
 **Fix.** Opening a dataset looks whether it, or each chunk of it and of its sources, is stored. As for a gap, a

@@ -3,6 +3,8 @@
 **How it showed.** `--etcd` listed two servers that were not one cluster. Of four starts on four hosts, three went wrong: some launchers said that etcd had lost
 the store's keys and advised `--rebuild-ledger`, some workers waited alone in a ledger of their own, and once two hosts ran the job without the others.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Each client begins with a random URL, and nothing compared the servers.
 
 **Fix.** A starting launcher reads from each URL, and refuses the list if two answer with different ids of their cluster. One that is silent for two seconds is passed over.

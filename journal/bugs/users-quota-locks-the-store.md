@@ -2,6 +2,8 @@
 
 **How it showed.** On a file system that refused space long before `statvfs` showed it as full, a job wrote more than fits. `ls`, `export` or `drop` then failed, until room was made in another way.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** [The room that is kept for the ledger](full-disks-lock-the-store.md) was measured with `statvfs`, which knows nothing of a user's or a group's quota.
 
 **Fix.** The free space is now the least of what `statvfs` and those two quotas leave. A soft limit counts once its time of grace is over. It takes Linux 5.14, and a file system that answers `quotactl`.

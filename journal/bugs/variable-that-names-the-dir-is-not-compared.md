@@ -3,6 +3,8 @@
 **How it showed.** Each host ran `for HALO in mw m31; do HALO=$HALO epocharray run --dir $HALO ...`. One host's launcher was killed during the first job. Its next one
 joined that job with `HALO=m31`, and all exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A variable whose value was the `--dir` could always differ, because a batch script may have it only when it resumes a store.
 
 **Fix.** Such a variable may still be absent. Where both sides have their `--dir` in it, it is compared.

@@ -3,6 +3,8 @@
 **How it showed.** 420 workers had written one record for each other. After reading every disk, `verify` ended with
 `the reductions and attributes of a sync take more than 4 MiB`. By arithmetic, 4,000 workers would have got there after one lost machine.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Every worker sent all others a digest for each pair of replicas that it was part of, and its lists of damage, in one sync.
 
 **Fix.** There is now one sum for each owner. The owner adds its digests to it, and its backups take theirs away. Only the digests of an owner whose

@@ -3,6 +3,8 @@
 **How it showed.** One of four hosts could not open a new connection to etcd for seven seconds, and `verify` of a sound store ended with
 `map::at`. When a host joined while the disks were being read, it ended with `the workers are out of step`.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `verify` made two syncs that nothing told apart, and a worker could begin again at the first while the others went on. It did so when
 its own new client of the ledger gave up, and when it was admitted at the last commit.
 

@@ -3,6 +3,8 @@
 **How it showed.** The hosts' disks were wiped, or `--dir` was mistyped. `run --hosts ... -- epocharray verify` made a new store, read 0
 blocks, said that every block was intact on two machines, and exited with 0.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Only a command that started its own launcher checked that there was a store.
 
 **Fix.** As a job's program, `verify`, `ls` and `drop` refuse a store without a commit, before they commit anything. So does `verify --dir`,

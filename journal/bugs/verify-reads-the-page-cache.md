@@ -2,6 +2,8 @@
 
 **How it showed.** A block rotted on the medium between two runs of `verify`. The second exited with 0, and `--repair` mended nothing.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** `StoreInspector` read through `std::ifstream`. The first run filled the page cache, and nothing emptied it, since workers go past
 it.
 

@@ -3,6 +3,8 @@
 **How it showed.** After `with x.read(0, 5) as before: ...`, the assignment `x[:] = before + 10` changed `before` too, although
 `help(ea.Array.read)` says that it keeps its values.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The view is the cached block, and a write goes into that block.
 
 **Fix.** Each view is recorded with its rows. A write of those rows does what a sync does: it rebinds the variables that hold the

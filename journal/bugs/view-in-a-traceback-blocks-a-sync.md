@@ -3,6 +3,8 @@
 **How it showed.** A function failed inside `with x.read(...) as view`. The next `job.sync()` raised UsageError for a view that the
 user could not reach. In ac2ff59, `job.loop` was also refused at a prompt once an attribute had been synced.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A prompt keeps the last exception, whose frames hold their variables. Only the callers' variables were rebound to copies.
 The refusal of the loop was gone since attribute-before-first-phase-is-dropped.md, but had no test.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After its `with` block a view was kept in a list, and `x[1:6] = kept[0]` then changed it.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The caller holds a write's arguments until it returns, so such a view was let pass, with all else that referred to it.
 
 **Fix.** The argument itself is made to show a copy of its memory, so every reference to it keeps its values. Each view and slice

@@ -3,6 +3,8 @@
 **How it showed.** With 1,000 bins and about 1,000 saves, a worker with a cache of 0.6 MiB took 500 MiB. With 10,000
 bins the count ended at the limit of the results that are kept for replays.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The sums were reductions, of 70 integers for each weighted bin, and a pass keeps the results of all of its
 saves. Plain counts grew too, by 16 bytes for each bin and save.
 

@@ -3,6 +3,8 @@
 **How it showed.** With one weight of 1e18 among weights of 1, bins that had no pair of that point were wrong, such as
 395 for 290. With ordinary weights, a third of the bins differed in their last bits between 1 and 3 workers.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** For two tiles, a bin's weight was the difference of two cumulative sums. And all sums were plain float64, in
 an order that depends on the tree.
 

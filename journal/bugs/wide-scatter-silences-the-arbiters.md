@@ -3,6 +3,8 @@
 **How it showed.** A scatter of one record into each of 60,000 extents, in which another worker had written, held a worker's loop
 for 40 s. The worker was taken for dead in every attempt.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** Each part of the batch waited for a recall, and each waiting part was compared with all others at every try, without a
 yield.
 

@@ -3,6 +3,8 @@
 **How it showed.** `import 'fof.*.hdf5:Group'` stored 20 or 40 of 30 haloes, and exited with 0, although the header said
 `NumFiles` = 3. Naming a stray `fof.7.hdf5` read files 0 to 2, and not that one.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Only the rows of a `PartTypeN` were compared with the header. Nothing checked that the named file was among
 those that it stood for.
 

@@ -3,6 +3,8 @@
 **How it showed.** In seed 10038010 of `simulate_launchers`, a job of twelve hosts was down to three, and one of them was wiped and launched again. It said "only 1 of 12 hosts answer"
 for 70 seconds and ended, though the other two were at work. With three hosts left of 400, that was the usual outcome.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** A launcher asks one seed, three neighbours and one random host in each round. When the first four were down, a round took up to four seconds, and finding the job was left to
 a few dozen random draws.
 

@@ -3,6 +3,8 @@
 **How it showed.** Three workers called `phase.share(x, rows=...)` with 334, 384 and 434, as a length that is worked out from a host's cache might be. They visited 850 of
 1,000 rows, with exit code 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** The sync compared the number of items and their homes, and each worker had counted three.
 
 **Fix.** It also compares how many records an item has, in `share` and in `for_each`.

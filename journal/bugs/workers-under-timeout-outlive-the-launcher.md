@@ -3,6 +3,8 @@
 **How it showed.** A script started the program under `timeout`. After SIGTERM the launcher exited, but the workers
 went on committing, and `--resume` found their folders in use.
 
+**Found by** the independent review of ac2ff59 that made the first list of bugs.
+
 **Cause.** The launcher signals the script's process group, which `timeout` and `setsid` leave.
 
 **Fix.** From its join on, a worker has a thread that waits for the launcher's end of descriptor 3 to close, and

@@ -2,6 +2,8 @@
 
 **How it showed.** Another program put an old version of one block back, and kept the file open. The next sync returned, and the loss of the other machine then lost those records.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** inotify can't tell another program's writes from the worker's own, so only the closing of the file was watched.
 
 **Fix.** The worker uses fanotify, which names the process that wrote, and needs no privilege from Linux 5.13 on. After any write that is not its own, the next prepare

@@ -3,6 +3,8 @@
 **How it showed.** Of two hosts, the one that ran etcd was put back to a backup. The other was started with a wrong `--dir`, or before its disk was mounted. The job went on from the
 backup's epoch, and exited with 0.
 
+**Found by** one of the later checks and readings of the fixed code. Which one was not recorded.
+
 **Cause.** Any empty launcher of the job counted as a witness that had lost its disk, and so had nothing to say against the old ledger.
 
 **Fix.** The store records where each host keeps its part: a digest of the folder's path and of its file system's mount point. A launcher that has nothing of the store is a witness

@@ -730,6 +730,34 @@ def test_the_only_member_is_mended_when_a_bit_changes_under_it(make_job):
     job.stop()
 
 
+def test_a_backup_that_is_copied_over_a_store_gets_no_checkpoint_of_the_job_that_it_undoes(make_job, folder):
+    job = make_job(2)
+    job.launch(0, 1)
+    job.goes_on()
+    wait_until(lambda: list(job.hosts.member_folder(0).glob("*.checkpoint")), "a checkpoint")
+    job.stop()
+    for host in 0, 1:
+        copy_folder(job.hosts.folder(host), folder / f"backup-{host}")
+
+    def checkpoints():
+        return {file.read_bytes() for file in job.hosts.member_folder(0).glob("*.checkpoint")}
+
+    backed_up = checkpoints()
+    job.launch(0, 1)
+    job.goes_on()
+    write_many_times(job.hosts, 0)
+    wait_until(lambda: len(list(job.hosts.member_folder(0).glob("*.checkpoint"))) > 1, "a second checkpoint")
+    job.stop()
+    undone = checkpoints() - backed_up
+    for host in 0, 1:
+        copy_folder(folder / f"backup-{host}", job.hosts.folder(host))
+    job = Probed(job.hosts, folder)
+    job.launch(0, 1)
+    job.goes_on()
+    job.stop()
+    assert not undone & checkpoints()
+
+
 def test_a_store_goes_on_with_another_port(make_job):
     job = make_job(3)
     job.launch(0, 1, 2)

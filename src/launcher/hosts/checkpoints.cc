@@ -46,17 +46,24 @@ uint32_t checksum_of(const Checkpoint& checkpoint, const fs::path& file) {
   return sum;
 }
 
-/// The highest index up to `limit` that any page of the database claims to have applied.
-uint64_t applied_index_in(std::string_view database, uint64_t limit) {
+/// The highest index that any page of the database claims to have applied, unless that is too far
+/// past the index of its snapshot to be believed.
+uint64_t applied_index_in(std::string_view database, uint64_t snapshot) {
   uint64_t highest = 0;
   for (size_t at = 0; (at = database.find(kAppliedKey, at)) != std::string_view::npos;) {
     at += kAppliedKey.size();
     if (database.size() - at < sizeof(uint64_t)) break;
     const uint64_t index =
         boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&database[at]));
-    if (index <= limit) highest = std::max(highest, index);
+    if (index <= snapshot + kMostEntriesAfterSnapshot) highest = std::max(highest, index);
   }
   return highest;
+}
+
+/// `file` is a database, or a checkpoint that holds one.
+bool is_ahead_of_log(const fs::path& file, const fs::path& snapshot, uint64_t log_end) {
+  const uint64_t index = place_in_name(snapshot).index;
+  return std::max(index, applied_index_in(bytes_of(file), index)) > log_end;
 }
 
 void remove_newer(const fs::path& folder, const char* extension, LogEnd place) {
@@ -101,6 +108,8 @@ void Checkpoints::keep_up() try {
   // use. So if a second reading is the same, the first is of one moment.
   if (checkpoint.database().empty() || bytes_of(database_) != checkpoint.database()) return;
   if (checkpoint.snapshot().empty() != (index == 0)) return;
+  // Such a snapshot was in the folder before a backup was copied over it.
+  if (applied_index_in(checkpoint.database(), index) < index) return;
   checkpoint.set_checksum(checksum_of(checkpoint, file));
   replace_file(file, checkpoint.SerializeAsString(), Durability::cached);
   remove_spare_ones();
@@ -123,8 +132,12 @@ void Checkpoints::remove_spare_ones() const {
 
 void Checkpoints::restore() try {
   const bool takes_oldest = std::exchange(suspects_damage_, false);
+  if (numbered_files(folder_, kCheckpoint).empty()) return;
+  const uint64_t log_end = read_log_end(log_).index;
+  remove_those_ahead_of(log_end);
+  // If the log has lost its end, the database may hold writes that nothing else does.
+  if (!has_room() || is_ahead_of_log(database_, latest_snapshot(), log_end)) return;
   std::vector<fs::path> files = numbered_files(folder_, kCheckpoint);
-  if (files.empty() || !has_room() || has_log_lost_its_end()) return;
   if (!takes_oldest) std::ranges::reverse(files);
   for (const fs::path& file : files) {
     if (put_back(file)) return;
@@ -133,12 +146,14 @@ void Checkpoints::restore() try {
   // The disk is full or has failed. etcd can start after any step of `put_back`.
 }
 
-/// Then the database may hold writes that nothing else does, and must stay.
-bool Checkpoints::has_log_lost_its_end() const {
-  const uint64_t snapshot = place_in_name(latest_snapshot()).index;
-  const uint64_t applied =
-      applied_index_in(bytes_of(database_), snapshot + kMostEntriesAfterSnapshot);
-  return std::max(snapshot, applied) > read_log_end(log_).index;
+/// A backup that is copied over the folder leaves the later checkpoints in it. The log then goes on
+/// with other entries, and may come to have a snapshot of the same name.
+void Checkpoints::remove_those_ahead_of(uint64_t log_end) const {
+  for (const fs::path& file : numbered_files(folder_, kCheckpoint)) {
+    if (!is_ahead_of_log(file, file, log_end)) continue;
+    fs::remove(file);
+    sync_folder(folder_);
+  }
 }
 
 /// etcd starts from its latest snapshot, and needs a database that is no older than that. So the

@@ -10,6 +10,7 @@
 // taken for each snapshot, which is every thousand writes. The log is never changed.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 namespace epocharray {
@@ -32,7 +33,7 @@ class Checkpoints {
   std::filesystem::path latest_snapshot() const;
   bool has_room() const;
   void remove_spare_ones() const;
-  bool has_log_lost_its_end() const;
+  void remove_those_ahead_of(uint64_t log_end) const;
   bool put_back(const std::filesystem::path& checkpoint) const;
 
   const std::filesystem::path folder_;

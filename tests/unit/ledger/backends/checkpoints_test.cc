@@ -146,6 +146,32 @@ TEST_F(Member, KeepsADatabaseThatIsAheadOfItsLog) {
   EXPECT_EQ(restored(), database_at(9));
 }
 
+TEST_F(Member, ForgetsWhatABackupThatIsCopiedOverItsFolderNeverHad) {
+  const std::string backed_up_log = read_file(file_).value();
+  run_to_checkpoint(10);
+  const std::string log_up_to_ten = read_file(file_).value();
+  write_file(file_, backed_up_log, Durability::cached);
+  write_file(database_, database_at(5), Durability::cached);
+  EXPECT_EQ(restored(), database_at(5));
+  checkpoints_.keep_up();
+  EXPECT_EQ(indices(folder_.path(), ".checkpoint"), std::vector<uint64_t>{0});
+
+  write_file(file_, log_up_to_ten, Durability::cached);
+  write_file(database_, database_at(10) + "of other entries", Durability::cached);
+  checkpoints_.keep_up();
+  EXPECT_EQ(restored(), database_at(10) + "of other entries");
+}
+
+TEST_F(Member, TakesNoDatabaseThatIsAheadOfItsLogFromACheckpoint) {
+  const std::string backed_up_log = read_file(file_).value();
+  fs::remove(folder_.path() / name_of({}, ".checkpoint"));
+  apply_up_to(9);
+  checkpoints_.keep_up();
+  write_file(file_, backed_up_log, Durability::cached);
+  write_file(database_, database_at(5), Durability::cached);
+  EXPECT_EQ(restored(), database_at(5));
+}
+
 TEST_F(Member, DoesNotGoBackOverAHoleInItsLog) {
   apply_up_to(8);
   const fs::path damaged = file_;

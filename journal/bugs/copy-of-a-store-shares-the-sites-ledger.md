@@ -21,3 +21,6 @@ A snapshot of a whole file system has the original's inodes. So the file also ha
 **Independent check.** Of the rule for snapshots, on two hosts. Its test fails at 46f49e04. A snapshot of ext4 was refused twice, and after `--rebuild-ledger` it and the original each counted on rightly. A copy of hard links was refused.
 A store went on through a symbolic link, a bind mount, moves, a new store in its old place, and jobs of 46f49e04 in between.
 A snapshot is not noticed once the original has been moved. And a store that is moved, and then copied back to its old place, takes `--rebuild-ledger` like that copy.
+
+In another check, a copy was refused beside its running original, and also with an empty first host. After `--rebuild-ledger` each gave its own answers. A store went on after `mv`, through a link and a bind mount,
+and from the version before and back. A backup that was copied over it was refused until that option was given. The test of a copy fails without the fix.

@@ -13,3 +13,5 @@ With a site's etcd, neither such a job nor another one vouches for [a copied fol
 **Cost.** A job on a copy waits until the members of the job before have gone, and says so. If the hosts' `--dir`s differ so much that the copy's fits them too, it is not noticed.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** The change was read, and both cases of its test fail without it. Some twenty jobs that followed each other in one `--dir`, on two or three hosts, started as before. The case of eight hosts was not run again.

@@ -12,3 +12,5 @@ A URL that is silent at the start is named in a warning.
 **Cost.** If a site replaces its cluster by another with the same keys under a running job, and `--etcd` has several URLs, the job ends and needs `--resume`.
 
 **Found by** the developers, by reading.
+
+**Independent check.** With three URLs of one cluster, a job started while the first was silent. Another made 600 commits while each member was killed and paused in turn. Both answers were right. The test fails without the fix.

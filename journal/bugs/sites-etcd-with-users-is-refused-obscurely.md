@@ -11,3 +11,5 @@
 **Test.** `test_a_sites_etcd_with_users_is_refused_with_the_remedy` in `tests/cluster/test_hosts.py`.
 
 **Cost.** None.
+
+**Independent check.** The test fails without the fix, and passes with it. Nothing else was tried.

@@ -4,7 +4,7 @@
 
 **Cause.** The refusal of forces that float32 can't hold looked only at the total mass.
 
-**Fix.** It also looks at the mass beside the heaviest body, by following the heavier child down the tree. Mostly the first level settles it.
+**Fix.** It also looked at the mass beside the heaviest body. [A later fix](pull-on-several-heavy-bodies-underflows-float32.md) measures the pull itself instead.
 
 **Test.** `APullOnTheHeaviestBodyThatFloat32WouldLoseIsRefused` in tests/unit/trees/gravity/accuracy_test.cc.
 

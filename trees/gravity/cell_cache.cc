@@ -18,8 +18,6 @@ constexpr int kTreeRadiusLog2 = 30;
 constexpr double kSmallestRadius = 0x1p-30;
 /// Forces are stored as float32, which loses digits below 1e-38.
 constexpr double kWeakestPull = 1e-36;
-/// Five digits are left of this, which will do for one point.
-constexpr double kWeakestLonePull = 1e-40;
 
 std::size_t bytes_for_nodes(std::span<std::byte> memory) {
   return std::min(kNodeBytes, memory.size() * kNodeBytes / (kNodeBytes + kLeafBytes));
@@ -30,45 +28,15 @@ double scale_to(int log2, double value) {
   return value > 0 ? std::ldexp(1.0, std::min(log2 - std::ilogb(value), 500)) : 1.0;
 }
 
-/// The mass of all points but one that outweighs them, if there is such a one. Stops at `enough`.
-double mass_beside_heaviest(TreeReader& tree, const Kinds& kinds, Node node, double enough) {
-  double beside = 0;
-  while (!node.is_leaf() && beside < enough) {
-    Node children[2];
-    double masses[2] = {};
-    for (int kind = 0; kind < kinds.count(); ++kind) {
-      Part parts[2];
-      read_parts(tree, kind, node.children, children, parts);
-      for (int i = 0; i < 2; ++i) masses[i] += parts[i].multipole.mass;
-    }
-    beside += std::min(masses[0], masses[1]);
-    node = children[masses[1] > masses[0]];
-  }
-  if (beside >= enough) return beside;
-  float heaviest = 0;
-  for (const SourcePoint& point : tree.read_sources(node)) {
-    beside += std::min(heaviest, point.mass);
-    heaviest = std::max(heaviest, point.mass);
-  }
-  return beside;
-}
-
-/// The outermost points feel the least pull, or else a point that has nearly all of the mass.
-void require_storable_forces(TreeReader& tree, const Kinds& kinds, const Node& root,
-                             const Multipole& whole) {
+/// The outermost points feel the least pull.
+void require_storable_forces(const Multipole& whole, double softening) {
   if (whole.mass == 0 || whole.radius == 0) return;
-  const double reach = std::max(whole.radius, kinds.largest());
-  const double per_pull = reach * reach * (reach / whole.radius);
-  double mass = whole.mass;
-  if (mass >= kWeakestPull * per_pull) {
-    const double enough = kWeakestLonePull * per_pull;
-    mass = mass_beside_heaviest(tree, kinds, root, enough);
-    if (mass == 0 || mass >= enough) return;
-  }
+  const double reach = std::max(whole.radius, softening);
+  if (whole.mass / reach / reach * (whole.radius / reach) >= kWeakestPull) return;
   throw UsageError(fmt::format(
       "a mass of {:.3g} within {:.3g} gives accelerations too small for float32: choose other "
       "units, and look for outliers",
-      mass, reach));
+      whole.mass, reach));
 }
 
 void require_resolvable(const Multipole& cell, const Units& units, double softening) {
@@ -141,7 +109,7 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, LeafExpander 
   Multipole whole = read_root(reader, root);
   if (space.periodic()) whole.radius = std::ranges::max(space.lengths());
   const double softening = kinds_.largest();
-  require_storable_forces(reader, kinds_, root, whole);
+  require_storable_forces(whole, softening);
   units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
   if (space.periodic()) {

@@ -1,8 +1,11 @@
 #include "trees/gravity/reference.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <random>
 
+#include "epocharray/errors.hpp"
 #include "trees/gravity/point_walk.h"
 #include "trees/gravity/tuning.h"
 
@@ -71,6 +74,21 @@ Force Reference::force_on(const Body& body, Force found) {
 double Reference::squared_error(const Body& body, const Force& found) {
   const double error = error_of(found, force_on(body, found));
   return std::isfinite(error) ? error * error : 0;  // The caller refuses a force beyond float32.
+}
+
+void Reference::require_storable_pulls(const Body& body) {
+  // In a box the error has a floor. Without mass or extent, nothing pulls.
+  if (cells_.images() || usual_least_strength_ == 0) return;
+  const double weakest = weakest_pull(accuracy_) / per_acceleration_;
+  cells_.pin_briefly();
+  PointWalk walk(cells_, body.index, body.position, cells_.softening_for(body.kind), weakest,
+                 weakest / tuning::kRoundingOfCells);
+  walk.add_tree(roots_);
+  if (walk.pulls() == 0 || walk.pulls() >= weakest) return;
+  throw UsageError(fmt::format(
+      "the pull on the body at ({:.6g}) is too small for float32: choose other units, or give "
+      "test particles a mass of 0",
+      fmt::join(body.position, ", ")));
 }
 
 std::vector<std::uint64_t> draw_sample(std::uint64_t size, std::uint64_t count,

@@ -1,6 +1,8 @@
 // What the solver measures its error against, and falls back on.
 #pragma once
 
+#include <limits>
+
 #include "trees/gravity/cell_cache.h"
 
 namespace epocharray::trees::gravity {
@@ -25,6 +27,8 @@ class Reference {
   Force force_on(const Body& body, Force found);
   /// The square of the relative error of `found`, in units of the accuracy.
   double squared_error(const Body& body, const Force& found);
+  /// Throws UsageError if the body is pulled, but by less than `weakest_pull` in all.
+  void require_storable_pulls(const Body& body);
 
  private:
   double error_of(const Force& found, const Force& right) const;
@@ -38,6 +42,11 @@ class Reference {
   // No acceleration counts as weaker: of most bodies, and of the last one. In the solver's units.
   double usual_least_strength_, least_strength_;
 };
+
+/// Below this, the steps of float32 are coarser than the accuracy.
+inline double weakest_pull(double accuracy) {
+  return std::numeric_limits<float>::denorm_min() / accuracy;
+}
 
 /// The places of `count` of `size` points: one from each of `count` equal stretches. They depend on
 /// the arguments alone, so work that is repeated after a failure draws the same.

@@ -154,6 +154,18 @@ void Solver::meet_accuracy(const auto& solve, const auto& body_at, std::span<For
   work_.walked_points += forces.size();
 }
 
+/// CellCache has checked the pull on most points. Those that have nearly all the mass feel less.
+void Solver::require_storable(const auto& body_at, std::span<const Force> forces) {
+  const float weakest = weakest_pull(settings_.accuracy);
+  const auto is_lost = [&](float part) { return std::abs(part) < weakest; };
+  std::optional<Reference> right;
+  for (std::size_t place = 0; place < forces.size(); ++place) {
+    if (!std::ranges::all_of(forces[place].acceleration, is_lost)) continue;
+    if (!right) right.emplace(reference());
+    right->require_storable_pulls(body_at(place));
+  }
+}
+
 void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_of, float share,
                               std::span<Force> forces) {
   for (int kind = 0; kind < kinds_.count(); ++kind) {
@@ -189,6 +201,7 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
     evaluate_by_kind(copies, index_of, share, forces);
   };
   meet_accuracy(solve, body_at, forces);
+  require_storable(body_at, forces);
 }
 
 void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces) {
@@ -211,6 +224,7 @@ void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces)
     evaluate_by_kind(targets.points, index_of, share, forces);
   };
   meet_accuracy(solve, body_at, forces);
+  require_storable(body_at, forces);
 }
 
 }  // namespace epocharray::trees::gravity

@@ -62,6 +62,7 @@ class Solver {
   /// Calls solve(a factor on the tolerance), which fills `forces`, until their error is small
   /// enough. body_at(a place of `forces`) gives the Reference::Body.
   void meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces);
+  void require_storable(const auto& body_at, std::span<const Force> forces);
   bool is_accurate(const auto& body_at, std::span<const Force> forces);
   /// Redoes the neutral points of the mesh's last call.
   void mend_mesh(const auto& body_at, std::span<Force> forces);

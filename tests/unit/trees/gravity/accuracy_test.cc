@@ -303,6 +303,31 @@ TEST(Accuracy, APullOnTheHeaviestBodyThatFloat32WouldLoseIsRefused) {
   }
 }
 
+/// Light bodies within `size`, and a heavy one, which is the last.
+Catalogue light_and_heavy(double size) {
+  Dice dice(1);
+  Catalogue catalogue;
+  for (int i = 0; i <= 1000; ++i) catalogue.add(dice.in_ball(size), i < 1000 ? 1e-3 : 1e10);
+  return catalogue;
+}
+
+TEST(Accuracy, SoIsAPullOnSeveralHeavyBodiesThatHardlyPullEachOther) {
+  for (const auto& [apart, softening] : {std::pair{0.0, 0.0}, {1e8, 1e21}}) {
+    Catalogue catalogue = light_and_heavy(1e22);
+    catalogue.settings.softening = softening;
+    const auto [x, y, z] = catalogue.points.back().position;
+    catalogue.add({x + apart, y, z}, 1e10);
+    EXPECT_THROW(solve(catalogue), UsageError);
+    EXPECT_THROW(solve(catalogue, /*scattered=*/true), UsageError);
+  }
+}
+
+TEST(Accuracy, ADistantBodyDoesNotGetTheHeaviestRefused) {
+  Catalogue catalogue = light_and_heavy(1e18);
+  catalogue.add({1e22, 0, 0}, 1e-3);
+  EXPECT_LT(solve(catalogue).error, 1);
+}
+
 /// Between two heavy points the rough square roots of AVX2 show. The sample lacks those few places.
 TEST(Accuracy, ALineOfUnevenMasses) {
   for (const int seed : {955, 1131}) {

@@ -16,3 +16,6 @@ which is the rounding of float64, and the test has no such floor in a box. The f
 **Found by** the developers, with random heaps.
 
 **Independent check.** Half of the random heaps of [that check](heap-is-summed-directly.md) were unsoftened. Their worst rms was 0.25 of the accuracy.
+
+**A second check.** [Other catalogues](heap-is-summed-directly.md) met the accuracy. On 40 sets, most with a clump across the faces, the tests' Ewald sums now agree with separate ones to 1e-9, and were off by up to 25% before.
+Seed 3119 breaks no promise: the error at the centre is 3e-17 of the pulls, as it was before, and docs/nbody.md allows 1e-14. That seed is not run, and those that are stay below 0.03 of their limit with all three instruction sets.

@@ -22,3 +22,7 @@ Sharing one walk among coincident bodies was tried first. It left 20 s of the 40
 
 **Independent check.** `nbody --forces` met its accuracy against direct sums in NumPy for 24 random sets of heaps, and against Ewald's sums for two heaps in a box, one of them across a face. The worst rms was 0.77 of what was asked.
 A run with a heap kept its bits through killed workers, and one that the version before had stopped was resumed. Catalogues without heaps, and a small main job, have the bits of that version.
+
+**A second check.** `nbody` ran on 2,200 other random catalogues, with heaps from half a step wide, lone bodies at all distances, massless bodies, and heaps on powers of two and across the faces of a box.
+Against separate sums in long double none missed the accuracy. Two were refused for their range of distances, as before. Stopped and finished runs of the version before were resumed, one of them on a heap, and met the accuracy.
+Those of ac2ff59 are refused, since they record no command. The main job's digests are unchanged.

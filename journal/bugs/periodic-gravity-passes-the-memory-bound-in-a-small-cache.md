@@ -25,3 +25,7 @@ need more than a small cache can give up: that is [still open](../../tests/known
 
 **Independent check.** The test fails without the fix. With 1, 4 and 6 threads and 16 to 160 MiB, forces have the bits of the version before, and the cache changes none of them. They meet their accuracy against Ewald's sums.
 Runs on a shared mesh kept their bits through 4 and 20 killed workers, and when they were resumed from the version before.
+
+**A second check.** The test fails without the fix. With 4 or 8 threads in 16 to 256 MiB, a worker took at most 40 MiB beyond its cache. Eight runs with various threads and caches gave the bits of the version before.
+Those bits depend on the threads and on a small cache, as they did before, and docs/nbody.md now says so. In 25 runs on a shared mesh, 80 kills and pauses changed no bit; at least two aborts came while it was being made.
+ThreadSanitizer found nothing in four runs without faults, with 4 and 8 threads.

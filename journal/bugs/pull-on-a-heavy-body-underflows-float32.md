@@ -13,4 +13,6 @@
 **Found by** an independent check of the clients' calls.
 
 **Independent check.** A star among 3,000 bodies of 1e-30 of its mass is still accepted, and has the bits that it had before. With a mass of 1 beside one of 1e10, a cube of 1e22 was off by 2.5% and is now refused.
-So is one of 1e20, which had met the default accuracy. One of 3e19 is accepted.
+So was one of 1e20, which had met the default accuracy. One of 3e19 was accepted.
+
+**A second check.** The case is refused. But [two heavy bodies still passed, and some right catalogues were refused](pull-on-several-heavy-bodies-underflows-float32.md).

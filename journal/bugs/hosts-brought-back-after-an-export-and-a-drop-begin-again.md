@@ -16,3 +16,6 @@ To forget every run that had ended with `OutOfDisk` would have been simpler. But
 The disks don't have it, so after `--rebuild-ledger` every run counts as having changed something.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** The test in `test_runs.py` fails without it. After a crash, an export and a drop, three hosts refused the plain command, `--resume` and `--rebuild-ledger`.
+A run was remembered whose only change was to one record of an existing array, by the last rank, between phases that changed nothing.

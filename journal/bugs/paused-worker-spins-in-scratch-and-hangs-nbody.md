@@ -11,3 +11,6 @@
 **Test.** `test_an_item_that_takes_scratch_ends_once_others_have_finished_its_loop` in `tests/cluster/test_long_loops.py`.
 
 **Cost.** None.
+
+**Independent check.** 67 runs of `nbody` with about 370 pauses beyond the failure timeout all ended with exit code 0. That is weak evidence, since pauses alone had not shown the bug. No other caller retries on an item's thread, except
+for reads, which wait at the gate. Some answers differed from that of a run without faults. Where that was measured, it was 1e-6 of the largest acceleration, exactly as in runs on two workers. The test was not run without the fix.

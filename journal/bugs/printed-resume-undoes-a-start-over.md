@@ -14,3 +14,6 @@ The message for a signal says that `--resume` may take up the run before a `--st
 **Cost.** On several hosts, such a job takes one more start to get going.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Its tests fail without it. It held on one host with a full disk, a paused machine and an export in between, and in about 160 random starts on one, two and three hosts, with crashes, signals, full disks, exports and drops,
+in which printed commands were run. On several hosts [two cases still gave the abandoned run's answer](printed-resume-undoes-a-start-over-on-several-hosts.md), and were fixed.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Its test fails without it. The change was read, and nothing else was tried.

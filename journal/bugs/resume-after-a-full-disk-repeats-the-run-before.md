@@ -13,3 +13,5 @@ skipped all phases of the first run, and exited with 0: 3 in place of 6.
 **Cost.** None.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Its test fails without it, on ext4 and XFS. The change was read, and nothing was found. It was not tried with a full disk under several hosts' launchers, other than on tmpfs with the launchers' reserves in place.

@@ -17,3 +17,6 @@ and continues its workers once those say that the job is over. If it misses them
 **Cost.** A program that has left can't be kept paused for more than 2 s and two failure timeouts, unless its launcher is paused too, as by `scontrol suspend`. One that works for longer than that adds a line to the log.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Its tests fail without it. The one with three hosts passed five times on two cores. One of three hosts also ended by itself with two paused workers, with one paused and one killed,
+and with two paused while the job failed elsewhere. Its exit code was the job's each time.

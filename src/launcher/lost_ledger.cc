@@ -11,6 +11,7 @@
 #include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/backends/ledger_folder.h"
+#include "ledger/record/ledger_record.h"
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
 
@@ -128,23 +129,35 @@ bool holds_unfinished_run(const DiskSummary& disk, const Settings& worker) {
          is_same(run.command(), purpose_of(worker).command());
 }
 
-/// Whether these disks show that this launch's job has saved something, or may just have.
+/// The last commit in the ledger of a job on one host. It is 0 if there is no such ledger to read.
+uint64_t epoch_in_local_ledger(const fs::path& folder) try {
+  if (folder.empty() || !fs::exists(folder / "record")) return 0;
+  const Ledger::Reading reading = LedgerFolder(folder).read(0);
+  return reading.version == 0 ? 0 : parse_ledger_record(reading.record).commit_epoch();
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
+/// Whether this host can tell that this launch's job has saved something. Only the ledger knows
+/// whether a commit that a disk has prepared was made.
 bool has_own_job_saved(const std::vector<Settings>& workers) {
+  const uint64_t last_commit = epoch_in_local_ledger(workers.front().ledger_folder);
   return std::ranges::any_of(readable_disks(workers), [&](const DiskSummary& disk) {
     return std::ranges::count(disk.ledger().launches(), workers.front().launch) != 0 &&
-           (disk.ledger().run() == disk.committed().run().id() || disk.has_prepared());
+           (disk.ledger().run() == disk.committed().run().id() ||
+            (disk.has_prepared() && last_commit > disk.committed().commit().epoch()));
   });
 }
 
 /// The start that goes on with what this launch was to do. If it was to begin anew, and has saved
-/// nothing, --resume would take up the run before. A host among several can't be sure of that. So
-/// it gives no option, and then goes along with hosts that resume, or asks what is meant.
+/// nothing, --resume would take up the run before. A host among several can't be sure of that, and
+/// may have missed that whole run. So it gives no option, and then goes along with hosts that
+/// resume, or asks what is meant.
 Start start_to_go_on(const JobOptions& options, const std::vector<Settings>& workers) {
-  if (asks_to_resume(options.worker.start) || has_own_job_saved(workers) ||
-      !holds_unfinished_run(latest_disk(workers), workers.front())) {
-    return resuming(options);
-  }
-  return options.is_on_several_hosts ? Start::plain : options.worker.start;
+  if (asks_to_resume(options.worker.start) || has_own_job_saved(workers)) return resuming(options);
+  if (options.is_on_several_hosts) return Start::plain;
+  return holds_unfinished_run(latest_disk(workers), workers.front()) ? options.worker.start
+                                                                     : Start::resume;
 }
 
 /// A host that joined a running job is in nobody's --hosts. No disk tells it from one that the

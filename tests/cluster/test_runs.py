@@ -769,6 +769,30 @@ def test_what_a_start_over_that_saved_nothing_prints_does_not_resume_the_run_bef
     assert "--resume" not in printed_by(alone)
 
 
+def test_nor_does_it_if_its_first_commit_was_prepared(half_way, folder):
+    hosts, _ = half_way(2)
+    hosts.crash(0, 1)
+    (folder / "joined").touch()
+    launchers = hosts.launch_all("--cache", "8MiB", "--failure-timeout", 6, "--unavailable-timeout", 8,
+                                 "--start-over", *steps(), env=ENV).values()
+    for launcher in launchers:
+        launcher.wait_for_output("at joined")
+    for pid in hosts.pids(0, "etcd") + hosts.pids(1, "etcd"):
+        send(pid, signal.SIGSTOP)
+    (folder / "joined").unlink()
+    assert not any("--resume" in printed_by(each) for each in launchers)
+
+
+def test_nor_does_it_on_a_host_that_knows_of_no_such_run(make_hosts):
+    """It may have been down during that run."""
+    hosts = make_hosts(2)
+    for launcher in hosts.launch_all(*OPTIONS, *steps(2), env=ENV).values():
+        launcher.succeeds(90)
+    alone = hosts.launch(0, *OPTIONS, "--start-over", "--start-timeout", 1, "--unavailable-timeout", 4,
+                         *steps(), env=ENV)
+    assert "--resume" not in printed_by(alone)
+
+
 @pytest.mark.parametrize("options", [[], ["--start-over"]])
 def test_nor_does_it_on_one_host(run, stop_at, start, folder, options):
     (folder / "steps.py").write_text(STEPS.replace('wait_while("joined")', """

@@ -645,7 +645,7 @@ def task_that_writes_for_as_long_as_it_can(job):
     def write_on():
         is_retried.wait()
         while True:
-            x[job.rank] += 1
+            x[1] = 1  # It reads nothing, since a read during the sync would end it before a write does.
             has_written.set()
 
     def body(_):

@@ -13,3 +13,7 @@ write or contribute after such a `recover`, the next sync is aborted, and the at
 **Cost.** An abort outside a sync costs such a program two retries, and not one. One that tries only once more, and not in a loop, gets EpochAborted from that sync.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** No right program was found that it breaks or starves. The extra abort comes only when all workers are in their sync, so it causes no further one, and it has a cause like any other.
+The promises client's own loop, which writes from threads, keeps its promises under its faults and through the loss of the ledger. Through eight kills, 24 steps of a program with a queue each counted 64, with seven repeats. A program now needs two steps' time between faults to get on.
+One gap was seen by reading, and not reproduced: threads are watched only from `recover` on, so a write that has begun before it, stalls until it has returned, and is the only one from those threads in the retry, would go unnoticed.

@@ -17,6 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterator, Optional, TypeVar
 
+from ._kept_writes import KeptWrites
 from .errors import UsageError
 
 Result = TypeVar("Result")
@@ -43,6 +44,8 @@ class _Task:
 
 class _Local(threading.local):
     task: Optional[_Task] = None
+    # The thread's kept writes, and the `_dropped` of the attempt that they belong to.
+    kept: Optional[tuple[KeptWrites, set[_Task]]] = None
 
 
 _local = _Local()
@@ -112,7 +115,16 @@ def change(call: Callable[..., Result], *arguments: Any) -> Optional[Result]:
     if dropped is None:
         raise _refusal(attempt)
     dropped.add(task)
+    if _local.kept is None or _local.kept[1] is not dropped:
+        _local.kept = KeptWrites(), dropped
     return None
+
+
+def kept_writes() -> Optional[KeptWrites]:
+    """None unless the running attempt has dropped a write of this task. So no attempt counts in
+    which they are read."""
+    kept = _local.kept
+    return kept[0] if kept is not None and kept[1] is _dropped else None
 
 
 def _refusal(attempt: _Attempt) -> UsageError:
@@ -131,8 +143,11 @@ def in_callers_attempt(function: Callable[..., Any]) -> Callable[..., Any]:
         task = _Task(task.attempt)
 
     def call(*arguments: Any, **keywords: Any) -> Any:
-        _local.task = task
-        return function(*arguments, **keywords)
+        _local.task, _local.kept = task, None
+        try:
+            return function(*arguments, **keywords)
+        finally:
+            _local.kept = None
     return call
 
 

@@ -19,7 +19,7 @@ import sys
 import traceback
 import weakref
 from types import FrameType
-from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, cast
+from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, Union, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -72,23 +72,23 @@ class Read:
 
 class Write:
     """Gives a private array to a `with` statement, and writes it unless the block raises. A task
-    whose writes are dropped gets `stand_in()`."""
+    whose writes are dropped gets `stand_in()`, which then goes to `put`."""
 
     def __init__(self, place: Place, take: Callable[[], _native.OpenWrite],
-                 stand_in: Callable[[], NDArray[Any]]) -> None:
-        self._place, self._take, self._stand_in = place, take, stand_in
-        self._writes: list[Optional[_native.OpenWrite]] = []
+                 stand_in: Callable[[], NDArray[Any]], put: Callable[[NDArray[Any]], None]) -> None:
+        self._place, self._take, self._stand_in, self._put = place, take, stand_in, put
+        self._writes: list[Union[_native.OpenWrite, NDArray[Any]]] = []
 
     def __enter__(self) -> NDArray[Any]:
         write = _threads.change(self._take)
         view = self._stand_in() if write is None else write.view
-        self._writes.append(write)
+        self._writes.append(view if write is None else write)
         return view
 
     def __exit__(self, error_type: Optional[type[BaseException]], *_: object) -> None:
         write = self._writes.pop()
-        if write is None:
-            return
+        if isinstance(write, np.ndarray):
+            return self._put(write) if error_type is None else None
         write.view.setflags(write=False)
         try:
             if error_type is None:

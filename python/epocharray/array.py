@@ -100,13 +100,13 @@ class Array:
     def __getitem__(self, key: Any) -> Any:
         if self._is_one_number(key):
             number = np.empty(1, self.dtype)
-            self._native.get([key], number)
+            self._get([key], number)
             return number[0]
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         result = np.empty(chosen.lengths, dtype)
         if result.size > 0 and self._is_one_run(chosen):
-            self._native.get([chosen.axes[0][0] * self._records_per_row], result)
+            self._get([chosen.axes[0][0] * self._records_per_row], result)
         elif result.size > 0:
             for place, axes in self._pieces(chosen):
                 records = _fields_of(self._get_records(axes), chosen.fields)
@@ -150,7 +150,7 @@ class Array:
         if into.dtype != self.dtype or into.shape[1:] != self._row.shape:
             raise ValueError(f"it can't take the rows of {self!r}")
         if len(into) > 0:
-            self._native.get([self._records(start, start + len(into))[0]], into)
+            self._get([self._records(start, start + len(into))[0]], into)
 
     def blocks(self, rows: slice = slice(None)) -> Iterator[slice]:
         """Cuts `rows` where blocks end, into slices that can be checked out."""
@@ -168,8 +168,14 @@ class Array:
         """
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
-        return _views.Read(self._place_of_records(begin, end),
-                           lambda: self._native.read(begin, end, self.dtype, shape))
+
+        def take() -> NDArray[Any]:
+            if not _threads.kept_writes():
+                return self._native.read(begin, end, self.dtype, shape)
+            values = self._copy_of(begin, end)
+            values.setflags(write=False)
+            return values
+        return _views.Read(self._place_of_records(begin, end), take)
 
     def write(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
         """As `read`, but the view is private, and is written when the `with` block ends. If the
@@ -215,21 +221,31 @@ class Array:
             raise UsageError(f"rows [{start}, {stop}) are out of bounds for {self!r}")
         return start * self._records_per_row, stop * self._records_per_row
 
+    def _get(self, starts: Any, into: NDArray[Any]) -> None:
+        self._native.get(starts, into)
+        if kept := _threads.kept_writes():
+            kept.lay_over(self._native, starts, into)
+
     def _put(self, starts: Any, values: NDArray[Any]) -> None:
         _threads.change(self._native.put, starts, values)
+        if kept := _threads.kept_writes():
+            kept.put(self._native, starts, values)
+
+    def _copy_of(self, begin: int, end: int) -> NDArray[Any]:
+        values = np.empty(self._shape_of(end - begin), self.dtype)
+        self.read_direct(values, begin // self._records_per_row)
+        return values
 
     def _write(self, start: Rows, stop: Optional[int], intent: _native.Intent) -> _views.Write:
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
 
         def stand_in() -> NDArray[Any]:
-            values = np.zeros(shape, self.dtype)
-            if intent == _native.Intent.write:
-                self.read_direct(values, begin // self._records_per_row)
-            return values
+            is_read = intent == _native.Intent.write
+            return self._copy_of(begin, end) if is_read else np.zeros(shape, self.dtype)
         return _views.Write(self._place_of_records(begin, end),
                             lambda: self._native.write(begin, end, intent, self.dtype, shape),
-                            stand_in)
+                            stand_in, lambda values: self._put([begin], values))
 
     def _place(self, rows: Axis) -> _views.Place:
         return _views.Place(self.name, rows)
@@ -273,7 +289,7 @@ class Array:
             skip = (*[slice(None)] * len(leading), slice(None, None, last.step))
             return np.ascontiguousarray(self._get_records([*leading, cover])[skip])
         records = self._blank_records(axes)
-        self._native.get(run_starts(axes, self.shape), records)
+        self._get(run_starts(axes, self.shape), records)
         return records
 
 

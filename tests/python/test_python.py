@@ -75,6 +75,10 @@ def test_a_late_task_that_never_stops_writing_is_ended_and_named(run):
     assert "may change nothing more" in run("task_that_writes_for_as_long_as_it_can").succeeds().stderr
 
 
+def test_a_late_task_that_waits_to_see_its_own_writes_ends(run):
+    run("late_tasks_that_read_their_writes").succeeds()
+
+
 def test_a_worker_that_was_left_out_of_a_loop_goes_on_from_its_last_state(run):
     job = run("long_loop", options=("--machines", 3, "--failure-timeout", 2))
     job.wait_for_output("step 10 had 2 workers")

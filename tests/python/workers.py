@@ -662,6 +662,40 @@ def task_that_writes_for_as_long_as_it_can(job):
     job.phase("check", lambda _: assert_array_equal(x[:], 0))
 
 
+def late_tasks_that_read_their_writes(job):
+    """Each rewrites rows until they have converged, in its own way. Together they fill the pool."""
+    x = job.array("x", (4 * job.size, 700))  # Its rows straddle the pages of kept writes.
+    first, pool, is_retried, tasks = 4 * job.rank, ThreadPoolExecutor(1), threading.Event(), []
+
+    def by_index(rows):
+        x[rows] += 1
+        return x[rows]
+
+    def by_view(row):
+        with x.write(row) as view:
+            view += 1
+        with x.read(row) as view:
+            return view.copy()
+
+    def relax(step, rows):
+        is_retried.wait()
+        assert any((step(rows) == 10).all() for _ in range(1000))  # The limit stands in for a hang.
+
+    def body(_):
+        is_first = not tasks
+        tasks.extend(pool.submit(relax, *each) for each in
+                     [(by_index, first), (by_index, [first + 3, first + 1]), (by_view, first + 2)])
+        if is_first:
+            raise ea.EpochAborted("a machine was lost")
+        is_retried.set()
+        for task in tasks[-3:]:
+            task.result()
+
+    job.phase("relax", body)
+    assert not any(isinstance(task.exception(), AssertionError) for task in tasks)
+    job.phase("check", lambda _: assert_array_equal(x[:], 10))
+
+
 def dask(job):
     import dask.array
     x = job.array("x", (300_000, 3))

@@ -94,6 +94,9 @@ void add_words(CLI::App& app, const std::string& name, std::vector<std::string>&
       ->take_all();
 }
 
+// This gains the last whole epoch of a damaged store (not measured). It is off since it gives up a
+// later commit. Use it if no sound copy of that one can be brought back
+// (journal/bugs/lone-damaged-disk-passes-for-an-old-commit.md).
 CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& epoch) {
   return app
       .add_option(

@@ -24,10 +24,16 @@ void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOpt
       ->allow_extra_args(false)
       ->check(above_zero())
       ->type_name("L|LX,LY,LZ");
+  // This gains right answers for an isolated system whose header has a box (not measured). It is
+  // off since it gives wrong ones near the faces of a box that really is periodic. Use it for a
+  // halo that was cut out of one (journal/units-and-headers.md, journal/searches.md).
   app.add_flag("--open", options.open, "Ignore the box in a header: space is not periodic");
   app.add_option("--length-unit", options.length_unit,
                  "Of the lengths or angles among the options, as in arcsec or kpc/h")
       ->type_name("UNIT");
+  // This gains an answer from a catalogue with bad rows. It is off so that no row is left out
+  // unasked, and since it reads the input once more: 14.0 core-seconds against 12.7, for 16 million
+  // rows. Use it if such rows may be left out (journal/catalogues.md).
   app.add_flag("--skip-bad", options.skip_bad,
                "Leave out and count the rows with missing or impossible values");
 }

@@ -28,11 +28,20 @@ void add_start_options(CLI::App& app, Start& start) {
     return app.add_flag_callback(
         name, [&start, meaning] { start = meaning; }, help);
   };
+  // --resume gains the phases that a stopped run has saved; that gain was not measured. It is off
+  // since it skips work that the user may want done again. Use it after a stop or a crash
+  // (journal/long-runs.md).
   CLI::Option* resume =
       add("--resume", Start::resume, "Go on from the last saved phase of this command's last run");
+  // This gains the same after the program or an input has changed (not measured). It is off since
+  // the saved phases may then be wrong. Use it if you know that they still hold, as after mending a
+  // later phase (journal/bugs/resume-after-a-failure-takes-a-changed-file.md).
   CLI::Option* changed = add("--resume-changed", Start::resume_changed,
                              "The same, even if that run had another command or other inputs");
   changed->excludes(resume);
+  // This gains a new start of an unfinished run's command (not measured). It is off since a host
+  // that merely comes back would repeat saved phases. Use it to give that run up
+  // (journal/bugs/restarts-beside-a-paused-host-repeat-the-run.md).
   add("--start-over", Start::over, "Start from the first phase, even if that run is unfinished")
       ->excludes(resume, changed);
 }
@@ -48,9 +57,18 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
       ->type_name("SIZE");
   app.add_option("--threads", worker.threads, "Compute threads in each worker");
   add_start_options(app, worker.start);
+  // This hides the data from whoever sees the packets, and works through a NAT. It is off for its
+  // cost: 188 us of CPU for a block of 64 KiB, against 114 with signatures alone, 6.1 ms for a new
+  // connection, and no datagrams. Use it on a network that you don't trust, or across a NAT
+  // (journal/transport.md, journal/bugs/stranger-relays-the-handshake.md).
   app.add_flag("--tls", worker.tls, "Encrypt the traffic between workers");
+  // This gains only a baseline. It is off since, without relief, the slowest 1% of hot reads on
+  // 1,000 workers took 567 ms, against 42. Use it to measure that (journal/hot-blocks.md).
   app.add_flag("!--no-hot-relief", worker.hot_relief,
                "Owners send hot blocks to everyone themselves; only for comparison");
+  // This keeps workers out of each other's memory; no gain in speed was measured. It is off since
+  // sharing halved the bytes through sockets, and took 6% off the time in one pair of runs. Use it
+  // where a site forbids such reads, or for comparison (journal/machine-sharing.md).
   app.add_flag("!--no-machine-sharing", worker.machine_sharing,
                "A machine's workers use sockets, and never read each other's memory or files");
   add_size_option(app, "--scrub-rate", worker.scrub_bytes_per_s,
@@ -75,6 +93,9 @@ void add_monitor_options(CLI::App& app, monitoring::MonitorOptions& monitor) {
          "By default a bar on a terminal, and lines in a log")
       ->check(CLI::IsMember(kProgress).description(""))
       ->type_name("auto|lines|none");
+  // These two show a job to Prometheus while it runs, and on a page afterwards; no gain was
+  // measured. They are off since one opens a port that asks for no secret, and the other writes a
+  // file. Use them to watch a long job, or to find what held it up (journal/observability.md).
   app.add_option("--metrics", monitor.metrics, "Serve Prometheus on loopback; 0.0.0.0:PORT for all")
       ->type_name("PORT");
   app.add_option("--report", monitor.report, "Write an HTML report when the job ends")

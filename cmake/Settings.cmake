@@ -1,5 +1,9 @@
 option(EPOCHARRAY_TESTS "Build the tests" ON)
 option(EPOCHARRAY_PYTHON "Build the Python package" ON)
+# The fuzzers find input that breaks a parser, and the sanitizers find bad accesses and races; those
+# gains were not measured. Both are off since they slow the programs, and take 5 to 19 minutes of a
+# core to build. `make test` turns them on; do so after changing a parser, or what threads share
+# (journal/running-the-tests.md).
 option(EPOCHARRAY_FUZZ "Build the fuzzers, which needs Clang" OFF)
 set(EPOCHARRAY_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 

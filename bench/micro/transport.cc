@@ -152,7 +152,11 @@ int main(int argc, char** argv) {
   app.add_option("--depth", plan.depth, "Open calls of each caller");
   app.add_option("--calls", plan.calls, "Of each pair");
   app.add_option("--max-connections", plan.tcp.max_connections);
+  // This shows what connections cost: three million took 44 s. It is off since the usual figure is
+  // for open ones. Use it after changing how they are made or closed (journal/transport.md).
   app.add_flag("--mesh", plan.mesh, "Every worker calls every worker once in each traffic class");
+  // This shows what TLS costs: 188 us of CPU for a block, against 114. It is off as in a job. Use
+  // it after changing the handshake or the frames (journal/bugs/stranger-relays-the-handshake.md).
   app.add_flag("--tls", plan.tcp.tls);
   CLI11_PARSE(app, argc, argv);
   plan.tcp.workers = plan.workers;

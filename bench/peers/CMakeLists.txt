@@ -1,4 +1,6 @@
 # The rivals of `bench read`. `make bench` installs what they need, and turns them on.
+# They gain the comparison in docs/benchmarks.md, and are off since they need other systems'
+# packages. No journal entry has this switch.
 option(EPOCHARRAY_PEERS "Build the programs that measure other systems" OFF)
 if(NOT EPOCHARRAY_PEERS)
   return()

@@ -48,6 +48,7 @@ Action benchmark(CLI::App& app, ClusterDefaults defaults, std::shared_ptr<Option
   defaults.threads = 1;
   auto json = std::make_shared<bool>(false);
   app.add_option("--seed", options->seed, "Decides the data and the order")->capture_default_str();
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", *json, "End with one line of JSON");
   return worker_program(app, defaults, [=, name = app.get_name()] {
     const bench::Stopwatch starting;
@@ -81,6 +82,8 @@ Action define_bench_read(CLI::App& app) {
   app.add_option("--pattern", options->pattern, "Which blocks")
       ->capture_default_str()
       ->check(CLI::IsMember({"zipf", "uniform", "scan", "own", "peer"}));
+  // This gains a figure for reads of a part of a block. It is off since the usual figure is for
+  // whole blocks. Use it to measure that path; journal/small-reads.md has its results.
   app.add_flag("--small", options->is_small, "Check out 64 bytes, and not their whole block");
   app.add_option("--prefetch", options->prefetch, "How many reads ahead to prefetch");
   add_size_option(app, "--bytes", options->bytes, "The array's size");

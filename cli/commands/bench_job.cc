@@ -30,10 +30,13 @@ std::string sixteen_hex_digits(const std::string& text) {
 
 std::shared_ptr<Options> add_main_job_options(CLI::App& app) {
   auto options = std::make_shared<Options>();
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", options->json, "End with one line of JSON");
   app.add_option("--seed", options->job.seed, "Which points to generate")->capture_default_str();
   app.add_option("-n,--points", options->job.points, "How many; by default 1.8 times the caches")
       ->check(not_negative());
+  // This gains a time that is nearer that of real data: 28.5 s in one run, against 24.8. It is off
+  // so that runs compare with the recorded ones. Use it to plan a real job (journal/one-pass.md).
   app.add_flag("--unkind", options->job.unkind,
                "Unequal masses and a random user's field, which compress as real data does");
   app.add_option_function<std::string>(
@@ -100,12 +103,17 @@ Action define_bench_job(CLI::App& app) {
   app.add_option("--steps", options->job.steps, "Steps of gravity; 0 stops after the neighbours")
       ->check(CLI::Range(0, 100))
       ->capture_default_str();
+  // This gains the points for a later look (not measured). It is off since they fill the disk. Use
+  // it before `export` or `verify`. No journal entry has it.
   app.add_flag("--keep", options->job.keep, "Leave the arrays, named job.*, in the store of --dir");
   const auto probe_disk = [options] {
     options->job.probe_disk = [] {
       return bench::probe_disk(settings_from_launcher()->data_folder, kProbeBytes);
     };
   };
+  // This tells a disk that slows down from a job that does. It is off since it writes 1 GiB more at
+  // each stage; that cost was not measured. Use it if a large job is slow for its size
+  // (journal/sort-capacity.md).
   app.add_flag_callback("--probe-disk", probe_disk,
                         "Between the stages, time a plain write of 1 GiB");
   app.add_option("--picture", options->job.picture, "Draw the points after the last step, as PNG")

@@ -29,6 +29,7 @@ Action define_bench_par(CLI::App& app) {
   auto options = std::make_shared<bench::ParOptions>();
   auto json = std::make_shared<bool>(false);
   add_options(app, *options);
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", *json, "End with one line of JSON");
   app.footer(
       "par = max(T, W) + 3 max(T / 0.6, W) + 4 W, where T is nanoflann's time for the\n"

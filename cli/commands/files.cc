@@ -169,6 +169,9 @@ Action define_import(CLI::App& app) {
       ->required();
   CLI::Option* array = app.add_option("array", options->array, "The new array's name")->required();
   add_names_option(app, "--columns", options->columns, "Only these");
+  // This lets in a table whose coordinates are not all finite (no gain was measured). It is off
+  // since no search can place such a point. Use it if your own program deals with them
+  // (journal/files.md is about imports, but no entry is about this switch).
   app.add_flag("--unchecked", options->unchecked, "Accept points with NaN or infinite coordinates");
   app.footer(
       "A part is a dataset or group of HDF5, or an extension of FITS. One file of a GADGET or\n"

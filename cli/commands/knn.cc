@@ -37,8 +37,11 @@ Action define_knn(CLI::App& app) {
       ->capture_default_str();
   app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
   add_reference_options(app, task->references, "Search among these points: a cross-match");
+  // This gains a smaller output, of one number for each point. It is off since most uses need the
+  // ids. Use it for densities. journal/catalogues.md times it, but the gain was not measured.
   app.add_flag("--kth-only", task->kth_only, "Write only each point's distance to its k-th");
   auto json = std::make_shared<bool>();
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", *json, "End with the number of points as one line of JSON");
   app.footer(
       "The output has `ids` and `distances`, N x k, nearest first, in the input's order. An\n"

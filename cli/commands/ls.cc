@@ -53,6 +53,7 @@ Action define_ls(CLI::App& app) {
   app.add_option("--dir", options->folder, "The store's folder")
       ->check(not_empty())
       ->required(!settings_from_launcher());
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", options->json, "Print one line of JSON");
   add_back_to_epoch_option(app, options->back_to_epoch);
   app.footer(kExamples);

@@ -104,6 +104,8 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
   app.add_option("--step-accuracy", task.step_accuracy,
                  "A chosen step is the least sqrt(2 x this x softening / acceleration)")
       ->capture_default_str();
+  // This gains plain Newtonian steps in a box with a cosmology (not measured). It is off since such
+  // a header means an expanding universe. Use it if yours does not (journal/comoving-steps.md).
   app.add_flag("--static", task.is_static,
                "Space does not expand, although the header has a cosmology");
   app.add_option("--cosmology", task.cosmology,
@@ -129,8 +131,12 @@ Action define_nbody(CLI::App& app) {
       ->check(not_negative());
   add_names_option(app, "--keep", task.bodies.columns.keep,
                    "The other columns to copy to the output, or none; by default all");
+  // This gains each body's force and potential, which the last sweep computes anyway. It is off
+  // since they make each output larger (not measured). Use it to study or check the forces
+  // (journal/long-runs.md).
   app.add_flag("--forces", task.with_forces,
                "Add `acceleration` and `potential` to what is written");
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", options->json, "End with the first and last totals as one line of JSON");
   app.footer(
       "It says which columns and which G it uses, and prints the energy after each step. A "

@@ -40,9 +40,15 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
       ->check(CLI::Range(1, kMaxWorkers).description(""));
   app.add_option("--secret-file", hosts.secret_file,
                  "A file with the job's secret, the same on every host");
+  // This gains a first start while some hosts are down (not measured). It is off since a silent
+  // host may hold a store, and there would then be two. Use it if you know that the silent ones are
+  // empty (journal/launchers-state-machine.md).
   app.add_flag("--new", options.may_be_new,
                "Make a new store once most hosts have reported that they are empty, without "
                "waiting for all; you vouch that the others are empty too");
+  // This lets hosts without disks of their own run a job (not measured). It is off since one
+  // failure then takes both copies. Use it if you trust that file server with the data
+  // (journal/bugs/shared-dir-keeps-both-copies-on-one-disk.md).
   app.add_flag("--shared-disk", worker.shared_disk,
                "Allow a --dir that the hosts share, as on NFS or Lustre; both copies of each block "
                "are then lost with that one disk or file server");
@@ -90,6 +96,9 @@ Action define_run(CLI::App& app) {
                              "the launcher, and one for each worker",
                              kDefaultPort))
       ->group("Cluster");
+  // This gains a store back whose ledger is lost (not measured). It is off since hosts that are
+  // left out could go on as a second store. Use it when an error advises it, and those hosts are
+  // gone for good (journal/reopening.md).
   app.add_flag("--rebuild-ledger", options->rebuild_ledger,
                "First make a new ledger from the workers' disks; you vouch that every host that "
                "is not in --hosts is gone for good")
@@ -97,6 +106,10 @@ Action define_run(CLI::App& app) {
   add_back_to_epoch_option(app, options->worker.back_to_epoch)
       ->needs("--rebuild-ledger")
       ->group("Cluster");
+  // This lets in a host, or a resume, that differs harmlessly (no gain was measured). It is off
+  // since a difference that the program reads would mix two jobs. Use it for what a refusal names,
+  // if the answer does not depend on that
+  // (journal/bugs/host-with-another-environment-joins-the-job.md).
   add_names_option(app, "--may-differ", options->may_differ,
                    "Variables and files that need not be those of the job, or of the resumed run");
   app.get_option("--may-differ")->envname("EPOCHARRAY_MAY_DIFFER")->group("Cluster");

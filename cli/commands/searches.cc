@@ -59,6 +59,7 @@ struct Report {
 template <class Task>
 Action task_program(CLI::App& app, std::shared_ptr<Task> task, Report (*run)(Job&, const Task&)) {
   auto json = std::make_shared<bool>();
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", *json, "End with the figures as one line of JSON");
   return worker_program(app, {.takes_whole_host = true}, [=] {
     Job job = Job::join();

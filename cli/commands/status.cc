@@ -125,7 +125,10 @@ struct ReportOptions {
 Action define_status(CLI::App& app) {
   auto source = std::make_shared<Source>(app);
   auto options = std::make_shared<StatusOptions>();
+  // This gains a live view (not measured). It is off so that the command returns. Use it at a
+  // terminal, beside a running job (journal/observability.md).
   app.add_flag("--watch", options->watch, "Again each second, until the job ends");
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", options->json, "Everything, as one line of JSON");
   app.footer(kStatusExamples);
   return [source, options] { return show_status(*source, *options); };

@@ -35,7 +35,10 @@ int conclude(const Findings& findings, const Options& options) {
 
 Action define_verify(CLI::App& app) {
   auto options = std::make_shared<Options>();
+  // This gains two sound copies again (not measured). It is off so that a check changes nothing.
+  // Use it once `verify` has found damage (journal/testing-the-array.md).
   app.add_flag("--repair", options->repair, "Replace corrupt and lost copies from the sound ones");
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", options->json, "Print one line of JSON");
   app.footer(kExamples);
   const Action as_job = worker_program(app, {.threads = 1, .needs_store = true}, [options] {

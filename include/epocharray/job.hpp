@@ -41,10 +41,14 @@ struct Items {
   /// Set it if neighbouring items read the same blocks. Each machine then gets a consecutive run of
   /// the items that have no home, and assigns them to its workers round-robin. So the workers of a
   /// machine run neighbouring items at the same time.
+  /// Together with patient stealing, that sent 9% less between machines, and showed no gain in
+  /// time. It is off since only you know what your items read (journal/machine-sharing.md).
   bool by_machine = false;
   /// Set it if the items mostly compute. It matters only to Job::for_each. A machine with far more
   /// threads than cores then starts its last items only a few at a time, so that faster machines
   /// can steal the rest.
+  /// That gained about 3% of a step, which is not well measured. It is off since fewer items at
+  /// once hide fewer waits for blocks (journal/small-workers.md).
   bool is_cpu_bound = false;
 };
 

@@ -42,6 +42,9 @@ def knn(points: Any, k: int = 8, *, reference: Any = None, kth_only: bool = Fals
     Between directions on the sky, distances are in degrees. See help(epocharray.science) for what
     the points may be, and for the other options.
     """
+    # `kth_only` gains a smaller result, of one number for each point. It is off since most uses
+    # need the ids. Use it for densities. journal/catalogues.md times it, but the gain was not
+    # measured.
     with Call("knn", points, dict(options, k=k, reference=reference, kth_only=kth_only)) as call:
         call.run("neighbours")
         return call.result()

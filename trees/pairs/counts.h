@@ -15,6 +15,8 @@ struct PairBins {
   /// 1]. The distance is the float64 square root of Space::squared_distance.
   std::vector<double> edges;
   /// Also sum the products of the points' weights. The references' tree must have `weight_sums`.
+  /// It is off since plain counts need no weights; set it if the points have some. Nothing was
+  /// measured, and no journal entry has it.
   bool weighted = false;
 
   /// Throws UsageError unless there are two edges or more, and they ascend. A count itself lets

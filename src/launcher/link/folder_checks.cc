@@ -74,6 +74,9 @@ void check_owner(const fs::path& path, const struct stat& status, std::string_vi
 }  // namespace
 
 void check_way_is_safe(const fs::path& path) {
+  // This variable allows a store below a folder that a group shares (no gain was measured). It is
+  // off since whoever can write there can swap the store for another. Set it if you trust them all
+  // (journal/bugs/store-in-a-strangers-folder.md).
   if (const char* trust = getenv(kTrustVariable); trust != nullptr && *trust != '\0') return;
   const std::string remedy = fmt::format(
       ", or set {}=1 if you trust all who can change the folders above --dir", kTrustVariable);

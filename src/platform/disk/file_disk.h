@@ -11,6 +11,9 @@ namespace epocharray {
 /// journal/disk-io.md has the measurements behind these.
 struct FileDiskOptions {
   /// Each is used only where it works. EPOCHARRAY_NO_IO_URING in the environment forbids io_uring.
+  /// That variable gains a way round a kernel whose io_uring misbehaves (not measured). It is off
+  /// since threads move as many bytes, but take more CPU: 25 us to rewrite a block, against 18. Set
+  /// it on such a kernel, or to test the threads (journal/disk-io.md).
   bool direct = true;
   bool io_uring = true;
   bool contiguous = true;   ///< Whether bytes go through a ContiguousArea.

@@ -812,6 +812,18 @@ def test_nor_does_it_on_one_host_without_a_ledger(run, stop_at, start, folder):
     assert answers(start(*printed_by(run("--start-over", *steps())), env=ENV)) == {9}
 
 
+def test_an_emptied_host_rejoins_without_the_others_wrapper_and_with_a_shorter_list(make_hosts, folder):
+    hosts = make_hosts(4)
+    (folder / "hold").touch()
+    job = hosts.launch_all(*OPTIONS, "--", "nice", *steps()[1:], env=ENV)
+    job[3].wait_for_output("workers 4")
+    hosts.destroy(3)
+    job[3] = hosts.launch(3, *OPTIONS, *steps(), among=[1, 2, 3], env=ENV)
+    job[3].wait_for_output("at hold")
+    (folder / "hold").unlink()
+    assert answers(job[0]) == {6}
+
+
 def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
     assert answers(run(*steps())) == {6}
     stop_at("import", "--", "nice", *steps()[1:])

@@ -62,7 +62,10 @@ JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
   const fs::path folder =
       options.folder.empty() ? ""
                              : (fs::absolute(options.folder) / "").lexically_normal().parent_path();
-  return {.command = digest(program), .hosts = digest(listed), .folder = folder};
+  JobIdentity job{.command = digest(program), .hosts = digest(listed), .folder = folder};
+  for (size_t count = 1; count < std::min(program.size(), kMaxWrapperWords); ++count)
+    job.unwrapped.push_back(digest({program.begin() + count, program.end()}));
+  return job;
 }
 
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,

@@ -57,6 +57,7 @@ class Call(contextlib.ExitStack):
         self.as_astropy = self.options.pop("table", any(map(_tables.is_from_astropy, inputs)) or None)
         self.output = os.fspath(self.options.pop("output", ""))
         self._kept_units: dict[str, Any] = {}
+        self._kept_apart: dict[str, Any] = {}  # Columns for nbody's result that fit in no file.
 
     def run(self, default_array: Optional[str], **callbacks: Any) -> dict[str, Any]:
         """Returns the command's figures. `default_array` is None for a call that writes no table."""
@@ -85,7 +86,10 @@ class Call(contextlib.ExitStack):
             is_stored = self.output and not _is_file(self.output)
             return self.job.open(self.output + (part and "." + part)) if is_stored else None
         is_ours = os.path.dirname(self.output) == self.folder
-        return _tables.read(self.output, part, self.as_astropy, self._kept_units) if is_ours else None
+        if not is_ours:
+            return None
+        table = _tables.read(self.output, part, self.as_astropy, self._kept_units)
+        return _tables.with_columns(table, self._kept_apart) if self._kept_apart else table
 
     def _take_inputs(self) -> None:
         options = self.options
@@ -100,6 +104,7 @@ class Call(contextlib.ExitStack):
         if self.command == "nbody" and "input" in rows:
             self._kept_units = {str(unit): unit for name, unit in rows["input"].given_units.items()
                                 if name not in _tables.COMPUTED and not isinstance(unit, str)}
+            self._keep_apart(rows["input"].left_out)
         for name, table in rows.items():
             if table.is_turned:
                 self._check_may_be_turned(name, table)
@@ -110,6 +115,18 @@ class Call(contextlib.ExitStack):
         for name in WORDS:
             if name in options:
                 options[name] = self._name_of(name, rows.get(name, options[name]))
+
+    def _keep_apart(self, columns: Mapping[str, Any]) -> None:
+        """Dates and the like don't go through the command. A result in memory gets them afterwards."""
+        keep = self.options.get("keep")
+        kept = {name: column for name, column in columns.items()
+                if name.lower() not in _tables.COMPUTED and (not keep or name in keep)}
+        if self.job is None and not self.output:
+            self._kept_apart = kept
+            if keep:
+                self.options["keep"] = [name for name in keep if name not in kept] or ["none"]
+        elif kept and self.output:
+            self._say(f"the output can't hold {', '.join(kept)}: convert such columns to numbers or text")
 
     def _check_may_be_turned(self, role: str, rows: _tables.Rows) -> None:
         """The positions are in ICRS by now, but nothing tells the axes of velocities or of a box."""

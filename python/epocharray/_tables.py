@@ -56,14 +56,18 @@ class Rows:
         self.is_turned = False
         if len(places) == 1 and not isinstance(table, Mapping):
             self._add_coordinates(places[0], taken=columns)
-        for name, column in columns.items():
-            if not _is_coordinates(column):
-                self._add(str(name), _as_column(column))
+        plain = {name: _as_column(column) for name, column in columns.items() if not _is_coordinates(column)}
+        for name, column in plain.items():
+            self._add(str(name), column)
         lengths = {len(values) for values in self.columns.values()}
         if len(lengths) != 1:
             raise ValueError("the points must be an array or a table of numbers, whose columns are "
                              f"equally long; this {type(table).__name__} is not")
         self.count = lengths.pop()
+        # The user's own columns of dates, objects and the like.
+        self.left_out = {str(name): column.values if column is columns[name] else columns[name]
+                         for name, column in plain.items()
+                         if str(name) not in self.columns and column.values.shape[:1] == (self.count,)}
         if not self._has_its_kinds_in_order():
             softening = [kind.get("softening", 0) for kind in self.annotations.pop("kinds")]
             self.annotations["lost_softening"] = [length for length in softening if length > 0]
@@ -290,14 +294,31 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
     return table
 
 
+def with_columns(table: Any, columns: Mapping[str, Any]) -> Any:
+    """A result of `read`, with copies of more columns of its length at its end."""
+    if is_from_astropy(table):
+        for name, column in columns.items():
+            table[name] = column if is_from_astropy(column) or np.ma.isMA(column) else np.asarray(column)  # type: ignore
+        return table
+    arrays = {name: table[name] for name in table.dtype.names}
+    arrays.update({name: np.asarray(column) for name, column in columns.items()})
+    records = np.empty(len(table), [(name, values.dtype, values.shape[1:]) for name, values in arrays.items()])
+    for name, values in arrays.items():
+        records[name] = values
+    return records
+
+
 def _is_mask_of(records: NDArray[Any], mask: str, name: str) -> bool:
     return (name in (records.dtype.names or ()) and records[mask].dtype == bool
             and records[mask].shape == records[name].shape)
 
 
 def astropy_unit(text: str) -> Any:
-    """Beside another unit, our `h` is the Hubble parameter. To astropy it is an hour."""
+    """Beside another unit, our `h` is the Hubble parameter. To astropy it is an hour, as
+    it is to all in km/h."""
     units = importlib.import_module("astropy.units")
+    if re.fullmatch(r"(k?m|deg|rad|arcmin|arcsec|mas) */ *h|(k?m|deg|rad|arcmin|arcsec|mas)[ .]h-1", text):
+        return units.Unit(text)
     with units.add_enabled_units(importlib.import_module("astropy.cosmology.units")):
         return units.Unit(text if text == "h" else re.sub(r"\bh(?![A-Za-z_])", "littleh", text),
                           parse_strict="silent")

@@ -117,6 +117,37 @@ void expand_lists(Head& head) {
   head.columns = std::move(expanded);
 }
 
+std::vector<std::string> text_columns_in_comment(std::string_view comments) {
+  const std::size_t start = comments.find(kTextColumns);
+  if (start == std::string_view::npos) return {};
+  std::string names(comments.substr(start + kTextColumns.size()));
+  const Dialect dialect;
+  Lines lines(names, dialect);
+  lines.next();
+  return {lines.fields().begin(), lines.fields().end()};
+}
+
+/// `text` begins with the line of names. See `is_word`.
+std::vector<std::string> text_columns_in_quotes(std::string_view text, const Dialect& dialect) {
+  std::string unquoted(text);
+  const auto is_quoted = [&](std::string_view field) {
+    return text.substr(field.data() - unquoted.data()).starts_with('"');
+  };
+  Lines lines(unquoted, dialect);
+  lines.next();
+  const std::vector<std::string_view> names = lines.fields();
+  const auto is_bare = [&](std::string_view name) { return is_word(name) && !is_quoted(name); };
+  if (std::ranges::none_of(names, is_bare) || !lines.next() ||
+      lines.fields().size() != names.size())
+    return {};
+  std::vector<std::string> marked;
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    if (is_word(names[i]) && is_quoted(names[i]) && is_quoted(lines.fields()[i]))
+      marked.emplace_back(names[i]);
+  }
+  return marked;
+}
+
 }  // namespace
 
 // Text above a column of numbers must be a name. So must a quoted number above bare ones, in a line
@@ -157,14 +188,9 @@ bool starts_with_names(std::string_view text, const Dialect& dialect) {
   return any_text && !any_value;
 }
 
-std::vector<std::string> text_columns(std::string_view comments) {
-  const std::size_t start = comments.find(kTextColumns);
-  if (start == std::string_view::npos) return {};
-  std::string names(comments.substr(start + kTextColumns.size()));
-  const Dialect dialect;
-  Lines lines(names, dialect);
-  lines.next();
-  return {lines.fields().begin(), lines.fields().end()};
+bool is_word(std::string_view name) {
+  return is_text(name) && absl::ascii_isalpha(name[0]) &&
+         std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || c == '_'; });
 }
 
 Head read_head(const InputFile& file) {
@@ -188,7 +214,10 @@ Head read_head(const InputFile& file) {
   const bool is_named = head.comments.starts_with("# %ECSV") ||
                         starts_with_names(std::string_view(original).substr(start), head.dialect);
   head.columns = named_by(lines, is_named, path);
+  head.text_columns = text_columns_in_comment(head.comments);
   if (is_named) {
+    add_new_names(text_columns_in_quotes(std::string_view(original).substr(start), head.dialect),
+                  head.text_columns);
     take_viziers_units(std::string_view(original).substr(text.size() - lines.bytes_left()), lines,
                        head);
     head.data.begin = text.size() - lines.bytes_left();

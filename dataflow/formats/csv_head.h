@@ -7,7 +7,7 @@ namespace epocharray::dataflow::csv {
 
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 /// Begins a comment that names columns whose text would be changed if it were read as numbers, as
-/// "007" would.
+/// "007" would. It is written only where quotes can't mark them: see `is_word`.
 inline constexpr std::string_view kTextColumns = "# epocharray reads as text: ";
 
 struct Head {
@@ -16,13 +16,16 @@ struct Head {
   std::string comments;     ///< The lines before the names.
   Range data;               ///< The bytes of the file after the head.
   std::uint64_t lines = 0;  ///< How many lines the head has.
+  /// The columns that are marked as text, by quotes or by kTextColumns.
+  std::vector<std::string> text_columns;
 };
 
 /// Whether the first line, after any comments, holds names rather than values.
 bool starts_with_names(std::string_view text, const Dialect& dialect = {});
 
-/// The names after kTextColumns, if the comments have that.
-std::vector<std::string> text_columns(std::string_view comments);
+/// Whether this is a name that no program needs to quote. If it is quoted all the same, and so is
+/// the value below it, while another such name is bare, then its column is text.
+bool is_word(std::string_view name);
 
 /// Knows ECSV by its first line, and TSV by the file's name.
 Head read_head(const InputFile& file);

@@ -89,7 +89,7 @@ class CsvReader : public TableReader {
           head.dialect.separator != dialect_.separator) {
         throw UsageError(fmt::format("{}: its columns are not those of {}", path, paths_[0]));
       }
-      for (std::string& name : text_columns(head.comments)) text_columns_.insert(std::move(name));
+      text_columns_.insert(head.text_columns.begin(), head.text_columns.end());
       head = {.data = head.data, .lines = head.lines};
       merge_annotations(comments, *this);
     }

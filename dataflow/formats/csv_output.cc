@@ -18,6 +18,8 @@ namespace {
 constexpr std::uint64_t kMinChunkBytes = 512 << 10;
 /// The lengths of all chunks must fit in one sync's results.
 constexpr std::uint64_t kMaxChunks = 1 << 16;
+/// The reader must find the first row in the head of the file, to see its quotes.
+constexpr std::uint64_t kMaxMarkedNamesBytes = 64 << 10;
 
 using Print = void (*)(std::span<const std::byte> element, std::string& text);
 
@@ -65,6 +67,8 @@ struct Field {
   const Column* column;
   /// The digits of a null value that no comment records. Such a field is left empty.
   std::string null;
+  /// Whether its name and all of its values are quoted, to mark it as text.
+  bool is_marked = false;
 };
 
 Print printer_for(const Column& column, const std::string& path) {
@@ -116,9 +120,9 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
   for (const auto print : {print_field, print_quoted}) {
     std::string line, row;
     for (const Field& field : fields) {
-      print(field.name, line);
+      (field.is_marked ? print_quoted : print)(field.name, line);
       line += ',';
-      row += field.print == print_text ? "a," : field.null.empty() ? "1," : "\"\",";
+      row += field.column->type[1] == 'S' ? "a," : field.null.empty() ? "1," : "\"\",";
     }
     line.back() = row.back() = '\n';
     if (csv::starts_with_names(rows > 0 ? line + row : line)) return line;
@@ -136,12 +140,31 @@ Reading reading_of(std::string_view text) {
   return csv::is_number(text) || csv::is_missing(text) ? kAsOtherNumbers : kAsText;
 }
 
-/// A whole line, or an empty string.
+/// Marks the text that would be read as other numbers, where the line of `names` allows that.
+/// Returns whether it marked any.
+bool mark_text(std::vector<Field>& fields, const std::vector<std::int64_t>& readings,
+               const std::string& names) {
+  bool has_bare_name = false, has_marked = false;
+  for (std::size_t i = 0; i < readings.size(); ++i)
+    has_bare_name |= readings[i] != kAsOtherNumbers && csv::is_word(fields[i].name);
+  const bool may_be_all_quoted = names.starts_with('"') && names.ends_with("\"\n");
+  if (!has_bare_name || may_be_all_quoted || names.size() > kMaxMarkedNamesBytes) return false;
+  for (std::size_t i = 0; i < readings.size(); ++i) {
+    if (readings[i] != kAsOtherNumbers || !csv::is_word(fields[i].name)) continue;
+    fields[i].is_marked = has_marked = true;
+    fields[i].print = [](std::span<const std::byte> element, std::string& text) {
+      print_quoted(text_in(element), text);
+    };
+  }
+  return has_marked;
+}
+
+/// Names the text that quotes could not mark. A whole line, or an empty string.
 std::string comment_on_text(const std::vector<Field>& fields,
                             const std::vector<std::int64_t>& readings) {
   std::string line;
   for (std::size_t i = 0; i < readings.size(); ++i) {
-    if (readings[i] != kAsOtherNumbers) continue;
+    if (readings[i] != kAsOtherNumbers || fields[i].is_marked) continue;
     line += line.empty() ? csv::kTextColumns : ",";
     print_field(fields[i].name, line);
   }
@@ -182,26 +205,32 @@ std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows,
 }
 
 void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
-  const std::vector<Field> fields = fields_of(table.columns, table.header, partial.path());
-  const std::string head =
-      comment_for(table.header, fields) + line_of_names(fields, table.rows, partial.path());
+  std::vector<Field> fields = fields_of(table.columns, table.header, partial.path());
+  const std::string annotations = comment_for(table.header, fields);
+  std::string names = line_of_names(fields, table.rows, partial.path());
   const std::uint64_t step =
       std::max(kMinChunkBytes / row_bytes(table.columns), table.rows / kMaxChunks) + 1;
   const std::uint64_t chunks = table.rows / step + 1;
   const auto text_of_chunk = [&](std::uint64_t chunk, std::span<std::int64_t> readings = {}) {
-    return text_of(table, fields, head, {chunk * step, std::min((chunk + 1) * step, table.rows)},
-                   readings);
+    return text_of(table, fields, chunk == 0 ? annotations + names : "",
+                   {chunk * step, std::min((chunk + 1) * step, table.rows)}, readings);
   };
 
-  const Results measured = job.phase("measure the output", [&](Phase& phase) {
+  const auto measure = [&](Phase& phase) {
     phase.for_each(chunks, [&](std::uint64_t chunk) {
       std::vector<std::int64_t> readings(fields.size());
       phase.gather<std::uint64_t>("bytes", chunk, text_of_chunk(chunk, readings).size());
       phase.reduce("readings", Reduce::max, readings);
     });
-  });
+  };
+  Results measured = job.phase("measure the output", measure);
+  const std::vector<std::int64_t> readings = measured.integers("readings");
+  if (mark_text(fields, readings, names)) {
+    names = line_of_names(fields, table.rows, partial.path());
+    measured = job.phase("measure the output with its quotes", measure);
+  }
   std::vector<std::uint64_t> offsets = measured.gathered<std::uint64_t>("bytes");
-  const std::string comment = comment_on_text(fields, measured.integers("readings"));
+  const std::string comment = comment_on_text(fields, readings);
   offsets.at(0) += comment.size();
   std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::uint64_t{0});
 

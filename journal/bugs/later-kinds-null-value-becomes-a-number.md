@@ -11,3 +11,6 @@
 **Cost.** A kind that uses another kind's null value without declaring it must declare it, or be read alone.
 
 **Found by** an independent check of the clients' calls, by reading.
+
+**Independent check.** Two kinds with different nulls kept their missing values, in either order of the bytes, with different widths, and with the largest uint64 for a null.
+A null that the joined type can't hold exactly, such as netCDF's default for int64 beside floats, is refused with its row, although it is only missing.

@@ -11,3 +11,5 @@
 **Cost.** None beyond that of the first fix.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** In a folder named `r[1]`, it was refused through `..`, through a link on either side, with a wildcard for the folder, and with absolute names. Another folder, and a wildcard too narrow for the snapshots, were accepted.

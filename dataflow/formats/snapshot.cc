@@ -1,6 +1,7 @@
 #include "dataflow/formats/snapshot.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -9,6 +10,7 @@
 #include <numbers>
 
 #include "dataflow/formats/format.h"
+#include "dataflow/tables/dtype.h"
 #include "dataflow/tables/units.h"
 
 namespace epocharray::dataflow::hdf5 {
@@ -338,6 +340,17 @@ std::string usual_name(const std::string& name) {
   return name == "Mass" || name == "DynamicalMasses" ? kMasses : name;
 }
 
+void follow_coordinates_without_h(TableReader& table) {
+  auto& units = table.header.units_of_constant;
+  const std::optional<std::size_t> index =
+      is_plain(table.columns) ? 0 : find_column(table.columns, kCoordinates);
+  if (!units || !index || conversion_factor(table.columns[*index].unit + "/h", units->front()) != 1)
+    return;
+  // G is the same number without h. H0 is not, so it is left to follow from the density.
+  for (std::string& unit : *units) unit = std::string(absl::StripSuffix(unit, "/h"));
+  if (table.header.cosmology) table.header.cosmology->hubble_constant = 0;
+}
+
 std::size_t type_of(std::string_view part) {
   std::size_t type = SIZE_MAX;
   if (part.starts_with(kGroupPrefix)) {
@@ -390,7 +403,12 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
   const std::vector<std::string> left_out = table.header.left_out;
   table.header = header_;
   table.header.left_out = left_out;
-  if (type_of(part) == SIZE_MAX) return;
+  if (type_of(part) == SIZE_MAX) {
+    // Such positions never had a unit, and must not seem to have lost it.
+    if (header_.units_of_constant && std::ranges::any_of(table.columns, is_bare_position))
+      table.header.units_of_constant->front().clear();
+    return;
+  }
   table.header.is_snapshot = true;
   for (Column& column : table.columns) {
     const std::string name = usual_name(

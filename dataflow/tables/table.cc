@@ -68,6 +68,12 @@ std::string describe_other_particles(const TableReader& table) {
                      table.snapshot_file.empty() ? "" : " (FILE:all takes every kind)");
 }
 
+void TableHeader::forget_kinds() {
+  for (const ParticleKind& kind : std::exchange(kinds, {})) {
+    if (kind.softening > 0) lost_softening.push_back(kind.softening);
+  }
+}
+
 void drop_stale_kinds(TableReader& table) {
   std::vector<ParticleKind>& kinds = table.header.kinds;
   if (kinds.size() == 1) {
@@ -78,10 +84,15 @@ void drop_stale_kinds(TableReader& table) {
   const auto comes_next = [&](const ParticleKind& kind) {
     return kind.rows <= table.rows && kind.first_row == std::exchange(next, next + kind.rows);
   };
-  if (std::ranges::all_of(kinds, comes_next) && next == table.rows) return;
-  for (const ParticleKind& kind : std::exchange(kinds, {})) {
-    if (kind.softening > 0) table.header.lost_softening.push_back(kind.softening);
-  }
+  if (!std::ranges::all_of(kinds, comes_next) || next != table.rows) table.header.forget_kinds();
+}
+
+bool is_bare_position(const Column& column) {
+  const auto is_named = [&](const std::string& name) {
+    return column.name == name || column.name == name + "_0";
+  };
+  return column.unit.empty() &&
+         (is_named("position") || is_named("centre") || is_named("Coordinates"));
 }
 
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name) {

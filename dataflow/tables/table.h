@@ -101,6 +101,9 @@ struct TableHeader {
   /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.
   std::vector<std::string> left_out;
 
+  /// Empties `kinds`, and notes their lengths in `lost_softening`.
+  void forget_kinds();
+
   friend bool operator==(const TableHeader&, const TableHeader&) = default;
 };
 
@@ -161,6 +164,10 @@ std::string describe_other_particles(const TableReader& table);
 /// the table has only some of the rows that the header was written for, or if it joins several
 /// tables.
 void drop_stale_kinds(TableReader& table);
+
+/// Whether the column has no unit, and the name under which outputs hold positions. Those have a
+/// unit whenever their header has one.
+bool is_bare_position(const Column& column);
 
 /// The index of the column of that name; failing that, of one that differs only in case.
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name);

@@ -13,4 +13,4 @@
 **Found by** an independent check of the clients' calls.
 
 **Independent check.** The test fails without the fix. A snapshot's result gave the same box, softening and H0 from ECSV and both forms of HDF5 as from FITS. Cut short, it was refused in all four.
-Reversed, it was refused if it kept its column `PartType`. Without that column, nothing tells that the header's ranges of kinds are stale.
+Reversed, it was refused if it kept its column `PartType`. Without that column, nothing tells that the header's ranges of kinds are stale, so [such a table now needs `--softening`](table-without-its-kinds-gets-the-wrong-softening.md).

@@ -576,6 +576,22 @@ def test_a_wildcard_must_not_match_the_snapshots_through_a_link(run, refused, fo
     run("nbody", "link/*.npy", *options, "out.npy")
 
 
+def test_positions_that_have_lost_their_unit_do_not_get_the_old_box(run, refused, folder):
+    header = {"box": [10] * 3, "G": 4.3e-9, "G_units": ["Mpc", "km/s", "solMass"]}
+    Table({"position": 1e4 * POSITION}, meta={"EPOCHARR": json.dumps(header)}).write(folder / "in.h5", path="bodies")
+    refused("has lost its unit", "pairs", "in.h5", "--edges", "0,1")
+    assert run("pairs", "in.h5", "--edges", "0,1", "--units", "position=kpc", "--json").result()["box"] == [1e4] * 3
+    run("pairs", "in.h5", "--edges", "0,1", "--open")
+    del header["box"]
+    Table({"position": 1e4 * POSITION}, meta={"EPOCHARR": json.dumps(header)}).write(folder / "open.h5", path="bodies")
+    refused("--G", "nbody", "open.h5", "--steps", 0)
+    with h5py.File(folder / "haloes.h5", "w") as file:  # These never had one.
+        file["position"] = POSITION
+        file.create_group("Header").attrs.update(GADGET_UNITS, BoxSize=1.0)
+    assert run("pairs", "haloes.h5:position", "--edges", "0,0.1", "--json").result()["box"] == [1] * 3
+    assert run("pairs", "haloes.h5:/", "--edges", "0,0.1", "--json").result()["box"] == [1] * 3
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True
@@ -663,6 +679,26 @@ def test_text_that_looks_like_numbers_is_not_changed_by_csv(run, folder, last, h
         run(*command, *STORE)
     assert (folder / "out.csv").read_text().startswith("#") == has_comment
     assert_array_equal(np.load(folder / "back.npy").astype(table.dtype), table)
+
+
+@pytest.mark.parametrize("first", [b"007", b""])
+def test_text_that_looks_like_numbers_needs_no_comment_under_a_plain_name(run, folder, first):
+    table = np.zeros(100_000, [("flag", "S4"), ("x", "i8")])
+    table["x"], table["flag"], table["flag"][0] = np.arange(len(table)), b"012", first
+    np.save(folder / "in.npy", table)
+    for command in ("import", "in.npy", "x"), ("export", "x", "out.csv"), ("import", "out.csv", "y"), ("export", "y", "back.npy"):
+        run(*command, *STORE)
+    assert_array_equal(np.load(folder / "back.npy").astype(table.dtype), table)
+    assert (folder / "out.csv").read_text().startswith(f'"flag",x\n"{first.decode()}",0\n"012",1\n')
+    assert_array_equal(np.genfromtxt(folder / "out.csv", delimiter=",", names=True)["x"], table["x"])
+
+
+@pytest.mark.parametrize("text", ['"ID",x\n007,1\n', '"ID","x"\n"007",1\n', 'ID,x\n"007",1\n'])
+def test_the_quotes_of_other_programs_mark_no_text(run, folder, text):
+    (folder / "in.csv").write_text(text)
+    run("import", "in.csv", "x", *STORE)
+    run("export", "x", "out.npy", *STORE)
+    assert np.load(folder / "out.npy").tolist() == [(7, 1)]
 
 
 @pytest.mark.parametrize("text, line", [

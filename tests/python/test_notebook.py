@@ -258,12 +258,15 @@ def test_a_snapshot_whose_rows_were_sorted_or_cut_gets_no_other_softening(folder
     plain.write("same.fits")
     plain[::-1].write("sorted.fits")
     plain[1:].write("cut.fits")
-    ea.nbody("same.fits", steps=0, **SMALL)
-    for changed in bodies[::-1], "cut.fits":
+    lost = dict(units={"Coordinates": "Mpc/h"}, G=43)  # astropy saves no h of a plain Table in FITS.
+    ea.nbody("same.fits", steps=0, **lost, **SMALL)
+    for changed, options in (bodies[::-1], {}), ("cut.fits", lost):
         with pytest.raises(ea.UsageError, match="which softening"):
-            ea.nbody(changed, steps=0, **SMALL)
+            ea.nbody(changed, steps=0, **options, **SMALL)
     with pytest.raises(ea.UsageError, match="Sort the rows by PartType"):
-        ea.nbody("sorted.fits", steps=0, **SMALL)
+        ea.nbody("sorted.fits", steps=0, **lost, **SMALL)
+    bodies.write("with_units.fits")
+    ea.nbody("with_units.fits", steps=0, **SMALL)
 
 
 def test_kept_columns_with_units_come_back_as_they_were():
@@ -299,3 +302,36 @@ def test_a_mask_stays_with_its_column_when_names_are_spelled_in_ascii():
 def test_a_unit_stays_with_its_column_when_names_are_spelled_in_ascii():
     table = QTable({"position": np.eye(3), "\u03c3": [1, 2, 3] * u.km / u.hour})
     assert ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies["__"].unit == u.km / u.hour
+
+
+def test_a_table_without_its_column_of_kinds_gets_no_softening_by_rows(folder):
+    ea.nbody(write_gadget(folder, particles()), steps=0, keep="none", output="all.fits", **SMALL)
+    right = ea.nbody("all.fits", steps=0, **SMALL).first.potential
+    table = Table.read("all.fits")
+    table.remove_column("PartType")
+    table.write("same.fits")
+    table[::-1].write("sorted.fits")
+    with pytest.raises(ea.UsageError, match="which softening"):
+        ea.nbody("sorted.fits", steps=0, **SMALL)
+    assert "PartType" not in ea.nbody("sorted.fits", steps=0, softening=1, **SMALL).bodies.colnames
+    assert ea.nbody("same.fits", steps=0, softening=[2, 0.5, 0.5], kernel="spline", **SMALL).first.potential == right
+
+
+def test_dates_and_objects_come_back_from_nbody(capsys):
+    columns = {"position": np.eye(3), "seen": np.array(["2020-01-01", "NaT", "2021-05-05"], "M8[s]"),
+               "note": np.array([None, "a", 1], object)}
+    at_start = dict(mass=1, velocity=0, steps=0, **SMALL)
+    for table in columns, Table(columns):
+        bodies = ea.nbody(table, **at_start).bodies
+        assert all(bodies[name].tolist() == columns[name].tolist() for name in ("seen", "note"))
+    assert ea.nbody(columns, keep="seen", **at_start).bodies.dtype.names[4:] == ("seen",)
+    ea.nbody(columns, output="out.npy", **at_start)
+    assert "can't hold seen, note" in capsys.readouterr().err
+
+
+def test_kilometres_per_hour_from_a_file_stay_that():
+    fits.BinTableHDU.from_columns([fits.Column("position", "3D", array=np.eye(3)), fits.Column("speed", "D", "km/h", array=[1] * 3),
+                                   fits.Column("size", "D", "kpc/h", array=[1] * 3)]).writeto("in.fits")
+    for source in fits.getdata("in.fits"), "in.fits":
+        bodies = ea.nbody(source, mass=1, velocity=0, steps=0, table=True, **SMALL).bodies
+        assert bodies["speed"].unit == u.km / u.hour and str(bodies["size"].unit) == "kpc / littleh"

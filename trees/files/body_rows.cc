@@ -72,6 +72,9 @@ BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const E
   add(Value::mass, {"mass", mass_scale_ == 1 ? "<f4" : "<f8", {}, input.units().mass});
   if (extras.forces) add_forces(input, header, "acceleration", "potential");
   copy_others(input, extras, "");
+  // A later run needs it, to see that the rows are still in the order of the header's kinds.
+  const std::optional<std::size_t> type = find_column(source_->columns, hdf5::kTypeColumn);
+  if (header.kinds.size() > 1 && type && !wanted_[*type]) copy(*type);
 }
 
 BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const Extras& extras,

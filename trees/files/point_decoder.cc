@@ -276,12 +276,25 @@ bool PointDecoder::has_corrected_units() const {
   return false;
 }
 
+bool PointDecoder::has_lost_units() const {
+  const auto& units = table_->header.units_of_constant;
+  return !position_.empty() && units && parse_unit(units->front()) &&
+         is_bare_position(table_->columns[position_[0].column]);
+}
+
 /// `--units` corrects the name of a unit, and converts nothing. So the table's own name counts,
-/// unless the user says that the header is right.
+/// unless the user says that the header is right, or the table has lost its units.
 double PointDecoder::factor_from_header(int quantity, const Field& field) const {
   if (!table_->header.units_of_constant) return 1;
   const std::string& unit = (*table_->header.units_of_constant)[quantity];
-  const Column& column = table_->columns[field.column];
+  const Column& column = (has_lost_units() ? columns_ : table_->columns)[field.column];
+  if (has_lost_units() && parse_unit(unit) && column.unit.empty()) {
+    throw UsageError(fmt::format(
+        "{0}: its header's box, softening or time is in terms of '{1}', but '{2}' has lost its "
+        "unit, and may have been converted. Say what it is in, as in --units '{2}={1}'. astropy "
+        "saves units in HDF5 only with serialize_meta=True, and an h in FITS only from a QTable",
+        table_->origin, unit, column.name));
+  }
   if (!parse_unit(unit) || !parse_unit(column.unit) ||
       conversion_factor(unit, columns_[field.column].unit) == 1)
     return 1;

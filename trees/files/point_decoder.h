@@ -51,6 +51,8 @@ class PointDecoder {
   /// that are read. Those may have been converted since. Throws UsageError if the units don't
   /// convert.
   TableHeader converted_header() const;
+  /// Whether the table's positions had a unit when its header was written, and have none now.
+  bool has_lost_units() const;
   /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
   /// table's masses are too large or too small for float32.
   double mass_scale() const { return mass_scale_; }

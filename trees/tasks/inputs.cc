@@ -66,6 +66,7 @@ double constant_in_header(const PointDecoder& input) {
     if (std::abs(constant_in(units).value_or(constant) / constant - 1) > kRoundingOfG) refuse();
     return constant;
   }
+  if (input.has_lost_units()) refuse();
   const auto convert = [&](const std::string& from, const std::string& to, int power) {
     if (from.empty() || to.empty()) return;
     const std::optional<double> factor = conversion_factor(from, to);

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "dataflow/formats/snapshot_kinds.h"
 #include "trees/gravity/solver.h"
 
 namespace epocharray::trees {
@@ -39,8 +40,9 @@ std::optional<std::string> choose_softening(const NbodyTask& task, const TableHe
   }
   if (given.empty() && !header.lost_softening.empty()) {
     throw UsageError(fmt::format(
-        "the input's rows were sorted, cut or joined, so its header no longer tells which has "
-        "which softening ({:g}, of a spline): give --softening and --kernel",
+        "the input's rows were sorted, cut or joined, or have lost their PartType, so its header "
+        "no longer tells which has which softening ({:g}, of a spline): give --softening and "
+        "--kernel",
         fmt::join(header.lost_softening, ", ")));
   }
   const bool is_from_header = given.empty() && std::ranges::any_of(kinds, [](const auto& kind) {
@@ -189,6 +191,11 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   if (is_periodic) header.box = opened.space.lengths();
   header.left_out.clear();  // The output has masses and velocities, whatever the input lacked.
 
+  // Without PartType, nothing shows that the rows are still in the order of the kinds. A length for
+  // each kind is the user's word for that.
+  if (header.kinds.size() > 1 && task.softening.size() <= 1 &&
+      !find_column(input.table().columns, hdf5::kTypeColumn))
+    header.forget_kinds();
   if (const auto line = choose_softening(task, header, opened.length_factor, physics))
     explanation.push_back(*line);
   physics.settings.accuracy = task.accuracy;

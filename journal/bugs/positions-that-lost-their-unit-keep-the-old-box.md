@@ -1,0 +1,15 @@
+# Converted positions that were saved without their unit kept the old box
+
+**How it showed.** A result's positions were converted from Mpc to kpc, and saved as astropy's HDF5 without `serialize_meta`, which keeps the header and drops the units. They were wrapped into a box that was 1,000 times too small, with exit code 0.
+
+**Cause.** [The header is converted](converted-positions-keep-the-old-box.md) to the columns' units. A column without one was taken to be in the header's.
+
+**Fix.** An output's `position`, `centre` or `Coordinates` has a unit whenever its header has one. If that is gone, whatever needs the header's box, softening, time or G is refused. `--units` says what the column is in, and the header is converted to that.
+Other programs' files whose positions never had a unit are read as before.
+
+**Test.** `test_positions_that_have_lost_their_unit_do_not_get_the_old_box` in tests/cluster/test_science.py.
+
+**Cost.** Such a file needs `--units` even if nothing was converted, since it does not show that. So does a plain `Table` in Mpc/h that astropy saved as FITS, though not the `QTable` that a call returns. `nbody` then needs all three units, or `--G`.
+Bare numbers that the user has put under other names, such as x, y and z, are still taken to be in the header's unit, as those of a catalogue of haloes must be.
+
+**Found by** an independent check of that fix.

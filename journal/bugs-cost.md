@@ -84,6 +84,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | netCDF's missing floats become NaN, and its packed variables are refused | Save them unpacked |
 | A CSV output whose names [would be read back as a row](bugs/exported-csv-with-a-number-for-a-name-gains-a-row.md), even in quotes, is refused | Another format |
 | An integer's [null value](bugs/exported-null-becomes-a-number.md) is an empty field in a CSV output, and gives a .npy output a comment | |
+| Each worker opens each piece of a snapshot once more for each kind, and [reads the first positions](bugs/repacked-copy-passes-for-a-missing-piece.md) of pieces with equal counts, which inflates a chunk of each if they are compressed | `import` it once |
 | A catalogue in several files whose haloes [don't add up to its header's total](bugs/copy-in-place-of-a-piece-passes.md) is refused | Correct that number |
 | A header whose [units don't convert to the columns'](bugs/converted-positions-keep-the-old-box.md) is refused where its box or time is needed | `--box`, `--units`, or no header |
 | `nbody` refuses a wildcard that [would match its own snapshots](bugs/wildcard-takes-in-the-runs-own-snapshots.md) | Another folder for the output |

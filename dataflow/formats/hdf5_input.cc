@@ -6,6 +6,7 @@
 #include "dataflow/formats/hdf5.h"
 #include "dataflow/formats/hdf5_dataset.h"
 #include "dataflow/formats/snapshot.h"
+#include "dataflow/formats/snapshot_copies.h"
 #include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/combine.h"
@@ -232,7 +233,7 @@ ParticleKind kind_of(const std::string& part, const TableReader& table, const Sn
 
 std::shared_ptr<const TableReader> open_parts(const Location& location,
                                               const std::shared_ptr<Windows>& windows) {
-  const auto held = lock();
+  auto held = lock();
   const std::string& first = location.paths[0];
   const Handle file = open_for_reading(first);
   const Snapshot snapshot(*file);
@@ -243,7 +244,8 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
   std::vector<ParticleKind> kinds;
   std::vector<std::string> taken;
   std::vector<std::vector<std::string>> copies;
-  if (paths.size() > 1 && snapshot.is_counted()) copies = equal_files(paths);
+  const bool are_pieces = paths.size() > 1 && snapshot.is_counted();
+  if (are_pieces) copies = equal_files(paths);
   for (const std::string& part : parts) {
     auto table = concatenate(windows->threads(), paths,
                              std::bind_front(open_one, part, windows, paths.size() == 1));
@@ -256,6 +258,14 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
           fmt::format("{} and {} are the same, so their rows would count twice. Put the missing "
                       "file in place of the copy",
                       same[0], same[1]));
+    }
+    if (are_pieces) {
+      held.unlock();  // A read may wait for the cache.
+      check_rows_differ(paths, part, [&](const std::string& tested, const std::string& path) {
+        return open_one(tested, windows, false, path);
+      });
+      windows->release();
+      held.lock();
     }
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without coordinates.

@@ -6,7 +6,7 @@ In a catalogue of haloes any file passed for any other.
 **Cause.** Particles and files were only counted, and haloes not at all.
 
 **Fix.** Two files that have rows and the same bytes are refused. Only files of one size are compared, and only up to their first difference. The haloes of AREPO and GADGET-4 must add up to the header's total.
-A piece of another run with the same header and as many rows still passes, since nothing in it need tell. So does a copy that was packed or written anew, which is [an open bug](../../tests/known_bugs/repacked-copy-passes-for-a-missing-piece).
+A piece of another run with the same header and as many rows still passes, since nothing in it need tell. A copy that was packed or written anew needed [a later fix](repacked-copy-passes-for-a-missing-piece.md).
 
 **Test.** `test_a_copy_in_place_of_a_piece_is_refused` and `test_a_copy_in_place_of_a_file_of_haloes_is_refused` in tests/cluster/test_snapshots.py.
 

@@ -271,6 +271,26 @@ def test_a_copy_in_place_of_a_piece_is_refused(start, run, folder, count):
         assert command.wait() == 2 and "snap.0.hdf5 and snap.2.hdf5 are the same" in command.stderr
 
 
+@pytest.mark.parametrize("group, positions", [("PartType1", "Coordinates"), ("Subhalo", "SubhaloPos")])
+def test_a_repacked_copy_in_place_of_a_piece_is_refused(start, run, folder, group, positions):
+    """The sound pieces differ in one value of their last rows, and have a column that can't be read."""
+    def write(number, last_id, **packing):
+        with h5py.File(folder / f"snap.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update(NumFilesPerSnapshot=3, NumPart_Total=[0, 150_000])
+            file.create_dataset(f"{group}/{positions}", data=np.ones((50_000, 3)), **packing)
+            file.create_dataset(f"{group}/IDs", data=np.r_[:49_999, last_id], **packing)
+            file.create_dataset(f"{group}/Unwritten", (50_000,), "f4")
+
+    for number in range(3):
+        write(number, last_id=number, compression="gzip")
+    part = f":{group}/{positions}"
+    assert "stored 150000 rows" in run("import", "snap.0.hdf5" + part, "x", "--dir", "store").stdout
+    write(2, last_id=0)
+    for name in "snap.1.hdf5", "snap.*.hdf5":
+        command = start("import", name + part, "y", "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and f"snap.0.hdf5 and snap.2.hdf5 have the same rows in {group}" in command.stderr
+
+
 @pytest.mark.parametrize("part, total", [("Group", "Ngroups_Total"), ("Subhalo/Mass", "Nsubhalos_Total")])
 def test_a_copy_in_place_of_a_file_of_haloes_is_refused(start, run, folder, part, total):
     for number, rows in enumerate([10, 10, 0, 0]):

@@ -13,3 +13,6 @@ No force changes.
 **Cost.** A walk for each body that feels no force in open space. With 100,000 coincident bodies among as many massless ones, the forces took 6 to 8 s in place of 5, on a busy machine.
 
 **Found by** an independent check of that fix.
+
+**Independent check.** `nbody` was compared with direct sums on 360 catalogues near this limit: lone, heaped and softened heavy bodies, massless ones, outliers and other values of G, at accuracies from 1e-2 to 1e-5.
+No refusal was of pulls above the limit. Four runs missed the accuracy with exit code 0, all where [the pulls on the heavy body nearly cancel](cancelling-pulls-underflow-float32.md). Boxes and the spline were not tried.

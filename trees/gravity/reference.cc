@@ -76,15 +76,28 @@ double Reference::squared_error(const Body& body, const Force& found) {
   return std::isfinite(error) ? error * error : 0;  // The caller refuses a force beyond float32.
 }
 
-void Reference::require_storable_pulls(const Body& body) {
+void Reference::require_storable_pulls(const Body& body, const Force& found) {
   // In a box the error has a floor. Without mass or extent, nothing pulls.
   if (cells_.images() || usual_least_strength_ == 0) return;
   const double weakest = weakest_pull(accuracy_) / per_acceleration_;
-  cells_.pin_briefly();
-  PointWalk walk(cells_, body.index, body.position, cells_.softening_for(body.kind), weakest,
-                 weakest / tuning::kRoundingOfCells);
-  walk.add_tree(roots_);
-  if (walk.pulls() == 0 || walk.pulls() >= weakest) return;
+  const Softening softening = cells_.softening_for(body.kind);
+  const auto walk_with = [&](double tolerance) {
+    cells_.pin_briefly();
+    PointWalk walk(cells_, body.index, body.position, softening, tolerance,
+                   tolerance / tuning::kRoundingOfCells);
+    walk.add_tree(roots_);
+    return walk;
+  };
+  const double pulls = walk_with(weakest).pulls(), rounding = tuning::kRoundingOfPulls * pulls;
+  if (pulls == 0 || rounding >= accuracy_ * weakest) return;
+  if (pulls >= weakest) {  // They cancel, and float32 may have lost what is left.
+    const Field right = walk_with(tolerance_ * rounding).field();
+    const auto miss = [&](int i) {
+      return found.acceleration[i] / per_acceleration_ - right[1 + i];
+    };
+    const double allowed = std::max(rounding, accuracy_ * std::hypot(right[1], right[2], right[3]));
+    if (std::hypot(miss(0), miss(1), miss(2)) <= allowed) return;
+  }
   throw UsageError(fmt::format(
       "the pull on the body at ({:.6g}) is too small for float32: choose other units, or give "
       "test particles a mass of 0",

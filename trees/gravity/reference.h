@@ -27,8 +27,9 @@ class Reference {
   Force force_on(const Body& body, Force found);
   /// The square of the relative error of `found`, in units of the accuracy.
   double squared_error(const Body& body, const Force& found);
-  /// Throws UsageError if the body is pulled, but by less than `weakest_pull` in all.
-  void require_storable_pulls(const Body& body);
+  /// For a force that came out below `weakest_pull`. Throws UsageError if the body is pulled, but
+  /// by less than that in all, or if its pulls cancel and `found` misses what is left of them.
+  void require_storable_pulls(const Body& body, const Force& found);
 
  private:
   double error_of(const Force& found, const Force& right) const;

@@ -162,7 +162,7 @@ void Solver::require_storable(const auto& body_at, std::span<const Force> forces
   for (std::size_t place = 0; place < forces.size(); ++place) {
     if (!std::ranges::all_of(forces[place].acceleration, is_lost)) continue;
     if (!right) right.emplace(reference());
-    right->require_storable_pulls(body_at(place));
+    right->require_storable_pulls(body_at(place), forces[place]);
   }
 }
 

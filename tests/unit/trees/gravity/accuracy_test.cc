@@ -322,6 +322,17 @@ TEST(Accuracy, SoIsAPullOnSeveralHeavyBodiesThatHardlyPullEachOther) {
   }
 }
 
+TEST(Accuracy, SoIsWhatIsLeftOfPullsThatNearlyCancel) {
+  const auto heavy_between_two = [](double x) {
+    Catalogue catalogue;
+    for (const double end : {-1e20, 1e20}) catalogue.add({end, 0, 0}, 1);
+    catalogue.add({x, 0, 0}, 1e10);
+    return catalogue;
+  };
+  EXPECT_THROW(solve(heavy_between_two(1e14)), UsageError);
+  EXPECT_NO_THROW(solve(heavy_between_two(0)));
+}
+
 TEST(Accuracy, ADistantBodyDoesNotGetTheHeaviestRefused) {
   Catalogue catalogue = light_and_heavy(1e18);
   catalogue.add({1e22, 0, 0}, 1e-3);

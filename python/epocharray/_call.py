@@ -102,7 +102,7 @@ class Call(contextlib.ExitStack):
                 value = rows[VALUES[name]].add_values(name, value)
             options[name] = _plain(name, value)
         if self.command == "nbody" and "input" in rows:
-            self._kept_units = {str(unit): unit for name, unit in rows["input"].given_units.items()
+            self._kept_units = {name: unit for name, unit in rows["input"].given_units.items()
                                 if name not in _tables.COMPUTED and not isinstance(unit, str)}
             self._keep_apart(rows["input"].left_out)
         for name, table in rows.items():

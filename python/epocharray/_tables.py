@@ -256,8 +256,8 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
     """A part of an HDF5 file: a structured array, or a QTable with its units and header.
 
     By default a snapshot is a QTable, since its numbers would be misread without those.
-    `given_units` are those of the columns that were only copied from the user's table. They go by
-    their text, since a column's name may have been spelled anew.
+    `given_units` are those of the columns that were only copied from the user's table. A column
+    whose name was spelled anew finds its unit by that unit's text.
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
     descr, text, contents = _science.read_hdf5(path, part)
@@ -278,8 +278,9 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
             del table[name]
     for name in table.colnames:
         unit = astropy_unit(units[name]) if name in units else None
-        if name not in COMPUTED:
-            unit = given_units.get(units.get(name), unit)
+        if name in units and name not in COMPUTED:
+            alike = {key: each for key, each in given_units.items() if str(each) == units[name]}
+            unit = alike.get(name, next(iter(alike.values()), unit))
         mask = masks.get(name)
         if unit is not None and records[name].dtype.kind in "iuf":
             values = importlib.import_module("astropy.units").Quantity(

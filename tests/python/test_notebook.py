@@ -335,3 +335,10 @@ def test_kilometres_per_hour_from_a_file_stay_that():
     for source in fits.getdata("in.fits"), "in.fits":
         bodies = ea.nbody(source, mass=1, velocity=0, steps=0, table=True, **SMALL).bodies
         assert bodies["speed"].unit == u.km / u.hour and str(bodies["size"].unit) == "kpc / littleh"
+
+
+def test_two_units_that_are_written_alike_stay_with_their_columns():
+    length, time = u.def_unit("code", 2 * u.m), u.def_unit("code", 5 * u.s)
+    table = QTable({"position": np.eye(3), "size": [1, 2, 3] * length, "age": [1, 2, 3] * time})
+    bodies = ea.nbody(table, mass=1, velocity=0, steps=0, **SMALL).bodies
+    assert (bodies["size"].unit, bodies["age"].unit) == (length, time)

@@ -67,6 +67,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | On several hosts, the ledger of an older version's store is not rebuilt unasked for `ls` or `verify` | `--start-over` |
 | On several hosts, our own commands are held to their working folder if they name a file by a relative path | `--may-differ PWD` |
 | If no host exited with 0 from a finished run, the same command does not begin again by itself | `--resume`, or `--start-over` |
+| On several hosts, a run that lacked file descriptors does not begin again by itself | `--resume`, or `--start-over` |
 | A launcher exits with 0 only after the program has ended on rank 0's host | |
 | Two hosts that are cut off from etcd together stop the job at once, and not at its next fault | |
 | An empty `--dir` at another place does not vouch for a host | `--rebuild-ledger` |

@@ -14,6 +14,7 @@
 #include "ledger/record/ledger_record.h"
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
+#include "rpc/cause.h"
 
 namespace epocharray {
 namespace {
@@ -25,7 +26,6 @@ constexpr std::array kLedgerTroubles = {"the ledger is empty", "than the ledger"
 
 /// The same for a job that can be resumed, each with what has to come first.
 constexpr const char* kMachinesAreBack = "Once the missing machines are back with their disks";
-constexpr const char* kNoDescriptors = "Too many open files";
 constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
     {kNoDescriptors, "Once the program keeps fewer files open, or with a higher ulimit -n"},
     {"no copy is within reach", kMachinesAreBack},

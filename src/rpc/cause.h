@@ -31,6 +31,9 @@ struct Cause {
   }
 };
 
+/// Part of the message of any error that a lack of file descriptors has caused.
+constexpr const char* kNoDescriptors = "Too many open files";
+
 /// The message of a worker that finds that another has started a view change. The ledger has the
 /// real cause.
 constexpr const char* kGenerationEnded = "the generation has ended";

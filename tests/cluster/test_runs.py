@@ -760,6 +760,22 @@ def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_expor
     assert answers(*back, hosts.launch(2, *words, env=ENV)) == {9}
 
 
+def test_a_run_that_lacked_descriptors_is_not_begun_again_unasked(make_hosts, folder):
+    """A host that has missed all of its commits prints the command without --resume."""
+    (folder / "steps.py").write_text(STEPS.replace('print("at hold", flush=True)', """
+        if os.path.exists("crowded"):
+            raise OSError(24, "Too many open files")"""))
+    hosts = make_hosts(2)
+    words = "--cache", "8MiB", *steps()
+    (folder / "crowded").touch()
+    for launcher in hosts.launch_all(*words, env=ENV).values():
+        assert launcher.wait(90) != 0
+    (folder / "crowded").unlink()
+    for launcher in hosts.launch_all(*words, env=ENV).values():
+        assert launcher.wait(90) != 0 and "an unfinished run" in launcher.cause
+    assert answers(*hosts.launch_all("--resume", *words, env=ENV).values()) == {6}
+
+
 def test_what_a_start_over_that_saved_nothing_prints_does_not_resume_the_run_before(half_way, folder):
     hosts, _ = half_way(2)
     hosts.crash(0, 1)

@@ -92,12 +92,14 @@ void close_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) 
   retire_job(record);
 }
 
-/// A run that only lacked machines or room is not over: its hosts may be on their way back.
+/// A run that only lacked machines, room or descriptors is not over: its hosts may be on their way
+/// back. One that has missed all of its commits can't know that it must resume.
 wire::Run::State state_after(const std::optional<Cause>& failure) {
   if (!failure) return wire::Run::FINISHED;
   const bool is_to_be_resumed = failure->worth_retrying() ||
                                 failure->kind == ErrorKind::data_unavailable ||
-                                failure->kind == ErrorKind::out_of_disk;
+                                failure->kind == ErrorKind::out_of_disk ||
+                                failure->message.find(kNoDescriptors) != std::string::npos;
   return is_to_be_resumed ? wire::Run::UNFINISHED : wire::Run::FAILED;
 }
 

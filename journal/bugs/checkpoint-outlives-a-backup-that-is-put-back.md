@@ -13,3 +13,6 @@ At the next start etcd got the database of the undone job, and applied the other
 **Cost.** Each start reads all of the member's checkpoints, of which there are up to five. A version without checkpoints removes none, so before you return to one with a backup, empty the folders.
 
 **Found by** an independent check of [the fix that brought checkpoints](etcd-starts-on-a-damaged-database.md).
+
+**Independent check.** On two and on three hosts, a backup was copied over a job of 1,100 commits. Another such job came to a snapshot of the same name, and it and the two after it gave the right answer.
+So did a job for which every member's database had been zeroed after such a rerun. No member was restarted during these jobs, and the tests were not run on the version just before the fix.

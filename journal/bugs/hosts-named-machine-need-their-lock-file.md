@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** Its test passes, and the change was read. Nothing else was tried.

@@ -14,3 +14,6 @@
 **Cost.** On several hosts, a job that has saved nothing prints its command with neither option. If the store has an unfinished run of that command, it takes one more start.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** Its tests fail on 46f49e04, and passed three times on two cores. The printed commands gave the right answer when a job on two to four hosts lacked room or descriptors after its first commit, or descriptors before it,
+also with a host that came late. But [a host that had missed all commits](host-that-missed-the-commits-prints-a-restart.md) printed a command that gave a wrong one, which was fixed.

@@ -12,3 +12,5 @@
 and gave the right answer.
 
 **Cost.** None.
+
+**Independent check.** Its test passes, and the change was read. It was not tried under Slurm.

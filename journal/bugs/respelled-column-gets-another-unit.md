@@ -11,3 +11,5 @@
 **Test.** `test_a_unit_stays_with_its_column_when_names_are_spelled_in_ascii` in `tests/python/test_notebook.py`.
 
 **Cost.** None. A column that is itself named `__` still comes back without its unit if such a column stands before it.
+
+**Independent check.** Of 25 columns with all kinds of unit, 22 came back with theirs. A dimensionless one comes back without a unit, as before. Two got [another column's unit](units-that-are-written-alike-are-mixed-up.md), which was fixed.

@@ -11,3 +11,5 @@
 **Test.** `Starts.TheLinesOfAnEarlierVersionAreRead`. By hand, the hosts are now given the choice.
 
 **Cost.** None.
+
+**Independent check.** Two hosts crashed after the last barrier, and their lines were rewritten by hand in the form of fcb688c. The same command was refused, and `--resume` gave the right answer.

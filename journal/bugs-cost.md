@@ -115,6 +115,6 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | If a program's own threads write or contribute in a phase, [an abort in its body costs two retries](bugs/work-left-in-a-queue-counts-twice.md), and not one | `Phase::for_each` |
 | So it does [in a program that calls `recover`](bugs/work-left-before-recover-counts-twice.md): the first retry's `sync` throws `EpochAborted` | Retry in a loop |
 | In Python, a task of an aborted attempt [keeps the rows that it rewrites in memory](bugs/late-task-that-reads-its-writes-never-ends.md) until it ends | Iterate on a copy, and write once |
-| After an uncaught exception, [a Python worker waits only 5 s for its other threads](bugs/uncaught-error-waits-for-ever-for-a-thread.md). So it does [after `job.fail` or `sys.exit(3)`](bugs/giving-up-waits-for-ever-for-a-thread.md) | Wait for them before the main thread ends |
+| After an uncaught exception, [a Python worker waits only 5 s for its other threads](bugs/uncaught-error-waits-for-ever-for-a-thread.md) | Catch the exception, and wait for them |
 | A replay [calls a loop's `describe` even if it reads arrays](bugs/loop-described-by-an-array-is-not-checked.md), and refuses another count. The loop saves up to 16 KiB more | Give it the same items |
 | A true integer in one kind of a snapshot that [equals another kind's null value](bugs/later-kinds-null-value-becomes-a-number.md) is refused | Give the kinds one null value, or read one at a time |

@@ -12,5 +12,5 @@
 
 **Found by** the developers, by reading.
 
-**Independent check.** A job of one worker ends with 1 and the right cause, also from `with job:`. So does one of three, after `sys.exit` in a phase. `sys.exit` between phases still hung, and with one worker so did
-`job.fail`. The fix of that, [giving-up-waits-for-ever-for-a-thread.md](giving-up-waits-for-ever-for-a-thread.md), has replaced the wrapper of `sys.excepthook`.
+**Independent check.** A job of one worker ends with 1 and the right cause, also from `with job:`. So does one of three, after `sys.exit` in a phase. `sys.exit` between phases still hangs, and with one worker so does
+`job.fail`: tests/known_bugs/exit-waits-for-ever-for-a-thread.

@@ -13,7 +13,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _exits, _native, _threads, _views
+from . import _native, _threads, _views
 from ._records import Row
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -21,7 +21,7 @@ from .phase import Phase, Reductions, Results
 
 State = TypeVar("State")
 
-# Once the main thread has ended in failure, the program's other threads get so long to end.
+# After an uncaught exception, the program's other threads get so long to end.
 _SECONDS_FOR_THREADS = 5
 
 _joined: Optional["Job"] = None
@@ -40,13 +40,12 @@ def join() -> "Job":
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
         _threads.wrap_pools()
-        earlier_error = getattr(sys, "last_value", None)
         if _has_launcher():
-            _end_in_time_after_failure(_joined, earlier_error)
+            _end_after_uncaught_errors(_joined)
         if _is_at_prompt():
             _joined._job.make_interactive()
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
-        atexit.register(_end_at_exit, _joined, earlier_error)
+        atexit.register(_end_at_exit, _joined, getattr(sys, "last_value", None))
     return _joined
 
 
@@ -73,39 +72,31 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
         os._exit(1)
 
 
-def _end_in_time_after_failure(job: "Job", earlier_error: Optional[BaseException]) -> None:
+def _end_after_uncaught_errors(job: "Job") -> None:
     """Python waits for all threads that are no daemons before it runs `atexit`. One that waits for
-    work from the main thread would keep every host of the job for ever. But if the main thread has
-    ended well, another may rightly go on with the job."""
-    process = os.getpid()
-    _exits.watch()
+    work from the main thread would keep every host of the job for ever."""
+    report, process = sys.excepthook, os.getpid()
 
-    def end_if_threads_remain() -> None:
+    def end_if_threads_remain(error: BaseException) -> None:
         names = [thread.name for thread in threading.enumerate()
                  if not thread.daemon and thread is not threading.main_thread()]
-        error = getattr(sys, "last_value", None)
-        if error is None or error is earlier_error:
-            error = _exits.failure()
-        if not names or (error is None and not job._has_failed):
+        if not names:
             return
         try:
-            if error is not None and not job._has_failed:
-                job._fail_for(error)
+            job._fail_for(error)
             os.write(2, f"ending without waiting for the threads {', '.join(names)}\n".encode())
             sys.stdout.flush()
         finally:
             os._exit(1)
 
-    def start_timer() -> None:
-        if os.getpid() == process and threading.active_count() > 1:
-            timer = threading.Timer(_SECONDS_FOR_THREADS, end_if_threads_remain)
+    def report_and_end(kind: type[BaseException], error: BaseException, trace: Any) -> None:
+        is_uncaught = error is getattr(sys, "last_value", None)  # A program may call the hook too.
+        if is_uncaught and os.getpid() == process and threading.active_count() > 1:
+            timer = threading.Timer(_SECONDS_FOR_THREADS, end_if_threads_remain, [error])
             timer.daemon = True
-            with contextlib.suppress(RuntimeError):  # Python 3.12.0 to 3.12.2 start none so late.
-                timer.start()
-
-    # No public hook runs before the wait. This is the one that concurrent.futures uses.
-    with contextlib.suppress(RuntimeError):  # The main thread has ended already.
-        getattr(threading, "_register_atexit")(start_timer)
+            timer.start()
+        report(kind, error, trace)
+    sys.excepthook = report_and_end
 
 
 def _let_daemons_end_quietly() -> None:
@@ -142,8 +133,6 @@ class Job(Reductions):
 
     Every worker makes the calls marked collective in the same order, from one thread.
     """
-
-    _has_failed = False
 
     def array(self, name: str, shape: Union[int, Sequence[int]], dtype: DTypeLike = "f8") -> Array:
         """Collective. Opens the array, which must match, or creates it full of zeros."""
@@ -242,12 +231,10 @@ class Job(Reductions):
 
     def fail(self, cause: str) -> None:
         """Ends the job as failed: the others get JobFailed, and the launcher names `cause`."""
-        self._has_failed = True
         self._job.fail(cause, not _is_at_prompt())
 
     def _fail_for(self, error: BaseException) -> None:
         """A program that catches the exception may still end with 0, if it has no launcher."""
-        self._has_failed = True
         self._job.fail(_describe(error), False)
 
     def __enter__(self) -> "Job":

@@ -116,15 +116,9 @@ def test_an_uncaught_error_ends_the_job_though_threads_wait_for_work(run):
     assert job.wait(60) == 1 and "ZeroDivisionError" in job.cause
 
 
-@pytest.mark.parametrize("program, cause", [("exit_while_a_thread_waits_for_work", "SystemExit: 3"),
-                                            ("failure_while_a_task_waits_for_work", "bad input")])
-def test_so_does_giving_up(run, program, cause):
-    job = run(program)
-    assert job.wait(60) == 1 and cause in job.cause
-
-
-def test_a_thread_may_go_on_with_the_job_once_the_main_one_has_ended_well(run):
-    assert "counted 3" in run("thread_that_goes_on_with_the_job").succeeds().stdout
+def test_a_thread_may_finish_its_output_after_sys_exit(run):
+    job = run("exit_while_a_thread_writes")
+    assert job.wait(60) == 2 and "the output is whole" in job.stdout
 
 
 def test_one_workers_exit_code_after_the_last_phase_is_the_jobs(run):

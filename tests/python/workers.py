@@ -820,32 +820,16 @@ def error_while_a_thread_waits_for_work(job):
     job.phase("divide", lambda _: 1 / (job.rank - 1))
 
 
-def exit_while_a_thread_waits_for_work(job):
-    threading.Thread(target=queue.Queue().get).start()
-    job.phase("first", lambda _: None)
-    if job.rank == 1:
-        sys.exit(3)
-    job.phase("second", lambda _: None)
-
-
-def failure_while_a_task_waits_for_work(job):
-    ThreadPoolExecutor(1).submit(queue.Queue().get)
-    job.phase("first", lambda _: None)
-    job.fail("bad input")
-
-
-def thread_that_goes_on_with_the_job(job):
-    """The main thread ends well: by `sys.exit(0)` on rank 0, and elsewhere after one that it caught."""
-    def go_on():
+def exit_while_a_thread_writes(job):
+    def write():
         threading.main_thread().join()
-        time.sleep(6)  # Longer than threads get after a failure.
-        print("counted", job.phase("count", lambda phase: phase.sum("n", 1))["n"])
+        time.sleep(6)  # Longer than threads get after an uncaught exception.
+        print("the output is whole")
 
-    threading.Thread(target=go_on).start()
-    with contextlib.suppress(SystemExit):
-        sys.exit(3)
+    job.phase("first", lambda _: None)
     if job.rank == 0:
-        sys.exit(0)
+        threading.Thread(target=write).start()
+        sys.exit(2)
 
 
 def waiting(job):

@@ -671,6 +671,20 @@ def test_a_job_with_the_same_words_and_other_variables_stays_out(make_hosts, fol
     assert other.wait(60) != 0 and "at joined" not in other.stdout
 
 
+def test_nor_does_one_whose_wrapper_sets_them(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "hold").touch()
+    job = hosts.launch_all(*OPTIONS, *steps(), among=[0, 1], env=ENV)
+    job[0].wait_for_output("workers 2")
+    wrapper = "sh", "-c", 'FACTOR=1000 exec "$@"', "sh"
+    other = hosts.launch(2, *OPTIONS, "--", *wrapper, *steps()[1:], among=[1, 2], env=ENV)
+    wait_until(lambda: "another job" in other.stderr or "at joined" in other.stdout, "its fate")
+    assert "at joined" not in other.stdout
+    hosts.crash(2)
+    (folder / "hold").unlink()
+    assert answers(*job.values()) == {6}
+
+
 def test_hosts_that_crash_after_the_last_barrier_are_given_the_choice(make_hosts, folder):
     hosts = make_hosts(2)
 
@@ -826,18 +840,6 @@ def test_nor_does_it_on_one_host_without_a_ledger(run, stop_at, start, folder):
     stop_at("hold", *steps())
     shutil.rmtree(folder / "store/ledger")
     assert answers(start(*printed_by(run("--start-over", *steps())), env=ENV)) == {9}
-
-
-def test_an_emptied_host_rejoins_without_the_others_wrapper_and_with_a_shorter_list(make_hosts, folder):
-    hosts = make_hosts(4)
-    (folder / "hold").touch()
-    job = hosts.launch_all(*OPTIONS, "--", "nice", *steps()[1:], env=ENV)
-    job[3].wait_for_output("workers 4")
-    hosts.destroy(3)
-    job[3] = hosts.launch(3, *OPTIONS, *steps(), among=[1, 2, 3], env=ENV)
-    job[3].wait_for_output("at hold")
-    (folder / "hold").unlink()
-    assert answers(job[0]) == {6}
 
 
 def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):

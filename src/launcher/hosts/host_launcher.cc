@@ -62,10 +62,7 @@ JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
   const fs::path folder =
       options.folder.empty() ? ""
                              : (fs::absolute(options.folder) / "").lexically_normal().parent_path();
-  JobIdentity job{.command = digest(program), .hosts = digest(listed), .folder = folder};
-  for (size_t count = 1; count < std::min(program.size(), kMaxWrapperWords); ++count)
-    job.unwrapped.push_back(digest({program.begin() + count, program.end()}));
-  return job;
+  return {.command = digest(program), .hosts = digest(listed), .folder = folder};
 }
 
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,

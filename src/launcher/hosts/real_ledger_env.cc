@@ -21,8 +21,8 @@ namespace epocharray {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEnd, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, history, epoch, authors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, unwrapped, folder, common_start,
-                                   common_ending, has_compared_folders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
+                                   has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, is_copy, member, log_end, has_data, saved_epochs,
                                    lineage, folder_place, obstacle, has_failed, disks, busy,

@@ -20,6 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kMaxWrapperWords = 24;
 constexpr size_t kMaxShownBytes = 300;
 constexpr size_t kMaxNameBytes = 100;
 /// A file up to this size is compared by its bytes, and a larger one by its size and time.

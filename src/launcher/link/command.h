@@ -5,8 +5,6 @@
 
 namespace epocharray {
 
-constexpr size_t kMaxWrapperWords = 24;
-
 Command describe_command(const JobOptions& options);
 
 /// It leaves out the variables that a login or a batch system sets, and the files that follow an

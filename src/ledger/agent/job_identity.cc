@@ -1,23 +1,13 @@
 #include "ledger/agent/job_identity.h"
 
-#include <algorithm>
-
 namespace epocharray {
-namespace {
-
-bool commands_differ(const JobIdentity& one, const JobIdentity& other) {
-  return one.command != other.command && std::ranges::count(one.unwrapped, other.command) == 0 &&
-         std::ranges::count(other.unwrapped, one.command) == 0;
-}
-
-}  // namespace
 
 bool could_be_a_folder_of(const JobIdentity& job, const std::string& folder) {
   return folder.starts_with(job.common_start) && folder.ends_with(job.common_ending);
 }
 
 void JobIdentity::learn_from(const JobIdentity& other) {
-  if (commands_differ(*this, other)) return;
+  if (other.command != command) return;
   if (!has_compared_folders) common_start = common_ending = folder;
   has_compared_folders = true;
   while (!other.folder.starts_with(common_start)) {
@@ -30,10 +20,10 @@ void JobIdentity::learn_from(const JobIdentity& other) {
 bool are_different_jobs(const JobIdentity& one, const JobIdentity& other) {
   // Neither has heard from another host of its job, so nothing shows that its folders vary.
   if (!one.has_compared_folders && !other.has_compared_folders && one.hosts != other.hosts)
-    return commands_differ(one, other) || one.folder != other.folder;
+    return one.command != other.command || one.folder != other.folder;
   const bool folders_differ =
       !could_be_a_folder_of(other, one.folder) || !could_be_a_folder_of(one, other.folder);
-  return commands_differ(one, other) + (one.hosts != other.hosts) + folders_differ >= 2;
+  return (one.command != other.command) + (one.hosts != other.hosts) + folders_differ >= 2;
 }
 
 }  // namespace epocharray

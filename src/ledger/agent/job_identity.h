@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <string>
-#include <vector>
 
 namespace epocharray {
 
@@ -12,8 +11,6 @@ struct JobIdentity {
   /// Digests of the program's words, and of the set of hosts in --hosts.
   uint64_t command = 0;
   uint64_t hosts = 0;
-  /// As `Command::unwrapped`. A command with a wrapper before it is the same command.
-  std::vector<uint64_t> unwrapped;
   /// This host's --dir, as an absolute path.
   std::string folder;
   /// The start and the end of that path which the --dir of each other host of the job has too, as
@@ -31,7 +28,7 @@ bool could_be_a_folder_of(const JobIdentity& job, const std::string& folder);
 
 /// Whether the two differ in at least two of their program, their hosts and their folder. One alone
 /// may differ within a job: a host is added with a longer list, mounts its disk elsewhere, or
-/// has another wrapper than the others. Workers compare their own commands before they join a job.
+/// starts the program through a wrapper. Workers compare their own commands before they join a job.
 bool are_different_jobs(const JobIdentity& one, const JobIdentity& other);
 
 }  // namespace epocharray

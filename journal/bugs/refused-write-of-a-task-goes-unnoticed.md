@@ -18,4 +18,4 @@ tests/known_bugs/task-kept-from-an-aborted-attempt-cannot-write.
 **Found by** an independent check of the earlier fix.
 
 **Independent check.** Five jobs with a pool got the exact counts through 23 kills. But the fix has caused a hang: a late task that loops until it reads its own write used to be ended by that write, and now went on
-for ever. That is mended: [late-task-that-reads-its-writes-never-ends.md](late-task-that-reads-its-writes-never-ends.md).
+for ever. That is mended for the most part: [late-task-that-reads-its-writes-never-ends.md](late-task-that-reads-its-writes-never-ends.md).

@@ -16,3 +16,7 @@ A late task still does not see its discards, its attributes, or the writes of ot
 **Cost.** A late task takes twice the size of the rows that it keeps rewriting, in pages of 4 KiB, and some tens of MB for its counts, until it ends. Each read and write in Python makes one more check.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** A late task read back what numpy would give after each of 300 random rewrites, by index, slice, step and list, in five arrays of different types and shapes. None of that was saved. A job whose
+pools iterated in place got the exact answer through three kills. The test fails without the fix, and passed 20 times on two busy cores. But a task that needs its first guess, which it writes once, still
+never ends: tests/known_bugs/late-task-that-loses-its-first-guess-never-ends.

@@ -79,7 +79,8 @@ class Network {
   /// both ends. It goes on listening.
   virtual void reset() = 0;
   /// Breaks only the connections that may hang or hold a buffer: the outgoing ones with an open
-  /// call, and any that is in the middle of a message. Replies that are merely queued still go out.
+  /// call, any that is in the middle of a message, and any with the reply to a read still queued.
+  /// Other replies that are merely queued still go out.
   virtual void reset_busy() = 0;
   /// Breaks the outgoing connections to all addresses but these.
   virtual void keep_only(const std::set<std::string>& addresses) = 0;

@@ -104,7 +104,8 @@ bool SimSocket::has_unsent_reply() const {
 
 bool SimSocket::is_busy() const {
   const bool is_blocked = !unsent_.empty() && !write_due_;
-  return !calls_.empty() || is_blocked || landing_ || !landing_wait_.empty();
+  const bool has_reply_to_read = traffic_class_ == TrafficClass::read && has_unsent_reply();
+  return !calls_.empty() || is_blocked || has_reply_to_read || landing_ || !landing_wait_.empty();
 }
 
 void SimSocket::write_soon() {

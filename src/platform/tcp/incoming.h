@@ -22,6 +22,11 @@ class Incoming final : public Connection {
   /// Reads nothing until `resume_reading`.
   Incoming(RealLoop& loop, const Service& service, ProvenSocket proven, TrafficClass traffic_class);
 
+  /// The reply to a read keeps its buffer until the kernel takes it, which it may never do.
+  bool may_hold_buffer() const {
+    return is_midway() || (traffic_class_ == TrafficClass::read && !is_done_through(last_ticket()));
+  }
+
   /// Stops waiting for a buffer of the old pool.
   void on_new_write_pool();
   /// Once for each request that was handed over.

@@ -129,7 +129,7 @@ void Server::reset() {
 void Server::reset_busy() {
   std::vector<std::shared_ptr<Incoming>> busy;
   for (const auto& [key, connection] : connections_) {
-    if (connection->is_midway()) busy.push_back(connection);
+    if (connection->may_hold_buffer()) busy.push_back(connection);
   }
   for (const auto& connection : busy) connection->close("reset");
 }

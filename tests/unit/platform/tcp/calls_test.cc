@@ -1,6 +1,8 @@
 // The promises of io/network.h, between two well-behaved workers.
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "unit/platform/tcp/test_worker.h"
 
 namespace epocharray {
@@ -283,6 +285,22 @@ TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAWriteThatHasStalled) {
     return started;
   });
   EXPECT_NE(client.result_of(call).error, "");
+}
+
+TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAReplyToAReaderThatIsGone) {
+  server.use_pool(1, kHugeBytes);
+  client.start(server.address, TrafficClass::read, "hold");
+  wait_until_held(1);
+  // While its loop is taken, the client reads nothing, and says nothing.
+  client.loop.enter([&] {
+    std::async(std::launch::async, [&] {
+      server.loop.enter([&] {
+        server.held[0].responder->reply({"", server.pool->try_acquire()});
+        server.network->reset_busy();
+      });
+      EXPECT_TRUE(server.sees([&] { return server.pool->available() == 1; }));
+    }).get();
+  });
 }
 
 TEST_P(CallsTest, ACallbackMayDestroyItsOwnNetwork) {

@@ -90,7 +90,6 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A header whose [units don't convert to the columns'](bugs/converted-positions-keep-the-old-box.md) is refused where its box or time is needed | `--box`, `--units`, or no header |
 | `nbody` refuses a wildcard that [would match its own snapshots](bugs/wildcard-takes-in-the-runs-own-snapshots.md) | Another folder for the output |
 | `nbody` refuses units in which [the pull on the heaviest body](bugs/pull-on-a-heavy-body-underflows-float32.md) is below 1.4e-45 / accuracy, without G, or [cancels to less](bugs/cancelling-pulls-underflow-float32.md) and is lost | Other units |
-| A CSV output of [a string with a newline](bugs/exported-csv-with-a-newline-is-not-read-back.md) is refused, although other programs could read it | .npy or .h5 |
 | Under `mpirun`, a job [survives a node](bugs/mpirun-ends-the-job-when-a-node-fails.md) only with options that make its exit code useless | `epocharray status` |
 | A CSV output with [text that only looks like numbers](bugs/text-of-digits-is-changed-by-csv.md), such as `007`, has it in quotes, or [under unusual names](bugs/comment-on-text-misleads-other-readers.md) begins with a comment | Plain names, or `comment="#"` for pandas or astropy |
 | `nbody` asks for the softening of a table of several kinds [without `PartType`](bugs/table-without-its-kinds-gets-the-wrong-softening.md), and `--keep` always keeps that column | `--softening`, with a length for each kind if the rows are in order |

@@ -187,12 +187,6 @@ std::string text_of(const TableReader& table, const std::vector<Field>& fields,
       }
       const std::size_t start = text.size();
       field.print({&rows[row + field.offset], field.bytes}, text);
-      if (field.print == print_text && text.find('\n', start) != text.npos) {
-        throw UsageError(fmt::format(
-            "{}: row {} of '{}' has a newline, so a CSV file of it could not be read back. Write "
-            ".npy or .h5 instead",
-            table.origin, range.begin + row / bytes, field.name));
-      }
       if (std::string_view(text).substr(start) == field.null)
         text.replace(start, text.npos, "\"\"");
       text += &field == &fields.back() ? '\n' : ',';

@@ -701,17 +701,6 @@ def test_the_quotes_of_other_programs_mark_no_text(run, folder, text):
     assert np.load(folder / "out.npy").tolist() == [(7, 1)]
 
 
-def test_a_string_with_a_newline_is_refused_as_csv(run, refused, folder):
-    table = np.full(100_000, b"a\rb", [("note", "S9")])
-    table[-1] = b"two\nlines"
-    np.save(folder / "in.npy", table)
-    run("import", "in.npy", "x", *STORE)
-    refused("row 99999 of 'note' has a newline", "export", "x", "out.csv", *STORE)
-    assert not (folder / "out.csv").exists()
-    run("export", "x", "out.npy", *STORE)
-    assert_array_equal(np.load(folder / "out.npy"), table)
-
-
 @pytest.mark.parametrize("text, line", [
     ("0,1,2\n0.5,1.0,2.5\n", 1), (",0,1,2\n0,0.5,1.0,2.5\n", 1), ("0,1,2\n5,1,2\n", 1), ("0,1\n0.5,1.5\n", 1), ("0,1,2\n", 1),
     ("name,x\nVega,1\n#7,2\n", 3), ("name,x\n#1,1\n#2,2\n", 2), ("#7,2\nVega,1\n", 1),

@@ -63,7 +63,6 @@ class Hdf5Reader : public TableReader {
     if (type_of(part) != SIZE_MAX) snapshot_file = path;
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
     decode_annotations(astropys_annotations_, *this);
-    if (!snapshot_file.empty()) follow_coordinates_without_h(*this);
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,

@@ -1,7 +1,6 @@
 #include "dataflow/formats/snapshot.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -10,7 +9,6 @@
 #include <numbers>
 
 #include "dataflow/formats/format.h"
-#include "dataflow/tables/dtype.h"
 #include "dataflow/tables/units.h"
 
 namespace epocharray::dataflow::hdf5 {
@@ -338,17 +336,6 @@ bool is_kind(const std::string& name) { return name == group_of(int(type_of(name
 std::string usual_name(const std::string& name) {
   if (name == "Velocity") return kVelocities;
   return name == "Mass" || name == "DynamicalMasses" ? kMasses : name;
-}
-
-void follow_coordinates_without_h(TableReader& table) {
-  auto& units = table.header.units_of_constant;
-  const std::optional<std::size_t> index =
-      is_plain(table.columns) ? 0 : find_column(table.columns, kCoordinates);
-  if (!units || !index || conversion_factor(table.columns[*index].unit + "/h", units->front()) != 1)
-    return;
-  // G is the same number without h. H0 is not, so it is left to follow from the density.
-  for (std::string& unit : *units) unit = std::string(absl::StripSuffix(unit, "/h"));
-  if (table.header.cosmology) table.header.cosmology->hubble_constant = 0;
 }
 
 std::size_t type_of(std::string_view part) {

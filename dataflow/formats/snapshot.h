@@ -67,8 +67,4 @@ class Snapshot {
   std::string length_unit_, velocity_unit_, mass_unit_;  // Empty if the header doesn't say.
 };
 
-/// A snapshot's box and softening are in the unit of its coordinates. So if those say "Mpc", and
-/// the header implies "Mpc/h", this takes the h out of the header's units.
-void follow_coordinates_without_h(TableReader& table);
-
 }  // namespace epocharray::dataflow::hdf5

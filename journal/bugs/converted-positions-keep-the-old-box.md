@@ -15,4 +15,4 @@
 
 **Independent check.** The test fails without the fix. A comoving snapshot that was converted from Mpc/h to kpc/h had the right box, softening, G and H0 from FITS, ECSV and HDF5. Outputs of runs with `--units` are read back with the same box and time.
 A GADGET snapshot with h, whose `Coordinates` have the attribute `units = "Mpc"`, now needs `--units`, as the message says. A converted table that has lost its units, as astropy's HDF5 does without `serialize_meta`, still keeps the old box.
-[Both](coordinates-that-say-mpc-are-refused.md) have [since been fixed](positions-that-lost-their-unit-keep-the-old-box.md).
+The first [must stay so](snapshot-converted-to-mpc-keeps-the-old-box.md), and the second has [since been fixed](positions-that-lost-their-unit-keep-the-old-box.md).

@@ -134,19 +134,20 @@ def test_each_kind_keeps_its_missing_integers(start, run, folder, first_type, fi
         assert command.wait() == 2 and "row 2 of 'Level' can't be joined exactly" in command.stderr
 
 
-def test_coordinates_that_name_their_unit_without_h_keep_their_box(start, run, folder):
+@pytest.mark.parametrize("factor, remedy", [(1, ("--units", "Coordinates=Mpc/h")), (1 / 0.7, ("--box", BOX / 0.7))])
+def test_coordinates_that_name_their_unit_without_h_do_not_get_the_old_box(start, run, folder, factor, remedy):
+    """Nothing tells whether they were converted, or only named loosely."""
     name = write_gadget(folder, particles(), files=1)
-    expected = run("pairs", name, "--edges", "0,5", "--json").result()
+    expected = run("pairs", name, "--edges", "0,5", "--json").result()["counts"]
     with h5py.File(folder / name, "a") as file:
         for kind in 0, 1, 4, 5:
-            file[f"PartType{kind}/Coordinates"].attrs["units"] = "Mpc"
-    run("import", name, "x", "--dir", "store")
-    for source in (name,), ("x", "--dir", "store"):
-        found = run("pairs", *source, "--edges", "0,5", "--json").result()
-        assert (found["box"], found["counts"]) == (expected["box"], expected["counts"])
-    assert run("pairs", name + ":PartType1/Coordinates", "--edges", "0,5", "--json").result()["box"] == expected["box"]
-    command = start("nbody", name, "--steps", 0, *CLUSTER)  # The masses are still over h.
-    assert command.wait() == 2 and "--G" in command.stderr
+            coordinates = file[f"PartType{kind}/Coordinates"]
+            coordinates[...] *= factor
+            coordinates.attrs["units"] = "Mpc"
+    pairs = "pairs", name, "--edges", f"0,{5 * factor}", "--json"
+    command = start(*pairs, *CLUSTER)
+    assert command.wait() == 2 and "can't be converted" in command.stderr
+    assert run(*pairs, *remedy).result()["counts"] == expected
 
 
 def test_a_kind_that_was_added_by_hand_is_read_or_refused(start, run, folder):

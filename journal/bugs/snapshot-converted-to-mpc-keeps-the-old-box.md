@@ -1,0 +1,13 @@
+# A snapshot whose coordinates were converted from Mpc/h to Mpc kept the old box
+
+**How it showed.** `Coordinates` were divided by h, and given the attribute `units = "Mpc"`. `pairs` wrapped them into the box of the header, and counted 2,892 pairs for 784, with exit code 0.
+
+**Cause.** Such a file [had been refused](converted-positions-keep-the-old-box.md). So had one that only names its unit loosely, and to read that one again, the header's units were made to lose their h. The two look alike.
+
+**Fix.** That change is undone, so both are refused.
+
+**Test.** `test_coordinates_that_name_their_unit_without_h_do_not_get_the_old_box` in tests/cluster/test_snapshots.py.
+
+**Cost.** A snapshot with h whose `Coordinates` say `Mpc`, but are in Mpc/h, needs `--units Coordinates=Mpc/h`, as the message says.
+
+**Found by** an independent check of that change. The undoing has had no check of its own.

@@ -302,7 +302,10 @@ def with_columns(table: Any, columns: Mapping[str, Any]) -> Any:
             table[name] = column if is_from_astropy(column) or np.ma.isMA(column) else np.asarray(column)  # type: ignore
         return table
     arrays = {name: table[name] for name in table.dtype.names}
-    arrays.update({name: np.asarray(column) for name, column in columns.items()})
+    for name, column in columns.items():
+        arrays[name] = np.asarray(column)
+        if np.ma.is_masked(column):  # type: ignore
+            arrays[name + MASK] = np.ma.getmaskarray(column)  # type: ignore
     records = np.empty(len(table), [(name, values.dtype, values.shape[1:]) for name, values in arrays.items()])
     for name, values in arrays.items():
         records[name] = values

@@ -329,6 +329,12 @@ def test_dates_and_objects_come_back_from_nbody(capsys):
     assert "can't hold seen, note" in capsys.readouterr().err
 
 
+def test_a_masked_date_comes_back_with_its_mask():
+    seen = np.ma.array(np.arange(3).astype("M8[s]"), mask=[False, True, False])
+    bodies = ea.nbody({"position": np.eye(3), "seen": seen}, mass=1, velocity=0, steps=0, **SMALL).bodies
+    assert_array_equal(bodies["seen.mask"], seen.mask)
+
+
 def test_kilometres_per_hour_from_a_file_stay_that():
     fits.BinTableHDU.from_columns([fits.Column("position", "3D", array=np.eye(3)), fits.Column("speed", "D", "km/h", array=[1] * 3),
                                    fits.Column("size", "D", "kpc/h", array=[1] * 3)]).writeto("in.fits")

@@ -11,3 +11,5 @@
 **Cost.** Such an output is measured twice. NumPy keeps the quotes in that column's values. The comment remains where quotes can't tell: if that column's name, or every other, is more than letters, digits and `_`, or if the first and the last name both need quotes.
 
 **Found by** an independent check of that fix.
+
+**Independent check.** The first test fails without the fix. Marked text came back from the first and the last column, from a column of two elements, from a table of only text, and with the values `null`, `1e3` and none. Text that is a number's own spelling still comes back as that number, so `12` beside `1.5` as 12.0.

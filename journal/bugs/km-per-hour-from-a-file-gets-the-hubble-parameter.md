@@ -11,3 +11,5 @@
 **Cost.** None. In any other text, such as `ct/h`, it is still the Hubble parameter.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. `km h-1` and `deg/h` are per hour too. The rest is [an open bug](../../tests/known_bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter).

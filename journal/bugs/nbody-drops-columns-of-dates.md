@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. Columns of `Time`, durations and complex numbers came back, with their units, and in the right rows with `skip_bad`. An array [lost their masks](masked-date-comes-back-as-a-date.md). pandas was not tried.

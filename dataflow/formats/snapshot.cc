@@ -391,9 +391,13 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
   table.header = header_;
   table.header.left_out = left_out;
   if (type_of(part) == SIZE_MAX) {
-    // Such positions never had a unit, and must not seem to have lost it.
-    if (header_.units_of_constant && std::ranges::any_of(table.columns, is_bare_position))
-      table.header.units_of_constant->front().clear();
+    // Such columns never had a unit, and must not seem to have lost it.
+    for (const Column& column : table.columns) {
+      for (const Quantity quantity : {kOfLength, kOfVelocity, kOfMass}) {
+        if (header_.units_of_constant && is_bare(column, quantity))
+          (*table.header.units_of_constant)[quantity].clear();
+      }
+    }
     return;
   }
   table.header.is_snapshot = true;

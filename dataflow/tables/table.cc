@@ -87,12 +87,12 @@ void drop_stale_kinds(TableReader& table) {
   if (!std::ranges::all_of(kinds, comes_next) || next != table.rows) table.header.forget_kinds();
 }
 
-bool is_bare_position(const Column& column) {
-  const auto is_named = [&](const std::string& name) {
-    return column.name == name || column.name == name + "_0";
-  };
-  return column.unit.empty() &&
-         (is_named("position") || is_named("centre") || is_named("Coordinates"));
+bool is_bare(const Column& column, Quantity quantity) {
+  static const std::vector<std::string> kNames[] = {
+      {"position", "centre", "Coordinates"}, {"velocity", "Velocities"}, {"mass", "Masses"}};
+  return column.unit.empty() && std::ranges::any_of(kNames[quantity], [&](const std::string& name) {
+           return column.name == name || column.name == name + "_0";
+         });
 }
 
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name) {

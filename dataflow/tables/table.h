@@ -103,6 +103,10 @@ struct TableHeader {
 
   /// Empties `kinds`, and notes their lengths in `lost_softening`.
   void forget_kinds();
+  /// Whether the stored velocities include a power of the scale factor, and so have no unit.
+  bool has_root_of_a() const {
+    return cosmology && cosmology->scale_factor != 1 && cosmology->velocity_exponent != 0;
+  }
 
   friend bool operator==(const TableHeader&, const TableHeader&) = default;
 };
@@ -165,9 +169,12 @@ std::string describe_other_particles(const TableReader& table);
 /// tables.
 void drop_stale_kinds(TableReader& table);
 
-/// Whether the column has no unit, and the name under which outputs hold positions. Those have a
-/// unit whenever their header has one.
-bool is_bare_position(const Column& column);
+/// An index of `TableHeader::units_of_constant`.
+enum Quantity { kOfLength, kOfVelocity, kOfMass };
+/// Whether the column has no unit, and a name under which outputs hold that quantity. Those have a
+/// unit whenever their header has one, except for velocities that include a root of the scale
+/// factor.
+bool is_bare(const Column& column, Quantity quantity);
 
 /// The index of the column of that name; failing that, of one that differs only in case.
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name);

@@ -15,4 +15,4 @@ Bare numbers that the user has put under other names, such as x, y and z, are st
 **Found by** an independent check of that fix.
 
 **Independent check.** The test fails without the fix. The outputs of `nbody` and `export` in all four formats were read back with the same box, G and potential, for snapshots of GADGET and SWIFT, a comoving one, one dataset and a catalogue of haloes. So were three sets that the version before had written, and `fof`'s centres kept their box.
-For a file without units, `--units` and `--box` each gave the right pairs, and `nbody` was right with `--G` or all three units. [Masses that have lost their unit](../../tests/known_bugs/masses-that-lost-their-unit-keep-the-old-g) are not noticed.
+For a file without units, `--units` and `--box` each gave the right pairs, and `nbody` was right with `--G` or all three units. [Masses that have lost their unit](masses-that-lost-their-unit-keep-the-old-g.md) were not noticed.

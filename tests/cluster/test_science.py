@@ -592,6 +592,24 @@ def test_positions_that_have_lost_their_unit_do_not_get_the_old_box(run, refused
     assert run("pairs", "haloes.h5:/", "--edges", "0,0.1", "--json").result()["box"] == [1] * 3
 
 
+@pytest.mark.parametrize("column, unit, factor", [("mass", "1e10 solMass", 1e10), ("velocity", "m/s", 1e6)])
+def test_a_column_that_has_lost_its_unit_does_not_get_the_old_g(run, refused, folder, column, unit, factor):
+    Table({"position": POSITION, "velocity": VELOCITY, "mass": MASS},
+          units={"position": "kpc", "velocity": "km/s", "mass": "solMass"}).write(folder / "in.fits")
+    old = run("nbody", "in.fits", "-o", "out.fits", "--steps", 1, "--dt", 1e-3, "--json").result()["G"]
+    bodies = Table.read(folder / "out.fits")
+    bodies[column].unit = None
+    bodies.write(folder / "bare.fits")
+    refused("has lost", "nbody", "bare.fits", "--steps", 0)
+    named = run("nbody", "bare.fits", "--steps", 0, "--units", f"{column}={unit}", "--json").result()
+    assert_allclose(named["G"], old * factor)
+    assert_allclose(named["first"]["time"], 1e-6 if column == "velocity" else 1e-3)
+    with h5py.File(folder / "haloes.h5", "w") as file:  # These never had one.
+        file.update(position=POSITION, velocity=VELOCITY, mass=MASS)
+        file.create_group("Header").attrs.update(GADGET_UNITS)
+    assert_allclose(run("nbody", "haloes.h5:/", "--steps", 0, "--json").result()["G"], GADGET_G, rtol=2e-3)
+
+
 def test_a_masked_value_is_no_coordinate(refused, folder):
     stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
     stars["dec"].mask[7] = True

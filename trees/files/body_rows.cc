@@ -51,11 +51,6 @@ bool is_kept(const std::vector<std::string>& kept, const std::string& name) {
   return kept.empty() || name == kIds || std::ranges::any_of(kept, names_it);
 }
 
-bool has_root_of_a(const TableHeader& header) {
-  return header.cosmology && header.cosmology->scale_factor != 1 &&
-         header.cosmology->velocity_exponent != 0;
-}
-
 }  // namespace
 
 BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const Extras& extras)
@@ -112,7 +107,8 @@ void BodyRows::add(Value value, Column column) {
 void BodyRows::add_motion(const PointDecoder& input, const TableHeader& header,
                           const char* position, const char* velocity) {
   add(Value::position, {position, "<f8", {3}, input.units().length});
-  add(Value::velocity, {velocity, "<f4", {3}, has_root_of_a(header) ? "" : input.units().velocity});
+  add(Value::velocity,
+      {velocity, "<f4", {3}, header.has_root_of_a() ? "" : input.units().velocity});
 }
 
 void BodyRows::add_forces(const PointDecoder& input, const TableHeader& header,

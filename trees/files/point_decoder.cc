@@ -276,19 +276,24 @@ bool PointDecoder::has_corrected_units() const {
   return false;
 }
 
-bool PointDecoder::has_lost_units() const {
-  const auto& units = table_->header.units_of_constant;
-  return !position_.empty() && units && parse_unit(units->front()) &&
-         is_bare_position(table_->columns[position_[0].column]);
+bool PointDecoder::has_lost_unit(Quantity quantity) const {
+  const TableHeader& header = table_->header;
+  const Fields& fields = quantity == kOfLength ? position_
+                         : quantity == kOfMass ? mass_
+                                               : velocity_;
+  if (fields.empty() || (quantity == kOfVelocity && header.has_root_of_a())) return false;
+  return header.units_of_constant && parse_unit((*header.units_of_constant)[quantity]) &&
+         is_bare(table_->columns[fields[0].column], quantity);
 }
 
 /// `--units` corrects the name of a unit, and converts nothing. So the table's own name counts,
 /// unless the user says that the header is right, or the table has lost its units.
-double PointDecoder::factor_from_header(int quantity, const Field& field) const {
+double PointDecoder::factor_from_header(Quantity quantity, const Field& field) const {
   if (!table_->header.units_of_constant) return 1;
   const std::string& unit = (*table_->header.units_of_constant)[quantity];
-  const Column& column = (has_lost_units() ? columns_ : table_->columns)[field.column];
-  if (has_lost_units() && parse_unit(unit) && column.unit.empty()) {
+  const bool is_lost = has_lost_unit(kOfLength) || has_lost_unit(quantity);
+  const Column& column = (is_lost ? columns_ : table_->columns)[field.column];
+  if (is_lost && parse_unit(unit) && column.unit.empty()) {
     throw UsageError(fmt::format(
         "{0}: its header's box, softening or time is in terms of '{1}', but '{2}' has lost its "
         "unit, and may have been converted. Say what it is in, as in --units '{2}={1}'. astropy "
@@ -309,7 +314,7 @@ double PointDecoder::factor_from_header(int quantity, const Field& field) const 
 std::optional<Position> PointDecoder::box() const {
   std::optional<Position> box = position_.empty() ? std::nullopt : table_->header.box;
   for (int axis = 0; box && axis < 3; ++axis)
-    (*box)[axis] *= factor_from_header(0, position_[axis]) * position_[axis].factor;
+    (*box)[axis] *= factor_from_header(kOfLength, position_[axis]) * position_[axis].factor;
   return box;
 }
 
@@ -318,9 +323,9 @@ TableHeader PointDecoder::converted_header() const {
   if (position_.empty()) return header;
   const auto convert = [&](double& value, int power_of_length, int power_of_velocity) {
     if (value == 0) return;
-    value *= std::pow(factor_from_header(0, position_[0]), power_of_length);
+    value *= std::pow(factor_from_header(kOfLength, position_[0]), power_of_length);
     if (power_of_velocity != 0 && !velocity_.empty())
-      value *= std::pow(factor_from_header(1, velocity_[0]), power_of_velocity);
+      value *= std::pow(factor_from_header(kOfVelocity, velocity_[0]), power_of_velocity);
   };
   header.box = box();
   if (header.time) convert(*header.time, 1, -1);

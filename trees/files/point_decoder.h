@@ -51,8 +51,9 @@ class PointDecoder {
   /// that are read. Those may have been converted since. Throws UsageError if the units don't
   /// convert.
   TableHeader converted_header() const;
-  /// Whether the table's positions had a unit when its header was written, and have none now.
-  bool has_lost_units() const;
+  /// Whether the column that is read for it had a unit when the header was written, and has none
+  /// now.
+  bool has_lost_unit(Quantity quantity) const;
   /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
   /// table's masses are too large or too small for float32.
   double mass_scale() const { return mass_scale_; }
@@ -106,9 +107,8 @@ class PointDecoder {
   /// Adds the fields' columns and units to the description.
   void describe(std::string_view meaning, std::span<const Field> fields);
 
-  /// What takes the header's lengths (`quantity` 0) or velocities (1) to the unit of that field's
-  /// column.
-  double factor_from_header(int quantity, const Field& field) const;
+  /// What takes the header's lengths or velocities to the unit of that field's column.
+  double factor_from_header(Quantity quantity, const Field& field) const;
 
   void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;

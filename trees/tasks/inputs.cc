@@ -66,7 +66,14 @@ double constant_in_header(const PointDecoder& input) {
     if (std::abs(constant_in(units).value_or(constant) / constant - 1) > kRoundingOfG) refuse();
     return constant;
   }
-  if (input.has_lost_units()) refuse();
+  for (const Quantity quantity : {kOfLength, kOfVelocity, kOfMass}) {
+    if (!input.has_lost_unit(quantity)) continue;
+    throw UsageError(fmt::format(
+        "{}: its header's G = {:.6g} is in terms of '{}', but a column has lost that unit, and may "
+        "have been converted: {}. Give --G, or the columns' units with --units",
+        input.table().origin, constant, (*header.units_of_constant)[quantity],
+        input.description()));
+  }
   const auto convert = [&](const std::string& from, const std::string& to, int power) {
     if (from.empty() || to.empty()) return;
     const std::optional<double> factor = conversion_factor(from, to);

@@ -319,10 +319,13 @@ def _is_mask_of(records: NDArray[Any], mask: str, name: str) -> bool:
 
 def astropy_unit(text: str) -> Any:
     """Beside another unit, our `h` is the Hubble parameter. To astropy it is an hour, as
-    it is to all in km/h."""
+    it is to all in km/h, and under what holds no length, mass or time, as in ct/h."""
     units = importlib.import_module("astropy.units")
-    if re.fullmatch(r"(k?m|deg|rad|arcmin|arcsec|mas) */ *h|(k?m|deg|rad|arcmin|arcsec|mas)[ .]h-1", text):
-        return units.Unit(text)
+    if rate := re.fullmatch(r"(\w+)(?: */ *h|[ .]h-1)", text):
+        above = units.Unit(rate[1], parse_strict="silent")
+        bases = [] if isinstance(above, units.UnrecognizedUnit) else above.decompose().bases
+        if rate[1] in ("m", "km") or (bases and not {units.m, units.kg, units.s} & set(bases)):
+            return above / units.hour
     with units.add_enabled_units(importlib.import_module("astropy.cosmology.units")):
         return units.Unit(text if text == "h" else re.sub(r"\bh(?![A-Za-z_])", "littleh", text),
                           parse_strict="silent")

@@ -343,6 +343,15 @@ def test_kilometres_per_hour_from_a_file_stay_that():
         assert bodies["speed"].unit == u.km / u.hour and str(bodies["size"].unit) == "kpc / littleh"
 
 
+def test_counts_per_hour_from_a_file_stay_that():
+    hourly = {"rate": "ct h-1", "drift": "arcsec/h", "warming": "K/h"}
+    columns = [fits.Column(name, "D", unit, array=[1] * 3) for name, unit in {**hourly, "light": "solLum/h"}.items()]
+    fits.BinTableHDU.from_columns([fits.Column("position", "3D", array=np.eye(3)), *columns]).writeto("in.fits")
+    bodies = ea.nbody("in.fits", mass=1, velocity=0, steps=0, table=True, **SMALL).bodies
+    assert [bodies[name].unit for name in hourly] == [u.Unit(unit) for unit in hourly.values()]
+    assert str(bodies["light"].unit) == "solLum / littleh"
+
+
 def test_two_units_that_are_written_alike_stay_with_their_columns():
     length, time = u.def_unit("code", 2 * u.m), u.def_unit("code", 5 * u.s)
     table = QTable({"position": np.eye(3), "size": [1, 2, 3] * length, "age": [1, 2, 3] * time})

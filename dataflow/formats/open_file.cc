@@ -174,7 +174,7 @@ class StampedTable : public TableReader {
   StampedTable(Job& job, const Format& format, const Location& location)
       : stamps_{InputStamp(job, location.paths)}, table_(format.open(job, location)) {
     TableReader::operator=(*table_);
-    drop_stale_kinds(*this);
+    drop_stale_kinds(*this, location.paths.size());
     std::set<std::string> others = files;
     for (const std::string& path : location.paths) others.erase(path);
     if (!others.empty()) stamps_.emplace_back(job, std::vector(others.begin(), others.end()));

@@ -74,9 +74,9 @@ void TableHeader::forget_kinds() {
   }
 }
 
-void drop_stale_kinds(TableReader& table) {
+void drop_stale_kinds(TableReader& table, std::size_t files) {
   std::vector<ParticleKind>& kinds = table.header.kinds;
-  if (kinds.size() == 1) {
+  if (kinds.size() == 1 && (table.rows <= kinds[0].rows * files || kinds[0].softening == 0)) {
     kinds[0].first_row = 0;
     kinds[0].rows = table.rows;
   }

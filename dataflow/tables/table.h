@@ -166,8 +166,9 @@ void add_new_names(const std::vector<std::string>& more, std::vector<std::string
 std::string describe_other_particles(const TableReader& table);
 /// Forgets the header's kinds unless they cover exactly the table's rows. They don't cover them if
 /// the table has only some of the rows that the header was written for, or if it joins several
-/// tables.
-void drop_stale_kinds(TableReader& table);
+/// tables. A single kind also holds for fewer rows, and for several `files` that each had the
+/// header. Its softening does not hold for more rows, since those may be of another kind.
+void drop_stale_kinds(TableReader& table, std::size_t files = 1);
 
 /// An index of `TableHeader::units_of_constant`.
 enum Quantity { kOfLength, kOfVelocity, kOfMass };

@@ -14,4 +14,4 @@ If an older version stopped while it wrote such an output, resume with another o
 **Found by** an independent check of [an earlier fix](header-in-astropys-ecsv-or-hdf5-is-ignored.md).
 
 **Independent check.** The test fails without the fix. An output with `--keep none` gave the same potential from all four formats. The version before was killed while it wrote such an output as .npy or FITS: `--resume` then aborts with a broken invariant, and with another output it writes the right file.
-[Stacked outputs of one kind each](../../tests/known_bugs/stacked-kinds-get-the-last-ones-softening) still get the wrong lengths.
+[Stacked outputs of one kind each](stacked-outputs-get-the-last-ones-softening.md) still got the wrong lengths.

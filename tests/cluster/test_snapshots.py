@@ -8,7 +8,7 @@ import signal
 import h5py
 import numpy as np
 import pytest
-from astropy.table import Table
+from astropy.table import Table, vstack
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.spatial import cKDTree
 
@@ -290,6 +290,23 @@ def test_a_repacked_copy_in_place_of_a_piece_is_refused(start, run, folder, grou
     for name in "snap.1.hdf5", "snap.*.hdf5":
         command = start("import", name + part, "y", "--dir", "store", *CLUSTER)
         assert command.wait() == 2 and f"snap.0.hdf5 and snap.2.hdf5 have the same rows in {group}" in command.stderr
+
+
+def test_stacked_outputs_do_not_get_the_last_ones_softening(start, run, folder):
+    name = write_gadget(folder, particles(), files=1)
+    for kind in 4, 1:
+        run("nbody", f"{name}:PartType{kind}", "--steps", 0, "--keep", "none", "-o", f"{kind}.fits")
+    stars, dark = (Table.read(folder / f"{kind}.fits") for kind in (4, 1))
+    vstack([stars, dark], metadata_conflicts="silent").write(folder / "both.fits")
+    command = start("nbody", "both.fits", "--steps", 0, *CLUSTER)
+    assert command.wait() == 2 and "give --softening" in command.stderr
+    run("nbody", "both.fits", "--steps", 0, "--softening", 1)
+    dark[:200].write(folder / "part0.fits")
+    dark["position"] += 1
+    dark[:200].write(folder / "part1.fits")
+    for sound in "1.fits", "part0.fits", "part*.fits":
+        command = run("nbody", sound, "--steps", 0)
+        assert "2 for PartType1" in command.stdout + command.stderr
 
 
 @pytest.mark.parametrize("part, total", [("Group", "Ngroups_Total"), ("Subhalo/Mass", "Nsubhalos_Total")])

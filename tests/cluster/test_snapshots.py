@@ -292,6 +292,15 @@ def test_a_repacked_copy_in_place_of_a_piece_is_refused(start, run, folder, grou
         assert command.wait() == 2 and f"snap.0.hdf5 and snap.2.hdf5 have the same rows in {group}" in command.stderr
 
 
+@pytest.mark.parametrize("part", ["PartType1", "all"])
+def test_a_corrected_unit_of_a_common_mass_stays_with_the_output(run, folder, part):
+    name = write_gadget(folder, particles(), files=1)
+    options = "--steps", 0, "--json"
+    first = run("nbody", f"{name}:{part}", "--units", "Masses=solMass/h", "-o", "out.hdf5", *options).result()
+    again = run("nbody", "out.hdf5:all", *options).result()
+    assert_allclose([again["G"], again["first"]["potential"]], [first["G"], first["first"]["potential"]], rtol=1e-3)
+
+
 def test_stacked_outputs_do_not_get_the_last_ones_softening(start, run, folder):
     name = write_gadget(folder, particles(), files=1)
     for kind in 4, 1:

@@ -81,7 +81,9 @@ BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const E
   const bool has_own_masses =
       !mass.empty() && hdf5::usual_name(source_->columns[mass[0]].name) == hdf5::kMasses;
   if (!source_->kind_tables.empty()) {
-    if (has_own_masses) common_mass_ = header.kinds[kind].common_mass;
+    // The MassTable has no place for a unit that the user has corrected.
+    if (has_own_masses && source_->columns[mass[0]].unit == input.units().mass)
+      common_mass_ = header.kinds[kind].common_mass;
     source_ = input.table().kind_tables[kind];
     source_start_ = rows_.begin;
   }

@@ -89,10 +89,12 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="of the points and of the faults")
     parser.add_argument("--workers-per-host", type=int, default=4)
     parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--points", type=int, help="by default 1.8 times the caches")
     arguments = parser.parse_args()
     folder = arguments.folder.resolve()
     folder.mkdir(parents=True)
     job = ["bench", "job", "--json", "--seed", arguments.seed, "--steps", STEPS]
+    job += ["--points", arguments.points] if arguments.points else []
     worker = ["--cache", "16MiB", "--threads", arguments.threads]
     clean = Command(folder / "clean", [
         *job, *worker, "--workers", MACHINES * arguments.workers_per_host, "--machines", MACHINES,

@@ -11,3 +11,6 @@
 **Cost.** Nearly a direct sum for each such body. Of 360 catalogues near the limit, two are now refused in which single bodies missed the accuracy but the rms met it.
 
 **Found by** an independent check of that fix.
+
+**Independent check.** `nbody` refuses the test's case, which 46f49e04 ran. Lattices, mirrored sets, lines and heaps, whose central pulls cancel, were run in five sets of units, bare and with the spline, and the lattice in a box too: this check refused none of 40.
+Only refusals and times were judged, not forces. With 10,000 coincident bodies at the centre of as many others, the forces took 9 s in ordinary units, for 8 s before, and 15 s for 10 s near the limit, on a busy machine.

@@ -11,3 +11,5 @@
 **Cost.** Such an output has a mass for each particle. One that an earlier version wrote still needs `--units` again.
 
 **Found by** the developers, by reading outputs back.
+
+**Independent check.** The test fails without the fix. In 20 runs of GADGET and SWIFT snapshots, static and comoving, with and without corrected units, the output and its own output gave the same G and potential. Without a correction of the masses, the `MassTable` is as before. No stopped run was resumed.

@@ -11,3 +11,5 @@
 **Cost.** None. Texts such as `kg/h` can mean either, and are [an open bug](../../tests/known_bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter).
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** The test fails without the fix. Each of astropy's names of units was put over `h`, in both spellings. None raised an error, and no length or mass but metres and kilometres became a rate.

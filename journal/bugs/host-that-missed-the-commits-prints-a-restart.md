@@ -8,8 +8,10 @@ Of the troubles for which a command is printed, a lack of descriptors alone coun
 
 **Fix.** That run stays unfinished, like one that lacked room.
 
-**Test.** `test_a_run_that_lacked_descriptors_is_not_begun_again_unasked` in `tests/cluster/test_runs.py`. The case above now ends in the question of what is meant. This fix has had no independent check.
+**Test.** `test_a_run_that_lacked_descriptors_is_not_begun_again_unasked` in `tests/cluster/test_runs.py`. The case above now ends in the question of what is meant.
 
 **Cost.** On several hosts, such a run is begun again only with `--start-over`.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The test fails without the fix. On three hosts, one worker's program really used up its descriptors. The plain command then asked what was meant, and `--resume` and `--start-over` each gave the right answer. The case with the paused worker was not run again.

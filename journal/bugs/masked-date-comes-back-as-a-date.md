@@ -10,4 +10,7 @@
 
 **Cost.** None.
 
-**Found by** an independent check of that fix. This fix has had no check of its own.
+**Found by** an independent check of that fix.
+
+**Independent check.** The test fails without the fix. Masked dates, objects and complex numbers kept their masks, from a dictionary, a table and a structured array, and with `keep`.
+But [a masked column of records now fails after the run](../../tests/known_bugs/masked-column-of-records-fails-after-the-run).

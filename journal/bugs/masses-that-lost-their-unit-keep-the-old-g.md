@@ -13,3 +13,6 @@ Velocities that include a root of the scale factor never have a unit, and are re
 Bare numbers under other names, and one number for all masses, are still taken to be in the header's unit.
 
 **Found by** an independent check of the fix for positions.
+
+**Independent check.** The test fails without the fix. Outputs of GADGET and SWIFT snapshots, static, comoving and run to redshift 0, in four formats and with seven sets of options, were read back with the same G and potential as by 46f49e04.
+Bare masses and velocities were refused, and `knn`, `fof` and `pairs` still took them. `--units` or `--G` gave the right G. Where the velocities include a root of the scale factor, bare masses need `--G`. No stopped run was resumed.

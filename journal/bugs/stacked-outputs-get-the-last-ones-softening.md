@@ -11,3 +11,6 @@
 **Cost.** A table to which rows of the same kind were added needs `--softening` too, since it does not show their kind, and its output is a plain table. Tables that were cut before they were stacked are [an open bug](../../tests/known_bugs/stacked-kinds-get-the-last-ones-softening).
 
 **Found by** an independent check of the fixes to headers.
+
+**Independent check.** The test fails without the fix. Stacks in either order were refused, static and comoving, also after `import`. With `--softening` they gave the snapshot's potential.
+An output that was cut in two and joined again, by `vstack`, a wildcard or `import`, gave the potential of the whole.

@@ -6,8 +6,10 @@
 
 **Fix.** Among the units with that text, a column takes the one that was given under its name.
 
-**Test.** `test_two_units_that_are_written_alike_stay_with_their_columns` in `tests/python/test_notebook.py`. This fix has had no independent check.
+**Test.** `test_two_units_that_are_written_alike_stay_with_their_columns` in `tests/python/test_notebook.py`.
 
 **Cost.** None. A column whose name was spelled anew still takes the first unit with its text.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The test fails without the fix. Such columns kept their units also under names with capitals, spaces and slashes, and so did magnitudes, percentages and km/h.

@@ -313,3 +313,87 @@ which is a form of `damaged-etcd-member-with-no-second-ends-the-job`. The `verif
 | `make lint` | 7d4f477 | Passed |
 
 The inside check's long form and the main job on 1,000 workers have not been run since the fixes.
+
+## At ece5751
+
+6 January 2027. One independent check ran the saved check and a copy with more kinds, before and after the first fixes that followed 46f49e0. Another ran both at ece5751,
+side by side, at loads of up to 274. There each job ran once, and the judge caught all 21 falsified records in both runs of the usual jobs.
+
+| Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|---|
+| 46f49e0 | the usual ones, with nothing declared | 30000 | 26 | 141 | 1,977 | 571,152 | **6** |
+| 46f49e0 | the usual ones, declared | 30100 | 26 | 160 | 2,358 | 494,021 | 0 |
+| 46f49e0 | the added kinds | 30200 | 14 | 129 | 4,974 | 493,539 | **1** |
+| 46f49e0 | further kinds | 30300 on | 39 | 1,704 | 4,336 | 1,086,840 | **9** |
+| 46f49e0 | one host | 30600 on | 21 | 1,036 | 2,143 | 707,011 | 0 |
+| 46f49e0 | injected `bad_alloc` | 30800 on | 22 | 2,852 | 3,309 | 386,091 | **2** |
+| 143f3c4 | the usual ones, declared, and the added kinds | 31100 on | 53 | 583 | 6,568 | 1,129,838 | 0 |
+| ece5751 | the usual ones, with nothing declared | 33000 | 26 | 137 | 1,686 | 505,489 | **3** |
+| ece5751 | the usual ones, declared | 33100 | 26 | 148 | 2,123 | 502,013 | 0 |
+| ece5751 | the added kinds | 33200 | 14 | 152 | 4,540 | 474,468 | 0 |
+| ece5751 | further kinds, with five removals of etcd's sockets | 33300 | 9 | 658 | 728 | 185,049 | 0 |
+
+The further kinds are random programs of nested loops, more of the library's calls, and accidents to a host. At ece5751 no commit was lost, and no read was wrong.
+Allocations did not fail there, and the jobs of one host were not run again.
+
+| Jobs | What the record showed |
+|---|---|
+| Five from 30000; 33005, 33015, 33016 | The open bug [added-host-with-its-own-variable-is-refused](../tests/known_bugs/added-host-with-its-own-variable-is-refused) |
+| 30008 | Rank 0 was killed after the last barrier. That is documented, but breaks P72: [an open bug](../tests/known_bugs/rank-0-lost-after-the-last-barrier-needs-a-resume). |
+| One from 30200 | The check's own driver killed `etcd --version` |
+| Four from 30300 on | [removed-etcd-sockets-go-unnoticed-and-stop-the-job](bugs/removed-etcd-sockets-go-unnoticed-and-stop-the-job.md) |
+| Five from 30300 on | An injected `bad_alloc` on an I/O thread ended the job |
+| Two from 30800 on | [out-of-memory-in-a-commit-repeats-the-phase](bugs/out-of-memory-in-a-commit-repeats-the-phase.md) |
+
+### The scripts of the bugs of ac2ff59
+
+At 78c8c2f, 129 of the 131 held.
+
+- That of [one-digit-in-a-json-file-stops-all-hosts](bugs/one-digit-in-a-json-file-stops-all-hosts.md) gave no verdict. It reads a file that is gone.
+- That of [ledger-record-outgrows-etcd](bugs/ledger-record-outgrows-etcd.md) **failed,** and kept no log. To find the cause it was repeated, and ended alike in 2 of 12 runs there, and in none of 37 at ece5751.
+  In those two the list fitted, but had only one real host. The other two came later, and were refused for a variable of their own.
+  That is a wider form of `added-host-with-its-own-variable-is-refused`, and needs no stand-ins: if all listed hosts but one join later than `--start-timeout`,
+  the job refuses the hosts that it waits for, and fails. It shows at 46f49e0 and ece5751, and not at ac2ff59.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 0bd5d18, 29d6eae, two planted bugs | As strict. Only a line of context has changed. |
+| 29d6eae, `reopened_from` | As strict. No assertion has changed, and in 32 real crashes the disk was as the helper now assumes. |
+| 3cc6247, `silently` | As strict. The damage and the waits are the same, and with `--scrub-rate 0` the job loses data. |
+| cd66d88, the mapped file of blocks | As strict. It still fails at 46f49e0. |
+| 47a1ca9, two tests and a script damage etcd's checkpoints too | As strict. Otherwise they would not reach the comparison of members. New tests cover the damage alone. |
+| 4fb0f53, `tasks_that_outlive_their_attempt` | It follows the new behaviour, and its checks of the data are as strict. |
+| 4fb0f53, 282fd9c, three known bugs' scripts | Accepted. The cases that left them pass, and the new ones show what is still open. |
+| ed316a1, 78c8c2f, two tests of a snapshot's softening | Not weaker. The assertions remain. The added options only pass new refusals, which have their own tests. |
+| 493124c, 30393e8, tests of this series | Not weaker. The second compares each point's group, and not only their number. |
+| 58feaa7, the Ewald oracle | Stricter. It is within 1.3e-9 of separate sums, and was off by up to 25% across faces. |
+| f8cea19, 0bd5d18, 230e847, 59b71b4, 3e1473f, scripts of fixed bugs | Replaced by tests that are as strict. |
+| 74b5997, hosts named like a store's folders | Stricter. It adds a job without lock files. |
+| b07ba0b, the late task that only writes | The test was wrong: a read in a sync rightly ended 5 of 40 tasks. It has the same assertions, and fails if the warning is taken out. |
+| 1497f6b, the stand-in for ssh; imports | Nothing has changed. |
+| 0b490f3, a5ac104 | Undone with their tests. Both cases are scripts of open bugs. |
+
+These had no verdict, and were judged by the check at ece5751:
+
+| Change | Verdict |
+|---|---|
+| 47a1ca9, 29d6eae, 3cc6247, removed scripts | Each passes as it was at 46f49e0, with the helpers of that commit. |
+| a11dd0f, a case left a known bug's script | It passes unchanged, and its test requires the exact answer. |
+| d8df7f9, 62b4043, afc439f, 528e1ae, scripts removed or narrowed | Each old script passes unchanged at fe21e1d, and has a test in its place. |
+| d4a5e82, a newline in CSV | The test left with its fix, and the known bug's script is back unchanged. |
+| 07fc614, coordinates in Mpc | Stricter about answers, and weaker about availability. The file may mean two things, and must be refused. Both remedies must give the right counts. |
+| d912ce0, `SimSocket::is_busy` | By reading, it follows the change to the real server. No oracle or limit has changed. |
+| 5985b9e, `--points` | As strict without the option. |
+
+### The promises
+
+At fe21e1d [tests/promises.md](../tests/promises.md) has all 139 promises of ac2ff59, and only P87 has other words, as before. Since 46f49e0 only its column of tests has changed.
+docs/guarantees.md promises less, or asks more, in these places. The list's last table has none of them.
+
+- A retry in which the program's own threads write is rolled back too, so a program that calls `recover` gets one more `EpochAborted`.
+- An error amid a commit or a rollback ends the worker, and counts as a crash. So the limit of twelve errors (P66, P147) does not bound it.
+- A copy of a store on a site's etcd needs an operator. So does a folder that `was reopened without it`.
+- Finding another program's writes now names a local file system with leases as a condition, though it promises more on one.
+- The known gap is narrower, but now names the only member's damaged log, and its database that seems ahead of its log.

@@ -397,3 +397,17 @@ docs/guarantees.md promises less, or asks more, in these places. The list's last
 - A copy of a store on a site's etcd needs an operator. So does a folder that `was reopened without it`.
 - Finding another program's writes now names a local file system with leases as a condition, though it promises more on one.
 - The known gap is narrower, but now names the only member's damaged log, and its database that seems ahead of its log.
+
+### The long runs
+
+All shared the machine with other work, at loads of 50 to 270.
+
+| Run | Commit | Result |
+|---|---|---|
+| The workers' simulator, 210,000 seeds from 20,000,001 | 46f49e0 | One failed: [reply-to-a-lost-machine-keeps-its-buffer](bugs/reply-to-a-lost-machine-keeps-its-buffer.md). It passes with that fix. The million has not been run. |
+| The inside check, 9 jobs from seed 51000 | 942183a | 450 faults, and no breach in any record. **One job failed,** as a host did not rejoin: [an open bug](../tests/known_bugs/host-without-the-jobs-wrapper-is-taken-for-another-job). |
+| The inside check, 3 jobs of three hosts from seed 49000 | 942183a | 168 faults, and no breach in any record. **One job failed** at its end: [an open bug](../tests/known_bugs/rank-0-lost-after-the-last-barrier-needs-a-resume). |
+| The inside check, 2 jobs of four workers a host from seed 53000 | 942183a | 112 faults, no breach |
+| `make demo` and `make test` in a fresh Debian 12 root | 282fd9c; cdae505 | The demo worked. 2,003 tests passed, and one failed, which was wrong: see b07ba0b above. |
+| `make test` on 2 cores | 46f49e0 | The release build's unit tests, 1,212 tests of pytest and the short outside check passed, in 112 minutes. The other builds had not ended when this was written. |
+| `make lint` | d912ce0 | Passed |

@@ -398,6 +398,13 @@ docs/guarantees.md promises less, or asks more, in these places. The list's last
 - Finding another program's writes now names a local file system with leases as a condition, though it promises more on one.
 - The known gap is narrower, but now names the only member's damaged log, and its database that seems ahead of its log.
 
+Two later changes were judged by further checks:
+
+| Change | Verdict |
+|---|---|
+| d912ce0, the simulated network | It hides nothing, since it follows the real one. With both changes taken back, the seed and the test on real sockets fail. |
+| 4cb6c83, two `Advice` tests | They were wrong: they asked for `--resume` where nothing was saved. The old assertions remain for a job that was resuming, and `test_runs.py` has jobs that have saved. |
+
 ### The long runs
 
 All shared the machine with other work, at loads of 50 to 270.

@@ -13,4 +13,4 @@
 **Found by** an independent check of that fix.
 
 **Independent check.** The test fails without the fix. Masked dates, objects and complex numbers kept their masks, from a dictionary, a table and a structured array, and with `keep`.
-But [a masked column of records now fails after the run](../../tests/known_bugs/masked-column-of-records-fails-after-the-run).
+But [a masked column of records then failed after the run](masked-column-of-records-fails-after-the-run.md).

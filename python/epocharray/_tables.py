@@ -304,7 +304,8 @@ def with_columns(table: Any, columns: Mapping[str, Any]) -> Any:
     arrays = {name: table[name] for name in table.dtype.names}
     for name, column in columns.items():
         arrays[name] = np.asarray(column)
-        if np.ma.is_masked(column):  # type: ignore
+        # As bytes, since the mask of a column of records has fields too.
+        if np.frombuffer(np.ma.getmask(column).tobytes(), bool).any():  # type: ignore
             arrays[name + MASK] = np.ma.getmaskarray(column)  # type: ignore
     records = np.empty(len(table), [(name, values.dtype, values.shape[1:]) for name, values in arrays.items()])
     for name, values in arrays.items():

@@ -335,6 +335,15 @@ def test_a_masked_date_comes_back_with_its_mask():
     assert_array_equal(bodies["seen.mask"], seen.mask)
 
 
+def test_so_does_a_column_of_records():
+    fit = np.ma.zeros(3, [("value", "f8"), ("error", "f8")])
+    for is_masked in False, True:
+        fit.mask["error"][1] = is_masked
+        bodies = ea.nbody({"position": np.eye(3), "fit": fit}, mass=1, velocity=0, steps=0, **SMALL).bodies
+        assert "fit" in bodies.dtype.names and ("fit.mask" in bodies.dtype.names) == is_masked
+    assert_array_equal(bodies["fit.mask"], fit.mask)
+
+
 def test_kilometres_per_hour_from_a_file_stay_that():
     fits.BinTableHDU.from_columns([fits.Column("position", "3D", array=np.eye(3)), fits.Column("speed", "D", "km/h", array=[1] * 3),
                                    fits.Column("size", "D", "kpc/h", array=[1] * 3)]).writeto("in.fits")

@@ -403,7 +403,7 @@ Two later changes were judged by further checks:
 | Change | Verdict |
 |---|---|
 | d912ce0, the simulated network | It hides nothing, since it follows the real one. With both changes taken back, the seed and the test on real sockets fail. |
-| 4cb6c83, two `Advice` tests | They were wrong: they asked for `--resume` where nothing was saved. The old assertions remain for a job that was resuming, and `test_runs.py` has jobs that have saved. |
+| 4cb6c83, two `Advice` tests | Accepted at first, but the tests had been right: [the system was wrong](bugs/cut-off-host-prints-a-restart-after-a-programs-error.md). **Restored** as they were. |
 
 ### The long runs
 

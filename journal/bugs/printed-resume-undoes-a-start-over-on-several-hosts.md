@@ -8,11 +8,11 @@
 **Cause.** [The fix before](printed-resume-undoes-a-start-over.md) took a prepared commit for a saved one. And it left `--resume` out only if the host's own disks held the abandoned run.
 
 **Fix.** A prepared commit counts only if the ledger has it, which a launcher can look up on one host. A host among several prints `--resume` only if it had that option, or if its disks show a commit of its own job.
+That [went too far](cut-off-host-prints-a-restart-after-a-programs-error.md), and now holds only after `--start-over`.
 
 **Test.** `test_nor_does_it_if_its_first_commit_was_prepared` and `test_nor_does_it_on_a_host_that_knows_of_no_such_run` in `tests/cluster/test_runs.py`. Both cases above now end in the question of what is meant.
-Two `Advice` tests in `launch_test` had asked for `--resume` from a job that had saved nothing. They now ask for it from one that was resuming, and forbid it otherwise.
 
-**Cost.** On several hosts, a job that has saved nothing prints its command with neither option. If the store has an unfinished run of that command, it takes one more start.
+**Cost.** On several hosts, a job with `--start-over` that has saved nothing prints its command with neither option. If the store has an unfinished run of that command, it takes one more start.
 
 **Found by** an independent check of the fix.
 

@@ -151,11 +151,11 @@ bool has_own_job_saved(const std::vector<Settings>& workers) {
 
 /// The start that goes on with what this launch was to do. If it was to begin anew, and has saved
 /// nothing, --resume would take up the run before. A host among several can't be sure of that, and
-/// may have missed that whole run. So it gives no option, and then goes along with hosts that
-/// resume, or asks what is meant.
+/// may have missed that whole run. So in place of --start-over it gives no option, and then goes
+/// along with hosts that resume, or asks what is meant.
 Start start_to_go_on(const JobOptions& options, const std::vector<Settings>& workers) {
   if (asks_to_resume(options.worker.start) || has_own_job_saved(workers)) return resuming(options);
-  if (options.is_on_several_hosts) return Start::plain;
+  if (options.is_on_several_hosts && options.worker.start == Start::over) return Start::plain;
   return holds_unfinished_run(latest_disk(workers), workers.front()) ? options.worker.start
                                                                      : Start::resume;
 }

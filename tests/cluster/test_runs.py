@@ -775,7 +775,7 @@ def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_expor
 
 
 def test_a_run_that_lacked_descriptors_is_not_begun_again_unasked(make_hosts, folder):
-    """A host that has missed all of its commits prints the command without --resume."""
+    """A host that has missed all of its commits may print the command without --resume."""
     (folder / "steps.py").write_text(STEPS.replace('print("at hold", flush=True)', """
         if os.path.exists("crowded"):
             raise OSError(24, "Too many open files")"""))

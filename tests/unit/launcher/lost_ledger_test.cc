@@ -11,12 +11,8 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::Not;
 
-/// No disk shows that this job has saved anything. So unless it was resuming, --resume would take
-/// up the run before.
-std::string advice_for(const std::string& cause, Start start) {
-  return with_advice(cause,
-                     {.folder = "store", .worker = {.start = start}, .is_on_several_hosts = true},
-                     {Settings()});
+std::string advice_for(const std::string& cause) {
+  return with_advice(cause, {.folder = "store", .is_on_several_hosts = true}, {Settings()});
 }
 
 TEST(Advice, AJobThatHasWaitedInVainIsToBeResumed) {
@@ -24,11 +20,7 @@ TEST(Advice, AJobThatHasWaitedInVainIsToBeResumed) {
        {"the ledger would not survive the loss of another machine, so nothing is committed",
         "none of the 2 workers that are here has the store's last commit (epoch 3) on its disk",
         "worker a/0 has had no lease for 125 s", "worker a/0 can't reach the ledger: no answer"}) {
-    EXPECT_THAT(advice_for(cause, Start::resume),
-                AllOf(HasSubstr("--resume"), Not(HasSubstr("--rebuild"))));
-    EXPECT_THAT(advice_for(cause, Start::plain),
-                AllOf(HasSubstr("run the same command again"), Not(HasSubstr("--resume")),
-                      Not(HasSubstr("--rebuild"))));
+    EXPECT_THAT(advice_for(cause), AllOf(HasSubstr("--resume"), Not(HasSubstr("--rebuild"))));
   }
 }
 
@@ -39,12 +31,8 @@ TEST(Advice, ALackOfDescriptorsIsNoReasonToRebuildTheLedger) {
 }
 
 TEST(Advice, ALedgerWhoseMembersAreSilentMayHaveToBeRebuilt) {
-  const std::string cause = std::string(kLedgerOutOfReach) + ". " + kSilentMembers + " a, b";
-  EXPECT_THAT(advice_for(cause, Start::resume),
+  EXPECT_THAT(advice_for(std::string(kLedgerOutOfReach) + ". " + kSilentMembers + " a, b"),
               AllOf(HasSubstr("--resume"), HasSubstr("--rebuild-ledger")));
-  EXPECT_THAT(advice_for(cause, Start::plain),
-              AllOf(HasSubstr("run the same command"), Not(HasSubstr("--resume")),
-                    HasSubstr("--rebuild-ledger")));
 }
 
 TEST(Rebuild, AJobThatMayNotTakeUpAnOlderVersionsRunMakesNoLedger) {

@@ -1,0 +1,13 @@
+# A host that had missed all of its job's commits printed a command that repeated them
+
+**How it showed.** One of three hosts was cut off before the first commit. The others saved two steps, and the program then failed on a missing file. The third printed the command without `--resume`, which gave 5 for 3, with exit code 0.
+
+**Found by** an independent check of that fix.
+
+**Cause.** [An earlier fix](printed-resume-undoes-a-start-over-on-several-hosts.md) left `--resume` out on every host that had seen no commit, and not only after `--start-over`. Two unit tests failed at that, and were wrongly changed to fit.
+
+**Fix.** That rule holds only after `--start-over`. The two tests are restored.
+
+**Test.** `Advice.AJobThatHasWaitedInVainIsToBeResumed` in `launch_test`.
+
+**Cost.** None. A host that missed all commits still prints no `--resume` if its job had `--start-over`, or if its disks hold an earlier run of that command that did not finish. That is part of [an open bug](../../tests/known_bugs/printed-rebuild-resumes-a-failed-run-after-a-plain-start).

@@ -65,7 +65,7 @@ class Rows:
                              f"equally long; this {type(table).__name__} is not")
         self.count = lengths.pop()
         # The user's own columns of dates, objects and the like.
-        self.left_out = {str(name): column.values if column is columns[name] else columns[name]
+        self.left_out = {str(name): _to_give_back(columns[name], column)
                          for name, column in plain.items()
                          if str(name) not in self.columns and column.values.shape[:1] == (self.count,)}
         if not self._has_its_kinds_in_order():
@@ -175,10 +175,29 @@ def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given
     if isinstance(given, (list, tuple)) and _holds_arrays(given):
-        return _stack([_as_column(item) for item in given])
+        # np.ma.masked is a float, and would change the type of the whole column.
+        sample = _as_column(next((item for item in given if item is not np.ma.masked), 0.0))
+        hidden = Column(np.zeros_like(sample.values), sample.unit, True)
+        return _stack([hidden if item is np.ma.masked else _as_column(item) for item in given])
     mask = getattr(given, "mask", False)  # In pandas that is a method.
     return Column(np.asarray(getattr(given, "unmasked", given)), getattr(given, "unit", None),
-                  mask if isinstance(mask, (np.ndarray, np.bool_)) else False)
+                  mask if isinstance(mask, (np.ndarray, np.bool_, np.void)) else False)
+
+
+def _to_give_back(given: Any, column: Column) -> Any:
+    """The user's own object, unless that is a list, which would lose its items' masks."""
+    if given is column:
+        return column.values
+    if not (isinstance(given, (list, tuple)) and _hides_any(column.mask)):
+        return given
+    if column.unit is None:
+        return np.ma.MaskedArray(column.values, column.mask)  # type: ignore
+    return importlib.import_module("astropy.utils.masked").Masked(column.values << column.unit, column.mask)
+
+
+def _hides_any(mask: Any) -> bool:
+    """By its bytes, since the mask of a column of records has fields too."""
+    return bool(np.frombuffer(np.asarray(mask).tobytes(), bool).any())
 
 
 def _holds_arrays(items: Any) -> bool:
@@ -192,9 +211,12 @@ def _stack(rows: list[Column]) -> Column:
     unit = rows[0].unit
     if any((row.unit is None) != (unit is None) for row in rows):
         raise ValueError("some items of this list have a unit and others have none; give each one")
-    values = [row.values if row.unit == unit else row.unit.to(unit, row.values) for row in rows]
-    return Column(np.array(values), unit,
-                  np.array([np.broadcast_to(row.mask, row.values.shape) for row in rows]))
+    # [()] takes an object out of its array of no dimensions.
+    values = np.array([row.values[()] if row.unit == unit else row.unit.to(unit, row.values) for row in rows])
+    mask = np.ma.make_mask_none(values.shape, values.dtype)  # type: ignore
+    for index, row in enumerate(rows):
+        mask[index] = row.mask
+    return Column(values, unit, mask)
 
 
 def _unused_null(values: NDArray[Any], mask: NDArray[Any]) -> Any:
@@ -304,8 +326,7 @@ def with_columns(table: Any, columns: Mapping[str, Any]) -> Any:
     arrays = {name: table[name] for name in table.dtype.names}
     for name, column in columns.items():
         arrays[name] = np.asarray(column)
-        # As bytes, since the mask of a column of records has fields too.
-        if np.frombuffer(np.ma.getmask(column).tobytes(), bool).any():  # type: ignore
+        if _hides_any(np.ma.getmask(column)):  # type: ignore
             arrays[name + MASK] = np.ma.getmaskarray(column)  # type: ignore
     records = np.empty(len(table), [(name, values.dtype, values.shape[1:]) for name, values in arrays.items()])
     for name, values in arrays.items():

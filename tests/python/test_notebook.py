@@ -344,6 +344,24 @@ def test_so_does_a_column_of_records():
     assert_array_equal(bodies["fit.mask"], fit.mask)
 
 
+@pytest.mark.parametrize("column", [
+    np.ma.array(np.arange(6).reshape(3, 2).astype("M8[D]"), mask=[[0, 0], [0, 1], [0, 0]]),
+    np.ma.array(np.arange(3).astype("M8[D]"), mask=[1, 0, 0]),
+    np.ma.array([(1, 2), (3, 4), (5, 6)], "f8,i4", mask=[(0, 0), (0, 1), (0, 0)])], ids=["rows", "dates", "records"])
+def test_so_does_a_list_of_such_items(column):
+    columns, at_start = {"position": np.eye(3), "kept": list(column)}, dict(mass=1, velocity=0, steps=0, **SMALL)
+    bodies = ea.nbody(columns, **at_start).bodies
+    assert np.ma.array(bodies["kept"], mask=bodies["kept.mask"]).tolist() == column.tolist()
+    kept = ea.nbody(columns, table=True, **at_start).bodies["kept"]
+    assert kept.dtype == column.dtype and kept.data.tolist() == column.tolist()
+
+
+def test_a_masked_item_does_not_round_a_list_of_integers():
+    columns = {"position": np.eye(3), "source": [2**60 + 1, np.ma.masked, 3]}
+    bodies = ea.nbody(columns, mass=1, velocity=0, steps=0, table=True, **SMALL).bodies
+    assert bodies["source"].tolist() == [2**60 + 1, None, 3]
+
+
 def test_kilometres_per_hour_from_a_file_stay_that():
     fits.BinTableHDU.from_columns([fits.Column("position", "3D", array=np.eye(3)), fits.Column("speed", "D", "km/h", array=[1] * 3),
                                    fits.Column("size", "D", "kpc/h", array=[1] * 3)]).writeto("in.fits")

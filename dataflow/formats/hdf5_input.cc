@@ -230,9 +230,11 @@ ParticleKind kind_of(const std::string& part, const TableReader& table, const Sn
   return kind;
 }
 
+/// Fills in `pieces` if the files are those of one snapshot or catalogue.
 std::shared_ptr<const TableReader> open_parts(const Location& location,
-                                              const std::shared_ptr<Windows>& windows) {
-  auto held = lock();
+                                              const std::shared_ptr<Windows>& windows,
+                                              Pieces& pieces) {
+  const auto held = lock();
   const std::string& first = location.paths[0];
   const Handle file = open_for_reading(first);
   const Snapshot snapshot(*file);
@@ -243,8 +245,12 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
   std::vector<ParticleKind> kinds;
   std::vector<std::string> taken;
   std::vector<std::vector<std::string>> copies;
-  const bool are_pieces = paths.size() > 1 && snapshot.is_counted();
-  if (are_pieces) copies = equal_files(paths);
+  if (paths.size() > 1 && snapshot.is_counted()) {
+    copies = equal_files(paths);
+    pieces = {paths, parts, [windows](const std::string& part, const std::string& path) {
+                return open_one(part, windows, false, path);
+              }};
+  }
   for (const std::string& part : parts) {
     auto table = concatenate(windows->threads(), paths,
                              std::bind_front(open_one, part, windows, paths.size() == 1));
@@ -257,14 +263,6 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
           fmt::format("{} and {} are the same, so their rows would count twice. Put the missing "
                       "file in place of the copy",
                       same[0], same[1]));
-    }
-    if (are_pieces) {
-      held.unlock();  // A read may wait for the cache.
-      check_rows_differ(paths, part, [&](const std::string& tested, const std::string& path) {
-        return open_one(tested, windows, false, path);
-      });
-      windows->release();
-      held.lock();
     }
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without coordinates.
@@ -292,7 +290,7 @@ class WindowedTable : public TableReader {
  public:
   WindowedTable(Job& job, const Location& location)
       : windows_(std::make_shared<Windows>(&job, job.threads())),
-        table_(open_parts(location, windows_)) {
+        table_(open_parts(location, windows_, pieces_)) {
     TableReader::operator=(*table_);
   }
 
@@ -301,9 +299,11 @@ class WindowedTable : public TableReader {
     table_->read(wanted, first_row, into);
   }
   void check_unchanged() const override { windows_->release(); }
+  void compare_pieces(Job& job) const override { check_rows_differ(&job, pieces_, *windows_); }
 
  private:
   std::shared_ptr<Windows> windows_;
+  Pieces pieces_;
   std::shared_ptr<const TableReader> table_;
 };
 
@@ -314,7 +314,11 @@ std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location)
 }
 
 std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads) {
-  return open_parts(location, std::make_shared<Windows>(nullptr, threads));
+  const auto windows = std::make_shared<Windows>(nullptr, threads);
+  Pieces pieces;
+  auto table = open_parts(location, windows, pieces);
+  check_rows_differ(nullptr, pieces, *windows);
+  return table;
 }
 
 }  // namespace epocharray::dataflow

@@ -29,6 +29,8 @@ class InputStamp {
 
   /// Throws UsageError if they have changed since.
   void check() const;
+  /// False in a run that an older version began, which has no phases for that.
+  bool compares_pieces() const { return compares_pieces_; }
 
  private:
   void compare_copies(Job& job, bool speaks_for_its_copy) const;
@@ -36,6 +38,7 @@ class InputStamp {
 
   std::vector<std::string> paths_;
   std::uint64_t stamp_;
+  bool compares_pieces_ = false;
 };
 
 constexpr char kCopiesDiffer[] =
@@ -98,7 +101,9 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     phase.max("greatest_stamp", static_cast<std::int64_t>(stamp_));
     phase.min("least_digest", digest);
     phase.max("greatest_digest", digest);
+    phase.max("compares_pieces", 1);
   });
+  compares_pieces_ = saved.integer("compares_pieces") != 0;
   if (saved.integer("least_digest") != saved.integer("greatest_digest")) {
     throw UsageError(describe() + kCopiesDiffer);
   }
@@ -179,6 +184,7 @@ class StampedTable : public TableReader {
     for (const std::string& path : location.paths) others.erase(path);
     if (!others.empty()) stamps_.emplace_back(job, std::vector(others.begin(), others.end()));
     files.insert(location.paths.begin(), location.paths.end());
+    if (stamps_[0].compares_pieces()) table_->compare_pieces(job);
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,

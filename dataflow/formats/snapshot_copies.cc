@@ -2,15 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <map>
-
 #include "base/hash.h"
 #include "dataflow/formats/snapshot.h"
 
 namespace epocharray::dataflow::hdf5 {
 namespace {
 
-constexpr std::uint64_t kFirstRows = 64, kBytesPerRead = 1 << 20;
+constexpr std::uint64_t kRowsPerItem = 8 << 20, kBytesPerRead = 1 << 20;
 
 /// Empty for a group that holds neither particles nor haloes.
 std::string positions_in(const std::string& group) {
@@ -18,55 +16,109 @@ std::string positions_in(const std::string& group) {
   return group == "Group" || group == "Subhalo" ? fmt::format("{0}/{0}Pos", group) : "";
 }
 
-/// Of the number of rows, and of the readable columns of the first `most_rows`.
-std::uint64_t digest_of(const TableReader& table, std::uint64_t most_rows) {
+/// A file that may still be a copy.
+struct Suspect {
+  std::string path;
+  std::uint64_t rows = 0;  ///< 0 until they are counted, and if they can't be read.
+  std::uint64_t digest = 0;
+
+  auto key() const { return std::pair(rows, digest); }
+};
+
+/// What was found in some rows of a suspect.
+struct Finding {
+  std::uint64_t rows = 0;  ///< Of the whole suspect.
+  std::uint64_t digest = 0;
+};
+
+/// Of the readable columns. It is a sum over the rows, so their order does not matter.
+std::uint64_t digest_of(const TableReader& table, Range range) {
   TableReader::Wanted wanted;
   for (const Column& column : table.columns)
     wanted.push_back(!table.unreadable.contains(column.name));
-  const std::uint64_t bytes = row_bytes(table.columns), end = std::min(most_rows, table.rows);
-  const std::uint64_t step = kBytesPerRead / bytes + 1;
-  std::uint64_t digest = scramble(table.rows);
-  for (std::uint64_t row = 0; row < end; row += step) {
-    std::string rows(std::min(step, end - row) * bytes, '\0');
+  const std::uint64_t bytes = row_bytes(table.columns), step = kBytesPerRead / bytes + 1;
+  std::uint64_t digest = 0;
+  for (std::uint64_t row = range.begin; row < range.end; row += step) {
+    std::string rows(std::min(step, range.end - row) * bytes, '\0');
     table.read(wanted, row, std::as_writable_bytes(std::span(rows)));
     // Among thousands of small files, two might share a checksum of only 32 bits.
-    digest = scramble(digest + std::hash<std::string>()(rows));
+    for (std::uint64_t at = 0; at < rows.size(); at += bytes)
+      digest += scramble(std::hash<std::string_view>()({&rows[at], bytes}));
   }
   return digest;
 }
 
-}  // namespace
+Finding examine(const Pieces& pieces, const std::string& part, const std::string& path,
+                Range range) try {
+  const auto table = pieces.open(part, path);
+  if (!table || table->rows < range.end || table->unreadable.size() >= table->columns.size())
+    return {};
+  return {table->rows, digest_of(*table, range)};
+} catch (const UsageError&) {
+  return {};  // The job may not need what can't be read here. If it does, it will say so.
+}
 
-void check_rows_differ(const std::vector<std::string>& paths, const std::string& part,
-                       const OpenPart& open) {
-  const std::string group = part.substr(0, part.find('/')), positions = positions_in(group);
-  if (positions.empty()) return;
-  // Each test costs more than the one before, and is left to the files that still agree.
-  const std::pair<std::string, std::uint64_t> tests[] = {
-      {positions, 0}, {positions, kFirstRows}, {group, kFirstRows}, {group, UINT64_MAX}};
-  std::vector<std::vector<std::string>> alike{paths};
-  for (const auto& [tested, most_rows] : tests) {
-    for (const std::vector<std::string>& some : std::exchange(alike, {})) {
-      std::map<std::uint64_t, std::vector<std::string>> by_digest;
-      for (const std::string& path : some) {
-        try {
-          const auto table = open(tested, path);
-          if (table && table->rows > 0 && table->unreadable.size() < table->columns.size())
-            by_digest[digest_of(*table, most_rows)].push_back(path);
-        } catch (const UsageError&) {
-          continue;  // The job may not need what can't be read here. If it does, it will say so.
-        }
-      }
-      for (auto& [digest, same] : by_digest) {
-        if (same.size() > 1) alike.push_back(std::move(same));
-      }
-    }
+std::vector<Finding> find_all(Job* job, Windows& windows, std::uint64_t count,
+                              const std::function<Finding(std::uint64_t)>& find) {
+  if (job == nullptr) {
+    std::vector<Finding> findings;
+    for (std::uint64_t item = 0; item < count; ++item) findings.push_back(find(item));
+    windows.release();
+    return findings;
   }
-  if (alike.empty()) return;
+  const Results results = job->phase("compare the pieces of the input", [&](Phase& phase) {
+    phase.for_each(count, [&](std::uint64_t item) { phase.gather("findings", item, find(item)); });
+    windows.release();
+  });
+  return results.gathered<Finding>("findings");
+}
+
+/// Those that agree with another one, each next to its equals.
+std::vector<Suspect> with_equals(std::vector<Suspect> suspects) {
+  std::ranges::stable_sort(suspects, {}, &Suspect::key);
+  std::vector<Suspect> alike;
+  std::ranges::copy_if(suspects, std::back_inserter(alike), [&](const Suspect& suspect) {
+    return suspect.rows > 0 &&
+           std::ranges::equal_range(suspects, suspect.key(), {}, &Suspect::key).size() > 1;
+  });
+  return alike;
+}
+
+void check_group(Job* job, const Pieces& pieces, Windows& windows, const std::string& group) {
+  const std::string positions = positions_in(group);
+  if (positions.empty()) return;
+  std::vector<Suspect> suspects;
+  for (const std::string& path : pieces.paths) suspects.push_back({path});
+  // Each test costs more than the one before, and is left to the files that still agree. The first
+  // only counts the rows, and the second reads the positions.
+  for (const std::string& tested : {positions, positions, group}) {
+    std::vector<std::pair<Suspect*, Range>> items;
+    for (Suspect& suspect : suspects) {
+      for (std::uint64_t row = 0; row == 0 || row < suspect.rows; row += kRowsPerItem)
+        items.emplace_back(&suspect, Range{row, std::min(row + kRowsPerItem, suspect.rows)});
+    }
+    const auto findings = find_all(job, windows, items.size(), [&](std::uint64_t item) {
+      return examine(pieces, tested, items[item].first->path, items[item].second);
+    });
+    if (findings.size() != items.size()) throw UsageError(pieces.paths[0] + ": it has changed");
+    for (auto found = findings.begin(); const auto& [suspect, range] : items) {
+      suspect->rows = range.begin == 0 ? found->rows : std::min(suspect->rows, found->rows);
+      suspect->digest += found++->digest;
+    }
+    suspects = with_equals(std::move(suspects));
+    if (suspects.empty()) return;
+  }
   throw UsageError(
       fmt::format("{} and {} have the same rows in {}, which would count twice. Put the missing "
                   "file in place of the copy",
-                  alike[0][0], alike[0][1], group));
+                  suspects[0].path, suspects[1].path, group));
+}
+
+}  // namespace
+
+void check_rows_differ(Job* job, const Pieces& pieces, Windows& windows) {
+  for (const std::string& part : pieces.parts)
+    check_group(job, pieces, windows, part.substr(0, part.find('/')));
 }
 
 }  // namespace epocharray::dataflow::hdf5

@@ -1,20 +1,26 @@
-// Finds a file of a snapshot or catalogue that is a copy of another, however it was packed.
+// Finds a file of a snapshot or catalogue that is a copy of another, however it was packed, and in
+// whatever order its rows are.
 #pragma once
 
-#include <functional>
-
+#include "dataflow/formats/hdf5_windows.h"
 #include "dataflow/tables/table.h"
 
 namespace epocharray::dataflow::hdf5 {
 
-/// Null if the file has no rows of that part.
-using OpenPart = std::function<std::shared_ptr<const TableReader>(const std::string& part,
-                                                                  const std::string& path)>;
+/// The files that make up a snapshot or catalogue, and the parts that are read from them.
+struct Pieces {
+  std::vector<std::string> paths, parts;
+  /// Null if the file has no rows of that part. Thread-safe.
+  std::function<std::shared_ptr<const TableReader>(const std::string& part,
+                                                   const std::string& path)>
+      open;
+};
 
-/// Throws UsageError if two files have the same rows in the whole group that `part` is, or is in.
-/// Only a group with positions is judged, since other values may well be the same. It reads rows,
-/// so don't call it under `lock()`.
-void check_rows_differ(const std::vector<std::string>& paths, const std::string& part,
-                       const OpenPart& open);
+/// Throws UsageError if two files have the same rows in the whole group that a part is, or is in.
+/// Only a group with positions is judged, since other values may well be the same.
+///
+/// Collective, with up to three phases for each part. Without a `job`, the caller does all the
+/// work. It reads rows, and then releases the `windows`, so don't call it under `lock()`.
+void check_rows_differ(Job* job, const Pieces& pieces, Windows& windows);
 
 }  // namespace epocharray::dataflow::hdf5

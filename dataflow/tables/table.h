@@ -139,6 +139,9 @@ class TableReader {
   /// calls it after its last read of a phase, so that no commit holds rows of another version.
   /// It also gives back any memory that those reads took from the cache.
   virtual void check_unchanged() const {}
+  /// Collective. Throws UsageError if one of the files that should make up a whole is a copy of
+  /// another. open_file calls it.
+  virtual void compare_pieces(Job&) const {}
 
   std::string origin;  ///< For messages.
   std::uint64_t rows = 0;

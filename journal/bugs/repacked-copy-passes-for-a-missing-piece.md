@@ -15,4 +15,4 @@ A copy whose rows were sorted or changed still passes, as a piece of another run
 **Found by** an independent check of the earlier fix.
 
 **Independent check.** The test fails without the fix. A sound snapshot in 40 pieces with equal counts gave the same pairs and potential as before. With one kind of one piece overwritten by another's, that kind was refused, also as `:all` and as one dataset, and another kind was still read.
-A sorted copy is [an open bug](../../tests/known_bugs/sorted-copy-passes-for-a-missing-piece).
+A sorted copy needed [a later fix](sorted-copy-passes-for-a-missing-piece.md).

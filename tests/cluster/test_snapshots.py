@@ -292,6 +292,28 @@ def test_a_repacked_copy_in_place_of_a_piece_is_refused(start, run, folder, grou
         assert command.wait() == 2 and f"snap.0.hdf5 and snap.2.hdf5 have the same rows in {group}" in command.stderr
 
 
+@pytest.mark.parametrize("ids", [None, np.zeros(50_000, "u8"), np.arange(50_000)], ids=["none", "zeros", "repeated"])
+def test_a_sorted_copy_in_place_of_a_piece_is_refused(start, run, folder, ids):
+    """Ids tell nothing here. Both kinds have the same rows, and so have two sound pieces, but for which speed is where."""
+    def write(number, seed, order=slice(None), speeds=np.arange(50_000.0)):
+        with h5py.File(folder / f"snap.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update(NumFilesPerSnapshot=3, NumPart_Total=[0, 150_000, 150_000])
+            for kind in "PartType1", "PartType2":
+                file[f"{kind}/Coordinates"] = np.random.default_rng(seed).random((50_000, 3))[order]
+                file[f"{kind}/Speeds"] = speeds[order]
+                if ids is not None:
+                    file[f"{kind}/ParticleIDs"] = ids[order]
+
+    write(0, seed=0)
+    write(1, seed=1)
+    write(2, seed=0, speeds=np.arange(50_000.0)[::-1])
+    assert "stored 300000 rows" in run("import", "snap.0.hdf5", "x", "--dir", "store").stdout
+    write(2, seed=0, order=np.random.default_rng(7).permutation(50_000))
+    for name in "snap.1.hdf5", "snap.*.hdf5:PartType1/Speeds":
+        command = start("import", name, "y", "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and "snap.0.hdf5 and snap.2.hdf5 have the same rows in PartType1" in command.stderr
+
+
 @pytest.mark.parametrize("part", ["PartType1", "all"])
 def test_a_corrected_unit_of_a_common_mass_stays_with_the_output(run, folder, part):
     name = write_gadget(folder, particles(), files=1)

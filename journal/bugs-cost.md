@@ -118,5 +118,6 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A replay [calls a loop's `describe` even if it reads arrays](bugs/loop-described-by-an-array-is-not-checked.md), and refuses another count. The loop saves up to 16 KiB more | Give it the same items |
 | A true integer in one kind of a snapshot that [equals another kind's null value](bugs/later-kinds-null-value-becomes-a-number.md) is refused | Give the kinds one null value, or read one at a time |
 | `nbody` refuses the header's G for [masses or velocities that have lost their unit](bugs/masses-that-lost-their-unit-keep-the-old-g.md) | `--units`, or keep the units |
+| In Python, a file's unit [whose `h` may be an hour or the Hubble parameter](bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter.md), such as `g/h`, comes back unrecognized | Give the column its unit |
 | `nbody` asks for the softening of a table of one kind [to which rows were added](bugs/stacked-outputs-get-the-last-ones-softening.md) | `--softening` and `--kernel` |
 | The positions in pieces of a snapshot that have equal counts are [read once more](bugs/sorted-copy-passes-for-a-missing-piece.md), to find a sorted copy | `import` it once |

@@ -8,7 +8,7 @@
 
 **Test.** `test_counts_per_hour_from_a_file_stay_that` in tests/python/test_notebook.py.
 
-**Cost.** None. Texts such as `kg/h` can mean either, and are [an open bug](../../tests/known_bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter).
+**Cost.** None. Texts such as `kg/h` can mean either, and were [fixed later](rate-per-hour-from-a-file-gets-the-hubble-parameter.md).
 
 **Found by** an independent check of the earlier fix.
 

@@ -12,4 +12,4 @@
 
 **Found by** an independent check of the clients' calls.
 
-**Independent check.** The test fails without the fix. `km h-1` and `deg/h` are per hour too. The rest is [an open bug](../../tests/known_bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter).
+**Independent check.** The test fails without the fix. `km h-1` and `deg/h` are per hour too. The rest was [fixed later](rate-per-hour-from-a-file-gets-the-hubble-parameter.md).

@@ -155,11 +155,12 @@ class Call(contextlib.ExitStack):
 
     def _in_units_of(self, rows: Optional[_tables.Rows], name: str) -> float:
         wanted = 1
-        for unit, power in zip(rows.units(self.options) if rows else ("", "", ""), DIMENSIONS[name]):
-            if power and not unit:
+        units = dict(zip(("position", "velocity", "mass"), rows.units(self.options) if rows else ("", "", "")))
+        for column, power in zip(units, DIMENSIONS[name]):
+            if power and not units[column]:
                 raise UsageError(f"`{name}` can have a unit only if the points are a table with "
                                  "units in memory; give a number, in the units of the points")
-            wanted *= _tables.astropy_unit(unit) ** power
+            wanted *= _tables.astropy_unit(column, units) ** power
         if name == "dt" and rows and self._is_comoving(rows):
             raise UsageError("this run is comoving, so `dt` is a step in ln a, and has no unit. "
                              "Give a number, or `static=True` for a system that does not expand")

@@ -20,6 +20,12 @@ MASK = ".mask"  # The column `a.mask` is the mask of `a`, as in astropy's files.
 BYTES_PER_WRITE = 16 << 20
 # The columns that nbody writes itself.
 COMPUTED = ("position", "velocity", "mass", "acceleration", "potential")
+# The columns of a result that hold lengths or masses. An `h` in their unit can't be an hour.
+LENGTHS_AND_MASSES = ("position", "Coordinates", "centre", "distance", "distances", "mass", "Masses")
+FROM_VELOCITY = ("velocity", "acceleration", "potential")  # Their units follow from that of the first.
+# Units that nobody puts beside an hour, and units that simulations put beside the Hubble parameter.
+NEVER_HOURLY = re.compile(r".?pc|.?yr|s|solMass|solLum|[ML]_?sun")
+CGS = {"cm", "g", "erg"}
 
 
 def is_from_astropy(value: Any) -> bool:
@@ -299,7 +305,7 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
             masks[name.removesuffix(MASK)] = records[name] | masks.get(name.removesuffix(MASK), False)
             del table[name]
     for name in table.colnames:
-        unit = astropy_unit(units[name]) if name in units else None
+        unit = astropy_unit(name, units) if name in units else None
         if name in units and name not in COMPUTED:
             alike = {key: each for key, each in given_units.items() if str(each) == units[name]}
             unit = alike.get(name, next(iter(alike.values()), unit))
@@ -339,15 +345,44 @@ def _is_mask_of(records: NDArray[Any], mask: str, name: str) -> bool:
             and records[mask].shape == records[name].shape)
 
 
-def astropy_unit(text: str) -> Any:
-    """Beside another unit, our `h` is the Hubble parameter. To astropy it is an hour, as
-    it is to all in km/h, and under what holds no length, mass or time, as in ct/h."""
+def astropy_unit(column: str, texts: Mapping[str, str]) -> Any:
+    """The unit of one column, from the texts of all. Where nothing shows what its `h` is, the unit
+    stays a text, which astropy refuses to convert."""
     units = importlib.import_module("astropy.units")
-    if rate := re.fullmatch(r"(\w+)(?: */ *h|[ .]h-1)", text):
-        above = units.Unit(rate[1], parse_strict="silent")
-        bases = [] if isinstance(above, units.UnrecognizedUnit) else above.decompose().bases
-        if rate[1] in ("m", "km") or (bases and not {units.m, units.kg, units.s} & set(bases)):
-            return above / units.hour
+    text = texts[column]
+    is_hour = _h_is_an_hour(column, texts)
+    if is_hour is None:
+        return units.UnrecognizedUnit(text)
     with units.add_enabled_units(importlib.import_module("astropy.cosmology.units")):
-        return units.Unit(text if text == "h" else re.sub(r"\bh(?![A-Za-z_])", "littleh", text),
+        return units.Unit(text if is_hour else re.sub(r"\bh(?![A-Za-z_])", "littleh", text),
                           parse_strict="silent")
+
+
+def _h_is_an_hour(column: str, texts: Mapping[str, str]) -> Optional[bool]:
+    """Or else the Hubble parameter. None if it may be either."""
+    units = importlib.import_module("astropy.units")
+    words = _words_in(texts[column])
+    if "h" not in words or texts[column] == "h":
+        return True
+    hourly = units.Unit(texts[column], parse_strict="silent")
+    if isinstance(hourly, units.UnrecognizedUnit):
+        return None
+    # The names in those units of the table that surely have the Hubble parameter.
+    with_hubble = {word for name in LENGTHS_AND_MASSES for word in _words_in(texts.get(name, ""))
+                   if {"h", "littleh"} & _words_in(texts.get(name, ""))}
+    if column in FROM_VELOCITY and "h" in _words_in(texts.get("velocity", "")) and not with_hubble:
+        return bool(units.Unit(texts["velocity"], parse_strict="silent").is_equivalent("m/s"))
+    if any(map(NEVER_HOURLY.fullmatch, words)) or (words & with_hubble) - {"h"}:
+        return False
+    if dict(zip(getattr(hourly, "bases", ()), getattr(hourly, "powers", ()))).get(units.hour) == -1:
+        # The Hubble parameter comes only with a length, a mass or a time.
+        above = set((hourly * units.hour).decompose().bases)
+        if words - {"h"} in ({"m"}, {"km"}) or (above and not above & {units.m, units.kg, units.s}):
+            return True
+        if above and not with_hubble and not words & CGS:
+            return True
+    return False if with_hubble else None
+
+
+def _words_in(unit: str) -> set[str]:
+    return set(re.findall(r"[A-Za-z_]+", re.sub(r"\d[eE][-+]?\d", " ", unit)))

@@ -379,6 +379,24 @@ def test_counts_per_hour_from_a_file_stay_that():
     assert str(bodies["light"].unit) == "solLum / littleh"
 
 
+@pytest.mark.parametrize("length, expected", [
+    ("m", {"kg h-1": "kg / h", "mm/h": "mm / h", "erg h-2 s-1": "erg / (littleh2 s)", "g/h": None, "W h": None, "h:m:s": None, "stars/h": None}),
+    ("Mpc/h", {"km/h": "km / h", "ct/h": "ct / h", "g/h": "g / littleh", "W h-2": "W / littleh2"})])
+def test_the_table_shows_whether_h_is_an_hour_or_else_it_stays_a_text(length, expected):
+    columns = [fits.Column(f"c{number}", "D", unit, array=[1] * 3) for number, unit in enumerate(expected)]
+    fits.BinTableHDU.from_columns([fits.Column("position", "3D", length, array=np.eye(3)), *columns]).writeto("in.fits")
+    bodies = ea.nbody("in.fits", mass=1, velocity=0, G=1, steps=0, table=True, **SMALL).bodies
+    for column, (text, unit) in zip(columns, expected.items()):
+        found = bodies[column.name].unit
+        assert (str(found), isinstance(found, u.UnrecognizedUnit)) == (unit or text, unit is None)
+
+
+def test_velocities_per_hour_give_forces_per_hour():
+    table = QTable({"position": np.eye(3) * u.kpc, "velocity": np.eye(3) * u.cm / u.hour})
+    bodies = ea.nbody(table, mass=1, G=1, steps=1, dt=1 * u.yr, forces=True, **SMALL).bodies
+    assert bodies["velocity"].unit == u.cm / u.hour and bodies["acceleration"].unit == (u.cm / u.hour)**2 / u.kpc
+
+
 def test_two_units_that_are_written_alike_stay_with_their_columns():
     length, time = u.def_unit("code", 2 * u.m), u.def_unit("code", 5 * u.s)
     table = QTable({"position": np.eye(3), "size": [1, 2, 3] * length, "age": [1, 2, 3] * time})

@@ -132,25 +132,66 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
                    "values. Write .npy, .h5 or .fits instead");
 }
 
-/// How a column of text would be read back. The greatest over its values counts.
-enum Reading : std::int64_t { kAsTheSameNumbers, kAsOtherNumbers, kAsText };
+/// Finds the columns of text that would not be read back as they are, unless they are marked.
+class Readings {
+ public:
+  explicit Readings(std::size_t fields) : kinds_(fields), integers_(fields), reals_(fields) {}
+  /// Of all that `contribute` was called for.
+  Readings(std::size_t fields, const Results& results)
+      : kinds_(results.integers("readings")),
+        integers_(results.integers("integers")),
+        reals_(results.integers("reals")) {
+    for (auto* each : {&kinds_, &integers_, &reals_}) each->resize(fields);
+  }
 
-Reading reading_of(std::string_view text) {
-  if (text.empty() || csv::is_plain_number(text)) return kAsTheSameNumbers;
-  return csv::is_number(text) || csv::is_missing(text) ? kAsOtherNumbers : kAsText;
-}
+  void add(std::size_t field, std::string_view text) {
+    const auto raise = [&](std::vector<std::int64_t>& all, std::int64_t to) {
+      all[field] = std::max(all[field], to);
+    };
+    if (text.empty()) return raise(reals_, kEmpty);
+    if (!csv::is_plain_number(text))
+      return raise(kinds_, csv::is_number(text) || csv::is_missing(text) ? kOtherNumbers : kText);
+    csv::Evidence number;
+    number.add(text);
+    if (number.has_real != 0) return raise(reals_, kReal);
+    raise(integers_, number.integer_bits > std::numeric_limits<double>::digits ? kLong : kShort);
+  }
 
-/// Marks the text that would be read as other numbers, where the line of `names` allows that.
+  void contribute(Phase& phase) const {
+    const auto reduce = [&](const char* name, const std::vector<std::int64_t>& values) {
+      if (std::ranges::max(values) > 0) phase.reduce(name, Reduce::max, values);
+    };
+    reduce("readings", kinds_);
+    reduce("integers", integers_);
+    reduce("reals", reals_);
+  }
+
+  /// Among reals, "12" would become 12.0, and "" NaN. But a long integer keeps those as text.
+  bool needs_mark(std::size_t field) const {
+    if (kinds_[field] != kPlainNumbers) return kinds_[field] != kText;
+    return integers_[field] != kLong &&
+           (reals_[field] == kEmpty || (reals_[field] == kReal && integers_[field] == kShort));
+  }
+
+ private:
+  // In each of these, the greatest over a column's values counts.
+  enum Kind { kPlainNumbers, kOtherNumbers, kText };
+  enum Integer { kShort = 1, kLong };
+  enum Real { kReal = 1, kEmpty };
+
+  std::vector<std::int64_t> kinds_, integers_, reals_;
+};
+
+/// Marks the text that needs it, where the line of `names` allows that.
 /// Returns whether it marked any.
-bool mark_text(std::vector<Field>& fields, const std::vector<std::int64_t>& readings,
-               const std::string& names) {
+bool mark_text(std::vector<Field>& fields, const Readings& readings, const std::string& names) {
   bool has_bare_name = false, has_marked = false;
-  for (std::size_t i = 0; i < readings.size(); ++i)
-    has_bare_name |= readings[i] != kAsOtherNumbers && csv::is_word(fields[i].name);
+  for (std::size_t i = 0; i < fields.size(); ++i)
+    has_bare_name |= !readings.needs_mark(i) && csv::is_word(fields[i].name);
   const bool may_be_all_quoted = names.starts_with('"') && names.ends_with("\"\n");
   if (!has_bare_name || may_be_all_quoted || names.size() > kMaxMarkedNamesBytes) return false;
-  for (std::size_t i = 0; i < readings.size(); ++i) {
-    if (readings[i] != kAsOtherNumbers || !csv::is_word(fields[i].name)) continue;
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    if (!readings.needs_mark(i) || !csv::is_word(fields[i].name)) continue;
     fields[i].is_marked = has_marked = true;
     fields[i].print = [](std::span<const std::byte> element, std::string& text) {
       print_quoted(text_in(element), text);
@@ -160,31 +201,27 @@ bool mark_text(std::vector<Field>& fields, const std::vector<std::int64_t>& read
 }
 
 /// Names the text that quotes could not mark. A whole line, or an empty string.
-std::string comment_on_text(const std::vector<Field>& fields,
-                            const std::vector<std::int64_t>& readings) {
+std::string comment_on_text(const std::vector<Field>& fields, const Readings& readings) {
   std::string line;
-  for (std::size_t i = 0; i < readings.size(); ++i) {
-    if (readings[i] != kAsOtherNumbers || fields[i].is_marked) continue;
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    if (!readings.needs_mark(i) || fields[i].is_marked) continue;
     line += line.empty() ? csv::kTextColumns : ",";
     print_field(fields[i].name, line);
   }
   return line.empty() ? "" : line + '\n';
 }
 
-/// The first row comes with the `head`. Raises each field's entry of `readings`, if that is given.
+/// The first row comes with the `head`. Adds the text to `readings`, unless that is null.
 std::string text_of(const TableReader& table, const std::vector<Field>& fields,
-                    const std::string& head, Range range, std::span<std::int64_t> readings) {
+                    const std::string& head, Range range, Readings* readings) {
   std::string text = range.begin == 0 ? head : "";
   const std::uint64_t bytes = row_bytes(table.columns);
   std::vector<std::byte> rows(range.size() * bytes);
   if (!rows.empty()) table.read_all(range.begin, rows);
   for (std::uint64_t row = 0; row < rows.size(); row += bytes) {
     for (const Field& field : fields) {
-      if (field.print == print_text && !readings.empty()) {
-        std::int64_t& reading = readings[&field - fields.data()];
-        reading = std::max<std::int64_t>(
-            reading, reading_of(text_in({&rows[row + field.offset], field.bytes})));
-      }
+      if (field.print == print_text && readings != nullptr)
+        readings->add(&field - fields.data(), text_in({&rows[row + field.offset], field.bytes}));
       const std::size_t start = text.size();
       field.print({&rows[row + field.offset], field.bytes}, text);
       if (std::string_view(text).substr(start) == field.null)
@@ -211,20 +248,20 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
   const std::uint64_t step =
       std::max(kMinChunkBytes / row_bytes(table.columns), table.rows / kMaxChunks) + 1;
   const std::uint64_t chunks = table.rows / step + 1;
-  const auto text_of_chunk = [&](std::uint64_t chunk, std::span<std::int64_t> readings = {}) {
+  const auto text_of_chunk = [&](std::uint64_t chunk, Readings* readings = nullptr) {
     return text_of(table, fields, chunk == 0 ? annotations + names : "",
                    {chunk * step, std::min((chunk + 1) * step, table.rows)}, readings);
   };
 
   const auto measure = [&](Phase& phase) {
     phase.for_each(chunks, [&](std::uint64_t chunk) {
-      std::vector<std::int64_t> readings(fields.size());
-      phase.gather<std::uint64_t>("bytes", chunk, text_of_chunk(chunk, readings).size());
-      phase.reduce("readings", Reduce::max, readings);
+      Readings readings(fields.size());
+      phase.gather<std::uint64_t>("bytes", chunk, text_of_chunk(chunk, &readings).size());
+      readings.contribute(phase);
     });
   };
   Results measured = job.phase("measure the output", measure);
-  const std::vector<std::int64_t> readings = measured.integers("readings");
+  const Readings readings(fields.size(), measured);
   if (mark_text(fields, readings, names)) {
     names = line_of_names(fields, table.rows, partial.path());
     measured = job.phase("measure the output with its quotes", measure);

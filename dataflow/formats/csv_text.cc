@@ -198,8 +198,9 @@ bool is_plain_number(std::string_view field) {
   const auto is_shortest = [&](auto number) {
     return number && fmt::format("{}", *number) == field;
   };
-  return is_shortest(number_in<std::int64_t>(field)) ||
-         is_shortest(number_in<std::uint64_t>(field)) || is_shortest(number_in<double>(field));
+  // As in Evidence, an integer comes first. So "-0" is no double.
+  if (const auto integer = number_in<std::int64_t>(field)) return is_shortest(integer);
+  return is_shortest(number_in<std::uint64_t>(field)) || is_shortest(number_in<double>(field));
 }
 
 bool parse(std::string_view field, char kind, std::span<std::byte> value) {

@@ -12,4 +12,4 @@
 
 **Found by** an independent check of that fix.
 
-**Independent check.** The first test fails without the fix. Marked text came back from the first and the last column, from a column of two elements, from a table of only text, and with the values `null`, `1e3` and none. Text that is a number's own spelling still comes back as that number, so `12` beside `1.5` as 12.0.
+**Independent check.** The first test fails without the fix. Marked text came back from the first and the last column, from a column of two elements, from a table of only text, and with the values `null`, `1e3` and none. Text that is a number's own spelling still comes back as that number, so `12` beside `1.5` came back as 12.0, until [a later fix](text-of-mixed-numbers-is-changed-by-csv.md).

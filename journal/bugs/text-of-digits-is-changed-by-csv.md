@@ -14,4 +14,4 @@ Quotes could not mark them, since some programs quote every number. A refusal wo
 **Found by** the developers, by reading.
 
 **Independent check.** The test fails without the fix. Text with spaces, signs, empty values and several elements comes back. A million columns are still exported, and a `knn` that the version before was writing as CSV was resumed.
-Without `comment="#"`, pandas takes the comment for the names, and raises no error, so [most such files now have quotes instead](comment-on-text-misleads-other-readers.md). `12` beside `1.5` comes back as 12.0.
+Without `comment="#"`, pandas takes the comment for the names, and raises no error, so [most such files now have quotes instead](comment-on-text-misleads-other-readers.md). `12` beside `1.5` came back as 12.0, until [a later fix](text-of-mixed-numbers-is-changed-by-csv.md).

@@ -711,6 +711,24 @@ def test_text_that_looks_like_numbers_needs_no_comment_under_a_plain_name(run, f
     assert_array_equal(np.genfromtxt(folder / "out.csv", delimiter=",", names=True)["x"], table["x"])
 
 
+def through_csv(run, folder, table):
+    np.save(folder / "in.npy", table)
+    for command in ("import", "in.npy", "x"), ("export", "x", "out.csv"), ("import", "out.csv", "y"), ("export", "y", "back.npy"):
+        run(*command, *STORE)
+    return np.load(folder / "back.npy")
+
+
+def test_text_of_plain_numbers_of_several_kinds_is_not_changed_by_csv(run, folder):
+    """The last row is in another chunk than the first. Only what would be changed is marked."""
+    columns = dict(mixed=(b"12", b"1.5"), zero=(b"0", b"nan"), gap=(b"12", b""), empty=(b"", b""), signed=(b"1", b"-0"),
+                   integers=(b"12", b"-3"), reals=(b"1.5", b"2.5"), ids=(b"4295806720123456789", b""))
+    table = np.zeros(10_000, [(name, "S19") for name in columns])
+    for name, (first, last) in columns.items():
+        table[name], table[name][-1] = first, last
+    assert_array_equal(through_csv(run, folder, table).astype(table.dtype), table)
+    assert (folder / "out.csv").read_text().startswith('"mixed","zero","gap","empty","signed",integers,reals,ids\n')
+
+
 @pytest.mark.parametrize("text", ['"ID",x\n007,1\n', '"ID","x"\n"007",1\n', 'ID,x\n"007",1\n'])
 def test_the_quotes_of_other_programs_mark_no_text(run, folder, text):
     (folder / "in.csv").write_text(text)

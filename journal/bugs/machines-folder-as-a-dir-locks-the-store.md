@@ -13,4 +13,4 @@
 **Found by** the developers, by reading.
 
 **Independent check.** Its test fails without it. `run`, `generate` and `drop` refuse a machine's folder, and add no file to the store. `ls` and `export` read it. A job on the folder of a worker or of the ledger is not refused,
-and the store passed `verify` afterwards. A folder of the user's that is named `worker-0` [still locks a store](../../tests/known_bugs/users-folder-named-worker-0-locks-the-store), as it did in ac2ff59.
+and the store passed `verify` afterwards. A folder of the user's that is named `worker-0` [locked a store too](users-folder-named-worker-0-locks-the-store.md), as it did in ac2ff59.

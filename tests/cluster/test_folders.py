@@ -7,6 +7,7 @@ from harness import EPOCHARRAY
 
 OTHER_USER = 61002
 GENERATE = "generate", "uniform", "-n", 9999, "--array", "points"
+LATIN_1 = os.fsdecode(b"caf\xe9")
 SHAPE = "--workers", 2, "--cache", "16MiB"
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can give a file to another user")
 
@@ -48,6 +49,31 @@ def test_files_that_the_user_adds_to_a_store_outlive_a_rebuild(start, folder):
     write(folder, *names)
     start("run", "--dir", ".", "--rebuild-ledger", "--", EPOCHARRAY, "verify").succeeds()
     assert are_intact(folder, "notes", "starts", *names)
+
+
+@pytest.mark.parametrize("name", ["worker-0/log", "worker-0", "ledger.json"])
+def test_a_file_of_the_users_with_a_hosts_name_does_not_lock_the_store(start, folder, name):
+    write(folder, name)
+    start(*GENERATE, *SHAPE, "--dir", ".").succeeds()
+    for options in (), ("--rebuild-ledger",):
+        start("run", "--dir", ".", *options, "--", EPOCHARRAY, "verify").succeeds()
+    assert "points" in start("ls", "--dir", ".").succeeds().stdout and are_intact(folder, name)
+
+
+def test_the_name_of_a_dir_need_not_be_utf_8(start, folder):
+    start(*GENERATE, *SHAPE, "--dir", LATIN_1).succeeds()
+    start("export", "points", "out.npy", "--dir", LATIN_1).succeeds()
+    for command in "ls", "verify", "status":
+        start(command, "--dir", LATIN_1).succeeds()
+    assert [each.name for each in folder.glob("caf*")] == [LATIN_1]
+
+
+def test_the_name_of_the_hosts_dir_need_not_be_utf_8(make_hosts, folder):
+    hosts = make_hosts(2)
+    hosts.folder = lambda host: folder / f"{LATIN_1}-{host}"
+    for program in GENERATE, ("verify",):
+        for launcher in hosts.launch_all("--cache", "16MiB", "--", EPOCHARRAY, *program).values():
+            launcher.succeeds()
 
 
 def test_a_backup_of_a_member_of_etcd_is_kept(make_hosts):

@@ -57,6 +57,33 @@ constexpr std::array kReportKinds{"joining", "failure", "result", "no_ledger", "
                                   "left",    "retired", "rerun",  "exit",      "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
+/// A path may have any bytes, and a string of JSON only UTF-8. Any other goes as an array of bytes.
+constexpr std::array kPathSettings{"data_folder", "ledger_folder", "etcd_ca_file", "etcd_cert_file",
+                                   "etcd_key_file"};
+
+std::string text_of(const Settings& settings) {
+  nlohmann::json json = settings;
+  for (const char* name : kPathSettings) {
+    try {
+      json[name].dump();
+    } catch (const nlohmann::json::type_error&) {
+      const std::string path = json[name];
+      json[name] = std::vector<uint8_t>(path.begin(), path.end());
+    }
+  }
+  return json.dump();
+}
+
+Settings settings_in(const char* text) {
+  nlohmann::json json = nlohmann::json::parse(text);
+  for (const char* name : kPathSettings) {
+    if (!json.at(name).is_array()) continue;
+    const std::vector<uint8_t> bytes = json[name];
+    json[name] = std::string(bytes.begin(), bytes.end());
+  }
+  return json;
+}
+
 std::atomic<bool> g_has_left = false;
 std::atomic<bool> g_is_success_denied = false;
 std::atomic<bool> g_has_reported_result = false;
@@ -106,7 +133,7 @@ std::optional<Settings> settings_from_launcher() {
   const char* secret = getenv(kSecretVariable);
   if (text == nullptr || secret == nullptr) return std::nullopt;
   try {
-    auto settings = nlohmann::json::parse(text).get<Settings>();
+    Settings settings = settings_in(text);
     settings.secret = secret;
     if (const char* words = getenv(kCommandVariable)) settings.command.words = words;
     return settings;
@@ -210,7 +237,7 @@ bool launcher_has_caught_up() {
 }
 
 std::vector<std::string> worker_environment(const Settings& settings) {
-  return {fmt::format("{}={}", kSettingsVariable, nlohmann::json(settings).dump()),
+  return {fmt::format("{}={}", kSettingsVariable, text_of(settings)),
           fmt::format("{}={}", kSecretVariable, settings.secret),
           fmt::format("{}={}", kCommandVariable, settings.command.words),
           // For wrapper scripts, which have no JSON parser.

@@ -183,12 +183,18 @@ fs::path mount_point_of(fs::path folder) {
 }
 
 /// One host's part of a larger store has its workers' folders at the top, or a ledger.json. A store
-/// on one host has its workers' folders inside the machines' folders.
+/// on one host has its workers' folders inside the machines' folders. Beside those or its ledger,
+/// the same names may be the user's, so there only a worker's data counts.
 bool is_a_hosts_part(const fs::path& folder) {
   std::error_code unreadable;
-  return fs::exists(folder / kShapeFile, unreadable) &&
-         (fs::exists(folder / "worker-0", unreadable) ||
-          fs::exists(folder / "ledger.json", unreadable));
+  if (!fs::exists(folder / kShapeFile, unreadable)) return false;
+  if (fs::is_directory(ledger_folder_of(folder) / "record", unreadable) ||
+      !numbered_folders(folder, "machine-").empty()) {
+    return std::ranges::any_of(numbered_folders(folder, "worker-"),
+                               [](const auto& each) { return has_written_files(each.second); });
+  }
+  return fs::exists(folder / "worker-0", unreadable) ||
+         fs::exists(folder / "ledger.json", unreadable);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ That ends when it hears a host of the job with an original folder, so one folder
 **Cost.** With `--etcd`, a store whose folders were all copied takes `--rebuild-ledger` once. So does one that was moved to other file systems, which looks the same. A launcher's status has one more field.
 
 A snapshot of a whole file system has the original's inodes. So the file also has its own path, and counts as a copy while another file of that ledger lies there (`test_a_snapshot_of_a_file_system_is_a_copy_and_a_moved_store_is_none`).
-[Some copies are still not noticed](../../tests/known_bugs/older-copy-shares-the-sites-ledger).
+[Other copies took a second fix](older-copy-shares-the-sites-ledger.md).
 
 **Found by** an independent check of the operator's tools.
 

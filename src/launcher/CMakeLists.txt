@@ -12,6 +12,6 @@ ea_library(launch
 ea_library(hosts
   SOURCES hosts/checkpoints.cc hosts/etcd_process.cc hosts/host_launcher.cc hosts/host_list.cc
           hosts/job_status.cc hosts/other_hosts.cc hosts/raft_log.cc hosts/real_ledger_env.cc
-          hosts/rollback_mark.cc
+          hosts/rollback_mark.cc hosts/site_claim.cc
   DEPENDS ea_launch ${CMAKE_DL_LIBS})
 ea_protobuf(ea_hosts hosts/raft_log.proto)

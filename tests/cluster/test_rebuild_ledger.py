@@ -263,6 +263,120 @@ def test_a_snapshot_of_a_file_system_is_a_copy_and_a_moved_store_is_none(mount, 
         passes(launch_in(disk / "store", expect=2))
 
 
+def forget_where_it_was_written(host_folder):
+    """Makes ledger.json as an older version wrote it."""
+    binding = json.loads((host_folder / "ledger.json").read_text())
+    older = {key: binding[key] for key in binding.keys() - {"folder", "path", "host", "checksum"}}
+    (host_folder / "ledger.json").write_text(json.dumps(older))
+
+
+class Stores:
+    """On two hosts, with their ledgers in one site's etcd. Each has its name as its folder."""
+
+    def __init__(self, hosts, folder, site):
+        self.hosts, self.folder, self.site = hosts, folder, site
+
+    def launch(self, name, *options, **parameters):
+        self.hosts.folder = lambda host: self.folder / name / str(host)
+        return launch(self.hosts, [0, 1], *self.site, *options, **parameters)
+
+    def copy_unnoticed(self, name, copy):
+        for host_folder in (self.folder / name).glob("*/*"):
+            forget_where_it_was_written(host_folder)
+        copy_folder(self.folder / name, self.folder / copy)
+
+    def forget_folders(self):
+        """An older version has recorded none in etcd either."""
+        etcdctl = [*self.hosts.wrapper(1), "etcdctl", "--endpoints", self.site[1], "--dial-timeout=60s",
+                   "--command-timeout=60s"]
+        for key in subprocess.check_output([*etcdctl, "get", "--prefix", "--keys-only", ""], text=True).split():
+            if "/folders/" in key or key.endswith("/port"):
+                subprocess.run([*etcdctl, "del", key], check=True)
+
+
+@pytest.fixture
+def stores(make_hosts, folder):
+    hosts = make_hosts(2)
+    with empty_etcd(hosts, folder / "site") as site:
+        stores = Stores(hosts, folder, site)
+        passes(stores.launch("store", write=1))
+        yield stores
+
+
+def test_a_copy_that_its_files_do_not_give_away_leaves_the_sites_ledger_to_the_original(stores):
+    stores.copy_unnoticed("store", "copy")
+    for launcher in stores.launch("copy", expect=1, write=2).values():
+        assert advice_of(launcher) and "copied from the other" in launcher.cause
+    passes(stores.launch("store", expect=1, write=3))
+    passes(stores.launch("copy", REBUILD, expect=1, write=2))
+    passes(stores.launch("store", expect=3))
+
+
+def test_of_an_older_versions_two_copies_the_second_to_run_is_refused_and_loses_nothing(stores):
+    stores.copy_unnoticed("store", "copy")
+    stores.forget_folders()
+    passes(stores.launch("copy", expect=1, write=2))
+    for launcher in stores.launch("store", expect=1, write=3).values():
+        assert advice_of(launcher) and "copied from the other" in launcher.cause
+    passes(stores.launch("store", REBUILD, expect=1, write=3))
+    passes(stores.launch("copy", expect=2))
+    passes(stores.launch("store", expect=3))
+
+
+def test_a_store_does_not_join_the_job_that_its_copy_runs_on_another_port(stores):
+    stores.copy_unnoticed("store", "copy")
+    stores.forget_folders()
+    running = wait_for_commit(stores.launch("copy", expect=1, write=2, linger=1))
+    for launcher in stores.launch("store", "--port", 15000, expect=1, write=2, linger=1).values():
+        assert advice_of(launcher) and "is using this store's ledger" in launcher.cause
+    passes(stores.launch("store", "--port", 15000, REBUILD, expect=1))
+    assert all(launcher.process.poll() is None for launcher in running.values())
+
+
+@pytest.mark.parametrize("among", [(2, 3), (0, 3)], ids=["other hosts", "one host in common"])
+def test_an_older_versions_copy_on_other_hosts_leaves_the_sites_ledger_to_the_original(make_hosts, folder, among):
+    hosts = make_hosts(4)
+
+    def use(name):
+        hosts.folder = lambda host: folder / name / str(host)
+
+    with empty_etcd(hosts, folder / "site") as site:
+        use("store")
+        passes(launch(hosts, [0, 1], *site, write=1))
+        originals = [hosts.launcher_folder(host) for host in (0, 1)]
+        use("copy")
+        for original, host in zip(originals, among):
+            forget_where_it_was_written(original)
+            hosts.folder(host).mkdir(parents=True)
+            copy_folder(original, hosts.launcher_folder(host))
+        for launcher in launch(hosts, among, *site, *IMPATIENT, expect=1, write=2).values():
+            assert advice_of(launcher) and "was copied" in launcher.cause
+        passes(launch(hosts, among, *site, REBUILD, expect=1, write=2))
+        passes(launch(hosts, among, *site, expect=2))
+        use("store")
+        passes(launch(hosts, [0, 1], *site, expect=1))
+
+
+def test_one_host_of_a_store_in_a_sites_etcd_may_get_another_name(make_hosts, folder):
+    hosts = make_hosts(3)
+    with empty_etcd(hosts, folder / "site") as site:
+        passes(launch(hosts, [0, 1], *site, write=1))
+        hosts.folder(2).mkdir(exist_ok=True)
+        hosts.launcher_folder(1).rename(hosts.launcher_folder(2))
+        passes(launch(hosts, [0, 2], *site, expect=1, write=2))
+
+
+def test_a_store_in_a_sites_etcd_may_move_and_take_back_a_folder_that_was_replaced(stores, folder):
+    stores.copy_unnoticed("store", "other disk")
+    shutil.rmtree(folder / "store")
+    passes(stores.launch("other disk", "--port", 15000, expect=1, write=2))
+    (folder / "other disk").rename(folder / "store")
+    passes(stores.launch("store", expect=2, write=3))
+    for step, name in enumerate(["mistyped", "store"], 3):
+        first = stores.launch("store", only=[0], expect=step, write=step + 1)
+        passes(first | stores.launch(name, only=[1], expect=step, write=step + 1))
+
+
 def test_folders_that_are_copied_one_at_a_time_keep_their_ledger_in_a_sites_etcd(make_hosts, folder):
     hosts = make_hosts(2)
     with empty_etcd(hosts, folder / "site") as site:

@@ -10,6 +10,7 @@
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/other_hosts.h"
 #include "launcher/hosts/real_ledger_env.h"
+#include "launcher/hosts/site_claim.h"
 #include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/starts.h"
@@ -162,6 +163,14 @@ class HostLauncher {
                 [this](std::string_view path) { return answer(path); }),
         agent_(loop, env_, agent_options(hosts, options, folder, workers)),
         other_hosts_(loop, env_, agent_, workers.front()) {
+    if (!options.worker.etcd_endpoints.empty()) {
+      const LauncherStatus found = agent_.status();
+      site_claim_.emplace(loop, env_, hosts,
+                          SiteClaim::Options{.folder = folder.path(),
+                                             .may_replace = !found.has_data || found.is_copy,
+                                             .timeout = options.worker.unavailable_timeout,
+                                             .rebuild_advice = rebuild_advice(options, workers)});
+    }
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
       env_.restore(agent_.binding());
@@ -178,6 +187,7 @@ class HostLauncher {
       return other_hosts_.is_worth_waiting();
     };
     co_await agent_.wait_until_ready(is_worth_waiting);
+    if (site_claim_) co_await site_claim_->claim(agent_.binding());
     for (const fs::path folder : agent_.folders_of_hosts()) {
       if (!folder.empty()) recall_starts(folder / first_worker_.host, first_worker_);
     }
@@ -333,6 +343,7 @@ class HostLauncher {
   HttpServer server_;
   LedgerAgent agent_;
   OtherHosts other_hosts_;
+  std::optional<SiteClaim> site_claim_;
   Scope scope_{[this](std::exception_ptr error) {
     if (stage_ == Stage::finding_ledger) supervisor_.note_no_start(outcome_of(error));
     stage_ = Stage::done;

@@ -40,20 +40,12 @@ using namespace std::chrono_literals;
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kProbeLimit = 1s;
 constexpr const char* kHostsKey = "/hosts/";
+constexpr const char* kBindingFile = "ledger.json";
 /// With a site's etcd, ledger.json also has the `identity_of` the folder that it was written in,
-/// and its own path.
+/// its own path, and its host's name.
 constexpr const char* kFolderField = "folder";
 constexpr const char* kPathField = "path";
-
-/// A snapshot of a file system has the original's identity. But unlike a store that was moved, it
-/// leaves the original where that was.
-bool is_another_file_of(uint64_t ledger, const fs::path& other, const fs::path& own) try {
-  const std::optional<Json> contents = read_checked_json(other);
-  return contents && contents->value("ledger", uint64_t{0}) == ledger &&
-         !fs::equivalent(other, own);
-} catch (const std::exception&) {
-  return false;
-}
+constexpr const char* kHostField = "host";
 
 std::string prefix_of(const Settings& settings, uint64_t ledger) {
   return fmt::format("{}/{:016x}",
@@ -91,6 +83,14 @@ LedgerBinding read_binding_file(const fs::path& file) {
 
 }  // namespace
 
+bool is_another_folder_of(uint64_t ledger, const fs::path& other, const fs::path& own) try {
+  const std::optional<Json> contents = read_checked_json(other / kBindingFile);
+  return contents && contents->value("ledger", uint64_t{0}) == ledger &&
+         !fs::equivalent(other / kBindingFile, own / kBindingFile);
+} catch (const std::exception&) {
+  return false;
+}
+
 std::string encode_status(const LauncherStatus& status) {
   return Json(status).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -118,9 +118,17 @@ class RealLedgerEnv::Api final : public EtcdApi {
   Task<> write_key(std::string key, std::string value) {
     co_await client_.call("kv/put", etcd::put(prefix_ + key, value));
   }
-  Task<std::string> read_key(std::string key) {
+  Task<bool> write_key_if_unchanged(std::string key, uint64_t revision, std::string value) {
+    const Json request = etcd::put_if_unchanged(prefix_ + key, revision, value);
+    const Json reply = co_await client_.call("kv/txn", request);
+    co_return reply.value("succeeded", false);
+  }
+  Task<Key> read_key(std::string key) {
     const Json reply = co_await client_.call("kv/range", etcd::get(prefix_ + key));
-    co_return reply.contains("kvs") ? etcd::bytes_at(reply["kvs"].at(0), "value") : "";
+    if (!reply.contains("kvs")) co_return Key();
+    const Json& entry = reply["kvs"].at(0);
+    const Key found{etcd::bytes_at(entry, "value"), etcd::number_at(entry, "mod_revision")};
+    co_return found;
   }
   Task<LedgerKeys> read_keys(uint64_t revision) {
     return read_ledger_keys(client_, prefix_, revision);
@@ -227,7 +235,7 @@ RealLedgerEnv::RealLedgerEnv(RealLoop& loop, const HostList& hosts,
       hosts_(hosts),
       workers_(workers),
       settings_(workers.front()),
-      binding_file_(folder / "ledger.json"),
+      binding_file_(folder / kBindingFile),
       may_discard_binding_(may_discard_binding),
       http_(loop, tls_from_secret(settings_.secret), kAskedAtOnce),
       any_voter_(std::make_unique<Api>(*this)),
@@ -281,7 +289,8 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
                           std::optional<LauncherStatus>& answer) {
   bool is_refused = false;
   try {
-    const Url url = hosts_.launcher_url(host);
+    Url url = hosts_.launcher_url(host);
+    url.port = options.port.value_or(url.port);
     std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
     if (options.whole_disk) path = fmt::format("{}{}", kWholeDiskPath, *options.whole_disk);
     const HttpClient::Limits limits{options.timeout, options.timeout};
@@ -316,7 +325,10 @@ LedgerEnv::Found RealLedgerEnv::examine_disks() {
       const Lineage lineage =
           lineage_of(disk.store(), disk.ledger().incarnation(), disk.committed().commit().epoch());
       merge_into(found.saved_epochs, {{lineage.history, lineage.epoch}});
-      if (lineage.epoch > found.lineage.epoch) found.lineage = lineage;
+      if (lineage.epoch > found.lineage.epoch) {
+        found.lineage = lineage;
+        found.host = disk.ledger().own_machine();
+      }
       found.hosts_with_blocks.insert(disk.machines().begin(), disk.machines().end());
       for (const wire::Identity& identity : disk.ledger().identities()) {
         if (identity.folder_place() != 0)
@@ -338,9 +350,15 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
   if (member_ || found.binding.ledger == 0) return found;
   const Json contents = read_checked_json(binding_file_).value();
   const std::string written_in = contents.value(kFolderField, "");
-  const std::string written_at = contents.value(kPathField, "");
-  found.is_copy = (!written_in.empty() && written_in != identity_of(binding_file_.parent_path())) ||
-                  is_another_file_of(found.binding.ledger, written_at, binding_file_);
+  const fs::path written_at = contents.value(kPathField, "");
+  const fs::path folder = binding_file_.parent_path();
+  const std::string written_on = contents.value(kHostField, found.host);
+  found.is_copy = (!written_in.empty() && written_in != identity_of(folder)) ||
+                  (!written_on.empty() && written_on != hosts_.self);
+  // A snapshot of a file system has the original's identity. But unlike a store that was moved, it
+  // leaves the original where that was.
+  if (!written_at.empty())
+    found.is_copy |= is_another_folder_of(found.binding.ledger, written_at.parent_path(), folder);
   try {
     // It was moved, or is an older version's.
     if (!found.is_copy && written_at != fs::canonical(binding_file_)) save(found.binding);
@@ -354,6 +372,7 @@ void RealLedgerEnv::save(const LedgerBinding& binding) {
   Json contents = binding;
   if (!member_) {
     contents[kFolderField] = identity_of(binding_file_.parent_path());
+    contents[kHostField] = hosts_.self;
     contents[kPathField] = fs::weakly_canonical(binding_file_).string();
   }
   replace_file(binding_file_, with_checksum(std::move(contents)), Durability::synced);
@@ -413,7 +432,13 @@ Task<> RealLedgerEnv::write_key(const LedgerBinding& binding, std::string key, s
       .write_key(std::move(key), std::move(value));
 }
 
-Task<std::string> RealLedgerEnv::read_key(const LedgerBinding& binding, std::string key) {
+Task<bool> RealLedgerEnv::write_key_if_unchanged(const LedgerBinding& binding, std::string key,
+                                                 uint64_t revision, std::string value) {
+  return any_voter_->aim(binding.ledger, endpoints_of(binding))
+      .write_key_if_unchanged(std::move(key), revision, std::move(value));
+}
+
+Task<RealLedgerEnv::Key> RealLedgerEnv::read_key(const LedgerBinding& binding, std::string key) {
   return any_voter_->aim(binding.ledger, endpoints_of(binding)).read_key(std::move(key));
 }
 

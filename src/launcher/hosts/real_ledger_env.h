@@ -16,6 +16,10 @@ constexpr std::string_view kLauncherWithDisksPath = "/launcher/disks";
 constexpr std::string_view kWholeDiskPath = "/launcher/disks/";
 std::string encode_status(const LauncherStatus& status);
 
+/// Whether `other` is a host's folder that belongs to that ledger, and is not `own`.
+bool is_another_folder_of(uint64_t ledger, const std::filesystem::path& other,
+                          const std::filesystem::path& own);
+
 class RealLedgerEnv final : public LedgerEnv {
  public:
   /// `workers` are this host's. If their settings have etcd endpoints, those are a site's. All
@@ -31,9 +35,15 @@ class RealLedgerEnv final : public LedgerEnv {
   /// Whether the host has refused the last poll's connection, and so is up but has no launcher.
   bool has_refused(const std::string& host) const { return refusing_.contains(host); }
   /// A key of the launchers' own, beside the ledger's record. One that is missing reads as empty.
-  /// Both throw std::runtime_error.
+  /// These throw std::runtime_error.
+  struct Key {
+    std::string value;
+    uint64_t revision = 0;
+  };
   Task<> write_key(const LedgerBinding& binding, std::string key, std::string value);
-  Task<std::string> read_key(const LedgerBinding& binding, std::string key);
+  Task<bool> write_key_if_unchanged(const LedgerBinding& binding, std::string key,
+                                    uint64_t revision, std::string value);
+  Task<Key> read_key(const LedgerBinding& binding, std::string key);
 
   void log(LogLevel level, std::string_view message) override;
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,

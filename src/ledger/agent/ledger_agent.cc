@@ -379,12 +379,16 @@ void LedgerAgent::look_for_an_original(const std::vector<LauncherStatus>& answer
                                        Duration asked_at) {
   if (hears_a_copy_) return;
   self_.obstacle =
-      "this host's folder was copied, or moved to another file system, and no host answers whose "
-      "folder was not. A copy of a store needs a ledger of its own in the site's etcd. If this is "
-      "one, its ledger is what is missing";
+      "this host's folder was copied, or moved to another file system or host name, and no host "
+      "answers whose folder was not. A copy of a store needs a ledger of its own in the site's "
+      "etcd. If this is one, its ledger is what is missing";
   const auto is_original = [&](const LauncherStatus& answer) {
-    return answer.binding.ledger == self_.binding.ledger && !answer.is_copy &&
-           !may_be_the_job_before(answer, asked_at) && !are_different_jobs(self_.job, answer.job);
+    // Until it starts workers, it may yet learn from the site's etcd that its folder is a copy too.
+    // An empty host may have heard of the ledger from such a one.
+    const bool has_store = answer.has_data || answer.generation != 0 || !self_.has_data;
+    return answer.binding.ledger == self_.binding.ledger && answer.workers_age_ms != 0 &&
+           has_store && !may_be_the_job_before(answer, asked_at) &&
+           !are_different_jobs(self_.job, answer.job);
   };
   if (!std::ranges::any_of(answers, is_original)) return;
   env_.save(self_.binding);

@@ -77,7 +77,8 @@ struct LauncherStatus {
   LauncherState state = LauncherState::searching;
   LedgerBinding binding;
   /// Its folder is a copy, and the keys that `binding` names in a site's etcd may still serve the
-  /// original. That ends once it hears a launcher of that ledger whose folder is no copy.
+  /// original. That ends once it hears a launcher that has started workers on a folder that is no
+  /// copy.
   bool is_copy = false;
   MemberState member = MemberState::none;
   /// Only while its member is quarantined.
@@ -165,6 +166,8 @@ class LedgerEnv {
     bool with_disks = false;
     /// In a rebuild, the one of those disks whose summary is wanted whole.
     std::optional<size_t> whole_disk;
+    /// Of the launchers to ask, if it is not this job's.
+    std::optional<uint16_t> port;
   };
   /// The status of those launchers that answer, in the order of `hosts`.
   virtual Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
@@ -180,6 +183,8 @@ class LedgerEnv {
     /// The hosts that hold the store's blocks, as of the last commit that its disks record.
     std::set<std::string> hosts_with_blocks;
     Lineage lineage;
+    /// The name that this host had then. Empty if they record none.
+    std::string host;
     uint32_t folder_place = 0;
     std::map<std::string, uint32_t> recorded_places;
     /// As in LauncherStatus. `save` ends it.

@@ -46,7 +46,7 @@ between them. A digest of 16 pages stands in, weakly, where a file system's cloc
 Everything else reads row r at a known offset. For text, a first phase cuts the files into pieces of
 256 KiB or more, and gathers each piece's count of rows and lines. That gives random access, the line
 number of any error, and a type for each column that comes from all its values and not from a sample.
-The price is to parse twice, and that a quoted field can't span lines. Output likewise formats twice,
+The price is to parse twice, and that a quoted field spans lines [only at the price of two more passes](bugs/exported-csv-with-a-newline-is-not-read-back.md). Output likewise formats twice,
 once to measure: the alternative, padding every field to one width, makes files that people can't read.
 
 An integer column with one empty field would become float64, which rounds a 19-digit identifier. Such a

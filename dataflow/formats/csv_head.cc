@@ -211,12 +211,14 @@ Head read_head(const InputFile& file) {
   if (!lines.next() || lines.fields().empty()) {
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
+  Dialect spanning = head.dialect;  // The first rows tell whether that is allowed.
+  spanning.quotes_span_lines = true;
   const bool is_named = head.comments.starts_with("# %ECSV") ||
-                        starts_with_names(std::string_view(original).substr(start), head.dialect);
+                        starts_with_names(std::string_view(original).substr(start), spanning);
   head.columns = named_by(lines, is_named, path);
   head.text_columns = text_columns_in_comment(head.comments);
   if (is_named) {
-    add_new_names(text_columns_in_quotes(std::string_view(original).substr(start), head.dialect),
+    add_new_names(text_columns_in_quotes(std::string_view(original).substr(start), spanning),
                   head.text_columns);
     take_viziers_units(std::string_view(original).substr(text.size() - lines.bytes_left()), lines,
                        head);
@@ -234,6 +236,7 @@ Head read_head(const InputFile& file) {
                     "a line of names above it. If not, put names in its place",
                     path, lines.count()));
   }
+  head.may_span_lines = is_named && !head.text_columns.empty();
   read_astropy_units(head.comments, head.columns);
   expand_lists(head);
   head.dialect.fields_in_row = head.columns.size();

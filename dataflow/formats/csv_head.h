@@ -7,7 +7,7 @@ namespace epocharray::dataflow::csv {
 
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 /// Begins a comment that names columns whose text would be changed if it were read as numbers, as
-/// "007" would. It is written only where quotes can't mark them: see `is_word`.
+/// "007" would, or has a newline. It is written only where quotes can't mark them: see `is_word`.
 inline constexpr std::string_view kTextColumns = "# epocharray reads as text: ";
 
 struct Head {
@@ -18,6 +18,8 @@ struct Head {
   std::uint64_t lines = 0;  ///< How many lines the head has.
   /// The columns that are marked as text, by quotes or by kTextColumns.
   std::vector<std::string> text_columns;
+  /// Whether its quoted fields may hold newlines: see Dialect.
+  bool may_span_lines = false;
 };
 
 /// Whether the first line, after any comments, holds names rather than values.

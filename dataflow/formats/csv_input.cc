@@ -35,6 +35,7 @@ struct Chunk {
   std::size_t file = 0;
   Range bytes;
   std::uint64_t lines_before = 0;  ///< In its file. Known after the scan.
+  bool quotes_span_lines = false;
 };
 
 /// What the scan found in a chunk. The scan stops at a bad line, which is then the last of `lines`.
@@ -43,6 +44,14 @@ struct Summary {
   std::uint32_t rows = 0;
   std::int32_t fields_of_bad_line = -1;
   std::uint32_t doubtful_comment = 0;
+};
+
+/// The quotes in the bytes of a chunk.
+struct Quotes {
+  std::uint32_t is_odd = 0;
+  /// How many bytes there are to the end of the first line that has an even, and an odd, number of
+  /// quotes before that end. 0 if there is no such line.
+  std::array<std::uint32_t, 2> line_ends{};
 };
 
 class CsvReader : public TableReader {
@@ -56,9 +65,11 @@ class CsvReader : public TableReader {
     if (paths_.size() > 1) origin += fmt::format(" and {} more files", paths_.size() - 1);
     const std::vector<Head> heads = read_heads();
     cut_into_chunks(heads);
-    const Results results = job.phase("scan " + origin, [&](Phase& phase) {
-      phase.for_each(chunks_.size(), [&](std::uint64_t chunk) { scan(phase, chunk); });
-    });
+    Results results = scan_all(job);
+    if (has_field_that_may_span_lines(heads, results.gathered<Summary>("summaries"))) {
+      cut_between_rows(job, heads);
+      results = scan_all(job);
+    }
     const std::vector<Summary> summaries = results.gathered<Summary>("summaries");
     count_rows(heads, summaries);
     choose_types(results.integers("evidence"), results.integers("first_text"));
@@ -90,7 +101,7 @@ class CsvReader : public TableReader {
         throw UsageError(fmt::format("{}: its columns are not those of {}", path, paths_[0]));
       }
       text_columns_.insert(head.text_columns.begin(), head.text_columns.end());
-      head = {.data = head.data, .lines = head.lines};
+      head = {.data = head.data, .lines = head.lines, .may_span_lines = head.may_span_lines};
       merge_annotations(comments, *this);
     }
     return heads;
@@ -99,21 +110,85 @@ class CsvReader : public TableReader {
   void cut_into_chunks(const std::vector<Head>& heads) {
     std::uint64_t total = 0;
     for (const Head& head : heads) total += head.data.size();
-    const std::uint64_t step = std::max(kMinChunkBytes, total / kMaxChunks);
+    step_ = std::max(kMinChunkBytes, total / kMaxChunks);
     for (std::size_t file = 0; file < heads.size(); ++file) {
       const Range data = heads[file].data;
-      for (std::uint64_t begin = data.begin; begin < data.end; begin += step) {
-        chunks_.push_back({file, {begin, std::min(begin + step, data.end)}});
+      for (std::uint64_t begin = data.begin; begin < data.end; begin += step_) {
+        chunks_.push_back({file, {begin, std::min(begin + step_, data.end)}});
       }
     }
   }
 
+  bool has_field_that_may_span_lines(const std::vector<Head>& heads,
+                                     const std::vector<Summary>& summaries) const {
+    for (std::size_t index = 0; index < std::min(chunks_.size(), summaries.size()); ++index) {
+      if (summaries[index].fields_of_bad_line == 0 && heads[chunks_[index].file].may_span_lines)
+        return true;
+    }
+    return false;
+  }
+
+  Quotes quotes_in(const Chunk& chunk) const {
+    std::string text(chunk.bytes.size(), '\0');
+    file_of(chunk)->read(chunk.bytes.begin, std::as_writable_bytes(std::span(text)));
+    Quotes quotes;
+    for (std::uint32_t bytes = 0; const char c : text) {
+      ++bytes;
+      quotes.is_odd ^= c == '"' ? 1 : 0;
+      if (c == '\n' && quotes.line_ends[quotes.is_odd] == 0)
+        quotes.line_ends[quotes.is_odd] = bytes;
+    }
+    return quotes;
+  }
+
+  /// Moves each cut to the end of a line that has an even number of quotes before it. A stray quote
+  /// misleads that count, but a field that is cut in two is not closed, and so is refused.
+  void cut_between_rows(Job& job, const std::vector<Head>& heads) {
+    const Results results = job.phase("count the quotes of " + origin, [&](Phase& phase) {
+      phase.for_each(chunks_.size(), [&](std::uint64_t chunk) {
+        phase.gather("quotes", chunk, quotes_in(chunks_[chunk]));
+      });
+    });
+    const std::vector<Quotes> all = results.gathered<Quotes>("quotes");
+    std::uint32_t is_inside = 0;
+    for (std::size_t index = 0; Chunk chunk : std::exchange(chunks_, {})) {
+      const Head& head = heads[chunk.file];
+      const Quotes& quotes = all.at(index++);
+      chunk.quotes_span_lines = head.may_span_lines;
+      if (chunk.bytes.begin == head.data.begin) {
+        is_inside = 0;
+      } else if (head.may_span_lines && chunks_.back().bytes.size() < step_ + kMaxLineBytes) {
+        const std::uint32_t bytes = quotes.line_ends[is_inside];
+        chunk.bytes.begin = bytes > 0 ? chunk.bytes.begin + bytes : chunk.bytes.end;
+        chunks_.back().bytes.end = chunk.bytes.begin;
+      }
+      is_inside ^= quotes.is_odd;
+      if (chunk.bytes.size() > 0) chunks_.push_back(chunk);
+    }
+  }
+
+  std::shared_ptr<const InputFile> file_of(const Chunk& chunk) const {
+    return opened_.get(chunk.file, [&] { return inputs_.open(paths_[chunk.file]); });
+  }
+
+  Dialect dialect_of(const Chunk& chunk) const {
+    Dialect dialect = dialect_;
+    dialect.quotes_span_lines = chunk.quotes_span_lines;
+    return dialect;
+  }
+
   std::string text_of(const Chunk& chunk) const {
-    const auto file = opened_.get(chunk.file, [&] { return inputs_.open(paths_[chunk.file]); });
+    const auto file = file_of(chunk);
     if (chunk.bytes.begin != kByteOrderMark.size()) return read_lines(*file, chunk.bytes);
     // The three bytes before this chunk may be a byte order mark. No newline follows a mark, so
     // read_lines would skip the first line unless it starts from 0.
     return read_lines(*file, {0, chunk.bytes.end}).substr(kByteOrderMark.size());
+  }
+
+  Results scan_all(Job& job) const {
+    return job.phase("scan " + origin, [&](Phase& phase) {
+      phase.for_each(chunks_.size(), [&](std::uint64_t chunk) { scan(phase, chunk); });
+    });
   }
 
   void scan(Phase& phase, std::uint64_t chunk) const {
@@ -121,7 +196,8 @@ class CsvReader : public TableReader {
     std::vector<Evidence> evidence(columns.size());
     std::vector<std::int64_t> text_places(columns.size(), kNowhere);
     Summary summary;
-    Lines lines(text, dialect_);
+    const Dialect dialect = dialect_of(chunks_[chunk]);
+    Lines lines(text, dialect);
     for (; lines.next(); ++summary.rows) {
       if (lines.fields().size() != columns.size()) {
         summary.fields_of_bad_line = static_cast<std::int32_t>(lines.fields().size());
@@ -199,7 +275,8 @@ class CsvReader : public TableReader {
     const std::uint64_t bytes = row_bytes(columns);
     auto all = std::make_shared<std::vector<std::byte>>(rows_by_chunk_.rows_of(chunk) * bytes);
     std::string text = text_of(chunks_[chunk]);
-    Lines lines(text, dialect_);
+    const Dialect dialect = dialect_of(chunks_[chunk]);
+    Lines lines(text, dialect);
     for (std::span<std::byte> rest = *all; !rest.empty(); rest = rest.subspan(bytes)) {
       bool fits = lines.next() && lines.fields().size() == columns.size();
       for (std::size_t i = 0; fits && i < columns.size(); ++i) {
@@ -217,6 +294,7 @@ class CsvReader : public TableReader {
   InputFiles inputs_;
   Dialect dialect_;
   std::set<std::string> text_columns_;
+  std::uint64_t step_ = 0;  // Between the first cuts, in bytes.
   std::vector<Chunk> chunks_;
   RowRanges rows_by_chunk_;
   mutable Recent<InputFile> opened_;

@@ -149,6 +149,7 @@ class Readings {
       all[field] = std::max(all[field], to);
     };
     if (text.empty()) return raise(reals_, kEmpty);
+    if (text.find('\n') != std::string_view::npos) return raise(kinds_, kSeveralLines);
     if (!csv::is_plain_number(text))
       return raise(kinds_, csv::is_number(text) || csv::is_missing(text) ? kOtherNumbers : kText);
     csv::Evidence number;
@@ -175,7 +176,7 @@ class Readings {
 
  private:
   // In each of these, the greatest over a column's values counts.
-  enum Kind { kPlainNumbers, kOtherNumbers, kText };
+  enum Kind { kPlainNumbers, kOtherNumbers, kText, kSeveralLines };
   enum Integer { kShort = 1, kLong };
   enum Real { kReal = 1, kEmpty };
 

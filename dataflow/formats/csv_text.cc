@@ -11,7 +11,6 @@ namespace epocharray::dataflow::csv {
 namespace {
 
 constexpr std::uint64_t kBytesPerExtension = 16 << 10;
-constexpr std::uint64_t kMaxLineBytes = 16 << 20;
 constexpr int kExactBitsOfDouble = 53, kMoreThanAnyInteger = 65;
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
@@ -93,17 +92,22 @@ std::string read_lines(const InputFile& file, Range range) {
   return text;
 }
 
+char* Lines::take_line(char* at) {
+  const std::string_view text(rest_.data(), rest_.size());
+  const std::size_t length = std::min(text.find('\n', at - rest_.data()), text.size());
+  char* const end = rest_.data() + length;
+  rest_ = rest_.subspan(std::min(length + 1, text.size()));
+  return end;
+}
+
 bool Lines::next() {
   while (!rest_.empty()) {
-    const std::string_view text(rest_.data(), rest_.size());
-    const std::size_t length = std::min(text.find('\n'), text.size());
-    char *const start = rest_.data(), *const end = start + length;
-    rest_ = rest_.subspan(std::min(length + 1, text.size()));
+    char *const start = rest_.data(), *const end = take_line(start);
     ++count_;
     if (is_comment({start, end})) {
       note_comment(start, end);
     } else if (!is_empty({start, end})) {
-      split(start, end);
+      split(start, end, dialect_->quotes_span_lines);
       return true;
     }
   }
@@ -119,11 +123,11 @@ bool Lines::is_empty(std::string_view line) const {
 void Lines::note_comment(char* at, char* end) {
   if (dialect_->fields_in_row == 0 || doubtful_comment_ > 0 || at + 1 == end || is_blank(at[1]))
     return;
-  split(at, end);
+  split(at, end, false);
   if (fields_.size() == dialect_->fields_in_row) doubtful_comment_ = count_;
 }
 
-void Lines::split(char* at, char* end) {
+void Lines::split(char* at, char* end, bool may_span_lines) {
   const char separator = dialect_->separator;
   const auto is_padding = [separator](char c) { return is_blank(c) && c != separator; };
   const auto is_leading = [&](char c) { return is_padding(c) || c == ' '; };
@@ -132,9 +136,15 @@ void Lines::split(char* at, char* end) {
   for (std::size_t index = 0;; ++at, ++index) {
     at = std::find_if_not(at, end, is_leading);
     if (at < end && *at == '"') {
-      const std::optional<std::string_view> field = unquote(at, end);
+      const std::optional<std::string_view> field =
+          unquote(at, may_span_lines ? rest_.data() + rest_.size() : end);
+      if (!field) return fields_.clear();
+      if (at > end) {
+        count_ += std::ranges::count(*field, '\n');
+        end = take_line(at);
+      }
       at = std::find_if_not(at, end, is_padding);
-      if (!field || (at < end && *at != separator)) return fields_.clear();
+      if (at < end && *at != separator) return fields_.clear();
       add_field(index, *field);
     } else {
       char* const start = at;

@@ -8,6 +8,8 @@
 
 namespace epocharray::dataflow::csv {
 
+inline constexpr std::uint64_t kMaxLineBytes = 16 << 20;
+
 /// The whole lines that begin within the bytes `range` of the file.
 std::string read_lines(const InputFile& file, Range range);
 
@@ -19,10 +21,13 @@ struct Dialect {
   std::vector<bool> is_list;
   /// 0 until it is known. In a TSV file, a line of tabs with this many fields is a row.
   std::size_t fields_in_row = 0;
+  /// Whether a quoted field may hold a newline. It is off unless the file marks its text as our
+  /// outputs do, since two stray quotes would otherwise swallow the rows between them
+  /// (journal/bugs/exported-csv-with-a-newline-is-not-read-back.md).
+  bool quotes_span_lines = false;
 };
 
-/// Goes through lines, and passes over those that are blank or comments. A quoted field can't
-/// span lines: otherwise no chunk of a file could be read without all that comes before it.
+/// Goes through lines, and passes over those that are blank or comments.
 class Lines {
  public:
   /// Rewrites quoted fields in `text`, in place. `text` and `dialect` must outlive this object.
@@ -41,7 +46,9 @@ class Lines {
  private:
   bool is_empty(std::string_view line) const;
   void note_comment(char* at, char* end);
-  void split(char* at, char* end);
+  void split(char* at, char* end, bool may_span_lines);
+  /// Takes the text up to the next newline from `at` on, and returns where that is.
+  char* take_line(char* at);
   void add_field(std::size_t index, std::string_view field);
 
   std::span<char> rest_;

@@ -729,6 +729,26 @@ def test_text_of_plain_numbers_of_several_kinds_is_not_changed_by_csv(run, folde
     assert (folder / "out.csv").read_text().startswith('"mixed","zero","gap","empty","signed",integers,reals,ids\n')
 
 
+@pytest.mark.parametrize("names", [("id", "note", "flag"), ("note",), ("note", "2019")])
+def test_a_string_with_a_newline_comes_back_from_csv(run, folder, names):
+    """Its lines look like rows and comments, and the file is cut within many a string."""
+    random = np.random.default_rng(1)
+    words = np.array([b"\n", b"\n", b"\r\n", b'"', b",", b"#", b" ", b"1,a,007", b"\n\n"])
+    table = np.zeros(20_000, [(name, {"note": "S140", "flag": "S3"}.get(name, "i8")) for name in names])
+    table["note"] = [b"".join(random.choice(words, 20)) for _ in table]
+    for name in set(names) - {"note"}:
+        table[name] = b"007" if name == "flag" else np.arange(len(table))
+    assert_array_equal(through_csv(run, folder, table).astype(table.dtype), table)
+
+
+@pytest.mark.parametrize("text, message", [
+    ('id,note\n1,"a\n2,12"\n', "line 2 has a quote"), ('id,"note"\n1,"a\nb"\n2,"c\n', "line 4 has a quote"),
+    ('id,"note"\n1,"a\nb"\n2\n', "line 4 has 1 fields")])
+def test_quotes_span_lines_only_in_a_file_that_marks_its_text(refused, folder, text, message):
+    (folder / "in.csv").write_text(text)
+    refused(message, "import", "in.csv", "x", *STORE)
+
+
 @pytest.mark.parametrize("text", ['"ID",x\n007,1\n', '"ID","x"\n"007",1\n', 'ID,x\n"007",1\n'])
 def test_the_quotes_of_other_programs_mark_no_text(run, folder, text):
     (folder / "in.csv").write_text(text)

@@ -300,9 +300,11 @@ class Job : public Accumulating {
   ///
   /// A replay throws UsageError if the loop now has another number of items. For that it calls
   /// `describe` once on the caller's thread, outside a phase, and shows it the records that it read
-  /// at first. Reading others throws. It can't if `describe` has changed anything, or read more
-  /// than 16 KiB, and then checks only a loop that has not ended. If such a loop also depends on
-  /// inputs outside the store, put their number into `name`.
+  /// at first. Reading others throws. It keeps 16 KiB of them. Up to 1024 further reads, of a
+  /// block each, it can show only while the arrays still hold those bytes. If `describe` has read
+  /// more, gathered more than 16 KiB or changed anything, only a loop that has not ended is
+  /// checked. If such a loop also depends on inputs outside the store, put their number into
+  /// `name`.
   ///
   /// By default, saves come as often as they can while costing 2% of the time. Items that call
   /// Phase::safepoint, and above all Phase::overlap_saves, make saves cheaper and so more frequent.

@@ -175,9 +175,10 @@ Checkout<const std::byte> RawArray::read(Range range) const {
   }
   check_in_one_block(for_access(state_), range);
   detail::KeptReads& kept = state_->client->kept_reads();
-  if (kept.is_serving()) return kept.read(*state_, range);
+  const auto read_from_store = [&] { return only(open_reads(*state_, {&range, 1})); };
+  if (kept.is_serving()) return kept.read(*state_, range, read_from_store);
   const detail::SmallCall timed(*state_, range.size(), monitoring::SmallCalls::reads);
-  Checkout<const std::byte> checkout = only(open_reads(*state_, {&range, 1}));
+  Checkout<const std::byte> checkout = read_from_store();
   kept.note_read(*state_, range, checkout.span());
   return checkout;
 }

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/hash.h"
 #include "io/task.h"
 
 namespace epocharray::detail {
@@ -17,10 +18,11 @@ bool KeptReads::run(Mode mode, const std::function<void()>& describe) {
 std::optional<std::string> KeptReads::keep(const std::function<void()>& describe) {
   std::unique_lock lock(mutex_);
   kept_.clear();
+  checksums_.clear();
   lock.unlock();
   if (!run(Mode::keeping, describe)) return std::nullopt;
   lock.lock();
-  return kept_;
+  return kept_ + checksums_;
 }
 
 bool KeptReads::serve(std::string_view kept, const std::function<void()>& describe) {
@@ -45,24 +47,53 @@ bool KeptReads::wants_single_reads(size_t bytes) {
   return false;
 }
 
+/// No array has such an id.
+KeptReads::Key KeptReads::key_of_checksum(Key key) { return {~key.array, key.begin, key.end}; }
+
 void KeptReads::note_read(const ArrayState& array, Range range, std::span<const std::byte> bytes) {
-  if (mode_ != Mode::keeping) return;
-  const Header header{{raw(array.id), range.begin, range.end}, bytes.size()};
+  if (mode_ != Mode::keeping || !is_complete_) return;
+  const auto append = [](std::string& to, Key key, std::span<const std::byte> value) {
+    const Header header{key, value.size()};
+    to.append(reinterpret_cast<const char*>(&header), sizeof header);
+    to.append(reinterpret_cast<const char*>(value.data()), value.size());
+  };
+  const Key key{raw(array.id), range.begin, range.end};
   const std::lock_guard lock(mutex_);
-  if (kept_.size() + sizeof header + bytes.size() > kMostBytes) is_complete_ = false;
-  if (!is_complete_) return;
-  kept_.append(reinterpret_cast<const char*>(&header), sizeof header);
-  kept_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  if (kept_.size() + sizeof(Header) + bytes.size() <= kMostBytes) {
+    append(kept_, key, bytes);
+  } else if (checksums_.size() < kMostChecksums * (sizeof(Header) + sizeof(uint32_t))) {
+    const uint32_t sum = checksum(bytes);
+    append(checksums_, key_of_checksum(key), std::as_bytes(std::span(&sum, 1)));
+  } else {
+    is_complete_ = false;
+  }
 }
 
-Checkout<const std::byte> KeptReads::read(const ArrayState& array, Range range) {
+std::byte* KeptReads::find(Key key, uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  const auto found = served_.find({raw(array.id), range.begin, range.end});
+  const auto found = served_.find(key);
+  if (found == served_.end() || bytes > found->second.size() * sizeof(Line)) return nullptr;
+  return reinterpret_cast<std::byte*>(found->second.data());
+}
+
+Checkout<const std::byte> KeptReads::read(const ArrayState& array, Range range,
+                                          const ReadFromStore& read_from_store) {
+  const Key key{raw(array.id), range.begin, range.end};
   const uint64_t bytes = range.size() * array.info.record_bytes;
-  if (found == served_.end() || bytes > found->second.size() * sizeof(Line)) miss();
-  ++pins_;
-  return Checkout<const std::byte>(
-      {reinterpret_cast<std::byte*>(found->second.data()), static_cast<uint32_t>(bytes), &pins_});
+  if (std::byte* const kept = find(key, bytes)) {
+    ++pins_;
+    return Checkout<const std::byte>({kept, static_cast<uint32_t>(bytes), &pins_});
+  }
+  const std::byte* const kept_sum = find(key_of_checksum(key), sizeof(uint32_t));
+  if (kept_sum == nullptr) miss();
+  try {
+    Checkout<const std::byte> stored = read_from_store();
+    const uint32_t sum = checksum(stored.span());
+    if (stored.size() == bytes && std::memcmp(&sum, kept_sum, sizeof sum) == 0) return stored;
+  } catch (const Error&) {
+    // The array may be gone. If this was an abort, the program's next phase meets it again.
+  }
+  miss();
 }
 
 void KeptReads::miss() {

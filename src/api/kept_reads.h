@@ -13,11 +13,15 @@ namespace epocharray::detail {
 
 /// A replay compares a loop's number of items with the saved one. Only `describe` knows that
 /// number, and the records that it once read may have changed since. So the loop's first save keeps
-/// them, if they are few, and the replay's reads are *served* from that. Thread-safe.
+/// them, if they are few, and the replay's reads are *served* from that. Of further reads it
+/// keeps only checksums. Those are served from the store, if it still has the same bytes.
+/// Thread-safe.
 class KeptReads {
  public:
-  /// The most that is kept for one loop, with 32 bytes for each read.
+  /// The most records that are kept for one loop, with 32 bytes for each read.
   static constexpr size_t kMostBytes = 16 << 10;
+  static constexpr size_t kMostChecksums = 1024;
+  using ReadFromStore = std::function<Checkout<const std::byte>()>;
 
   /// Runs `describe`. Returns what it has read, or nothing if that was too much.
   std::optional<std::string> keep(const std::function<void()>& describe);
@@ -32,7 +36,8 @@ class KeptReads {
   bool wants_single_reads(size_t bytes);
   void note_read(const ArrayState& array, Range range, std::span<const std::byte> bytes);
   /// The checkout is valid until the next `serve`.
-  Checkout<const std::byte> read(const ArrayState& array, Range range);
+  Checkout<const std::byte> read(const ArrayState& array, Range range,
+                                 const ReadFromStore& read_from_store);
   /// For what can't be served. Throws UsageError.
   [[noreturn]] void miss();
 
@@ -51,6 +56,9 @@ class KeptReads {
     std::byte bytes[64];
   };
 
+  static Key key_of_checksum(Key key);
+  /// Returns null unless at least so many bytes are kept under `key`.
+  std::byte* find(Key key, uint64_t bytes);
   /// Returns whether all reads were kept, or served.
   bool run(Mode mode, const std::function<void()>& describe);
 
@@ -58,7 +66,8 @@ class KeptReads {
   std::atomic<bool> is_complete_ = true;
   std::atomic<uint32_t> pins_ = 0;  // A checkout needs one, though nothing evicts these bytes.
   std::mutex mutex_;
-  std::string kept_;  // A Header and the bytes of each read.
+  std::string kept_;       // A Header and the bytes of each read.
+  std::string checksums_;  // In the same form.
   std::map<Key, std::vector<Line>> served_;
 };
 

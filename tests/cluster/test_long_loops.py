@@ -68,6 +68,16 @@ def test_nor_is_one_whose_count_depends_on_an_array_too(make_store):
     make_store(workers=6).passes(name, "--resume", items=1000)
 
 
+@pytest.mark.parametrize("change", [0, 1])
+def test_nor_is_one_that_reads_a_large_array_unless_that_has_changed(make_store, change):
+    store, name = make_store(), "Driven.ALongLoopThatIsDescribedByALargeArrayEnds"
+    store.passes(name, items=100, change=change)
+    if not change:
+        refused = store.run(name, "--resume", items=200, change=change)
+        assert refused.wait() == 1 and re.search(r"has 207 items.* 107", refused.cause)
+    store.passes(name, "--resume", items=100, change=change)
+
+
 def test_what_a_loop_keeps_for_a_replay_does_not_grow_with_its_items(make_store):
     store = make_store()
     for options in (), ("--resume",):

@@ -346,6 +346,25 @@ TEST(Driven, ALongLoopThatIsDescribedByAnArrayEnds) {
   table.drop();
 }
 
+TEST(Driven, ALongLoopThatIsDescribedByALargeArrayEnds) {
+  Job job = Job::join();
+  const Words table = job.array<uint64_t>("table", 100'000);
+  const auto set_last = [&](uint64_t value) {
+    job.phase("set", [&](Phase&) {
+      if (job.rank() == 0) table.set(table.size() - 1, value);
+    });
+  };
+  set_last(7);
+  const auto describe = [&] {
+    std::vector<uint64_t> all(table.size());
+    table.get(0, all);
+    EXPECT_EQ(all.back(), 7);
+    return Items{all.back() + parameter("ITEMS")};
+  };
+  job.for_each("large", describe, [](Phase&, uint64_t) {});
+  set_last(7 + parameter("CHANGE"));
+}
+
 /// The first items last for twenty saves, and each of those lists every other item by itself.
 TEST(Driven, ALongLoopKeepsOnlyItsLatestListOfItems) {
   static constexpr uint64_t kCount = 10'000, kSaves = 20;

@@ -136,7 +136,7 @@ class Hosts:
         """As a reboot would: forgets what the launcher keeps in memory about its member of etcd."""
         for mark in pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*"):
             with contextlib.suppress(FileNotFoundError):
-                if f"{self.folder(host)}/" in mark.read_text():
+                if os.fsencode(f"{self.folder(host)}/") in mark.read_bytes():
                     mark.unlink()
 
     def cut(self, senders, receivers):

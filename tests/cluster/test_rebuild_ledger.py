@@ -357,6 +357,38 @@ def test_an_older_versions_copy_on_other_hosts_leaves_the_sites_ledger_to_the_or
         passes(launch(hosts, [0, 1], *site, expect=1))
 
 
+def test_a_copy_beside_its_original_joins_no_job_until_that_is_moved_away(stores, folder):
+    copy_folder(folder / "store", folder / "copy")
+    stores.forget_folders()
+    first = stores.launch("store", only=[0], expect=1, write=2)
+    refused = stores.launch("copy", *IMPATIENT, only=[1], expect=1, write=2)[1]
+    assert advice_of(refused) and "was copied from" in refused.cause
+    (folder / "store/1").rename(folder / "away")
+    passes(first | stores.launch("copy", only=[1], expect=1, write=2))
+
+
+def test_a_copy_does_not_join_a_host_that_has_gone_on_to_the_original(stores, folder):
+    """The copy has taken the original's place, so neither can see the other."""
+    (folder / "store").rename(folder / "original")
+    copy_folder(folder / "original", folder / "store")
+    trial = stores.launch("store", "--unavailable-timeout", 3600, expect=1, write=2)
+    wait_until(lambda: "was copied" in trial[1].stderr, "the wait for an original", 90)
+
+    def go_on_to_the_original(host):
+        trial[host].process.terminate()
+        trial[host].wait(60)
+        shutil.rmtree(folder / f"store/{host}")
+        (folder / f"original/{host}").rename(folder / f"store/{host}")
+        return stores.launch("store", only=[host], expect=1, write=3)
+
+    job = go_on_to_the_original(0)
+    wait_until(lambda: job[0].workers(), "the original's workers", 90)
+    said = trial[1].stderr.count("was copied")
+    wait_until(lambda: trial[1].stderr.count("was copied") > said or trial[1].workers(), "its next word", 120)
+    assert not trial[1].workers()
+    passes(job | go_on_to_the_original(1))
+
+
 def test_one_host_of_a_store_in_a_sites_etcd_may_get_another_name(make_hosts, folder):
     hosts = make_hosts(3)
     with empty_etcd(hosts, folder / "site") as site:

@@ -164,10 +164,9 @@ class HostLauncher {
         agent_(loop, env_, agent_options(hosts, options, folder, workers)),
         other_hosts_(loop, env_, agent_, workers.front()) {
     if (!options.worker.etcd_endpoints.empty()) {
-      const LauncherStatus found = agent_.status();
       site_claim_.emplace(loop, env_, hosts,
                           SiteClaim::Options{.folder = folder.path(),
-                                             .may_replace = !found.has_data || found.is_copy,
+                                             .has_data = agent_.status().has_data,
                                              .timeout = options.worker.unavailable_timeout,
                                              .rebuild_advice = rebuild_advice(options, workers)});
     }

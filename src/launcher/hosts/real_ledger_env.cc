@@ -353,12 +353,14 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
   const fs::path written_at = contents.value(kPathField, "");
   const fs::path folder = binding_file_.parent_path();
   const std::string written_on = contents.value(kHostField, found.host);
-  found.is_copy = (!written_in.empty() && written_in != identity_of(folder)) ||
-                  (!written_on.empty() && written_on != hosts_.self);
   // A snapshot of a file system has the original's identity. But unlike a store that was moved, it
   // leaves the original where that was.
-  if (!written_at.empty())
-    found.is_copy |= is_another_folder_of(found.binding.ledger, written_at.parent_path(), folder);
+  const fs::path original = written_at.parent_path();
+  if (!original.empty() && is_another_folder_of(found.binding.ledger, original, folder))
+    found.original_beside = original;
+  found.is_copy = !found.original_beside.empty() ||
+                  (!written_in.empty() && written_in != identity_of(folder)) ||
+                  (!written_on.empty() && written_on != hosts_.self);
   try {
     // It was moved, or is an older version's.
     if (!found.is_copy && written_at != fs::canonical(binding_file_)) save(found.binding);

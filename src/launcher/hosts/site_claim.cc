@@ -99,8 +99,8 @@ Task<bool> SiteClaim::claim_port() {
   co_return co_await env_.write_key_if_unchanged(binding_, kPortKey, key.revision, own);
 }
 
-/// A folder that the ledger has never seen is refused while one that it has seen is still there. If
-/// none is, the store was moved or restored.
+/// A folder with data that the ledger has never seen is refused while one that it has seen is still
+/// there. If none is, the store was moved or restored.
 Task<bool> SiteClaim::claim_folder() {
   const std::string name = kFoldersKey + hosts_.self;
   const RealLedgerEnv::Key key = co_await env_.read_key(binding_, name);
@@ -114,7 +114,7 @@ Task<bool> SiteClaim::claim_folder() {
     return entry.identity == own.identity && !is_another(entry);
   });
   const auto other = std::ranges::find_if(folders, is_another);
-  if (other != folders.end() && renamed == 0 && !options_.may_replace) {
+  if (other != folders.end() && renamed == 0 && options_.has_data) {
     throw UsageError(fmt::format(
         "{} has this store's ledger in the site's etcd, and one of the two folders was copied from "
         "the other. Nothing was changed. If this folder is to take that one's place, run `{}`. If "

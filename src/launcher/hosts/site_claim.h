@@ -16,8 +16,7 @@ class SiteClaim {
   struct Options {
     /// This host's part of the store.
     std::filesystem::path folder;
-    /// It is empty, or is known to be a copy, which gets this far only beside an original.
-    bool may_replace = false;
+    bool has_data = false;
     /// For how long etcd may fail.
     Duration timeout{};
     /// Sentences that end in the command with --rebuild-ledger.

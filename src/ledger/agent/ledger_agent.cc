@@ -59,6 +59,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
            .recorded_places = std::move(found.recorded_places),
            .obstacle = "no host answers"};
   hosts_with_blocks_ = std::move(found.hosts_with_blocks);
+  original_beside_ = std::move(found.original_beside);
   if (options_.rebuild) {
     self_.state = State::checking;
     summaries_ = env.summarize_disks();
@@ -83,8 +84,8 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
     if (expects_store && is_one_store && (!reading_ || age() >= limit))
       why += ". " + options_.rebuild_advice;
     if (age() >= limit && !self_.has_failed) {
-      const bool is_only_silent =
-          self_.state == State::waiting && expects_store && is_one_store && !reading_;
+      const bool is_only_silent = self_.state == State::waiting && expects_store && is_one_store &&
+                                  !reading_ && !self_.is_copy;
       if (is_only_silent && is_worth_waiting) {
         const bool waits = co_await is_worth_waiting();
         if (waits) began = age();
@@ -377,12 +378,26 @@ void LedgerAgent::compare_lineages(const std::vector<LauncherStatus>& answers, s
 /// second store, which the job's other hosts show.
 void LedgerAgent::look_for_an_original(const std::vector<LauncherStatus>& answers,
                                        Duration asked_at) {
+  for (const LauncherStatus& answer : answers) {
+    if (answer.is_copy) copies_heard_[answer.host] = answer.launcher;
+  }
   if (hears_a_copy_) return;
+  if (!original_beside_.empty()) {
+    self_.obstacle = fmt::format(
+        "this host's folder was copied from {}, which is still there. If it is to take that one's "
+        "place, move that one away. A copy of a store needs a ledger of its own in the site's "
+        "etcd. If this is one, its ledger is what is missing",
+        original_beside_);
+    return;
+  }
   self_.obstacle =
       "this host's folder was copied, or moved to another file system or host name, and no host "
       "answers whose folder was not. A copy of a store needs a ledger of its own in the site's "
       "etcd. If this is one, its ledger is what is missing";
   const auto is_original = [&](const LauncherStatus& answer) {
+    // That host has given up on the copy, and has gone on to a job on the original.
+    const auto earlier = copies_heard_.find(answer.host);
+    if (earlier != copies_heard_.end() && earlier->second != answer.launcher) return false;
     // Until it starts workers, it may yet learn from the site's etcd that its folder is a copy too.
     // An empty host may have heard of the ledger from such a one.
     const bool has_store = answer.has_data || answer.generation != 0 || !self_.has_data;

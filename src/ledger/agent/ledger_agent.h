@@ -134,6 +134,10 @@ class LedgerAgent {
   /// Until `compare_lineages` has found no fault, this host keeps away from the ledger.
   bool may_be_a_copy_ = false;
   bool hears_a_copy_ = false;
+  /// For `look_for_an_original`: as in LedgerEnv::Found, and by host, the launcher that last said
+  /// that its folder is a copy.
+  std::string original_beside_;
+  std::map<std::string, uint64_t> copies_heard_;
   /// Its member is intact, and starts as soon as that is so.
   bool member_is_due_ = false;
   /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.

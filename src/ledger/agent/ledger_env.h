@@ -189,6 +189,8 @@ class LedgerEnv {
     std::map<std::string, uint32_t> recorded_places;
     /// As in LauncherStatus. `save` ends it.
     bool is_copy = false;
+    /// The folder that it was copied from, if that is still on this host.
+    std::string original_beside;
   };
   virtual Found examine_folder() = 0;
   /// Only what the workers' disks tell, as they are now. They may be in use.

@@ -26,6 +26,7 @@ struct Comments : TableReader {
     columns = head.columns;
     decode_annotations(annotations_in_astropy(head.comments), *this);
     decode_annotation_comment(head.comments, *this);
+    forget_stacked_kinds({head.comments}, header);
   }
   void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
 };

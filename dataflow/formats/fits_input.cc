@@ -39,20 +39,25 @@ std::optional<std::array<double, 3>> box_keyword(fitsfile* file) {
                                    : std::nullopt;
 }
 
-/// The YAML in which astropy keeps what FITS can't express, such as a unit with h, or nothing. It
-/// is in comments, and one that ends in a backslash goes on in the next.
-std::string astropy_description(fitsfile* file) {
-  constexpr std::string_view kComment = "COMMENT ";
+/// The rest of each card that begins with `start`.
+std::vector<std::string> cards_of(fitsfile* file, std::string_view start) {
   int status = 0, cards = 0;
   fits_get_hdrspace(file, &cards, nullptr, &status);
-  std::string text;
-  bool has_begun = false;
+  std::vector<std::string> lines;
   for (int number = 1; number <= cards; ++number) {
     char card[FLEN_CARD] = "";
     fits_read_record(file, number, card, &status);
-    std::string_view line = card;
-    if (!line.starts_with(kComment)) continue;
-    line.remove_prefix(kComment.size());
+    if (std::string_view(card).starts_with(start)) lines.emplace_back(card + start.size());
+  }
+  return lines;
+}
+
+/// The YAML in which astropy keeps what FITS can't express, such as a unit with h, or nothing. It
+/// is in comments, and one that ends in a backslash goes on in the next.
+std::string astropy_description(fitsfile* file) {
+  std::string text;
+  bool has_begun = false;
+  for (const std::string& line : cards_of(file, "COMMENT ")) {
     if (line == "--END-ASTROPY-SERIALIZED-COLUMNS--") break;
     const bool goes_on = line.ends_with('\\');
     if (has_begun) text.append(line.substr(0, line.size() - goes_on)).append(goes_on ? "" : "\n");
@@ -195,6 +200,7 @@ class FitsReader : public TableReader {
       if (columns[index].unit.empty()) columns[index].unit = tidy_unit(units[index]);
     }
     decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);
+    forget_stacked_kinds(cards_of(file_.get(), "HISTORY "), header);
     for (std::size_t index = 0; index < columns.size(); ++index) check_null(index);
     rows = row_count;
     check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes_, rows);

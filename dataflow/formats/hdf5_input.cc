@@ -63,6 +63,7 @@ class Hdf5Reader : public TableReader {
     if (type_of(part) != SIZE_MAX) snapshot_file = path;
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
     decode_annotations(astropys_annotations_, *this);
+    forget_stacked_kinds(astropys_history_, header);
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,
@@ -169,6 +170,8 @@ class Hdf5Reader : public TableReader {
     if (prefix.empty()) {
       astropys_annotations_ = description.empty() ? text_attribute(*file_, name, kAstropysAttribute)
                                                   : annotations_in_astropy(description);
+      astropys_history_ = texts_attribute(*file_, name, "HISTORY");
+      astropys_history_.push_back(description);
     }
     Windows::Need need;
     dataset.add_need(need);
@@ -188,6 +191,7 @@ class Hdf5Reader : public TableReader {
   std::shared_ptr<Windows> windows_;
   std::vector<Dataset> datasets_;
   std::string astropys_annotations_;
+  std::vector<std::string> astropys_history_;
   double common_mass_ = 0;  // If above 0, it is the last column.
 };
 

@@ -169,20 +169,34 @@ std::vector<double> numbers_attribute(hid_t place, const std::string& name, cons
   return values;
 }
 
-std::string text_attribute(hid_t place, const std::string& name, const char* attribute) {
+std::vector<std::string> texts_attribute(hid_t place, const std::string& name,
+                                         const char* attribute) {
   const std::optional<Handle> opened = open_attribute(place, name, attribute);
-  if (!opened || elements_of(*opened) != 1) return "";
+  constexpr hssize_t kMaxTexts = 1 << 16;
+  if (!opened || elements_of(*opened) < 1 || elements_of(*opened) > kMaxTexts) return {};
   const Handle type(H5Aget_type(**opened));
-  if (H5Tget_class(*type) != H5T_STRING) return "";
+  if (H5Tget_class(*type) != H5T_STRING) return {};
+  std::vector<std::string> texts(elements_of(*opened));
   if (H5Tis_variable_str(*type) > 0) {
-    char* text = nullptr;
-    H5Aread(**opened, *type, &text);
-    const std::unique_ptr<char, decltype(&H5free_memory)> owned(text, H5free_memory);
-    return owned ? owned.get() : "";
+    std::vector<char*> pointers(texts.size());
+    H5Aread(**opened, *type, pointers.data());
+    for (std::size_t i = 0; i < texts.size(); ++i) {
+      const std::unique_ptr<char, decltype(&H5free_memory)> owned(pointers[i], H5free_memory);
+      if (owned) texts[i] = owned.get();
+    }
+    return texts;
   }
-  std::string text(H5Tget_size(*type), '\0');
-  H5Aread(**opened, *type, text.data());
-  return text.substr(0, text.find('\0'));
+  const std::size_t width = H5Tget_size(*type);
+  std::string padded(texts.size() * width, '\0');
+  H5Aread(**opened, *type, padded.data());
+  for (std::size_t i = 0; i < texts.size(); ++i)
+    texts[i].assign(&padded[i * width], strnlen(&padded[i * width], width));
+  return texts;
+}
+
+std::string text_attribute(hid_t place, const std::string& name, const char* attribute) {
+  const std::vector<std::string> texts = texts_attribute(place, name, attribute);
+  return texts.size() == 1 ? texts[0] : "";
 }
 
 Handle element_type(const Column& column) {

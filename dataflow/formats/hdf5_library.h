@@ -57,6 +57,8 @@ inline std::string without_slashes(std::string name) {
 /// attribute is missing, or has another type.
 std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute);
 std::string text_attribute(hid_t place, const std::string& name, const char* attribute);
+std::vector<std::string> texts_attribute(hid_t place, const std::string& name,
+                                         const char* attribute);
 
 /// The type of one element, as h5py would store it. What HDF5 has no type for is opaque.
 Handle element_type(const Column& column);

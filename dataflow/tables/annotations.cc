@@ -1,8 +1,10 @@
 #include "dataflow/tables/annotations.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "dataflow/tables/dtype.h"
@@ -21,6 +23,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view kCommentStart = "# epocharray: ";
+constexpr std::string_view kMarkStart = "epocharray-softening=";
 
 template <class T>
 void put(Json& json, const char* key, const std::optional<T>& value) {
@@ -31,6 +34,20 @@ template <class T>
 void get(const Json& json, const char* key, std::optional<T>& value) {
   if (json.contains(key)) value = json[key].get<T>();
 }
+
+/// What follows each `start` in the text, up to the end of its line.
+std::vector<std::string> lines_after(std::string_view start, std::string_view text) {
+  std::vector<std::string> lines;
+  for (std::size_t at = text.find(start); at != std::string_view::npos; at = text.find(start)) {
+    text.remove_prefix(at + start.size());
+    lines.emplace_back(text.substr(0, text.find('\n')));
+  }
+  return lines;
+}
+
+struct NoRows : TableReader {
+  void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
+};
 
 /// The value of `key` in "{a: b, c: d}" or in lines of "a: b", without its quotes.
 std::string yaml_value(const std::string& mapping, const std::string& key) {
@@ -131,7 +148,44 @@ void decode_annotation_comment(std::string_view text, TableReader& table) {
   const std::size_t start = text.find(kCommentStart);
   if (start == std::string_view::npos) return;
   text.remove_prefix(start + kCommentStart.size());
-  decode_annotations(std::string(text.substr(0, text.find('\n'))), table);
+  const std::string_view first = text.substr(0, text.find('\n'));
+  decode_annotations(std::string(first), table);
+  // A stack of tables may have the comment of each.
+  if (table.header.kinds.size() != 1) return;
+  std::vector<std::string> marks = softening_marks(table.header);
+  for (const std::string& line : lines_after(kCommentStart, text)) {
+    NoRows other;
+    other.origin = table.origin;
+    decode_annotations(line, other);
+    add_new_names(softening_marks(other.header), marks);
+  }
+  forget_stacked_kinds(marks, table.header);
+}
+
+std::vector<std::string> softening_marks(const TableHeader& header) {
+  std::vector<std::string> marks;
+  const auto add = [&](double length, double most) {
+    add_new_names({fmt::format("{}{}/{}", kMarkStart, length, most)}, marks);
+  };
+  for (const ParticleKind& kind : header.kinds) add(kind.softening, kind.max_physical_softening);
+  for (const double length : header.lost_softening) add(length, 0);
+  return marks;
+}
+
+void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& header) {
+  std::set<std::pair<double, double>> marks;
+  for (const std::string& line : lines_after(kMarkStart, absl::StrJoin(history, "\n"))) {
+    const char* const end = line.data() + line.size();
+    double length = 0, most = 0;
+    const char* const slash = std::from_chars(line.data(), end, length).ptr;
+    if (slash != end) std::from_chars(slash + 1, end, most);
+    marks.emplace(length, most);
+  }
+  if (header.kinds.size() != 1 || marks.size() < 2) return;
+  header.kinds.clear();
+  for (const auto& [length, most] : marks) {
+    if (length > 0) header.lost_softening.push_back(length);
+  }
 }
 
 std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,

@@ -25,6 +25,13 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
 /// Decodes such a comment, if `text` has one.
 void decode_annotation_comment(std::string_view text, TableReader& table);
 
+/// When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So
+/// that gets these lines, one for each softening of the header. python/epocharray/_tables.py has
+/// them too.
+std::vector<std::string> softening_marks(const TableHeader& header);
+/// Forgets the header's only kind if the texts hold marks that differ.
+void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& header);
+
 /// The annotations among the `meta` of astropy's description of a table, or an empty string.
 std::string annotations_in_astropy(std::string_view description);
 

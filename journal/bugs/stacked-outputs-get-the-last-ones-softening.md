@@ -8,7 +8,7 @@
 
 **Test.** `test_stacked_outputs_do_not_get_the_last_ones_softening` in tests/cluster/test_snapshots.py.
 
-**Cost.** A table to which rows of the same kind were added needs `--softening` too, since it does not show their kind, and its output is a plain table. Tables that were cut before they were stacked are [an open bug](../../tests/known_bugs/stacked-kinds-get-the-last-ones-softening).
+**Cost.** A table to which rows of the same kind were added needs `--softening` too, since it does not show their kind, and its output is a plain table. Tables that were cut before they were stacked were [fixed later](stacked-kinds-get-the-last-ones-softening.md).
 
 **Found by** an independent check of the fixes to headers.
 

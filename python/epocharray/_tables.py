@@ -16,6 +16,9 @@ from numpy.typing import NDArray
 
 
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
+# When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So that
+# gets a line for each softening, as from `softening_marks` in dataflow/tables/annotations.h.
+SOFTENING_MARK = "epocharray-softening={}/{}"
 MASK = ".mask"  # The column `a.mask` is the mask of `a`, as in astropy's files.
 BYTES_PER_WRITE = 16 << 20
 # The columns that nbody writes itself.
@@ -277,6 +280,12 @@ def _header_in(meta: Any) -> dict[str, Any]:
     header: dict[str, Any] = json.loads(meta.get(HEADER_KEY) or "{}")
     if meta.get("BOXSIZE", 0) > 0:
         header.setdefault("box", [float(meta["BOXSIZE"])] * 3)
+    number = r"([-+.e\d]+)"
+    marks = {(float(length), float(most)) for length, most in
+             re.findall(SOFTENING_MARK.format(number, number), str(meta.get("HISTORY")))}
+    if len(header.get("kinds", ())) == 1 and len(marks) > 1:
+        del header["kinds"]
+        header["lost_softening"] = sorted(length for length, _ in marks if length > 0)
     return header
 
 
@@ -320,6 +329,10 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
         table[name].unit = unit
     if annotations:
         table.meta[HEADER_KEY] = json.dumps(annotations)
+    marks = {(kind["softening"], kind["max_physical_softening"]) for kind in annotations.get("kinds", ())}
+    marks |= {(length, 0) for length in annotations.get("lost_softening", ())}
+    if marks:
+        table.meta["HISTORY"] = [SOFTENING_MARK.format(*mark) for mark in sorted(marks)]
     return table
 
 

@@ -340,6 +340,24 @@ def test_stacked_outputs_do_not_get_the_last_ones_softening(start, run, folder):
         assert "2 for PartType1" in command.stdout + command.stderr
 
 
+@pytest.mark.parametrize("output, stack, options", [
+    ("fits", "both.fits", {}), ("fits", "both.ecsv", {}), ("fits", "both.h5", dict(path="bodies")),
+    ("fits", "both.h5", dict(path="bodies", serialize_meta=True)), ("csv", "both.csv", dict(comment="# "))])
+def test_nor_do_outputs_that_were_cut_before_they_were_stacked(start, run, folder, output, stack, options):
+    name = write_gadget(folder, particles(), files=1)
+    cuts = {}
+    for kind in 1, 4, 5:
+        run("nbody", f"{name}:PartType{kind}", "--steps", 0, "--keep", "none", "-o", f"{kind}.{output}")
+        cuts[kind] = Table.read(folder / f"{kind}.{output}", **({"comment": "#"} if output == "csv" else {}))[:2]
+    # Not every way of saving keeps the units.
+    units = ["--units", "position=Mpc/h,velocity=km/s", "--G", 1] if stack.endswith(".h5") else []
+    for kinds, code, message in ((4, 1), 2, "give --softening"), ((5, 4), 0, "from the header: 0.5 for"):
+        both = vstack([cuts[kind] for kind in kinds], metadata_conflicts="silent")
+        both.write(folder / stack, overwrite=True, **options)
+        command = start("nbody", stack, "--steps", 0, *units, *CLUSTER)
+        assert command.wait() == code and message in command.stdout + command.stderr
+
+
 @pytest.mark.parametrize("part, total", [("Group", "Ngroups_Total"), ("Subhalo/Mass", "Nsubhalos_Total")])
 def test_a_copy_in_place_of_a_file_of_haloes_is_refused(start, run, folder, part, total):
     for number, rows in enumerate([10, 10, 0, 0]):

@@ -11,7 +11,7 @@ import pytest
 from astropy.constants import G
 from astropy.coordinates import SkyCoord
 from astropy.io import fits
-from astropy.table import QTable, Table
+from astropy.table import QTable, Table, vstack
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.sparse import coo_matrix
 from scipy.sparse.csgraph import connected_components
@@ -315,6 +315,15 @@ def test_a_table_without_its_column_of_kinds_gets_no_softening_by_rows(folder):
         ea.nbody("sorted.fits", steps=0, **SMALL)
     assert "PartType" not in ea.nbody("sorted.fits", steps=0, softening=1, **SMALL).bodies.colnames
     assert ea.nbody("same.fits", steps=0, softening=[2, 0.5, 0.5], kernel="spline", **SMALL).first.potential == right
+
+
+def test_a_stack_of_results_does_not_get_the_last_ones_softening(folder):
+    name = write_gadget(folder, particles())
+    dark, stars, holes = (ea.nbody(f"{name}:PartType{kind}", steps=0, keep="none", **SMALL).bodies[:5] for kind in (1, 4, 5))
+    with pytest.raises(ea.UsageError, match="which softening"):
+        ea.nbody(vstack([stars, dark], metadata_conflicts="silent"), steps=0, **SMALL)
+    alike = vstack([holes, stars], metadata_conflicts="silent")
+    assert ea.nbody(alike, steps=0, **SMALL).first == ea.nbody(alike, steps=0, softening=0.5, kernel="spline", **SMALL).first
 
 
 def test_dates_and_objects_come_back_from_nbody(capsys):

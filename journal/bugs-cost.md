@@ -122,5 +122,6 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A true integer in one kind of a snapshot that [equals another kind's null value](bugs/later-kinds-null-value-becomes-a-number.md) is refused | Give the kinds one null value, or read one at a time |
 | `nbody` refuses the header's G for [masses or velocities that have lost their unit](bugs/masses-that-lost-their-unit-keep-the-old-g.md) | `--units`, or keep the units |
 | In Python, a file's unit [whose `h` may be an hour or the Hubble parameter](bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter.md), such as `g/h`, comes back unrecognized | Give the column its unit |
+| [Bare numbers under a new name](bugs/renamed-bare-numbers-keep-the-old-box.md) in a result don't get its header's box, time or G | `--units`, or keep the units |
 | `nbody` asks for the softening of a table of one kind [to which rows were added](bugs/stacked-outputs-get-the-last-ones-softening.md) | `--softening` and `--kernel` |
 | The positions in pieces of a snapshot that have equal counts are [read once more](bugs/sorted-copy-passes-for-a-missing-piece.md), to find a sorted copy | `import` it once |

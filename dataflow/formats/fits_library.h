@@ -35,7 +35,7 @@ struct Close {
 };
 using Handle = std::unique_ptr<fitsfile, Close>;
 
-/// The keyword that holds a table's header, as encode_annotations gives it.
+/// The keyword that holds a table's header, as encode_header gives it.
 inline constexpr char kHeaderKeyword[] = "EPOCHARR";
 
 /// The TZERO with which FITS stores integers of a type that it lacks, or 0. For a uint64 it wraps.

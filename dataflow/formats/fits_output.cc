@@ -71,7 +71,7 @@ std::uint64_t create_without_rows(const std::string& path, const Columns& column
     const std::string fallback = columns.size() == 1 ? "data" : fmt::format("padding{}", number);
     add_column(created, number++, column, column.name.empty() ? fallback : column.name, path);
   }
-  if (const std::string text = encode_annotations(header); !text.empty()) {
+  if (const std::string text = encode_header(header, columns); !text.empty()) {
     fits_write_key_longwarn(created, &status);
     fits_write_key_longstr(created, kHeaderKeyword, text.c_str(), nullptr, &status);
   }

@@ -72,7 +72,7 @@ std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows,
     const bool is_stored = columns.size() == 1 || !column.is_padding();
     places.push_back(is_stored ? add_dataset(*file, path, rows, column) : Placement());
   }
-  add_text_attribute(*file, kHeaderAttribute, encode_annotations(header), failure);
+  add_text_attribute(*file, kHeaderAttribute, encode_header(header, columns), failure);
   file.close(failure);
   return places;
 }
@@ -88,7 +88,7 @@ std::vector<Placement> add_hdf5_table(const std::string& path, const std::string
   Handle group(H5Gcreate2(*file, name.c_str(), H5P_DEFAULT, *properties, H5P_DEFAULT), failure);
   std::vector<Placement> places;
   for (const Column& column : columns) places.push_back(add_dataset(*group, path, rows, column));
-  add_text_attribute(*group, kHeaderAttribute, encode_annotations(header), failure);
+  add_text_attribute(*group, kHeaderAttribute, encode_header(header, columns), failure);
   group.close(failure);
   file.close(failure);
   return places;

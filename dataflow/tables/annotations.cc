@@ -66,9 +66,26 @@ std::string yaml_value(const std::string& mapping, const std::string& key) {
   return mapping.substr(at + is_quoted, end - at - is_quoted);
 }
 
-}  // namespace
+/// The columns of numbers that have never had a unit, and so are taken to be in the header's.
+std::vector<std::string> bare_names(const Columns& columns) {
+  std::vector<std::string> bare;
+  const std::vector<std::string> names = spelled_names(columns);
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    const Column& column = columns[i];
+    if (column.unit.empty() && !column.needs_unit && column.type[1] != 'S' && !column.is_padding())
+      bare.push_back(names[i]);
+  }
+  return bare;
+}
 
-std::string encode_annotations(const TableHeader& header, const Columns& columns) {
+/// In text, the parts of the vector NAME are NAME_0 and so on.
+bool is_among(const std::set<std::string>& names, const std::string& name) {
+  const std::size_t end = name.find_last_not_of("0123456789");
+  return names.contains(name) ||
+         (end < name.size() - 1 && name[end] == '_' && names.contains(name.substr(0, end)));
+}
+
+Json json_of(const TableHeader& header, const Columns& columns) {
   Json json;
   if (header.is_snapshot) json["snapshot"] = true;
   put(json, "box", header.box);
@@ -81,21 +98,39 @@ std::string encode_annotations(const TableHeader& header, const Columns& columns
   if (!header.lost_softening.empty()) json["lost_softening"] = header.lost_softening;
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
   if (!header.left_out.empty()) json["left_out"] = header.left_out;
+  const bool has_units = header.units_of_constant.value_or(std::array<std::string, 3>()) !=
+                         std::array<std::string, 3>();
+  if (has_units && !columns.empty() && !is_plain(columns)) json["bare"] = bare_names(columns);
+  return json;
+}
+
+std::string text_of(const Json& json) {
+  return json.empty() ? ""
+                      : json.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+}
+
+}  // namespace
+
+std::string encode_header(const TableHeader& header, const Columns& columns) {
+  return text_of(json_of(header, columns));
+}
+
+std::string encode_annotations(const TableHeader& header, const Columns& columns) {
+  Json json = json_of(header, columns);
   const std::vector<std::string> names = spelled_names(columns);
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (!columns[i].unit.empty()) json["units"][names[i]] = columns[i].unit;
     if (columns[i].null) json["nulls"][names[i]] = *columns[i].null;
   }
-  return json.empty() ? ""
-                      : json.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+  return text_of(json);
 }
 
 std::string encode_difference(const TableHeader& header, const TableHeader& known) {
-  const auto json_of = [](const TableHeader& of) {
+  const auto as_written = [](const TableHeader& of) {
     const std::string text = encode_annotations(of);
     return text.empty() ? Json::object() : Json::parse(text);
   };
-  const Json all = json_of(header), old = json_of(known);
+  const Json all = as_written(header), old = as_written(known);
   Json changed;
   for (const auto& [key, value] : all.items()) {
     if (old.value(key, Json()) != value) changed[key] = value;
@@ -120,6 +155,8 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   add_new_names(json.value("left_out", std::vector<std::string>()), header.left_out);
   const Json units = json.value("units", Json::object()),
              nulls = json.value("nulls", Json::object());
+  std::optional<std::set<std::string>> bare;
+  get(json, "bare", bare);
   const std::vector<std::string> names = spelled_names(table.columns);
   for (std::size_t i = 0; i < names.size(); ++i) {
     // A table that Python wrote has its names as they are, in its type and here.
@@ -129,6 +166,7 @@ void decode_annotations(const std::string& text, TableReader& table) try {
     const std::string& key = is_as_it_is ? column.name : names[i];
     get(nulls, key.c_str(), column.null);
     column.unit = units.value(key, column.unit);
+    if (bare && !column.name.empty()) column.needs_unit = !is_among(*bare, names[i]);
   }
 } catch (const Json::exception& error) {
   throw UsageError(fmt::format("{}: its record of units and of the header is malformed: {}",

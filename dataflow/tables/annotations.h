@@ -7,6 +7,8 @@ namespace epocharray::dataflow {
 
 /// One line of JSON, or an empty string if there is nothing to record.
 std::string encode_annotations(const TableHeader& header, const Columns& columns = {});
+/// The same without the columns' units and null values, for a format that has keywords for those.
+std::string encode_header(const TableHeader& header, const Columns& columns);
 /// Encodes only the fields in which `header` differs from `known`.
 std::string encode_difference(const TableHeader& header, const TableHeader& known);
 /// Sets the table's header, and the units and null values of its columns.

@@ -155,6 +155,7 @@ void merge_annotations(const TableReader& file, TableReader& whole) {
                                    part.name, *part.null, *column.null, whole.origin));
     }
     if (part.null) column.null = part.null;
+    column.needs_unit |= part.needs_unit;
   }
 }
 

@@ -90,9 +90,11 @@ void drop_stale_kinds(TableReader& table, std::size_t files) {
 bool is_bare(const Column& column, Quantity quantity) {
   static const std::vector<std::string> kNames[] = {
       {"position", "centre", "Coordinates"}, {"velocity", "Velocities"}, {"mass", "Masses"}};
-  return column.unit.empty() && std::ranges::any_of(kNames[quantity], [&](const std::string& name) {
-           return column.name == name || column.name == name + "_0";
-         });
+  const auto names_it = [&](const std::string& name) {
+    return column.name == name || column.name == name + "_0";
+  };
+  return column.unit.empty() &&
+         (column.needs_unit || std::ranges::any_of(kNames[quantity], names_it));
 }
 
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name) {

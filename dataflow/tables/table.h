@@ -25,6 +25,9 @@ struct Column {
   std::string unit;                  ///< As the file spells it; empty if it gives none.
   /// The integer that stands for a missing value. For a uint64, these are its bits.
   std::optional<std::int64_t> null;
+  /// The table had no such column without a unit when its header was written. So if this one has
+  /// none, its numbers may be in any unit.
+  bool needs_unit = false;
 
   std::uint64_t element_bytes() const;
   std::uint64_t bytes() const;
@@ -175,9 +178,9 @@ void drop_stale_kinds(TableReader& table, std::size_t files = 1);
 
 /// An index of `TableHeader::units_of_constant`.
 enum Quantity { kOfLength, kOfVelocity, kOfMass };
-/// Whether the column has no unit, and a name under which outputs hold that quantity. Those have a
-/// unit whenever their header has one, except for velocities that include a root of the scale
-/// factor.
+/// Whether the column has no unit, but `needs_unit`, or has a name under which outputs hold that
+/// quantity. Those have a unit whenever their header has one, except for velocities that include a
+/// root of the scale factor.
 bool is_bare(const Column& column, Quantity quantity);
 
 /// The index of the column of that name; failing that, of one that differs only in case.

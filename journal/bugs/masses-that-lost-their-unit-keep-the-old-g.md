@@ -10,7 +10,7 @@ Velocities that include a root of the scale factor never have a unit, and are re
 **Test.** `test_a_column_that_has_lost_its_unit_does_not_get_the_old_g` in tests/cluster/test_science.py.
 
 **Cost.** Such a table needs `--units`, or for masses `--G`, even if nothing was converted, since it does not show that. So does a bare array that is given as `mass` or `velocity` beside such a table in Python.
-Bare numbers under other names, and one number for all masses, are still taken to be in the header's unit.
+One number for all masses is still taken to be in the header's unit. Bare numbers under other names were [noticed only later](renamed-bare-numbers-keep-the-old-box.md).
 
 **Found by** an independent check of the fix for positions.
 

@@ -10,7 +10,7 @@ Other programs' files whose positions never had a unit are read as before.
 **Test.** `test_positions_that_have_lost_their_unit_do_not_get_the_old_box` in tests/cluster/test_science.py.
 
 **Cost.** Such a file needs `--units` even if nothing was converted, since it does not show that. So does a plain `Table` in Mpc/h that astropy saved as FITS, though not the `QTable` that a call returns. `nbody` then needs all three units, or `--G`.
-Bare numbers that the user has put under other names, such as x, y and z, are still taken to be in the header's unit, as those of a catalogue of haloes must be.
+Bare numbers that the user has put under other names, such as x, y and z, were [noticed only later](renamed-bare-numbers-keep-the-old-box.md).
 
 **Found by** an independent check of that fix.
 

@@ -592,6 +592,25 @@ def test_positions_that_have_lost_their_unit_do_not_get_the_old_box(run, refused
     assert run("pairs", "haloes.h5:/", "--edges", "0,0.1", "--json").result()["box"] == [1] * 3
 
 
+def test_nor_do_bare_numbers_under_new_names(run, refused, folder):
+    Table({"position": 10 * POSITION, "velocity": VELOCITY, "mass": MASS, "birth": 10 * POSITION[::-1]},
+          units={"position": "Mpc", "velocity": "km/s", "mass": "solMass"}).write(folder / "in.fits")
+    run("nbody", "in.fits", "--box", 10, "--steps", 0, "-o", "out.fits")
+    bodies = QTable.read(folder / "out.fits")
+    bodies["x"], bodies["y"], bodies["z"] = bodies["position"].to_value("kpc").T
+    bodies["m"] = bodies["mass"].to_value("1e10 solMass")
+    for name in "new.fits", "new.ecsv":
+        bodies.write(folder / name)
+    run("import", "new.fits", "new", *STORE)
+    run("export", "new", "new.h5", *STORE)
+    for name, birth in ("new.fits", "birth"), ("new.ecsv", "birth_0,birth_1,birth_2"), ("new.h5", "birth"):
+        pairs = "pairs", name, "--edges", "0,1", "--json"
+        refused("has lost its unit", *pairs, "--position", "x,y,z")
+        assert run(*pairs, "--position", birth).result()["box"] == [10] * 3  # It never had one.
+    assert run(*pairs, "--position", "x,y,z", "--units", "x=kpc,y=kpc,z=kpc").result()["box"] == [1e4] * 3
+    refused("has lost", "nbody", "new.fits", "--mass", "m", "--steps", 0)
+
+
 @pytest.mark.parametrize("column, unit, factor", [("mass", "1e10 solMass", 1e10), ("velocity", "m/s", 1e6)])
 def test_a_column_that_has_lost_its_unit_does_not_get_the_old_g(run, refused, folder, column, unit, factor):
     Table({"position": POSITION, "velocity": VELOCITY, "mass": MASS},

@@ -7,6 +7,15 @@
 
 namespace epocharray::trees {
 
+/// The greatest squared distance whose root is at most `radius`, which must not be negative.
+/// `radius * radius` may be less, and would miss a pair whose distance is just the radius.
+inline double squared_limit(double radius) {
+  double limit = radius * radius;
+  while (limit < kInfinity && std::sqrt(limit) <= radius) limit = std::nextafter(limit, kInfinity);
+  while (limit > 0 && std::sqrt(limit) > radius) limit = std::nextafter(limit, 0);
+  return limit;
+}
+
 /// In a periodic box every coordinate lies in [0, length), and two points are as far apart as their
 /// nearest images. The functions below expect such coordinates. They round as SciPy's cKDTree does
 /// with `boxsize`, and in open space they equal those of point.h.

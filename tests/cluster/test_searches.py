@@ -217,6 +217,22 @@ def test_matches_of_equal_distance_are_in_the_order_of_their_references(search):
         assert_array_equal(np.lexsort((found["reference_row"], found["distance"], found["row"])), np.arange(len(found["row"])))
 
 
+def test_a_pair_whose_distance_is_the_radius_is_a_match_and_friends(search):
+    points = np.array([[0, 0, 0], [1, 1, 1]], "f8")
+    assert np.sqrt(3) ** 2 < 3
+    assert search("match", points, "--radius", np.sqrt(3))["distance"].tolist() == [np.sqrt(3)]
+    assert search("fof", points, "--link", np.sqrt(3))["group"].tolist() == [0, 0]
+
+
+def test_on_the_sky_radii_and_edges_go_by_the_distances_that_are_written(search):
+    stars = np.asarray(Table({"ra": np.zeros(161), "dec": np.arange(-80, 81) * 0.1}))
+    distances, edges = search("match", stars, "--radius", 5)["distance"], [0, 0.1, 0.2, 0.3, 0.5, 1, 1.5, 2, 3]
+    for radius in 0.1, 0.3, 1.5:
+        assert len(search("match", stars, "--radius", radius)["row"]) == (distances <= radius).sum()
+    counts = search("pairs", stars, "--edges", ",".join(map(str, edges)))["counts"]
+    assert np.cumsum(counts).tolist() == [(distances < edge).sum() for edge in edges[1:]]
+
+
 @BOXES
 def test_matches_equal_scipy(search, clustered, box):
     a, b, radius = clustered["position"][:COUNT // 3], clustered["position"][COUNT // 4:], 0.02 * SPACING

@@ -12,7 +12,7 @@
 namespace epocharray::trees::fof {
 
 struct Settings {
-  /// Two points are friends if their Space::squared_distance is at most `link * link`.
+  /// Two points are friends if the root of their Space::squared_distance is at most `link`.
   double link = 0;
   std::uint64_t min_members = 1;
   /// The room for links between the tree's parts, for each point of an item. Clustered points use

@@ -17,7 +17,10 @@ Position position_in(const Tile& tile, std::uint32_t lane) {
 }  // namespace
 
 Linker::Linker(const Space& space, double link)
-    : space_(space), limit_(link * link), kernels_(TileKernels::make(space)), leaf_groups_(link) {}
+    : space_(space),
+      limit_(squared_limit(link)),
+      kernels_(TileKernels::make(space)),
+      leaf_groups_(link) {}
 
 const PartLinks& Linker::run(std::uint64_t first, std::span<const Node> nodes,
                              const LocalGroups& local, TreeReader& sources) {

@@ -17,7 +17,7 @@ PointMask reach_of(PointMask points, const TileKernels::Masks& masks) {
 }  // namespace
 
 LocalGroups::LocalGroups(double link, InstructionSet set)
-    : limit_(link * link), kernels_(TileKernels::make({}, set)) {}
+    : limit_(squared_limit(link)), kernels_(TileKernels::make({}, set)) {}
 
 std::span<const std::uint16_t> LocalGroups::find(std::span<const Node> nodes,
                                                  std::span<const Point> points) {

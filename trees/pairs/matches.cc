@@ -52,7 +52,7 @@ class MatchRule {
         references_(references),
         kernels_(TileKernels::make(references.space)),
         within_one_set_(within_one_set),
-        limit_(radius * radius),
+        limit_(squared_limit(radius)),
         writer_(writer) {}
 
   /// Returns the number of matches.

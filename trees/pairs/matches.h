@@ -22,8 +22,9 @@ struct Match {
   static void sort(std::span<Match> matches);
 };
 
-/// The pairs whose Space::squared_distance is at most `radius * radius`. They are counted first,
-/// which is quick however many there are, so the caller can see whether it has room for them.
+/// The pairs for which the root of Space::squared_distance is at most `radius`. They are counted
+/// first, which is quick however many there are, so the caller can see whether it has room for
+/// them.
 class Matches {
  public:
   /// Collective: a sweep that counts. The trees must outlive this object. Without `references` it

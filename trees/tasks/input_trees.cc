@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <numbers>
+#include <bit>
 
 #include "trees/pairs/counts.h"
 
@@ -80,10 +80,30 @@ void InputTrees::drop() const {
 
 // On the sky, an angle becomes a chord. From 180 degrees on, the result goes on rising beyond 2. So
 // such a radius includes opposite points despite rounding, and ascending edges still ascend.
-double Distances::in_tree(double given) const {
+double Distances::least_chord(double degrees) {
+  // Numbers that are not negative order as their bits do.
+  std::uint64_t low = 0, high = std::bit_cast<std::uint64_t>(2.0);
+  while (low < high) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    if (degrees_of_chord(std::bit_cast<double>(middle)) < degrees) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return std::bit_cast<double>(low);
+}
+
+double Distances::radius_in_tree(double given) const {
+  const double degrees = given * length_factor_;
+  if (!in_degrees_ || degrees >= 180) return edge_in_tree(given);
+  return std::nextafter(least_chord(std::nextafter(degrees, kInfinity)), 0);
+}
+
+double Distances::edge_in_tree(double given) const {
   given *= length_factor_;
   if (!in_degrees_ || given < 0) return given;
-  return given < 180 ? 2 * std::sin(given * std::numbers::pi / 360) : (given + 1e-9) / 90;
+  return given < 180 ? least_chord(given) : (given + 1e-9) / 90;
 }
 
 double Distances::for_user(double squared_in_tree) const {

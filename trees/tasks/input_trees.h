@@ -41,10 +41,16 @@ class Distances {
         length_factor_(inputs.length_factor) {}
 
   const std::string& unit() const { return unit_; }
-  double in_tree(double given) const;
+  /// The greatest distance in the tree that the user would see as at most `given`.
+  double radius_in_tree(double given) const;
+  /// The least one that the user would see as at least `given`.
+  double edge_in_tree(double given) const;
   double for_user(double squared_in_tree) const;
 
  private:
+  /// The least chord that the user would see as at least that many degrees.
+  static double least_chord(double degrees);
+
   bool in_degrees_;
   std::string unit_;
   double length_factor_;

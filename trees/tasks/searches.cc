@@ -130,7 +130,7 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
 
   const InputTrees trees(job, "_fof", inputs, kSearchTreeShape);
   fof::Groups groups(job, "_fof", trees.points(),
-                     {Distances(inputs).in_tree(task.link), task.min_members});
+                     {Distances(inputs).radius_in_tree(task.link), task.min_members});
   trees.drop();
   const OutputTable output(job, task.output, input.table().rows, {{"group", "<i8"}},
                            header_for(inputs),
@@ -154,7 +154,7 @@ MatchOutcome run_match(Job& job, const MatchTask& task) {
   const InputTrees trees(job, "_match", inputs, kSearchTreeShape);
   const Matches matches(job, "_match.pairs", trees.points(),
                         trees.has_references() ? &trees.references() : nullptr,
-                        distances.in_tree(task.radius));
+                        distances.radius_in_tree(task.radius));
   if (task.input.explain) {
     task.input.explain(
         fmt::format("there are {} pairs, of {} bytes each", matches.size(), sizeof(Row)));
@@ -189,7 +189,7 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
   const Distances distances(inputs);
   // Edges that differ may round to one length, above all the chords of angles near 180 degrees.
   for (double last = 0; double& edge : bins.edges)
-    last = edge = std::max(distances.in_tree(edge), last);
+    last = edge = std::max(distances.edge_in_tree(edge), last);
   bins.weighted = inputs.points().has_weights();
   for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,

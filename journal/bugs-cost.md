@@ -123,5 +123,6 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | `nbody` refuses the header's G for [masses or velocities that have lost their unit](bugs/masses-that-lost-their-unit-keep-the-old-g.md) | `--units`, or keep the units |
 | In Python, a file's unit [whose `h` may be an hour or the Hubble parameter](bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter.md), such as `g/h`, comes back unrecognized | Give the column its unit |
 | [Bare numbers under a new name](bugs/renamed-bare-numbers-keep-the-old-box.md) in a result don't get its header's box, time or G | `--units`, or keep the units |
+| In Python, the array of bodies from `nbody` [keeps its units, box, G and time](bugs/returned-bodies-lose-their-g-box-and-time.md) for the next call | `np.asarray(bodies)` has none |
 | `nbody` asks for the softening of a table of one kind [to which rows were added](bugs/stacked-outputs-get-the-last-ones-softening.md) | `--softening` and `--kernel` |
 | The positions in pieces of a snapshot that have equal counts are [read once more](bugs/sorted-copy-passes-for-a-missing-piece.md), to find a sorted copy | `import` it once |

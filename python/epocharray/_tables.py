@@ -47,6 +47,33 @@ class Column(NamedTuple):
     mask: Any = False
 
 
+class Bodies(np.ndarray):  # type: ignore
+    """A structured array whose `meta` has its units, box, G and time, as that of a QTable would.
+
+    Its rows keep that, but a single column is a plain array.
+    """
+
+    meta: Mapping[str, str]
+
+    @staticmethod
+    def of(records: NDArray[Any], meta: Mapping[str, str]) -> NDArray[Any]:
+        if not meta:
+            return records
+        bodies = records.view(Bodies)
+        bodies.meta = meta
+        return bodies
+
+    def __array_finalize__(self, source: Any) -> None:
+        self.meta = getattr(source, "meta", {}) if self.dtype.names else {}
+
+    def __getitem__(self, key: Any) -> Any:
+        part = super().__getitem__(key)
+        return np.asarray(part) if isinstance(key, str) else part
+
+    def __reduce_ex__(self, _protocol: Any) -> Any:
+        return Bodies.of, (np.asarray(self), self.meta)
+
+
 class Rows:
     """An array, a Table, a SkyCoord, a DataFrame or a dict of arrays, with its units and masks.
 
@@ -290,7 +317,7 @@ def _header_in(meta: Any) -> dict[str, Any]:
 
 
 def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[str, Any]) -> Any:
-    """A part of an HDF5 file: a structured array, or a QTable with its units and header.
+    """A part of an HDF5 file: a structured array, or a QTable with its units. Bodies keep their header.
 
     By default a snapshot is a QTable, since its numbers would be misread without those.
     `given_units` are those of the columns that were only copied from the user's table. A column
@@ -303,7 +330,8 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
     if as_astropy is None and annotations.get("snapshot"):
         as_astropy = importlib.util.find_spec("astropy") is not None
     if not as_astropy:
-        return records
+        is_bodies = {"position", "Coordinates"} & set(records.dtype.names or ())
+        return Bodies.of(records, {HEADER_KEY: text} if is_bodies and text else {})
     units, nulls = annotations.pop("units", {}), annotations.pop("nulls", {})
     tables = importlib.import_module("astropy.table")
     table = tables.QTable(records, copy=False)
@@ -350,7 +378,7 @@ def with_columns(table: Any, columns: Mapping[str, Any]) -> Any:
     records = np.empty(len(table), [(name, values.dtype, values.shape[1:]) for name, values in arrays.items()])
     for name, values in arrays.items():
         records[name] = values
-    return records
+    return Bodies.of(records, getattr(table, "meta", {}))
 
 
 def _is_mask_of(records: NDArray[Any], mask: str, name: str) -> bool:

@@ -140,7 +140,8 @@ class Run(NamedTuple):
     """What `nbody` returns without a job."""
 
     bodies: Any
-    """At the end, in the order of the input. They can be the input of another run."""
+    """At the end, in the order of the input. They can be the input of another run, since their `meta`
+    has the units, the box, G and the time."""
     first: Totals
     last: Totals
 

@@ -1,5 +1,6 @@
 """The science calls without a job: arrays and tables in, arrays and tables out."""
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -315,6 +316,17 @@ def test_a_table_without_its_column_of_kinds_gets_no_softening_by_rows(folder):
         ea.nbody("sorted.fits", steps=0, **SMALL)
     assert "PartType" not in ea.nbody("sorted.fits", steps=0, softening=1, **SMALL).bodies.colnames
     assert ea.nbody("same.fits", steps=0, softening=[2, 0.5, 0.5], kernel="spline", **SMALL).first.potential == right
+
+
+def test_a_run_goes_on_from_bodies_that_are_no_table():
+    QTable({"position": POINTS[:20] * u.pc, "velocity": POINTS[20:40] * u.km / u.s, "mass": np.ones(20) * u.Msun},
+           meta={"BOXSIZE": 1.0}).write("in.fits")
+    half = ea.nbody("in.fits", until=0.1, steps=1, **SMALL)
+    assert isinstance(half.bodies, np.ndarray) and type(half.bodies["position"]) is np.ndarray
+    for bodies in half.bodies, pickle.loads(pickle.dumps(half.bodies[::-1])):
+        first = ea.nbody(bodies, steps=0, **SMALL).first
+        assert_allclose([first.time, first.potential], [0.1, half.last.potential], rtol=1e-2)
+    assert ea.nbody(np.asarray(half.bodies), steps=0, **SMALL).first.time == 0
 
 
 def test_a_stack_of_results_does_not_get_the_last_ones_softening(folder):

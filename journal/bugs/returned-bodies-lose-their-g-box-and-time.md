@@ -1,0 +1,13 @@
+# The bodies that Python's `nbody` returned as an array lost their G, box and time
+
+**How it showed.** `ea.nbody(half.bodies)` went on from a run on a file in pc, km/s and solar masses with G = 1, in open space and from time 0. The potential energy ended at -3039, and not at -8.7. `fof` and `knn` lost the box too.
+
+**Cause.** Only a `QTable` kept the units and the header, and that is returned only for a snapshot, for something of astropy's, or on request.
+
+**Fix.** The structured array is of a subclass whose `meta` has them, and keeps them through slices, copies and pickles. To return a `QTable` would have changed the type of every column, and needs astropy.
+
+**Test.** `test_a_run_goes_on_from_bodies_that_are_no_table` in tests/python/test_notebook.py.
+
+**Cost.** A call on such bodies now takes their box, G and time, as it does from an output file, so `until` counts from the start of the first run. `np.asarray(bodies)` gives the numbers alone, and so does what NumPy joins or saves.
+
+**Found by** an independent check of the clients' calls.

@@ -37,6 +37,10 @@ struct PointOrigin {
   std::function<void(std::span<const std::uint64_t> rows, std::span<Point> points)> pick = nullptr;
   /// The number of input rows that were left out. It is copied into the Layout.
   std::uint64_t skipped_rows = 0;
+  /// Optional. The cluster that the run began with. The load is planned for that one, so that the
+  /// loss of a machine does not change the tree; but not if it has grown, or its caches have
+  /// shrunk.
+  std::optional<ClusterSize> first_cluster;
 };
 
 /// Reads a sample of the source, cuts space into buckets by it, and then stores every point once,

@@ -31,6 +31,7 @@ class InputStamp {
   void check() const;
   /// False in a run that an older version began, which has no phases for that.
   bool compares_pieces() const { return compares_pieces_; }
+  const std::optional<ClusterSize>& cluster() const { return cluster_; }
 
  private:
   void compare_copies(Job& job, bool speaks_for_its_copy) const;
@@ -39,6 +40,7 @@ class InputStamp {
   std::vector<std::string> paths_;
   std::uint64_t stamp_;
   bool compares_pieces_ = false;
+  std::optional<ClusterSize> cluster_;
 };
 
 constexpr char kCopiesDiffer[] =
@@ -102,7 +104,9 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     phase.min("least_digest", digest);
     phase.max("greatest_digest", digest);
     phase.max("compares_pieces", 1);
+    count_worker(job, phase);
   });
+  cluster_ = cluster_size_in(job, saved);
   compares_pieces_ = saved.integer("compares_pieces") != 0;
   if (saved.integer("least_digest") != saved.integer("greatest_digest")) {
     throw UsageError(describe() + kCopiesDiffer);
@@ -179,6 +183,7 @@ class StampedTable : public TableReader {
   StampedTable(Job& job, const Format& format, const Location& location)
       : stamps_{InputStamp(job, location.paths)}, table_(format.open(job, location)) {
     TableReader::operator=(*table_);
+    first_cluster = stamps_.front().cluster();
     drop_stale_kinds(*this, location.paths.size());
     std::set<std::string> others = files;
     for (const std::string& path : location.paths) others.erase(path);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "dataflow/passes/integers.h"
 #include "epocharray/job.hpp"
@@ -59,6 +60,10 @@ struct ClusterSize {
 
 /// Collective. Runs a small phase named "plan NAME", so that a replay gets the same sizes.
 ClusterSize measure_cluster(Job& job, const std::string& name);
+/// The same as part of another phase, in whose body every worker calls `count_worker`. There is no
+/// size if they did not.
+void count_worker(Job& job, Phase& phase);
+std::optional<ClusterSize> cluster_size_in(const Job& job, const Results& results);
 
 /// A layout that suffices for passes and shuffles over `points` records. It plans no buckets: for a
 /// tree, see trees/sort/plan_layout.h.

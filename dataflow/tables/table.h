@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "dataflow/passes/layout.h"
 #include "epocharray/job.hpp"
 
 namespace epocharray::dataflow {
@@ -157,6 +158,8 @@ class TableReader {
   /// The files that hold the rows. A format need only list the files that its inputs link to:
   /// open_file adds those that the user named.
   std::set<std::string> files;
+  /// The cluster in the first phase that opened those files, if one did.
+  std::optional<ClusterSize> first_cluster;
   /// The name of the store's array that holds the rows, if one does.
   std::string array;
   /// For a snapshot that is read from HDF5: a file with its header.

@@ -153,6 +153,19 @@ def test_a_killed_machine_changes_no_bit_of_the_result(nbody, generate, start, f
     np.testing.assert_array_equal(np.load(folder / "again.npy"), expected)
 
 
+@pytest.mark.parametrize("source", ["in.npy", "stored"])
+def test_nor_does_a_cluster_that_shrinks_before_the_bodies_are_loaded(generate, start, folder, source):
+    np.save(folder / "in.npy", generate("plummer", 40_000))
+    cluster = ("--workers", 1, "--cache", "64MiB")
+    run = ("nbody", source, "--steps", 0, "--forces", "--softening", 0.02, *cluster, "--dir", "store")
+    start("import", "in.npy", "stored", *cluster, "--dir", "store").succeeds()
+    start(*run, "--threads", 4, "-o", "clean.npy").succeeds()
+    assert start(*run, "--threads", 4, "-o", "later/out.npy").wait() == 2  # At the trial of its output.
+    (folder / "later").mkdir()
+    start(*run, "--threads", 1, "-o", "later/out.npy", "--resume").succeeds()
+    np.testing.assert_array_equal(np.load(folder / "later/out.npy"), np.load(folder / "clean.npy"))
+
+
 @pytest.mark.parametrize("command, other", [
     (("nbody", "in.npy", "--dt", 1), ("nbody", "in.npy", "--dt", 2)),
     (("knn", "in.npy"), ("knn", "other.npy"))])

@@ -123,6 +123,7 @@ class PointDecoder {
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.
   double mass_scale_ = 1;
+  std::optional<ClusterSize> first_cluster_;
   std::optional<double> common_weight_;
   Dynamics dynamics_;
   Doubts doubts_;

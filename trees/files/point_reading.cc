@@ -93,7 +93,8 @@ void PointDecoder::pick(std::span<const std::uint64_t> picked, std::span<Point> 
 PointOrigin PointDecoder::origin() const {
   return {.name = table_->origin,
           .check_unchanged = [this] { table_->check_unchanged(); },
-          .pick = std::bind_front(&PointDecoder::pick, this)};
+          .pick = std::bind_front(&PointDecoder::pick, this),
+          .first_cluster = first_cluster_};
 }
 
 /// Impossible sky coordinates become NaN, so that the row is refused.
@@ -197,14 +198,14 @@ double PointDecoder::find_mass_scale() const {
 }
 
 void PointDecoder::fit_masses(Job& job) {
-  mass_scale_ = job.phase("look at the masses",
-                          [&](Phase& phase) {
-                            phase.for_each(1, [&](std::uint64_t) {
-                              phase.gather("scale", 0, find_mass_scale());
-                            });
-                          })
-                    .gathered<double>("scale")
-                    .front();
+  const Results results = job.phase("look at the masses", [&](Phase& phase) {
+    count_worker(job, phase);
+    phase.for_each(1, [&](std::uint64_t) { phase.gather("scale", 0, find_mass_scale()); });
+  });
+  mass_scale_ = results.gathered<double>("scale").front();
+  // Only the bits of gravity depend on the plan. For an array, this is the run's first phase.
+  if (dynamics_ == Dynamics::read)
+    first_cluster_ = table_->array.empty() ? table_->first_cluster : cluster_size_in(job, results);
 }
 
 double degrees_of_chord(double chord) { return 2 * std::asin(std::min(1.0, chord / 2)) / kDegree; }

@@ -130,7 +130,10 @@ void LoadedPoints::drop() const { contents->drop(); }
 
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
                          const PointSource& source, const PointOrigin& origin, const Space& space) {
-  Layout layout = plan_layout(job, name, count);
+  const ClusterSize now = measure_cluster(job, name), first = origin.first_cluster.value_or(now);
+  const bool fits = first.threads >= now.threads && first.thread_bytes <= now.thread_bytes &&
+                    first.worker_bytes <= now.worker_bytes;
+  Layout layout = layout_for(fits ? first : now, count);
   layout.skipped_rows = origin.skipped_rows;
   return Load{job, name, layout, space, wrapping(space, source), wrapping(space, origin)}.run();
 }

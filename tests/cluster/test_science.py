@@ -540,6 +540,12 @@ def test_lists_of_missing_values_and_older_packing_are_heeded(refused, folder, a
     refused(message, "knn", "in.h5", "-o", "out.npy")
 
 
+def test_nbody_names_the_unused_columns_that_its_output_cannot_keep(run, folder):
+    Table([POSITION, MASS, MASS, MASS, MASS], names=["position", "m200", "Mass", "Velocity", "age"]).write(folder / "in.fits")
+    command = run("nbody", "in.fits", "--mass", "m200", "--velocity", 0, "--keep", "Mass,age", "--steps", 0, "-o", "out.npy")
+    assert "will lack the input's Mass, since" in command.stdout + command.stderr
+
+
 def test_the_mask_of_a_column_that_nbody_replaces_goes_with_it(run, folder):
     table = Table([POSITION, np.ma.masked_greater(MASS, 1.5), MASS], names=["position", "mass", "total"])
     table.write(folder / "in.fits", serialize_method="data_mask")

@@ -25,6 +25,11 @@ struct Extras {
   friend bool operator==(const Extras&, const Extras&) = default;
 };
 
+/// The columns that the run does not use and that `keep` asks for, but that no output can have,
+/// since a later run would take them for its positions, velocities or masses.
+std::vector<std::string> columns_lost_for_their_names(const PointDecoder& input,
+                                                      const std::vector<std::string>& keep);
+
 class BodyRows;
 
 /// One output of a run, with the other columns of its input. A snapshot that goes to HDF5 is

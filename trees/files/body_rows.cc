@@ -19,19 +19,26 @@ using Role = PointDecoder::Role;
 
 constexpr char kIds[] = "ParticleIDs";
 
-/// Whether an input column must not be copied to the output. Either a later run would mistake it
-/// for the new positions, velocities or masses, or it holds forces from another time. Its mask goes
-/// with it.
-bool is_superseded(const std::string& name) {
-  static const std::set<std::string> kVectors{"position",   "coordinates",  "velocity",
-                                              "velocities", "acceleration", "accelerations"},
-      kScalars{"mass", "masses", "potential", "potentials"};
+/// Whether the name is one of these, or that of a part or the mask of one.
+bool is_among(const std::set<std::string>& vectors, const std::set<std::string>& scalars,
+              const std::string& name) {
   std::string stem =
       absl::AsciiStrToLower(hdf5::usual_name(absl::StrReplaceAll(name, {{".mask", ""}})));
-  if (kScalars.contains(stem)) return true;
+  if (scalars.contains(stem)) return true;
   if (stem.ends_with("_0") || stem.ends_with("_1") || stem.ends_with("_2"))
     stem.resize(stem.size() - 2);
-  return kVectors.contains(stem);
+  return vectors.contains(stem);
+}
+
+/// Whether a later run would mistake the column for the new positions, velocities or masses.
+bool has_a_bodys_name(const std::string& name) {
+  return is_among({"position", "coordinates", "velocity", "velocities"}, {"mass", "masses"}, name);
+}
+
+/// Such a column is not copied to the output, and nor is one of forces from another time.
+bool is_superseded(const std::string& name) {
+  return has_a_bodys_name(name) ||
+         is_among({"acceleration", "accelerations"}, {"potential", "potentials"}, name);
 }
 
 bool was_read(const PointDecoder& input, const std::string& name) {
@@ -52,6 +59,17 @@ bool is_kept(const std::vector<std::string>& kept, const std::string& name) {
 }
 
 }  // namespace
+
+std::vector<std::string> columns_lost_for_their_names(const PointDecoder& input,
+                                                      const std::vector<std::string>& keep) {
+  std::vector<std::string> names;
+  for (const Column& column : input.table().columns) {
+    if (has_a_bodys_name(column.name) && !was_read(input, column.name) &&
+        is_kept(keep, column.name))
+      names.push_back(column.name);
+  }
+  return names;
+}
 
 BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const Extras& extras)
     : source_(input.shared_table()),

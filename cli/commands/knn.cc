@@ -46,6 +46,7 @@ Action define_knn(CLI::App& app) {
   app.footer(
       "The output has `ids` and `distances`, N x k, nearest first, in the input's order. An\n"
       "id is a row's number, from 0. Of equally distant points the lower id comes first.\n"
+      "Distances are compared by their squares, so two that differ may be written alike.\n"
       "Without --reference a point is not its own neighbour, but its duplicates are.\n"
       "N x 3 numbers, and columns with the usual names, are found without being named.\n"
       "Angles without a unit are read as degrees. Distances on the sky are in degrees.\n\n"

@@ -114,6 +114,11 @@ def test_ties_go_to_the_lower_id(knn):
     assert_exact(knn(lattice, 10), lattice.astype(float), 10, spare=20)
 
 
+def test_the_nearer_point_comes_first_even_if_the_distances_are_written_alike(knn):
+    found = knn(np.zeros((1, 3)), 2, reference=np.array([[2.0**26, 1, 0], [2.0**26, 0, 0]]))
+    assert (found["ids"].tolist(), found["distances"].tolist()) == ([[1, 0]], [[2**26] * 2])
+
+
 def test_millions_of_identical_points(knn):
     found = knn(np.full((2 * MILLION, 3), 0.25), 3)
     assert not found["distances"].any()

@@ -31,4 +31,4 @@ A member with no sound checkpoint starts as before: tests/known_bugs/damaged-etc
 
 **Independent check.** Seven jobs on two, three and five hosts won 33,700 counts through some 300 faults, and none twice. The faults were crashes of one host or all, also during the start, checkpoints cut short, full disks, aborted members,
 snapshots from the leader, logs of up to nine files that were purged, and returns to the version before. No real power loss was tried. Two things broke: [a backup that is copied over a store](checkpoint-outlives-a-backup-that-is-put-back.md), which is fixed,
-and [a flipped bit in the applied index](../../tests/known_bugs/only-etcd-member-that-seems-ahead-of-its-log-is-not-mended), which is open.
+and [a flipped bit in the applied index](../../tests/known_bugs/only-etcd-member-that-seems-ahead-of-its-log-is-not-mended), which is open if there was a crash too.

@@ -705,6 +705,20 @@ def test_the_database_of_the_only_member_is_made_again_from_its_log(make_job, da
     job.stop()
 
 
+def test_the_only_member_is_mended_when_its_applied_index_has_risen_since_its_last_job(make_job):
+    job = make_job(2)
+    job.launch(0, 1)
+    job.goes_on()
+    wait_until(lambda: list(job.hosts.member_folder(0).glob("*.checkpoint")), "a checkpoint")
+    job.stop()
+    database = database_of_the_only_member(job)
+    database.write_bytes(re.sub(rb"(?s)(?<=consistent_index\0{6}).", lambda byte: bytes([byte[0][0] + 16]),
+                                database.read_bytes()))
+    job.launch(0, 1)
+    job.goes_on()
+    job.stop()
+
+
 def test_the_only_member_is_mended_when_a_bit_changes_under_it(make_job):
     job = make_job(2)
     job.launch(0, 1)

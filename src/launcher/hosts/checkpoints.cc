@@ -20,6 +20,9 @@ using raft_log::Checkpoint;
 /// A checkpoint has the name of its snapshot, with another extension.
 constexpr const char* kCheckpoint = ".checkpoint";
 constexpr const char* kSnapshot = ".snap";
+/// An empty file with the name of the log's end, which the database had not passed at the last
+/// stop.
+constexpr const char* kStop = ".stop";
 /// Stands for the beginning of the log. There is no such file.
 constexpr const char* kNoSnapshot = "0000000000000000-0000000000000000.snap";
 /// They are not synced, so a power loss may take the newest.
@@ -130,13 +133,34 @@ void Checkpoints::remove_spare_ones() const {
   }
 }
 
+void Checkpoints::note_stop() const try {
+  if (numbered_files(folder_, kCheckpoint).empty()) return;
+  const LogEnd end = read_log_end(log_);
+  if (is_ahead_of_log(database_, latest_snapshot(), end.index)) return;
+  write_file(folder_ / fmt::format("{:016x}-{:016x}{}", end.term, end.index, kStop), "",
+             Durability::cached);
+} catch (const std::system_error&) {
+  // The disk is full or has failed. To the next start, this was a crash.
+}
+
+/// Whether the member was stopped with this log. A note holds for one start, since the log goes on.
+bool Checkpoints::take_note_of_stop(LogEnd log_end) const {
+  const std::vector<fs::path> notes = numbered_files(folder_, kStop);
+  for (const fs::path& note : notes) fs::remove(note);
+  if (!notes.empty()) sync_folder(folder_);
+  return notes.size() == 1 && place_in_name(notes.front()) == log_end;
+}
+
 void Checkpoints::restore() try {
   const bool takes_oldest = std::exchange(suspects_damage_, false);
-  if (numbered_files(folder_, kCheckpoint).empty()) return;
-  const uint64_t log_end = read_log_end(log_).index;
-  remove_those_ahead_of(log_end);
+  const bool has_checkpoints = !numbered_files(folder_, kCheckpoint).empty();
+  const LogEnd log_end = has_checkpoints ? read_log_end(log_) : LogEnd();
+  const bool is_log_whole = take_note_of_stop(log_end);
+  if (!has_checkpoints) return;
+  remove_those_ahead_of(log_end.index);
+  if (!has_room()) return;
   // If the log has lost its end, the database may hold writes that nothing else does.
-  if (!has_room() || is_ahead_of_log(database_, latest_snapshot(), log_end)) return;
+  if (!is_log_whole && is_ahead_of_log(database_, latest_snapshot(), log_end.index)) return;
   std::vector<fs::path> files = numbered_files(folder_, kCheckpoint);
   if (!takes_oldest) std::ranges::reverse(files);
   for (const fs::path& file : files) {

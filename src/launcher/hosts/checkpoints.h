@@ -13,6 +13,8 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "ledger/agent/ledger_env.h"
+
 namespace epocharray {
 
 /// It blocks, and never throws. Where no checkpoint can be used, the member keeps its database.
@@ -25,6 +27,9 @@ class Checkpoints {
   void keep_up();
   /// Call it before each start of the member. Puts the newest checkpoint back.
   void restore();
+  /// Call it when the member has been stopped. If the database later seems to be ahead of the same
+  /// log, it is then known to be damaged, and does not pass for the last trace of a log's lost end.
+  void note_stop() const;
   /// The database was damaged while it was in use, and may have been copied since. So the next
   /// `restore` takes the oldest checkpoint.
   void suspect_damage() { suspects_damage_ = true; }
@@ -34,6 +39,7 @@ class Checkpoints {
   bool has_room() const;
   void remove_spare_ones() const;
   void remove_those_ahead_of(uint64_t log_end) const;
+  bool take_note_of_stop(LogEnd log_end) const;
   bool put_back(const std::filesystem::path& checkpoint) const;
 
   const std::filesystem::path folder_;

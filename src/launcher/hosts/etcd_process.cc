@@ -141,6 +141,7 @@ EtcdProcess::~EtcdProcess() {
   if (running_.empty()) return;
   running_.clear();
   remove_sockets(folder_);
+  checkpoints_.note_stop();
   if (is_intact_) mark_.advance();
 }
 

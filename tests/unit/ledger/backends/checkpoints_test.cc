@@ -146,6 +146,29 @@ TEST_F(Member, KeepsADatabaseThatIsAheadOfItsLog) {
   EXPECT_EQ(restored(), database_at(9));
 }
 
+TEST_F(Member, MendsADatabaseThatHasGotAheadOfItsLogSinceItWasStopped) {
+  apply_up_to(9);
+  checkpoints_.note_stop();
+  write_file(database_, database_at(9 + 512), Durability::cached);
+  EXPECT_EQ(restored(), database_at(5));
+}
+
+TEST_F(Member, KeepsADatabaseWhoseLogHasLostItsEndBeforeOrAfterAStop) {
+  const uint64_t bytes = fs::file_size(file_);
+  checkpoints_.note_stop();
+  EXPECT_EQ(restored(), database_at(5));
+  apply_up_to(9);
+  fs::resize_file(file_, bytes);
+  EXPECT_EQ(restored(), database_at(9));
+  checkpoints_.note_stop();
+  EXPECT_EQ(restored(), database_at(9));
+
+  apply_up_to(12);
+  checkpoints_.note_stop();
+  fs::resize_file(file_, bytes);
+  EXPECT_EQ(restored(), database_at(12));
+}
+
 TEST_F(Member, ForgetsWhatABackupThatIsCopiedOverItsFolderNeverHad) {
   const std::string backed_up_log = read_file(file_).value();
   run_to_checkpoint(10);

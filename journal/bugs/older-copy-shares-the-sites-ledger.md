@@ -14,7 +14,7 @@ the original's workers could join the copy's job, and have their disks refilled.
 A list of folders alone would have missed a copy on other hosts, and two that start at once.
 
 **What no rule can tell.** Two folders with the same bytes on one host differ in nothing that says which was first. So the first to run keeps the ledger, and it may be the original that is refused.
-If the one that ran is out of sight, the other is a store whose disks were all put back. Its job finds no last commit, erases nothing, and needs the same option.
+If the one that ran is out of sight, the other is a store whose disks were all put back. Its job finds no last commit, erases nothing, and [prints the same command](backup-put-back-in-place-gets-no-rebuild-advice.md).
 And a folder that is started as a host of the other store's job, on its port, where that store has no folder, is a host that comes back with an old disk. It is refilled once the job has every block, as with the launchers' own etcd.
 
 **Test.** In tests/cluster/test_rebuild_ledger.py: `test_a_copy_that_its_files_do_not_give_away_leaves_the_sites_ledger_to_the_original`, `test_of_an_older_versions_two_copies_the_second_to_run_is_refused_and_loses_nothing`,

@@ -253,6 +253,15 @@ std::string with_advice(std::string cause, const JobOptions& options,
                         const std::vector<Settings>& workers) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
   if (options.folder.empty()) return cause;
+  // A site's etcd does not go back with the disks.
+  const std::string all_lack_the_commit =
+      fmt::format("none of the {} workers that are here", workers.front().expected_workers);
+  if (!options.worker.etcd_endpoints.empty() && is_named(all_lack_the_commit.c_str())) {
+    return fmt::format(
+        "{}. The disks that have it are missing: resume once they are back. Or these disks were "
+        "put back to a backup, or a copy of the store has taken its ledger. {}",
+        cause, rebuild_advice(options, workers));
+  }
   // A store of several hosts may have a sound ledger that is out of reach, or a newer one
   // elsewhere.
   const bool seems_lost = is_named(kLedgerOutOfReach) ||

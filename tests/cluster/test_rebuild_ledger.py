@@ -389,6 +389,15 @@ def test_a_copy_does_not_join_a_host_that_has_gone_on_to_the_original(stores, fo
     passes(job | go_on_to_the_original(1))
 
 
+def test_a_backup_that_is_put_back_into_its_folders_is_told_to_rebuild_a_sites_ledger(stores, folder):
+    copy_folder(folder / "store", folder / "backup")
+    passes(stores.launch("store", expect=1, write=2))
+    copy_folder(folder / "backup", folder / "store")
+    for launcher in stores.launch("store", "--unavailable-timeout", 8, expect=1, write=3).values():
+        assert advice_of(launcher) and "put back to a backup" in launcher.cause
+    passes(stores.launch("store", REBUILD, expect=1, write=3))
+
+
 def test_one_host_of_a_store_in_a_sites_etcd_may_get_another_name(make_hosts, folder):
     hosts = make_hosts(3)
     with empty_etcd(hosts, folder / "site") as site:
@@ -445,6 +454,17 @@ def test_a_rebuild_in_a_sites_etcd_that_is_full_says_so(make_hosts, folder):
         put = [*hosts.wrapper(2), "etcdctl", "--endpoints", site[1], "put", "other", "x" * 100_000]
         wait_until(lambda: b"space exceeded" in subprocess.run(put, capture_output=True).stderr, "a full etcd")
         are_refused(launch(hosts, [0, 1], *site, REBUILD, "--start-timeout", 20), "etcdctl compact")
+
+
+def test_a_rebuild_tries_again_when_a_sites_etcd_was_out_for_a_while(stores):
+    """The first host is cut off from it after its first check."""
+    job = stores.launch("store", REBUILD, "--start-timeout", 300, only=[0], expect=1, write=2)
+    wait_until(lambda: "takes no part" in job[0].stderr, "its wait for the second host", 90)
+    stores.hosts.block_port(0, 2379)
+    job |= stores.launch("store", REBUILD, "--start-timeout", 300, only=[1], expect=1, write=2)
+    wait_until(lambda: "The last try failed" in job[0].stderr, "a try that fails", 180)
+    stores.hosts.heal()
+    passes(job)
 
 
 def test_urls_of_two_clusters_are_refused(make_hosts, folder):

@@ -164,8 +164,10 @@ Task<> LedgerAgent::consult_peers() {
     case State::forgotten:
       if (order_ == 0) co_return co_await coordinate_rebuild();
       co_return co_await follow_rebuild();
+    case State::creating:  // The last try has failed.
+      if (options_.rebuild) co_return enter(State::forgotten);
+      [[fallthrough]];
     case State::searching:
-    case State::creating:
       co_return co_await search();
     case State::waiting:
       co_return co_await help_ledger_back();
@@ -281,10 +283,16 @@ Task<> LedgerAgent::create_if_all_are_empty() {
 
 Task<> LedgerAgent::create(bool tentative, std::string record) {
   enter(State::creating);
-  self_.obstacle = "a new one is being made";
+  self_.obstacle = "a new one is being made" + failure_to_create_;
   const ClusterStatus status{.reconfiguring = true, .tentative = tentative};
-  const LedgerBinding binding = co_await env_.create_ledger(status, std::move(record));
-  bind(binding);
+  try {
+    const LedgerBinding binding = co_await env_.create_ledger(status, std::move(record));
+    bind(binding);
+  } catch (const std::runtime_error& error) {
+    failure_to_create_ = fmt::format(
+        ". The last try failed: {}. Once that is mended, run this command again", error.what());
+    throw;
+  }
 }
 
 /// For a host that belongs to a ledger which may be out of reach: finds out where its members are

@@ -146,6 +146,8 @@ class LedgerAgent {
   std::vector<LedgerEnv::Summary> summaries_;
   /// While it coordinates one: the answers with the summaries of the disks, by host.
   std::map<std::string, LauncherStatus> offers_;
+  /// Sentences for the obstacle. Empty until a try to make a ledger has failed.
+  std::string failure_to_create_;
   /// The ledger that has accepted a write from this launcher.
   uint64_t registered_with_ = 0;
   /// From the ledger's latest answer; nothing if the latest call failed.

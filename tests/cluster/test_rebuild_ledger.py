@@ -392,8 +392,12 @@ def test_a_copy_does_not_join_a_host_that_has_gone_on_to_the_original(stores, fo
 def test_a_backup_that_is_put_back_into_its_folders_is_told_to_rebuild_a_sites_ledger(stores, folder):
     copy_folder(folder / "store", folder / "backup")
     passes(stores.launch("store", expect=1, write=2))
+    for disk in (folder / "store").glob("*/*/worker-0"):
+        shutil.rmtree(disk)
     copy_folder(folder / "backup", folder / "store")
-    for launcher in stores.launch("store", "--unavailable-timeout", 8, expect=1, write=3).values():
+    listing = stores.hosts.launch_all(*stores.site, "--failure-timeout", 30, "--unavailable-timeout", 8, "--",
+                                      EPOCHARRAY, "ls")
+    for launcher in listing.values():
         assert advice_of(launcher) and "put back to a backup" in launcher.cause
     passes(stores.launch("store", REBUILD, expect=1, write=3))
 

@@ -106,6 +106,14 @@ Action define_run(CLI::App& app) {
   add_back_to_epoch_option(app, options->worker.back_to_epoch)
       ->needs("--rebuild-ledger")
       ->group("Cluster");
+  // This gains a start that can't repeat phases which the operator does not know of. It is off
+  // since a run that is over is then not begun again unasked. Use it as a launcher prints it
+  // (journal/bugs/printed-command-guesses-whether-to-resume.md).
+  app.add_option("--ask-after-epoch", options->worker.ask_after_epoch,
+                 "If a run of this command has saved a later epoch, change nothing, and ask for "
+                 "--resume or --start-over")
+      ->check(not_negative())
+      ->group("Cluster");
   // This lets in a host, or a resume, that differs harmlessly (no gain was measured). It is off
   // since a difference that the program reads would mix two jobs. Use it for what a refusal names,
   // if the answer does not depend on that
@@ -119,6 +127,8 @@ Action define_run(CLI::App& app) {
   app.footer(kExamples);
   return [&app, options, hosts] {
     name_command(*options);
+    // Another kind of start is the answer to what that option asks.
+    if (options->worker.start != Start::plain) options->worker.ask_after_epoch = UINT64_MAX;
     const auto asks_for_several = [](const CLI::Option* option) {
       return option->get_group() == kSeveralHosts && option->count() != 0;
     };

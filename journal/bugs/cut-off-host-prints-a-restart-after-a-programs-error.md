@@ -10,4 +10,4 @@
 
 **Test.** `Advice.AJobThatHasWaitedInVainIsToBeResumed` in `launch_test`.
 
-**Cost.** None. A host that missed all commits still prints no `--resume` if its job had `--start-over`, or if its disks hold an earlier run of that command that did not finish. That is part of [an open bug](../../tests/known_bugs/printed-rebuild-resumes-a-failed-run-after-a-plain-start).
+**Cost.** None. A host that missed all commits still prints no `--resume` if its job had `--start-over`, or if its disks hold an earlier run of that command that did not finish. That was [fixed later](printed-command-guesses-whether-to-resume.md).

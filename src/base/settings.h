@@ -93,6 +93,8 @@ struct Settings {
   /// The worker fills it in itself.
   uint64_t shared_memory = 0;
   Start start = Start::plain;
+  /// No run begins if one of this command has made the last commit, and that is a later one.
+  uint64_t ask_after_epoch = UINT64_MAX;
   /// The recent ones in this folder. Those of this command begin with the last that succeeded.
   std::vector<EarlierLaunch> earlier_launches;
   /// Whether the job's end waits until lost copies have been rebuilt, and fails if they can't be.

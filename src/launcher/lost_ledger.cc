@@ -22,7 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Parts of the workers' messages about a ledger that is empty or older than a disk.
-constexpr std::array kLedgerTroubles = {"the ledger is empty", "than the ledger"};
+constexpr std::array kLedgerTroubles = {"the ledger is empty", "than the ledger",
+                                        "ledger was removed or replaced while"};
 
 /// The same for a job that can be resumed, each with what has to come first.
 constexpr const char* kMachinesAreBack = "Once the missing machines are back with their disks";
@@ -38,8 +39,11 @@ constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
     {kLedgerOutOfReach,
      "The other hosts' logs say whether the job has finished there. If it has not, then once the "
      "ledger's hosts are up and in reach"}};
-/// And for hosts that have come back to a job that is gone.
-constexpr const char* kUnfinishedRun = "has an unfinished run of this command";
+/// And for hosts that may mean either to go on with the store's run, or to begin another.
+constexpr const char* kRunInQuestion = " run of this command, at epoch";
+
+using Words = std::vector<std::string>;
+constexpr const char* kAskOption = "--ask-after-epoch";
 
 std::string quoted_for_shell(const std::string& word) {
   const auto is_plain = boost::is_alnum() || boost::is_any_of("-_=+./,:@%");
@@ -57,36 +61,25 @@ std::vector<std::string> own_run_command() {
   return words;
 }
 
-/// The option that asks for `start`, if there is one.
-std::string option_for(Start start) {
-  if (start == Start::over) return "--start-over";
-  if (start == Start::resume) return "--resume";
-  return start == Start::resume_changed ? "--resume-changed" : "";
-}
-
-/// This launcher's command line, changed to ask for `start`, and to have `option` if that is given.
-std::string own_command_with(Start start, const std::string& option, const JobOptions& options) {
-  std::vector<std::string> words = own_run_command();
+/// This launcher's command line with another kind of `start`, and with `option` if that is given.
+std::string own_command_with(Words start, const std::string& option, const JobOptions& options) {
+  Words words = own_run_command();
   if (words.empty()) {
     words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
-    start = Start::plain;
+    start.clear();
   }
   // A rebuild is asked for only once. Hosts that have come since did not take part in it.
-  const std::set<std::string> gone{option_for(options.worker.start), option, "--rebuild-ledger",
-                                   "--back-to-epoch"};
+  const std::set<std::string> gone{"--resume", "--resume-changed", "--start-over",   kAskOption,
+                                   option,     "--rebuild-ledger", "--back-to-epoch"};
   for (auto word = words.begin() + 2; word != words.end() && *word != "--";) {
     const bool goes = word->starts_with("--") && gone.contains(word->substr(0, word->find('=')));
-    word = goes ? words.erase(word, word + (*word == "--back-to-epoch" ? 2 : 1)) : word + 1;
+    const bool has_value = *word == "--back-to-epoch" || *word == kAskOption;
+    word = goes ? words.erase(word, word + (has_value ? 2 : 1)) : word + 1;
   }
-  for (const std::string& flag : {option_for(start), option}) {
-    if (!flag.empty()) words.insert(words.begin() + 2, flag);
-  }
+  if (!option.empty()) start.insert(start.begin(), option);
+  words.insert(words.begin() + 2, start.begin(), start.end());
   std::ranges::transform(words, words.begin(), quoted_for_shell);
   return boost::join(words, " ");
-}
-
-Start resuming(const JobOptions& options) {
-  return asks_to_resume(options.worker.start) ? options.worker.start : Start::resume;
 }
 
 /// Those of these workers' disks that hold a store.
@@ -103,16 +96,12 @@ std::vector<DiskSummary> readable_disks(const std::vector<Settings>& workers) {
   return disks;
 }
 
-/// Of these workers' disks, the one with the latest commit.
-DiskSummary latest_disk(const std::vector<Settings>& workers) {
+/// The one with the latest commit.
+DiskSummary latest_of(std::span<const DiskSummary> disks) {
   const auto progress = [](const DiskSummary& disk) {
     return std::pair(disk.committed().commit().epoch(), disk.committed().run().state());
   };
-  DiskSummary latest;
-  for (DiskSummary& disk : readable_disks(workers)) {
-    if (progress(disk) > progress(latest)) latest = std::move(disk);
-  }
-  return latest;
+  return disks.empty() ? DiskSummary() : *std::ranges::max_element(disks, {}, progress);
 }
 
 /// If they are not, the newer ones may be from a copy of the store, which a rebuild would prefer.
@@ -122,42 +111,51 @@ bool are_of_one_incarnation(const std::vector<Settings>& workers) {
   return ids.size() == 1;
 }
 
-/// Whether the disk's commit is of an unfinished run of this worker's command.
-bool holds_unfinished_run(const DiskSummary& disk, const Settings& worker) {
-  const wire::Run& run = disk.committed().run();
-  return run.has_command() && run.state() != wire::Run::FINISHED &&
-         is_same(run.command(), purpose_of(worker).command());
+/// The options with which a start does what this launch was to do.
+///
+/// A host that has not seen its job save anything can't tell what that takes. The job may have
+/// gone on elsewhere, and then a new start would repeat its phases. Or it has not, and --resume
+/// would take up the run before. So that host only says how far it has seen, and the ledger
+/// decides.
+Words start_to_go_on(const JobOptions& options, uint64_t launch,
+                     std::span<const DiskSummary> disks) {
+  const Settings& given = options.worker;
+  if (given.start == Start::resume_changed) return {"--resume-changed"};
+  const auto shows_own_commit = [&](const DiskSummary& disk) {
+    return std::ranges::count(disk.ledger().launches(), launch) != 0 &&
+           disk.ledger().run() == disk.committed().run().id();
+  };
+  if (given.start == Start::resume || std::ranges::any_of(disks, shows_own_commit)) {
+    return {"--resume"};
+  }
+  const DiskSummary::State last = latest_of(disks).committed();
+  // If that run has not finished, this host may only have been brought back to it.
+  const bool may_be_own = options.is_on_several_hosts && last.run().state() != wire::Run::FINISHED;
+  const uint64_t epoch = std::min(given.ask_after_epoch, may_be_own ? 0 : last.commit().epoch());
+  return {kAskOption, std::to_string(epoch)};
 }
 
-/// The last commit in the ledger of a job on one host. It is 0 if there is no such ledger to read.
-uint64_t epoch_in_local_ledger(const fs::path& folder) try {
-  if (folder.empty() || !fs::exists(folder / "record")) return 0;
+/// On one host the ledger is at hand. Whether it shows that --resume would take up no unfinished
+/// run but that of this worker's own job.
+bool local_ledger_allows_resume(const Settings& worker) try {
+  const fs::path folder = worker.ledger_folder;
+  if (folder.empty() || !fs::exists(folder / "record")) return false;
   const Ledger::Reading reading = LedgerFolder(folder).read(0);
-  return reading.version == 0 ? 0 : parse_ledger_record(reading.record).commit_epoch();
+  if (reading.version == 0) return false;
+  const wire::LedgerRecord record = parse_ledger_record(reading.record);
+  const bool is_own = is_of_job(record, worker.launch) ||
+                      std::ranges::count(record.ended_launches(), worker.launch) != 0;
+  return !record.has_saved_run() || record.saved_run().state() == wire::Run::FINISHED ||
+         (is_own && runs_saved_run(record));
 } catch (const std::runtime_error&) {
-  return 0;
+  return false;
 }
 
-/// Whether this host can tell that this launch's job has saved something. Only the ledger knows
-/// whether a commit that a disk has prepared was made.
-bool has_own_job_saved(const std::vector<Settings>& workers) {
-  const uint64_t last_commit = epoch_in_local_ledger(workers.front().ledger_folder);
-  return std::ranges::any_of(readable_disks(workers), [&](const DiskSummary& disk) {
-    return std::ranges::count(disk.ledger().launches(), workers.front().launch) != 0 &&
-           (disk.ledger().run() == disk.committed().run().id() ||
-            (disk.has_prepared() && last_commit > disk.committed().commit().epoch()));
-  });
-}
-
-/// The start that goes on with what this launch was to do. If it was to begin anew, and has saved
-/// nothing, --resume would take up the run before. A host among several can't be sure of that, and
-/// may have missed that whole run. So in place of --start-over it gives no option, and then goes
-/// along with hosts that resume, or asks what is meant.
-Start start_to_go_on(const JobOptions& options, const std::vector<Settings>& workers) {
-  if (asks_to_resume(options.worker.start) || has_own_job_saved(workers)) return resuming(options);
-  if (options.is_on_several_hosts && options.worker.start == Start::over) return Start::plain;
-  return holds_unfinished_run(latest_disk(workers), workers.front()) ? options.worker.start
-                                                                     : Start::resume;
+/// What comes just before the command, if its start leaves the choice to the ledger.
+std::string explanation_of(const Words& start) {
+  if (start.front() != kAskOption || own_run_command().empty()) return "";
+  return " (this host has not seen the job save anything, so the command asks whether you mean "
+         "--resume or --start-over, if that is in doubt)";
 }
 
 /// A host that joined a running job is in nobody's --hosts. No disk tells it from one that the
@@ -191,24 +189,21 @@ void replace_ledger_folder(const fs::path& folder, const std::string& record) {
 }  // namespace
 
 std::string rebuild_advice(const JobOptions& options, const std::vector<Settings>& workers) {
-  const DiskSummary disk = latest_disk(workers);
-  Start start =
-      holds_unfinished_run(disk, workers.front()) ? resuming(options) : options.worker.start;
-  if (options.worker.start == Start::over && !has_own_job_saved(workers)) start = Start::over;
-  // This host can't tell whether the job has started over by now. The new ledger will ask.
-  if (options.is_on_several_hosts && options.worker.start == Start::over) start = Start::plain;
+  const std::vector<DiskSummary> disks = readable_disks(workers);
+  const Words start = start_to_go_on(options, workers.front().launch, disks);
   const char* const when =
       options.is_on_several_hosts
           ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
             "--hosts, and run this on each host that is left"
           : "To make a new ledger from the workers' disks, run";
-  return fmt::format("{}{}: {}", advice_on_unlisted_hosts(disk, options, workers.front().machine),
-                     when, own_command_with(start, "--rebuild-ledger", options));
+  return fmt::format(
+      "{}{}{}: {}", advice_on_unlisted_hosts(latest_of(disks), options, workers.front().machine),
+      when, explanation_of(start), own_command_with(start, "--rebuild-ledger", options));
 }
 
 std::string new_store_advice(const JobOptions& options) {
   return "If you are sure that it does not, run this on each host: " +
-         own_command_with(options.worker.start, "--new", options);
+         own_command_with(start_to_go_on(options, /*launch=*/0, /*disks=*/{}), "--new", options);
 }
 
 std::string move_aside_command(const fs::path& folder) {
@@ -270,29 +265,34 @@ std::string with_advice(std::string cause, const JobOptions& options,
       (seems_lost && !options.is_on_several_hosts && !is_named(kNoDescriptors))) {
     return fmt::format("{}. {}", cause, rebuild_advice(options, workers));
   }
-  if (is_named(kUnfinishedRun)) {
+  if (is_named(kRunInQuestion)) {
     return fmt::format(
         "{}. To start the program again, on the arrays as they are now, stop every launcher and "
         "give --start-over on every host of --hosts. To go on from the last saved phase, on each "
         "host run this: {}",
-        cause, own_command_with(Start::resume, "", options));
+        cause, own_command_with({"--resume"}, "", options));
   }
   const auto* trouble = std::ranges::find_if(
       kPassingTroubles, [&](const auto& each) { return is_named(each.first); });
   if (trouble == std::end(kPassingTroubles)) return cause;
-  const std::string advice = fmt::format("{}. {}, {}run", cause, trouble->second,
-                                         options.is_on_several_hosts ? "on each host " : "");
-  const Start start = start_to_go_on(options, workers);
+  Words start = start_to_go_on(options, workers.front().launch, readable_disks(workers));
+  if (start.front() == kAskOption && local_ledger_allows_resume(workers.front())) {
+    start = {"--resume"};
+  }
+  const bool resumes = start.front() != kAskOption;
+  const std::string advice =
+      fmt::format("{}, {}run", trouble->second, options.is_on_several_hosts ? "on each host " : "");
   if (is_named(kSilentMembers)) {
-    return fmt::format("{} the same command {}. {}", advice,
-                       asks_to_resume(start) ? "with --resume" : "without --start-over",
+    return fmt::format("{}. {} the same command with {}{}. {}", cause, advice,
+                       fmt::join(start, " "), resumes ? "" : ", not --resume or --start-over",
                        rebuild_advice(options, workers));
   }
   if (own_run_command().empty()) {
-    return advice + " the same command again" +
-           (asks_to_resume(start) ? ", with --resume if it has that option" : "");
+    return fmt::format("{}. {} the same command again, with --resume {}", cause, advice,
+                       resumes ? "if it has that option" : "only if this job has saved a phase");
   }
-  return advice + " this: " + own_command_with(start, "", options);
+  return fmt::format("{}. {} this{}: {}", cause, advice, explanation_of(start),
+                     own_command_with(start, "", options));
 }
 
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {

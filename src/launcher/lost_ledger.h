@@ -14,8 +14,7 @@ constexpr const char* kLedgerOutOfReach = "can't reach the ledger";
 constexpr const char* kSilentMembers = "Too many of its members are silent, on";
 
 /// Tells the operator to run this launcher's own command line with --rebuild-ledger, and with
-/// --resume if the workers' disks hold an unfinished run of that command. It reads those disks, and
-/// blocks.
+/// --resume or --ask-after-epoch. It reads the workers' disks, and blocks.
 std::string rebuild_advice(const JobOptions& options, const std::vector<Settings>& workers);
 
 /// The same with --new, for when every host that answers is empty, but some hosts don't answer.

@@ -505,7 +505,7 @@ std::vector<WorkerStatus> Supervisor::status() const { return {workers_.begin(),
 Outcome stopped_by(int signal, const JobOptions& options) {
   std::string cause = fmt::format("stopped by signal {} ({})", signal, strsignal(signal));
   if (!options.folder.empty()) cause += "; --resume goes on from the last saved phase";
-  if (!options.folder.empty() && options.worker.start == Start::over) {
+  if (!options.folder.empty() && !asks_to_resume(options.worker.start)) {
     cause += ", which is of the run before if this job has saved none";
   }
   return {.exit_code = kExitSignalBase + signal, .cause = cause};

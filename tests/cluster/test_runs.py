@@ -849,16 +849,88 @@ def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
     assert refused.wait(60) != 0 and "nothing to resume" in refused.cause
 
 
+def follow(hosts, start, launchers):
+    """Runs on each host the command that it has printed."""
+    commands = {host: printed_by(each) for host, each in launchers.items()}
+    return {host: start(*words, wrapper=hosts.wrapper(host), env=ENV) for host, words in commands.items()}
+
+
 def test_the_printed_rebuild_command_resumes_an_unfinished_run(half_way, start, folder):
+    """It asks first, since the run may have failed after these hosts' last news of it."""
     hosts, _ = half_way(2)
     hosts.crash(0, 1)
     (folder / "hold").unlink()
     shutil.rmtree(hosts.member_folder(0))
     stuck = hosts.launch_all(*OPTIONS, "--unavailable-timeout", 1, *steps(), env=ENV)
-    commands = [printed_by(each) for each in stuck.values()]
-    assert all(words[:3] == ["run", REBUILD, "--resume"] for words in commands)
-    assert answers(*[start(*words, wrapper=hosts.wrapper(host), env=ENV)
-                     for host, words in enumerate(commands)]) == {6}
+    assert all(printed_by(each)[:2] == ["run", REBUILD] for each in stuck.values())
+    asked = follow(hosts, start, stuck)
+    assert all(printed_by(each)[:2] == ["run", "--resume"] and "--start-over" in each.cause
+               for each in asked.values())
+    assert answers(*follow(hosts, start, asked).values()) == {6}
+
+
+# It fails after its third phase while there is a file `fault`.
+FAILS = STEPS.replace('print("at hold", flush=True)', 'assert not os.path.exists("fault")')
+
+
+@pytest.mark.parametrize("loses", ["ledger", "machine-*"])
+def test_the_printed_command_does_not_resume_a_failed_run_on_one_host(run, start, folder, loses):
+    (folder / "steps.py").write_text(FAILS)
+    (folder / "fault").touch()
+    assert run(*steps()).wait(60) != 0
+    (folder / "fault").unlink()
+    for part in list((folder / "store").glob(loses)):
+        part.rename(folder / part.name)
+    words = printed_by(run("--unavailable-timeout", 4, *steps()))
+    if loses != "ledger":
+        for part in list(folder.glob(loses)):
+            shutil.rmtree(folder / "store" / part.name, ignore_errors=True)
+            part.rename(folder / "store" / part.name)
+        asked = start(*words, env=ENV)
+        assert asked.wait(60) != 0 and "a failed run" in asked.cause
+        words.insert(1, "--start-over")
+    assert answers(start(*words, env=ENV)) == {9}
+
+
+@pytest.mark.parametrize("end, option, due", [("failed", "--resume", 6), ("failed", "--start-over", 9),
+                                              ("finished", "--resume", 6)])
+def test_the_command_of_a_host_that_has_missed_a_run_asks_what_is_meant(make_hosts, start, folder, end,
+                                                                        option, due):
+    """Its start was one of that run's, or a new one after it. Nobody can tell which."""
+    (folder / "steps.py").write_text(FAILS)
+    hosts = make_hosts(3)
+    words = *OPTIONS, *steps()
+    assert answers(*hosts.launch_all(*OPTIONS, *steps(0), env=ENV).values()) == {0}
+    if end == "failed":
+        (folder / "fault").touch()
+    for launcher in hosts.launch_all(*words, among=[0, 1], env=ENV).values():
+        assert (launcher.wait(90) == 0) == (end == "finished")
+    (folder / "fault").unlink(missing_ok=True)
+    alone = hosts.launch(2, "--unavailable-timeout", 4, *words, env=ENV)
+    guard = printed_by(alone)[2:4]
+    asked = hosts.launch_all(*guard, *words, env=ENV).values()
+    assert all(each.wait(90) != 0 and f"a {end} run" in each.cause for each in asked)
+    assert answers(*hosts.launch_all(option, *guard, *words, env=ENV).values()) == {due}
+
+
+def test_the_printed_command_keeps_the_epoch_that_it_was_given(run, folder):
+    """This host's later commits may be of the very job that another host has missed."""
+    assert answers(run(*steps())) == {6}
+    shutil.rmtree(folder / "store/ledger")
+    assert printed_by(run("--ask-after-epoch", 1, *steps()))[:4] == ["run", REBUILD, "--ask-after-epoch", "1"]
+
+
+@pytest.mark.parametrize("place, due", [("hold", 6), ("joined", 9)])
+def test_the_command_for_a_ledger_that_is_removed_under_a_job_goes_on(run, stop_at, start, folder, place, due):
+    if place == "joined":
+        stop_at("hold", *steps())
+    (folder / place).touch()
+    job = run(*steps())
+    job.wait_for_output(f"at {place}", times=2)
+    (folder / "store/ledger").rename(folder / "away")
+    words = printed_by(job)
+    (folder / place).unlink()
+    assert answers(start(*words, env=ENV)) == {due}
 
 
 def test_the_rebuild_command_of_an_empty_host_does_not_start_over_again(half_way, folder):

@@ -136,10 +136,11 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
   }
 
   // A plain start may only mean to bring the host back, unless just resumes have followed a
-  // success.
+  // success. With --ask-after-epoch it only repeats a start that was noted where it was given.
   const Start start = workers.front().start;
   const bool has_succeeded = std::ranges::count(earlier, Fate::succeeded, &Line::fate) != 0;
-  const bool begins_anew = start == Start::over || (start == Start::plain && has_succeeded);
+  const bool begins_anew = workers.front().ask_after_epoch == UINT64_MAX &&
+                           (start == Start::over || (start == Start::plain && has_succeeded));
   std::vector<std::string> lines;
   std::ranges::transform(others, std::back_inserter(lines), text_of);
   for (Line& each : earlier) {

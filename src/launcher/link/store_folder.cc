@@ -291,9 +291,7 @@ void LedgerWatch::check() {
     return;
   }
   throw std::runtime_error(
-      fmt::format("{} was removed or replaced while the job ran. If the workers' folders are "
-                  "still there, go on with --rebuild-ledger --resume",
-                  folder_.string()));
+      fmt::format("{} was removed or replaced while the job ran", folder_.string()));
 }
 
 bool is_in_use(const fs::path& folder) {

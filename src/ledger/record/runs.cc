@@ -130,13 +130,15 @@ bool know_its_end(wire::Run::State state, Registrations registrations) {
 }
 
 /// Whether these may be hosts of the saved run's job, brought back with its command line. If that
-/// has --start-over, the option counts again only once every listed host has given it.
+/// has --start-over, the option counts again only once every listed host has given it. With
+/// --ask-after-epoch, they may be even if that run is over.
 bool may_be_coming_back(const Record& record, Registrations registrations,
                         const wire::Purpose& purpose, const Settings& finisher) {
   const wire::Run& saved = record.saved_run();
   const bool is_exported = was_exported(record, purpose.command());
   const bool is_saved = saved.has_command() && is_same(saved.command(), purpose.command());
   if (!is_exported && !is_saved) return false;
+  if (!asks_to_resume(purpose) && record.commit_epoch() > finisher.ask_after_epoch) return true;
   if (know_its_end(is_exported ? saved.exported().state() : saved.state(), registrations)) {
     return false;
   }
@@ -394,6 +396,13 @@ std::string why_refused(const Record& record, const Settings& settings) {
 std::string why_wait(const Record& record, Registrations registrations, const Settings& finisher) {
   if (choose(record, registrations, finisher) != Choice::wait) return "";
   if (was_exported(record, purpose_of(finisher).command())) return kExportedRun;
+  if (know_its_end(record.saved_run().state(), registrations)) {
+    return fmt::format(
+        "the store has a {} run of this command, at epoch {}, which may be the one that was to go "
+        "on",
+        record.saved_run().state() == wire::Run::FAILED ? "failed" : "finished",
+        record.commit_epoch());
+  }
   return fmt::format("the store has an unfinished run of this command, at epoch {}, and {}",
                      record.commit_epoch(),
                      record.saved_run().state() == wire::Run::FINISHED

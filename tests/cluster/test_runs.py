@@ -563,6 +563,42 @@ def test_a_host_whose_loop_has_gone_on_does_not_start_with_the_others(make_hosts
     assert all("workers 3" not in each.stdout for each in job.values())
 
 
+# On a host with SLOW=1 it waits before it joins while there is a file `slow`, and on others for `prompt`.
+SLOW = STEPS.replace('wait_while("import")', 'wait_while("slow" if os.environ["SLOW"] == "1" else "prompt")')
+
+
+@pytest.mark.parametrize("second", ["is slow to join", "is launched later", "has gone on in a loop"])
+def test_a_job_that_waits_on_one_host_learns_only_from_hosts_launched_with_it(make_hosts, folder, second):
+    (folder / "steps.py").write_text(SLOW)
+    hosts = make_hosts(3)
+
+    def launch(host, slow, place):
+        (folder / place).touch()
+        return hosts.launch(host, *OPTIONS, "--start-timeout", 10, *steps(), env=ENV | {"SLOW": slow})
+
+    job = [launch(0, "0", "prompt"), launch(1, "0" if "loop" in second else "1", "slow"), launch(2, "1", "slow")]
+    for launcher in job:
+        launcher.wait_for_output("at ")
+    if "loop" in second:
+        hosts.crash(1)
+        job[1] = launch(1, "1", "slow")
+        job[1].wait_for_output("at slow")
+    if second != "is slow to join":
+        send(*job.pop().workers().values(), signal.SIGSTOP)
+    if second == "is launched later":
+        hosts.crash(1)
+    (folder / "prompt").unlink()
+    wait_until(lambda: "but only machine" in job[0].stderr, "the wait for a second host", 90)
+    if second == "is launched later":
+        job[1] = launch(1, "1", "slow")
+    (folder / "slow").unlink()
+    if second == "is slow to join":
+        assert answers(*job) == {6}
+    else:
+        wait_until(lambda: "another job" in job[1].stderr or "at joined" in job[1].stdout, "its fate", 90)
+        assert "--may-differ 'SLOW'" in job[1].stderr
+
+
 def stay_apart(job, folder):
     """For launchers with two values of STEP, which wait before they join."""
     for launcher in job:

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <limits>
 #include <set>
 #include <thread>
 
@@ -49,6 +50,27 @@ Status status_in(const fs::path& folder) {
   return std::move(*status);
 }
 
+/// The statuses in these folders, without those that had ended when another began. They are of an
+/// earlier job, from a host that the latest does not have. The files' times are all by one clock.
+std::vector<Status> statuses_of_latest_job(const std::set<fs::path>& folders) {
+  std::vector<std::pair<Status, double>> found;
+  double latest_start_s = std::numeric_limits<double>::lowest();
+  for (const fs::path& folder : folders) {
+    Status status = status_in(folder);
+    std::error_code missing;
+    const auto written = fs::last_write_time(folder / monitoring::kStatusFile, missing);
+    if (status.workers.empty() || missing) continue;
+    const double written_s = std::chrono::duration<double>(written.time_since_epoch()).count();
+    latest_start_s = std::max(latest_start_s, written_s - status.seconds);
+    found.emplace_back(std::move(status), written_s);
+  }
+  std::vector<Status> latest;
+  for (auto& [status, written_s] : found) {
+    if (!status.exit_code || written_s >= latest_start_s) latest.push_back(std::move(status));
+  }
+  return latest;
+}
+
 /// Gets a job's status from where the options say: a folder, or the launchers of some hosts.
 class Source {
  public:
@@ -67,12 +89,14 @@ class Source {
   /// A job on several hosts has a subfolder for each host. If the file system is shared, all of
   /// them can be read here.
   Status from_folder() const {
-    Status all = status_in(folder_);
+    std::set<fs::path> folders{folder_};
     std::error_code missing;
     const fs::directory_iterator entries(folder_, missing);
-    for (const fs::path& host : std::set<fs::path>(begin(entries), end(entries))) {
-      if (fs::is_directory(host)) all.add_host(status_in(host));
+    for (const fs::path& host : entries) {
+      if (fs::is_directory(host)) folders.insert(host);
     }
+    Status all;
+    for (Status& status : statuses_of_latest_job(folders)) all.add_host(std::move(status));
     if (all.workers.empty()) {
       throw UsageError(fmt::format("no job has left a status in {}", folder_));
     }

@@ -78,14 +78,16 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   check_options(options);
   check_is_for_one_host(options.folder);
   state_ = std::make_unique<State>(options.folder);
-  std::vector<Settings> workers = lay_out_workers(state_->folder, options);
-  prepare_local_ledger(options, workers);
-  if (!options.folder.empty()) note_start(state_->folder.path(), workers);
-  if (!options.quiet) announce_shape(workers, state_->folder);
-  if (options.announces_resources) announce_resources(workers, state_->folder);
-  state_->loop.enter([&] {
-    state_->running.emplace(state_->loop, options, state_->folder, std::move(workers),
-                            state_->promise);
+  noting_refusal(options, state_->folder.path(), [&] {
+    std::vector<Settings> workers = lay_out_workers(state_->folder, options);
+    prepare_local_ledger(options, workers);
+    if (!options.folder.empty()) note_start(state_->folder.path(), workers);
+    if (!options.quiet) announce_shape(workers, state_->folder);
+    if (options.announces_resources) announce_resources(workers, state_->folder);
+    state_->loop.enter([&] {
+      state_->running.emplace(state_->loop, options, state_->folder, std::move(workers),
+                              state_->promise);
+    });
   });
 }
 

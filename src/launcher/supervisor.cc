@@ -511,6 +511,25 @@ Outcome stopped_by(int signal, const JobOptions& options) {
   return {.exit_code = kExitSignalBase + signal, .cause = cause};
 }
 
+Outcome outcome_of(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const UsageError& refusal) {
+  return {.exit_code = 2, .cause = refusal.what()};
+} catch (const std::exception& failure) {
+  return {.exit_code = 1, .cause = failure.what()};
+}
+
+void noting_refusal(const JobOptions& options, const std::filesystem::path& folder,
+                    const std::function<void()>& prepare) try {
+  prepare();
+} catch (const std::exception&) {
+  const Outcome outcome = outcome_of(std::current_exception());
+  const std::vector<Settings> unstarted{{.name = folder.filename().string() + "/0"}};
+  monitoring::save_refusal(describe_job(options, folder, unstarted), outcome.exit_code,
+                           outcome.cause);
+  throw;
+}
+
 int conclude(const Outcome& outcome) {
   if (outcome.exit_code != 0) monitoring::print_line(STDERR_FILENO, "epocharray: " + outcome.cause);
   return outcome.exit_code;

@@ -184,6 +184,13 @@ class Supervisor {
 };
 
 Outcome stopped_by(int signal, const JobOptions& options);
+/// What the command makes of an exception.
+Outcome outcome_of(const std::exception_ptr& error);
+
+/// Calls `prepare`, for a launcher that has locked `folder` and has no Supervisor yet. If that
+/// throws, the folder's status tells of it, and no longer of the job before.
+void noting_refusal(const JobOptions& options, const std::filesystem::path& folder,
+                    const std::function<void()>& prepare);
 
 /// Prints the cause, if any, and returns the exit code.
 int conclude(const Outcome& outcome);

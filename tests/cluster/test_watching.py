@@ -135,6 +135,30 @@ def test_the_report_names_phases_that_are_slow_through_small_calls(make_store, f
     assert "gather" in advice["get singly"] and "scatter" in advice["write singly"]
 
 
+def test_status_does_not_show_the_success_of_a_host_that_the_latest_job_lacks(make_hosts, folder):
+    hosts = make_hosts(3)
+    hosts.folder = lambda host: folder / "store"
+    for launcher in hosts.launch_all("--shared-disk", "--", "true").values():
+        launcher.succeeds()
+    assert status_of("--dir", folder / "store")["state"] == "succeeded"
+    for launcher in hosts.launch_all("--shared-disk", "--", "false", among=[0, 1]).values():
+        assert launcher.wait() != 0
+    assert status_of("--dir", folder / "store")["state"] == "failed"
+
+
+def test_status_shows_a_start_that_was_refused(start, folder, make_hosts):
+    start("generate", "uniform", "-n", 10, "--array", "points", "--dir", "one").succeeds()
+    shutil.rmtree(folder / "one/ledger")
+    hosts = make_hosts(1)
+    hosts.launch(0, "--", "true").succeeds()
+    refused = {folder / "one": start("run", "--dir", "one", "--", "true"),
+               hosts.folder(0): hosts.launch(0, "--metrics", "nowhere:1", "--", "true")}
+    for store, launcher in refused.items():
+        assert launcher.wait() == 2
+        status = status_of("--dir", store)
+        assert (status["state"], status["exit_code"]) == ("failed", 2) and status["outcome"] in launcher.cause
+
+
 def test_status_of_several_hosts_needs_the_secret(make_hosts, folder):
     hosts = make_hosts(3)
     launchers = hosts.launch_all("--workers-per-host", 2, "--cache", "1MiB", "--block-size", "4KiB",

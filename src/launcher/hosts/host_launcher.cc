@@ -136,15 +136,6 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .renaming_advice = options.folder.empty() ? "" : renaming_advice(folder.path(), options)};
 }
 
-/// What the command makes of an exception.
-Outcome outcome_of(const std::exception_ptr& error) try {
-  std::rethrow_exception(error);
-} catch (const UsageError& refusal) {
-  return {.exit_code = 2, .cause = refusal.what()};
-} catch (const std::exception& failure) {
-  return {.exit_code = 1, .cause = failure.what()};
-}
-
 /// Lives on the loop.
 class HostLauncher {
  public:
@@ -377,9 +368,12 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   }
   // A folder for each host, in case --dir is on a file system that they share.
   const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
-  if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
-  std::vector<Settings> workers = lay_out_host(folder, hosts, options);
-  if (!options.folder.empty()) note_start(folder.path(), workers);
+  std::vector<Settings> workers;
+  noting_refusal(options, folder.path(), [&] {
+    if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
+    workers = lay_out_host(folder, hosts, options);
+    if (!options.folder.empty()) note_start(folder.path(), workers);
+  });
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
     monitoring::announce(
@@ -389,11 +383,13 @@ int run_on_host(const HostList& hosts, JobOptions options) {
 
   std::promise<Outcome> outcome;
   RealLoop loop;
-  wait_for_ports(loop, hosts, workers.back().port);
   std::optional<HostLauncher> launcher;
   const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
   std::future<Outcome> ended = outcome.get_future();
-  loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
+  noting_refusal(options, folder.path(), [&] {
+    wait_for_ports(loop, hosts, workers.back().port);
+    loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
+  });
   return conclude(ended.get());
 }
 

@@ -47,16 +47,31 @@ bool has_rank_zero(const Status& status) {
   });
 }
 
+Status first_status(const Monitor::Job& job) {
+  Status status{
+      .program = job.program, .started_unix_s = unix_seconds(), .shared_disk = job.shared_disk};
+  for (const std::string& name : job.workers) status.workers.push_back({name});
+  return status;
+}
+
+/// False if the file is somebody else's.
+bool write_status_file(const fs::path& folder, const Status& status) {
+  try {
+    if (has_foreign_status_file(folder)) return false;
+    replace_file(folder / kStatusFile, to_line(status) + "\n", Durability::cached);
+  } catch (const std::system_error&) {
+    // A job must not fail for this. If the disk is at fault, its workers will say so.
+  }
+  return true;
+}
+
 }  // namespace
 
 Monitor::Monitor(RealLoop& loop, MonitorOptions options, Job job)
     : options_(std::move(options)),
       job_(std::move(job)),
+      status_(first_status(job_)),
       contacts_(job_.workers.size(), {started_}) {
-  status_.program = job_.program;
-  status_.shared_disk = job_.shared_disk;
-  status_.started_unix_s = unix_seconds();
-  for (const std::string& name : job_.workers) status_.workers.push_back({name});
   if (!options_.report.empty()) {
     const fs::path folder = fs::absolute(options_.report).parent_path();
     if (access(folder.c_str(), W_OK) != 0) {
@@ -172,18 +187,17 @@ void Monitor::show_progress(const Status& now) {
 }
 
 void Monitor::save(const Status& now) {
-  try {
-    if (has_foreign_status_file(job_.folder)) {
-      if (std::exchange(has_warned_of_file_, true)) return;
-      return announce(
-          LogLevel::warning,
-          fmt::format("{} is not epocharray's, so `status` can't show this job until you move it",
-                      (job_.folder / kStatusFile).string()));
-    }
-    replace_file(job_.folder / kStatusFile, to_line(now) + "\n", Durability::cached);
-  } catch (const std::system_error&) {
-    // A job must not fail for this. If the disk is at fault, its workers will say so.
-  }
+  if (write_status_file(job_.folder, now) || std::exchange(has_warned_of_file_, true)) return;
+  announce(LogLevel::warning,
+           fmt::format("{} is not epocharray's, so `status` can't show this job until you move it",
+                       (job_.folder / kStatusFile).string()));
+}
+
+void save_refusal(const Monitor::Job& job, int exit_code, std::string outcome) {
+  Status status = first_status(job);
+  status.exit_code = exit_code;
+  status.outcome = std::move(outcome);
+  write_status_file(job.folder, status);
 }
 
 std::optional<Status> read_status_file(const fs::path& folder) {

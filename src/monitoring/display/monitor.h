@@ -72,6 +72,9 @@ class Monitor {
   std::jthread thread_;
 };
 
+/// Writes the status of a launcher that ends before it has a Monitor, if it can.
+void save_refusal(const Monitor::Job& job, int exit_code, std::string outcome);
+
 /// What the launcher of `folder` last wrote there. Nothing if none has.
 std::optional<Status> read_status_file(const std::filesystem::path& folder);
 

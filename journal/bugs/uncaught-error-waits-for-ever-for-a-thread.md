@@ -13,4 +13,4 @@
 **Found by** the developers, by reading.
 
 **Independent check.** A job of one worker ends with 1 and the right cause, also from `with job:`. So does one of three, after `sys.exit` in a phase. `sys.exit` between phases still hangs, and with one worker so does
-`job.fail`: tests/known_bugs/exit-waits-for-ever-for-a-thread.
+`job.fail`: tests/known_bugs/exit-waits-for-ever-for-a-thread. Most of that has since been fixed: [exit-waits-for-threads-that-nothing-can-wake.md](exit-waits-for-threads-that-nothing-can-wake.md).

@@ -121,6 +121,17 @@ def test_a_thread_may_finish_its_output_after_sys_exit(run):
     assert job.wait(60) == 2 and "the output is whole" in job.stdout
 
 
+@pytest.mark.skipif(not os.path.exists("/proc/self/syscall"), reason="the kernel shows no thread's waits")
+@pytest.mark.parametrize("end, cause", [("exit", "the threads server wait for ever"), ("fail", "bad input")])
+def test_a_job_ends_though_a_thread_waits_for_ever_after_the_main_one(run, end, cause):
+    job = run("exit_while_a_thread_waits_for_work", end)
+    assert job.wait(60) == 1 and cause in job.cause
+
+
+def test_but_not_while_something_may_yet_wake_that_thread(run):
+    assert run("exit_while_a_thread_waits_for_news").succeeds().stdout.count("the news has come") == 3
+
+
 def test_one_workers_exit_code_after_the_last_phase_is_the_jobs(run):
     job = run("one_worker_exits_at_the_end")
     assert job.wait(60) == 3

@@ -1,6 +1,7 @@
 """Programs that the tests run as the workers of a job: workers.py NAME."""
 import contextlib
 import gc
+import multiprocessing
 import os
 import pathlib
 import queue
@@ -830,6 +831,32 @@ def exit_while_a_thread_writes(job):
     if job.rank == 0:
         threading.Thread(target=write).start()
         sys.exit(2)
+
+
+def exit_while_a_thread_waits_for_work(job):
+    threading.Thread(target=queue.Queue().get, name="server").start()
+    job.phase("first", lambda _: None)
+    if sys.argv[2] == "fail":
+        job.fail("bad input")
+    sys.exit(3)
+
+
+def exit_while_a_thread_waits_for_news(job):
+    """The news comes later than a deadlock would be noticed."""
+    has_come = threading.Event()
+    job.phase("first", lambda _: None)
+    if job.rank == 0:
+        signal.signal(signal.SIGALRM, lambda *_: has_come.set())
+        signal.alarm(4)
+    elif job.rank == 1:
+        timer = threading.Timer(4, has_come.set)
+        timer.daemon = True
+        timer.start()
+    else:
+        has_come = multiprocessing.Semaphore(0)
+        multiprocessing.Process(target=lambda: (time.sleep(4), has_come.release()), daemon=True).start()
+    wait = has_come.wait if job.rank < 2 else has_come.acquire
+    threading.Thread(target=lambda: (wait(), print("the news has come"))).start()
 
 
 def waiting(job):

@@ -114,6 +114,7 @@ void die_when_unheard() {
   if (pipe < 0) throw_errno("copy", "the pipe to the launcher");
   const NoSignals no_signals;
   start_thread([pipe] {
+    pthread_setname_np(pthread_self(), "ea-launcher");
     pollfd closed{.fd = pipe};
     while (poll(&closed, 1, -1) < 0) continue;
     if ((closed.revents & POLLERR) != 0) kill(getpid(), SIGKILL);

@@ -9,6 +9,7 @@ namespace epocharray::monitoring {
 std::jthread start_ticker(std::chrono::milliseconds period, std::function<void()> tick) {
   const NoSignals no_signals;
   return start_thread([period, tick = std::move(tick)](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "ea-ticker");
     std::mutex unshared;
     std::unique_lock lock(unshared);
     std::condition_variable_any stopped;

@@ -19,7 +19,12 @@ class ThreadPool {
     threads_.reserve(wanted);
     const NoSignals no_signals;
     try {
-      while (threads_.size() < wanted) threads_.push_back(start_thread([this] { context_.run(); }));
+      while (threads_.size() < wanted) {
+        threads_.push_back(start_thread([this] {
+          pthread_setname_np(pthread_self(), "ea-pool");
+          context_.run();
+        }));
+      }
     } catch (const std::exception&) {
       if (threads_.empty()) throw;
     }

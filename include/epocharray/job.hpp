@@ -122,7 +122,8 @@ class Phase : public Accumulating {
   static void last_safepoint() { safepoint(); }
   /// Runs `work`, which should mostly read and compute, concurrently with any saves. A save neither
   /// waits for `work` nor suspends it, and `work` may hold read checkouts meanwhile. So the loop's
-  /// `before_sync` may run at the same time as `work`.
+  /// `before_sync` may run at the same time as `work`. If that writes or contributes on other
+  /// threads, one save may be rolled back, and this worker's later saves wait for `work`.
   ///
   /// Two kinds of call inside `work` do wait for a save that is under way: writes, and queries
   /// about ranks, homes or the catalogue. After such a call the next save waits for the item's next

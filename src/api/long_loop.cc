@@ -218,7 +218,7 @@ bool LongLoop::save() {
                       monitoring::Use::others, [](Attempt& attempt) -> Task<std::deque<Range>> {
                         co_return attempt.work().withdraw();
                       })};
-  if (before_sync_) before_sync_(*phase_);
+  if (before_sync_) gate_.run_before_sync([this] { before_sync_(*phase_); });
   if (kept.items.empty() && under_way.empty()) return false;
 
   std::vector<Range> unfinished(kept.items.begin(), kept.items.end());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "epocharray/errors.hpp"
 #include "io/task.h"
 
 namespace epocharray {
@@ -100,18 +101,29 @@ void SaveGate::before_looking_at_job() {
 ///
 /// An item that has outlasted an abort may have to end after the recovery. What its helper does
 /// then would count in the next attempt, so the helper gets the abort's exception.
+///
+/// During a save, the helper waits if any item is in an overlap. But it may be `before_sync` that
+/// it helps, and that would wait for it for ever. So in the end it goes on, and the save is given
+/// up.
 void SaveGate::note_helper() {
   if (!is_in_use() || t_is_saver || is_helped_) return;
   is_helper_exposed_ = true;
   Lock lock(mutex_);
   const auto overlaps = [](const Thread& thread) { return thread.is_in_overlap.load(); };
-  for_threads_.wait(
-      lock, [&] { return state_ != State::closed || std::ranges::none_of(threads_, overlaps); });
+  const auto may_go_on = [&] {
+    return state_ != State::closed || std::ranges::none_of(threads_, overlaps);
+  };
+  while (!for_threads_.wait_for(lock, options_.timeout, may_go_on)) {
+    if (!is_in_before_sync_) continue;
+    is_save_spoiled_ = is_before_sync_helped_ = is_helped_ = true;
+    return;
+  }
   const auto is_in_doubt = [&](const Thread& thread) {
     return overlaps(thread) || thread.must_end;
   };
   if (state_ == State::stopped && std::ranges::any_of(threads_, is_in_doubt)) throw_if_failed();
   is_helped_ = true;
+  is_before_sync_helped_ |= is_in_before_sync_;
   for (Thread& thread : threads_) {
     if (thread.item && (!thread.is_waiting || thread.is_in_overlap)) hold(thread);
   }
@@ -259,7 +271,7 @@ void SaveGate::begin_loop(int threads) {
   for (Thread& thread : threads_) thread.gate = this;
   state_ = State::stopped;
   error_ = nullptr;
-  is_helped_ = false;
+  is_helped_ = is_before_sync_helped_ = false;
   is_in_use_ = true;
 }
 
@@ -314,6 +326,19 @@ std::vector<uint64_t> SaveGate::close() {
   return items_under_way();
 }
 
+void SaveGate::run_before_sync(const std::function<void()>& before_sync) {
+  Lock lock(mutex_);
+  is_in_before_sync_ = true;
+  lock.unlock();
+  before_sync();
+  lock.lock();
+  is_in_before_sync_ = false;
+  if (!is_save_spoiled_) return;
+  throw EpochAborted(
+      "a loop's before_sync seems to wait for a thread that writes or contributes, so the loop's "
+      "items will no longer overlap its saves");
+}
+
 std::vector<uint64_t> SaveGate::items_under_way() const {
   std::vector<uint64_t> items;
   for (const Thread& thread : threads_) {
@@ -353,7 +378,8 @@ std::vector<uint64_t> SaveGate::resume(const std::function<bool(uint64_t)>& is_m
   state_ = State::stopped;
   end_items(lock, [&](const Thread& thread) { return is_mine(*thread.item); });
   error_ = nullptr;
-  is_helped_ = is_helper_exposed_ = false;
+  is_helped_ = is_before_sync_helped_;
+  is_helper_exposed_ = is_in_before_sync_ = is_save_spoiled_ = false;
   return items_under_way();
 }
 

@@ -33,7 +33,7 @@ class SaveGate {
   struct Options {
     /// How long the items get to stop after a failure. Once this time is up, no item may outlast
     /// the failure. An item that waits here may hold one of the program's own locks, which another
-    /// item needs before it can stop.
+    /// item needs before it can stop. It is also how long a helper waits for `before_sync`.
     Duration timeout{};
     /// Called with the time for which a thread has waited for a save.
     std::function<void(Duration)> on_wait;
@@ -106,6 +106,9 @@ class SaveGate {
   void reopen();
   /// Waits until no thread holds the gate, and returns the items that are under way.
   std::vector<uint64_t> close();
+  /// Runs the program's `before_sync`, with the gate closed. Throws EpochAborted if a helper had to
+  /// be let in meanwhile, which may have worked for an item that is under way.
+  void run_before_sync(const std::function<void()>& before_sync);
 
   /// The attempt has failed. Returns once each item has either ended, or waits to be resumed.
   void stop(std::exception_ptr error);
@@ -171,6 +174,9 @@ class SaveGate {
   std::condition_variable for_saver_;
   std::deque<Thread> threads_;
   State state_ = State::stopped;
+  bool is_in_before_sync_ = false;
+  bool is_save_spoiled_ = false;
+  bool is_before_sync_helped_ = false;  // Then `is_helped_` holds for the rest of the loop.
   Time pause_at_ = Time::max();
   Time phase_began_;
   Times times_;

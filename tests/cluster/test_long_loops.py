@@ -40,6 +40,10 @@ def test_an_item_with_a_thread_of_its_own_counts_once(make_store):
                         "--threads", 1)
 
 
+def test_before_sync_may_write_on_other_threads_while_items_overlap(make_store):
+    make_store(workers=1, machines=1).passes("Driven.BeforeSyncWritesOnAnotherThreadWhileAnItemOverlaps", *OFTEN)
+
+
 def test_a_loop_is_not_resumed_with_another_number_of_items(make_store):
     store, name = make_store(), "Driven.ALongLoopOfSoManyItems"
     failed = store.run(name, *OFTEN, items=200, fail=1)

@@ -346,6 +346,45 @@ TEST(Driven, ALongLoopThatIsDescribedByAnArrayEnds) {
   table.drop();
 }
 
+/// Item 0 stays in its overlap until a `before_sync` has begun.
+TEST(Driven, BeforeSyncWritesOnAnotherThreadWhileAnItemOverlaps) {
+  static constexpr uint64_t kCount = 20;
+  Job job = Job::join();
+  const Words counts = job.array<uint64_t>("counts", kCount);
+  std::atomic<bool> has_save_begun = false;
+  std::mutex mutex;
+  std::vector<uint64_t> done;
+  const auto describe = [&] {
+    done.clear();
+    return Items{kCount};
+  };
+  const auto body = [&](Phase&, uint64_t item) {
+    Phase::overlap_saves([&] {
+      while (item == 0 && !has_save_begun) {
+        std::this_thread::sleep_for(1ms);
+      }
+    });
+    const std::lock_guard lock(mutex);
+    done.push_back(item);
+  };
+  const auto before_sync = [&](Phase& phase) {
+    has_save_begun = true;
+    const auto flush = [&] {
+      phase.sum("n", done.size());
+      for (const uint64_t item : std::exchange(done, {})) counts.write({item, item + 1})[0] += 1;
+    };
+    std::async(std::launch::async, flush).get();
+  };
+  int64_t items = 0;
+  for (const Results& save : job.for_each("flush", describe, body, before_sync)) {
+    items += save.integer("n");
+  }
+  EXPECT_EQ(items, kCount);
+  job.phase("check", [&](Phase& phase) {
+    phase.for_each(kCount, [&](uint64_t item) { EXPECT_EQ(counts.get(item), 1); });
+  });
+}
+
 TEST(Driven, ALongLoopThatIsDescribedByALargeArrayEnds) {
   Job job = Job::join();
   const Words table = job.array<uint64_t>("table", 100'000);

@@ -24,16 +24,19 @@ namespace {
 class InputStamp {
  public:
   /// Collective: a small phase. Throws UsageError on a worker that replays it and finds the files
-  /// changed, and if the hosts' own copies of them differ.
+  /// changed, and if the hosts' own copies of them differ. A worker that comes to a job that is
+  /// under way leaves out the paths that are new since that phase.
   InputStamp(Job& job, std::vector<std::string> paths);
 
   /// Throws UsageError if they have changed since.
   void check() const;
+  const std::vector<std::string>& paths() const { return paths_; }
   /// False in a run that an older version began, which has no phases for that.
   bool compares_pieces() const { return compares_pieces_; }
   const std::optional<ClusterSize>& cluster() const { return cluster_; }
 
  private:
+  std::vector<std::string> leave_out_new_files(const Results& saved);
   void compare_copies(Job& job, bool speaks_for_its_copy) const;
   std::string describe() const;
 
@@ -45,6 +48,8 @@ class InputStamp {
 
 constexpr char kCopiesDiffer[] =
     " is not the same for all workers: copy it to each host again, or share one file";
+/// Their checksums must fit in one sync's results.
+constexpr std::size_t kMaxSavedNames = 1 << 16;
 constexpr std::uint64_t kSampledPages = 16;
 constexpr std::uint64_t kPageBytes = 4096;
 constexpr std::uint64_t kBytesPerRead = 1 << 20;
@@ -92,9 +97,13 @@ std::uint64_t digest_of_all_bytes(const std::vector<std::string>& paths) {
   return digest;
 }
 
+std::uint32_t digest_of_name(const std::string& path) {
+  return checksum(std::as_bytes(std::span(path)));
+}
+
 InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     : paths_(std::move(paths)), stamp_(stamp_of(paths_)) {
-  const std::int64_t digest = digest_of(paths_);
+  std::int64_t digest = digest_of(paths_);
   const std::string first_rank = fmt::format("first_rank.{:x}", stamp_);
   const Results saved = job.phase("stamp the input", [&](Phase& phase) {
     phase.gather("stamps", job.rank(), stamp_);
@@ -105,6 +114,10 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     phase.max("greatest_digest", digest);
     phase.max("compares_pieces", 1);
     count_worker(job, phase);
+    if (job.rank() != 0 || paths_.size() > kMaxSavedNames) return;
+    std::vector<std::uint32_t> names(paths_.size());
+    std::ranges::transform(paths_, names.begin(), digest_of_name);
+    phase.gather_bytes("names", 0, std::as_bytes(std::span(names)));
   });
   cluster_ = cluster_size_in(job, saved);
   compares_pieces_ = saved.integer("compares_pieces") != 0;
@@ -113,14 +126,40 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
   }
   // If each host has a copy of its own, their times differ. So this worker's stamp need only match
   // that of any one worker.
-  if (saved.integer("least_digest") != digest ||
-      std::ranges::count(saved.gathered<std::uint64_t>("stamps"), stamp_) == 0) {
+  const auto is_saved = [&, stamps = saved.gathered<std::uint64_t>("stamps")] {
+    return saved.integer("least_digest") == digest && std::ranges::count(stamps, stamp_) > 0;
+  };
+  if (const auto added = is_saved() ? std::vector<std::string>() : leave_out_new_files(saved);
+      !added.empty()) {
+    stamp_ = stamp_of(paths_);
+    digest = digest_of(paths_);
+    // A resume can't tell the run's own output from an input that the user wants read.
+    if (is_saved() && !job.was_under_way()) {
+      throw UsageError(fmt::format(
+          "the input has changed: its wildcard now matches {} too. If that is an output, move it "
+          "away. If it is to be read, start again without --resume",
+          added[0]));
+    }
+  }
+  if (!is_saved()) {
     throw UsageError(describe() +
                      " has changed, or is not the input of the run that it continues: start again "
                      "without --resume");
   }
   if (saved.integer("least_stamp") != saved.integer("greatest_stamp"))
     compare_copies(job, saved.integer(first_rank) == job.rank());
+}
+
+/// Returns those files. It leaves out none if no other is left.
+std::vector<std::string> InputStamp::leave_out_new_files(const Results& saved) {
+  std::vector<std::uint32_t> names = saved.gathered<std::uint32_t>("names");
+  std::ranges::sort(names);
+  std::vector<std::string> old, added;
+  for (const std::string& path : paths_)
+    (std::ranges::binary_search(names, digest_of_name(path)) ? old : added).push_back(path);
+  if (old.empty()) return {};
+  paths_ = std::move(old);
+  return added;
 }
 
 /// One worker reads the whole of each copy. If that one has left, each other worker that uses its
@@ -181,14 +220,16 @@ class StampedTable : public TableReader {
   /// The named files are stamped before they are opened, because opening them may run a phase that
   /// saves what it has read.
   StampedTable(Job& job, const Format& format, const Location& location)
-      : stamps_{InputStamp(job, location.paths)}, table_(format.open(job, location)) {
+      : stamps_{InputStamp(job, location.paths)},
+        table_(format.open(job, {stamps_[0].paths(), location.part})) {
+    const std::vector<std::string> named = stamps_[0].paths();
     TableReader::operator=(*table_);
     first_cluster = stamps_.front().cluster();
-    drop_stale_kinds(*this, location.paths.size());
+    drop_stale_kinds(*this, named.size());
     std::set<std::string> others = files;
-    for (const std::string& path : location.paths) others.erase(path);
+    for (const std::string& path : named) others.erase(path);
     if (!others.empty()) stamps_.emplace_back(job, std::vector(others.begin(), others.end()));
-    files.insert(location.paths.begin(), location.paths.end());
+    files.insert(named.begin(), named.end());
     if (stamps_[0].compares_pieces()) table_->compare_pieces(job);
   }
 

@@ -145,11 +145,16 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
   }
 }
 
+void PartialFile::note_other_columns() const {
+  if (need_ == Need::required) refuse_other_columns(name_);
+  has_other_columns_ = true;
+}
+
 // A worker that has seen the creation never gives up for a missing file. It may be on a host that
 // lacks the folder, and another try would end in the same way.
 bool PartialFile::should_give_up() const {
   if (need_ != Need::replaceable) return need_ == Need::unwanted;
-  return is_given_up_ || (!has_seen_creation_ && !identity_of(path_));
+  return is_given_up_ || has_other_columns_ || (!has_seen_creation_ && !identity_of(path_));
 }
 
 PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
@@ -180,7 +185,7 @@ void PartialFile::publish() const {
   if (is_given_up_) return remove();
   const bool was_replayed = job_.epoch() == epoch_before;
   if (was_replayed && need_ == Need::required)
-    check_still_exists(name_, "start again without --resume");
+    check_still_exists(job_, name_, "start again without --resume");
 }
 
 /// False if the file is given up. An attempt that was aborted may have renamed it already, so its
@@ -219,11 +224,19 @@ void PartialFile::remove() const {
   });
 }
 
-void check_still_exists(const std::string& name, const std::string& remedy) {
+void refuse_other_columns(const std::string& name) {
+  throw UsageError(name +
+                   ": the run that this one continues began it with other columns: finish it with "
+                   "the version that began it, or start again without --resume");
+}
+
+void check_still_exists(const Job& job, const std::string& name, const std::string& remedy) {
+  if (job.was_under_way()) return;
   const File folder(folder_of(name), O_RDONLY);  // NFS then forgets that the name was missing.
   if (!fs::exists(name)) {
-    throw UsageError(fmt::format("{}: the run that this one continues wrote it, but it is gone: {}",
-                                 name, remedy));
+    throw UsageError(fmt::format(
+        "{}: the run that this one continues wrote it, but it is gone: put it back, or {}", name,
+        remedy));
   }
 }
 

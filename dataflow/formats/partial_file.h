@@ -43,12 +43,16 @@ class PartialFile {
     return rest;
   }
 
+  /// Call it if the saved phases began the file for other columns, as an older version's may have.
+  /// Its remaining phases then give it up. Throws UsageError if it is required.
+  void note_other_columns() const;
+
   /// Collective. A pass whose items write to the file. Each must close what it opens, and check
   /// that. The rows of every saved item are then durable.
   PassResults fill(const std::string& pass, const Schedule& schedule,
                    const std::function<void(Phase&, std::uint64_t item)>& write) const;
   /// Collective. Gives the filled file its name, and the permissions of any file that it replaces.
-  /// Throws UsageError on a worker that replays this, if a required file has been removed since.
+  /// Throws UsageError in a job that resumes after this, if a required file has been removed since.
   void publish() const;
   /// Collective.
   void remove() const;
@@ -65,10 +69,14 @@ class PartialFile {
   std::vector<Placement> places_;
   bool has_seen_creation_ = false;  // Otherwise this worker has replayed it.
   mutable bool is_given_up_ = false;
+  mutable bool has_other_columns_ = false;
 };
 
+/// For an output that the saved phases began for other columns, and that can't be given up.
+[[noreturn]] void refuse_other_columns(const std::string& name);
+
 /// For an output whose writing was replayed. Throws UsageError, which ends in `remedy`, if it has
-/// been removed since.
-void check_still_exists(const std::string& name, const std::string& remedy);
+/// been removed before this job began. Within a job, a finished output may be moved away.
+void check_still_exists(const Job& job, const std::string& name, const std::string& remedy);
 
 }  // namespace epocharray::dataflow

@@ -347,6 +347,10 @@ class Job : public Accumulating {
   std::uint64_t epoch() const;
   /// Rises with each rollback and each change of the job's workers.
   std::uint64_t generation() const;
+  /// Whether this job, and not just one that it resumes, had committed when this worker joined it
+  /// or last recovered. A replay then only catches up with others, who have passed the same checks.
+  /// It differs between workers, so the program's phases must not depend on it.
+  bool was_under_way() const;
 
   /// How many threads Phase::for_each uses.
   int threads() const;

@@ -115,6 +115,7 @@ Range Job::ranks_on(int machine) const {
 
 uint64_t Job::epoch() const { return raw(client_->ask(&RankInfo::stamp).epoch); }
 uint64_t Job::generation() const { return raw(client_->ask(&RankInfo::stamp).generation); }
+bool Job::was_under_way() const { return client_->ask(&RankInfo::was_under_way); }
 
 int Job::threads() const { return client_->runtime().settings().threads; }
 

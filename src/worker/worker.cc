@@ -433,7 +433,8 @@ Task<Worker::RankInfo> Worker::recover() {
                      generation_state_->run(),
                      roster.member(generation_state_->self()).machine,
                      roster.machine_starts(),
-                     has_less_cache_than_job(ledger_.record(), settings)};
+                     has_less_cache_than_job(ledger_.record(), settings),
+                     ledger_.record().has_job_committed()};
 }
 
 bool Worker::holds_checkouts(Reads reads) const {

@@ -142,6 +142,7 @@ class Worker {
     int machine = 0;
     std::vector<int> machine_starts;  ///< As in Roster.
     bool has_less_cache = false;      ///< Than any of the workers that began the job.
+    bool was_under_way = false;       ///< As in Job.
   };
 
   /// The generation that has passed the job's last barrier.

@@ -90,6 +90,8 @@ void OutputTable::create_file(const Companion* within, Need need) {
     return places;
   };
   partial_.emplace(job_, name_, create, need);
+  if (format_->write == nullptr && !is_given_up() && partial_->places().size() < columns_.size())
+    partial_->note_other_columns();
   if (within == nullptr) return;
   OutputTable part = *this;
   part.rows_ = within->rows;
@@ -125,7 +127,12 @@ PassResults OutputTable::fill_scratch(const Schedule& schedule, const Produce& p
   });
   const RawArray array = job_.open(name);
   const std::uint64_t records_per_row = row_bytes(columns_) / array.info().record_bytes;
+  const bool fits =
+      array.info().record_bytes == array_for(job_, name, rows_, columns_).record_bytes;
+  if (!fits && partial_) partial_->note_other_columns();
   const auto body = [&](Phase& phase, std::uint64_t item) {
+    if (!fits && !partial_) refuse_other_columns(name_);
+    if (!fits) return;
     produce(phase, item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
       array.put(first_row * records_per_row, rows);
     });

@@ -121,7 +121,7 @@ class Run {
               {[this] { return save(); }, [this](const std::string& saved) { restore(saved); },
                [this] { return goes_on(); }, [this] { iterate(); }});
     if (!has_written_output_ && !output_.name.empty() && !output_.is_array)
-      check_still_exists(output_.name, "resume with another output");
+      check_still_exists(job_, output_.name, "resume with another output");
     if (!task_.keeps_bodies)
       job_.phase("drop the bodies", [&](Phase&) { simulation_->tree().drop(); });
     return {input_.table().rows, setup_.physics.gravitational_constant,

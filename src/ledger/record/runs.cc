@@ -273,6 +273,7 @@ void make_present(Record& record, Registrations registrations, const Settings& f
   const auto belongs = [&](const auto& each) { return is_of_job(record, each.launch()); };
   if (std::ranges::none_of(registrations, belongs)) {
     learn_least_cache(*record.mutable_purpose(), registrations, purpose);
+    record.clear_has_job_committed();
   }
   add_launch(record, finisher.launch);
   // The job goes by its bare command, so that other hosts may have other wrappers.
@@ -477,6 +478,7 @@ void add_launch(Record& record, uint64_t launch) {
 void retire_job(Record& record) {
   retire(record, std::exchange(*record.mutable_launches(), {}));
   record.clear_has_visit_committed();
+  record.clear_has_job_committed();
 }
 
 void restore_displaced_job(Record& record) {
@@ -516,6 +518,7 @@ void save_run(Record& record, bool changes_arrays) {
   const bool is_first = record.run() != record.saved_run().id();
   *record.mutable_saved_run() = run_after_commit(record);
   record.set_has_visit_committed(is_visit);
+  record.set_has_job_committed(true);
   if (!is_visit && (is_first || changes_arrays)) {
     record.set_has_run_changed_nothing(!changes_arrays);
   }

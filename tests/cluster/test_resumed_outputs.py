@@ -1,0 +1,56 @@
+"""What a replay makes of outputs that were begun or finished before it."""
+import signal
+
+import numpy as np
+import pytest
+
+from harness import BUILD
+
+SEARCHES = """
+import time
+import epocharray as ea
+
+job = ea.join()
+ea.knn(job, "in*.npy", k=1, output="{output}", quiet=True)
+job.phase("later", lambda phase: None)
+print("searched", flush=True)
+while True:
+    job.phase("more work", lambda phase: time.sleep(0.1))
+"""
+
+
+@pytest.fixture
+def search(start, folder):
+    for part in range(2):
+        np.save(folder / f"in{part}.npy", np.random.default_rng(part).random((300, 3)))
+
+    def run(output, *options):
+        return start("run", "--workers", 2, "--machines", 2, "--cache", "16MiB", "--threads", 1, "--dir", "store", *options,
+                     "--", "/usr/bin/python3", "-c", SEARCHES.format(output=output), env={"PYTHONPATH": str(BUILD / "python")})
+    return run
+
+
+@pytest.mark.parametrize("output, moved, refusal", [
+    ("out.npy", "archived.npy", "it is gone: put it back"), ("in_knn.npy", "in_knn.npy", "now matches in_knn.npy too")],
+    ids=["moved away", "within the wildcard"])
+def test_a_finished_output_does_not_stop_a_replacement(search, folder, output, moved, refusal):
+    """Only a new job looks at it, also after one that was killed."""
+    job = search(output, "--resume")
+    job.wait_for_output("searched", 2)
+    (folder / output).rename(folder / moved)
+    job.signal_machine("machine-1", signal.SIGKILL)
+    job.wait_for_output("searched", 3)
+    job.kill()
+    refused = search(output, "--resume")
+    assert refused.wait(120) != 0 and refusal in refused.cause
+
+
+@pytest.mark.parametrize("name", ["out.npy", "out.csv"])
+def test_an_output_that_was_begun_with_other_columns_is_written_anew(make_store, folder, name):
+    store = make_store(workers=1, machines=1)
+    program, is_csv = "Driven.WritesAnOutputThatWasBegunWithOtherColumns", int(name == "out.csv")
+    stopped = store.run(program, csv=is_csv)
+    assert stopped.wait() != 0 and list(folder.glob(name + ".partial*"))
+    store.passes(program, "--resume", csv=is_csv)
+    rows = np.genfromtxt(folder / name, "u8", delimiter=",", names=True) if is_csv else np.load(folder / name)
+    assert rows.tolist() == [(1, 2), (3, 4)] and not list(folder.glob("*.partial*"))

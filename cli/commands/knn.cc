@@ -35,6 +35,7 @@ Action define_knn(CLI::App& app) {
   app.add_option("-k", task->k, "How many neighbours")
       ->check(CLI::Range(1, kMaxNeighbours))
       ->capture_default_str();
+  task->output.is_left_alone = true;
   app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
   add_reference_options(app, task->references, "Search among these points: a cross-match");
   // This gains a smaller output, of one number for each point. It is off since most uses need the

@@ -84,6 +84,15 @@ struct Identity {
   std::uint64_t inode = 0;
   std::array<std::int64_t, 2> born{}, changed{};  ///< In s and ns. `born` is 0 if it is not known.
 
+  std::string stamp() const { return fmt::format("{} {}.{}", bytes, changed[0], changed[1]); }
+
+  /// Some file systems and archives keep only whole seconds.
+  bool has(const std::string& other) const {
+    const std::string seconds = fmt::format("{} {}.", bytes, changed[0]);
+    return other == stamp() || other == seconds + "0" ||
+           (changed[1] == 0 && other.starts_with(seconds));
+  }
+
   /// The time of birth is preferred, since the late write of a paused worker does not change it.
   /// But a file server may know it while its clients don't.
   bool is_same(const std::optional<Identity>& other) const {
@@ -179,13 +188,13 @@ PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
   return results;
 }
 
-void PartialFile::publish() const {
+void PartialFile::publish(bool is_left_alone) const {
   const std::uint64_t epoch_before = job_.epoch();
   is_given_up_ = is_given_up_ || !take_the_name();
   if (is_given_up_) return remove();
   const bool was_replayed = job_.epoch() == epoch_before;
   if (was_replayed && need_ == Need::required)
-    check_still_exists(job_, name_, "start again without --resume");
+    check_still_exists(job_, name_, is_left_alone ? stamp_ : "", "start again without --resume");
 }
 
 /// False if the file is given up. An attempt that was aborted may have renamed it already, so its
@@ -200,6 +209,7 @@ bool PartialFile::take_the_name() const {
   };
   const auto ours = on_one_worker(job_, "finish the output", look).gathered<Identity>("identity");
   if (ours.empty()) return false;
+  stamp_ = ours[0].stamp();
 
   const auto rename = [&](Phase& phase) {
     if (need_ == Need::unwanted) return;
@@ -230,14 +240,15 @@ void refuse_other_columns(const std::string& name) {
                    "the version that began it, or start again without --resume");
 }
 
-void check_still_exists(const Job& job, const std::string& name, const std::string& remedy) {
+void check_still_exists(const Job& job, const std::string& name, const std::string& stamp,
+                        const std::string& remedy) {
   if (job.was_under_way()) return;
   const File folder(folder_of(name), O_RDONLY);  // NFS then forgets that the name was missing.
-  if (!fs::exists(name)) {
-    throw UsageError(fmt::format(
-        "{}: the run that this one continues wrote it, but it is gone: put it back, or {}", name,
-        remedy));
-  }
+  const std::optional<Identity> found = identity_of(name);
+  if (found && (stamp.empty() || found->has(stamp))) return;
+  throw UsageError(
+      fmt::format("{}: the run that this one continues wrote it, but {}: put it back, or {}", name,
+                  found ? "the file of that name has another size or time" : "it is gone", remedy));
 }
 
 }  // namespace epocharray::dataflow

@@ -52,8 +52,11 @@ class PartialFile {
   PassResults fill(const std::string& pass, const Schedule& schedule,
                    const std::function<void(Phase&, std::uint64_t item)>& write) const;
   /// Collective. Gives the filled file its name, and the permissions of any file that it replaces.
-  /// Throws UsageError in a job that resumes after this, if a required file has been removed since.
-  void publish() const;
+  /// Throws UsageError in a job that resumes after this, if a required file has been removed since,
+  /// or if it `is_left_alone` by its run and another file has its name.
+  void publish(bool is_left_alone = false) const;
+  /// Once it is published: its size and time, which a move or a faithful copy keeps.
+  const std::string& stamp() const { return stamp_; }
   /// Collective.
   void remove() const;
 
@@ -68,6 +71,7 @@ class PartialFile {
   std::string path_;
   std::vector<Placement> places_;
   bool has_seen_creation_ = false;  // Otherwise this worker has replayed it.
+  mutable std::string stamp_;
   mutable bool is_given_up_ = false;
   mutable bool has_other_columns_ = false;
 };
@@ -76,7 +80,9 @@ class PartialFile {
 [[noreturn]] void refuse_other_columns(const std::string& name);
 
 /// For an output whose writing was replayed. Throws UsageError, which ends in `remedy`, if it has
-/// been removed before this job began. Within a job, a finished output may be moved away.
-void check_still_exists(const Job& job, const std::string& name, const std::string& remedy);
+/// been removed before this job began, or has not that `stamp`, unless that is empty. Within a job,
+/// a finished output may be moved away.
+void check_still_exists(const Job& job, const std::string& name, const std::string& stamp,
+                        const std::string& remedy);
 
 }  // namespace epocharray::dataflow

@@ -1,4 +1,6 @@
 """What a replay makes of outputs that were begun or finished before it."""
+import os
+import shutil
 import signal
 
 import numpy as np
@@ -54,3 +56,21 @@ def test_an_output_that_was_begun_with_other_columns_is_written_anew(make_store,
     store.passes(program, "--resume", csv=is_csv)
     rows = np.genfromtxt(folder / name, "u8", delimiter=",", names=True) if is_csv else np.load(folder / name)
     assert rows.tolist() == [(1, 2), (3, 4)] and not list(folder.glob("*.partial*"))
+
+
+@pytest.mark.parametrize("command, name", [
+    (("export", "x", "out.csv"), "out.csv"), (("knn", "x", "-k", 1, "-o", "out.h5"), "out.h5"),
+    (("fof", "x", "--link", 0.1, "-o", "out.npy"), "out.groups.npy"), (("nbody", "x", "--steps", 0, "-o", "out.npy"), "out.npy")],
+    ids=["export", "knn", "fof", "nbody"])
+def test_a_resumed_command_claims_only_the_output_that_it_wrote(start, folder, command, name):
+    options = "--dir", "store", "--workers", 1, "--threads", 1, "--cache", "16MiB"
+    start("generate", "uniform", "-n", 300, "--array", "x", *options).succeeds()
+    start(*command, *options).succeeds()
+    output, copy = folder / name, folder / "copy"
+    shutil.copy2(output, copy)
+    output.write_bytes(bytes(output.stat().st_size))
+    os.utime(output, (0, copy.stat().st_mtime + 1))  # Even where times are coarse.
+    refused = start(*command, *options, "--resume")
+    assert refused.wait() == 2 and "another size or time" in refused.cause
+    copy.rename(output)
+    start(*command, *options, "--resume").succeeds()

@@ -44,7 +44,8 @@ std::vector<std::string> annotations_lost_in(const std::string& path, const Tabl
 Destination companion_of(const Destination& output, const std::string& name) {
   if (output.is_array) return {output.name + "." + name, true};
   std::filesystem::path path = output.name;
-  return {path.replace_extension(name + path.extension().string())};
+  return {.name = path.replace_extension(name + path.extension().string()),
+          .is_left_alone = output.is_left_alone};
 }
 
 void check_writable(Job& job, const Destination& output) {
@@ -67,6 +68,7 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
                          const std::optional<Companion>& companion)
     : job_(job),
       name_(destination.name),
+      is_left_alone_(destination.is_left_alone),
       format_(destination.is_array ? nullptr : &format_of(name_)),
       rows_(rows),
       columns_(std::move(columns)),
@@ -115,7 +117,7 @@ PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& prod
     writer.close();
   };
   PassResults results = partial_->fill(kPassName, schedule, body);
-  if (!is_companion_) partial_->publish();
+  if (!is_companion_) partial_->publish(is_left_alone_);
   return results;
 }
 
@@ -159,7 +161,7 @@ void OutputTable::copy_from(const TableReader& table) const {
   if (format_ == nullptr) return replace_array(job_, name_, table);
   if (format_->write != nullptr) {
     format_->write(job_, table, *partial_);
-    return partial_->publish();
+    return partial_->publish(is_left_alone_);
   }
   const std::uint64_t bytes = row_bytes(columns_), step = FileWriter::rows_per_write(bytes);
   const auto produce = [&](Phase&, std::uint64_t item, const Sink& sink) {

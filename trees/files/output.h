@@ -17,6 +17,10 @@ struct Destination {
   /// Whether it is an array of the store. That replaces any of the same name, once it is whole.
   bool is_array = false;
   Need need = Need::required;  ///< Of a file. An array is never given up.
+  /// Whether a resume refuses another file under that name. The commands set it. It is off since a
+  /// program may change its output, or write it again; set it if yours does neither
+  /// (journal/bugs/resume-claims-another-runs-output.md).
+  bool is_left_alone = false;
 };
 
 /// Throws UsageError if writing to `output` would replace a file of `input`.
@@ -55,6 +59,7 @@ class OutputTable {
 
   /// As for a PartialFile.
   bool is_given_up() const { return partial_ && partial_->is_given_up(); }
+  std::string stamp() const { return partial_ ? partial_->stamp() : ""; }
 
   /// The companion must be written before this table is.
   const OutputTable& companion() const { return *companion_; }
@@ -80,6 +85,7 @@ class OutputTable {
 
   Job& job_;
   std::string name_;
+  bool is_left_alone_;
   const Format* format_;  // Null for an array.
   std::uint64_t rows_;
   Columns columns_;

@@ -23,6 +23,8 @@ using gravity::Simulation;
 constexpr char kSeparator[] = "\x1f";
 /// Follows the saved name of an output that is an array.
 constexpr char kArrayMark[] = "\x1e";
+/// Between those names and the stamp of the last file. Older states have neither.
+constexpr char kStampMark = '\x1d';
 
 /// run.h5 gives run_000100.h5.
 Destination snapshot_of(const Destination& output, std::uint64_t step) {
@@ -121,7 +123,8 @@ class Run {
               {[this] { return save(); }, [this](const std::string& saved) { restore(saved); },
                [this] { return goes_on(); }, [this] { iterate(); }});
     if (!has_written_output_ && !output_.name.empty() && !output_.is_array)
-      check_still_exists(job_, output_.name, "resume with another output");
+      check_still_exists(job_, output_.name, task_.output.is_left_alone ? stamp_ : "",
+                         "resume with another output");
     if (!task_.keeps_bodies)
       job_.phase("drop the bodies", [&](Phase&) { simulation_->tree().drop(); });
     return {input_.table().rows, setup_.physics.gravitational_constant,
@@ -254,6 +257,7 @@ class Run {
     };
     simulation_->measure(sweep_with);
     output.write();
+    stamp_ = output.stamp();
     return !output.is_given_up();
   }
 
@@ -275,13 +279,15 @@ class Run {
     const std::string state(reinterpret_cast<const char*>(&state_), sizeof state_);
     std::string names = output_.name + (output_.is_array ? kArrayMark : "");
     for (const std::string& column : keep_) names += kSeparator + column;
-    return state + names + '\0' + simulation_->save();
+    return state + names + kStampMark + stamp_ + '\0' + simulation_->save();
   }
 
   void restore(const std::string& saved) {
     saved.copy(reinterpret_cast<char*>(&state_), sizeof state_);
     const std::string names = &saved.at(sizeof state_);
-    keep_ = absl::StrSplit(names, kSeparator);
+    const std::size_t mark = std::min(names.rfind(kStampMark), names.size());
+    stamp_ = names.substr(std::min(mark + 1, names.size()));
+    keep_ = absl::StrSplit(names.substr(0, mark), kSeparator);
     const std::string name(absl::StripSuffix(keep_.front(), kArrayMark));
     const bool is_marked = name != keep_.front();  // The states of older versions have no mark.
     output_ = name == task_.output.name ? task_.output : Destination{name, is_marked};
@@ -297,6 +303,7 @@ class Run {
   State state_{wanted_};
   Destination output_ = task_.output;
   std::vector<std::string> keep_ = task_.bodies.columns.keep;
+  std::string stamp_;  // Of the last file that was written.
   std::optional<Simulation> simulation_;
   bool has_written_output_ = false;  // Not merely replayed.
 };

@@ -15,6 +15,6 @@ since that host may only have been brought back. A launcher that was given the o
 
 One function, `start_to_go_on`, now chooses for the commands with `--rebuild-ledger` and `--new`, and for every trouble that passes. On one host, for such a trouble, the launcher reads the ledger too, and prints `--resume` if that can take up no other job's unfinished run.
 
-**Test.** In `tests/cluster/test_runs.py`: `test_the_printed_rebuild_command_resumes_an_unfinished_run` and the four after it. They run the printed commands.
+**Test.** In `tests/cluster/test_runs.py`: `test_the_printed_rebuild_command_resumes_an_unfinished_run` and the five after it. They run the printed commands.
 
 **Cost.** Where the answer is in doubt, it takes one more start. That includes a rebuild of the ledger on several hosts that were brought back to an unfinished run without `--resume`.

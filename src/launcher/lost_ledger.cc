@@ -139,6 +139,8 @@ Words start_to_go_on(const JobOptions& options, uint64_t launch,
 /// run but that of this worker's own job.
 bool local_ledger_allows_resume(const Settings& worker) try {
   const fs::path folder = worker.ledger_folder;
+  // A start with --ask-after-epoch leaves no note that it was to follow a finished run.
+  if (worker.ask_after_epoch != UINT64_MAX) return false;
   if (folder.empty() || !fs::exists(folder / "record")) return false;
   const Ledger::Reading reading = LedgerFolder(folder).read(0);
   if (reading.version == 0) return false;

@@ -956,6 +956,18 @@ def test_the_printed_command_keeps_the_epoch_that_it_was_given(run, folder):
     assert printed_by(run("--ask-after-epoch", 1, *steps()))[:4] == ["run", REBUILD, "--ask-after-epoch", "1"]
 
 
+def test_it_does_so_after_a_finished_run_too(run, start, folder):
+    (folder / "steps.py").write_text(STEPS.replace('wait_while("import")', """
+if os.path.exists("crowded"):
+    raise OSError(24, "Too many open files")
+"""))
+    assert answers(run(*steps())) == {6}
+    (folder / "crowded").touch()
+    words = printed_by(run("--ask-after-epoch", 1000, *steps()))
+    (folder / "crowded").unlink()
+    assert answers(start(*words, env=ENV)) == {12}
+
+
 @pytest.mark.parametrize("place, due", [("hold", 6), ("joined", 9)])
 def test_the_command_for_a_ledger_that_is_removed_under_a_job_goes_on(run, stop_at, start, folder, place, due):
     if place == "joined":

@@ -591,8 +591,11 @@ def test_a_job_that_waits_on_one_host_learns_only_from_hosts_launched_with_it(ma
     wait_until(lambda: "but only machine" in job[0].stderr, "the wait for a second host", 90)
     if second == "is launched later":
         job[1] = launch(1, "1", "slow")
+    (folder / "hold").touch()
     (folder / "slow").unlink()
     if second == "is slow to join":
+        job[0].wait_for_output("workers 3", timeout_s=90)
+        (folder / "hold").unlink()
         assert answers(*job) == {6}
     else:
         wait_until(lambda: "another job" in job[1].stderr or "at joined" in job[1].stdout, "its fate", 90)

@@ -195,13 +195,22 @@ void SaveGate::overlap(const std::function<void()>& work) {
   Thread& thread = *t_thread;
   SaveGate& gate = *thread.gate;
   thread.is_in_overlap = true;
-  // After an exception the thread may not hold, but does so again before it has any effect.
+  // Only an item that must end leaves without the gate.
   const Finally leave_overlap([&] { thread.is_in_overlap = false; });
   safepoint();
-  work();
-  Lock lock(gate.mutex_);
-  thread.has_overlapped = gate.is_clean(thread);
-  if (!thread.holds) gate.is_pausing() ? gate.wait_to_hold(lock, thread) : gate.hold(thread);
+  try {
+    work();
+  } catch (...) {
+    gate.end_overlap(thread);  // The item may catch the exception, and go on.
+    throw;
+  }
+  gate.end_overlap(thread);
+}
+
+void SaveGate::end_overlap(Thread& thread) {
+  Lock lock(mutex_);
+  thread.has_overlapped = is_clean(thread);
+  if (!thread.holds) is_pausing() ? wait_to_hold(lock, thread) : hold(thread);
 }
 
 void SaveGate::repeatable(const std::function<void()>& writes) {

@@ -95,6 +95,28 @@ TEST_F(SaveGateTest, AnOverlapGoesOnDuringASaveButItsWriteWaits) {
   EXPECT_TRUE(has_written);
 }
 
+TEST_F(SaveGateTest, AnExceptionLeavesAnOverlapOnlyAfterTheSave) {
+  std::latch begun(1), closed(1);
+  std::atomic<bool> has_gone_on = false;
+  start({[&] {
+    const auto work = [&] {
+      begun.count_down();
+      closed.wait();
+      throw std::domain_error("no convergence");
+    };
+    EXPECT_THROW(SaveGate::overlap(work), std::domain_error);
+    has_gone_on = true;
+  }});
+  begun.wait();
+  EXPECT_THAT(gate.close(), ElementsAre(0));
+  closed.count_down();
+  std::this_thread::sleep_for(100ms);
+  EXPECT_FALSE(has_gone_on);
+  gate.begin_phase();
+  finish();
+  EXPECT_EQ(finished, 1);
+}
+
 TEST_F(SaveGateTest, ASaveWaitsForAnOverlapWhoseHelperHasWritten) {
   std::latch written(1);
   start({[&] {

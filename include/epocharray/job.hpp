@@ -136,7 +136,7 @@ class Phase : public Accumulating {
   /// - the recovery has assigned the item to another worker;
   /// - the job has saved without this worker;
   /// - a thread that some item has started itself has used an array, other than by cache hits;
-  /// - another item of this worker was slow to stop after the failure.
+  /// - another item of this worker was slow to stop after the failure, or `describe` was slow.
   static void overlap_saves(const std::function<void()>& work);
   /// Runs `writes` without turning off the item's safepoints. It must do no harm if these writes
   /// are saved and the item then runs again from its start. That is so, for example, if they

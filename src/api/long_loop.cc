@@ -114,6 +114,7 @@ bool LongLoop::take_in(wire::Outcome outcome) {
 /// gone.
 void LongLoop::run_attempt(const Phase& phase) try {
   if (!phase_) phase_.emplace(phase);
+  gate_.begin_describing();
   describe_in_phase();
   begin_phase(assign_items());
   do {

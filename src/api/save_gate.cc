@@ -44,12 +44,17 @@ void SaveGate::wait_to_hold(Lock& lock, Thread& thread) {
   thread.since = now();
   for_saver_.notify_one();
   const auto is_over = [&] { return thread.holds || thread.must_end || !is_in_use(); };
-  while (options_.while_waiting && !for_threads_.wait_for(lock, kWaitingPeriod, is_over)) {
-    lock.unlock();
-    options_.while_waiting();
-    lock.lock();
+  while (!is_over()) {
+    if (thread.item && now() >= end_items_at_) {
+      thread.must_end = true;
+    } else if (!options_.while_waiting && end_items_at_ == Time::max()) {
+      for_threads_.wait(lock);
+    } else if (!for_threads_.wait_for(lock, kWaitingPeriod, is_over) && options_.while_waiting) {
+      lock.unlock();
+      options_.while_waiting();
+      lock.lock();
+    }
   }
-  for_threads_.wait(lock, is_over);
   thread.is_waiting = false;
   if (thread.item && !thread.holds) std::rethrow_exception(error_);
 }
@@ -379,12 +384,21 @@ void SaveGate::stop(std::exception_ptr error) {
   Lock lock(mutex_);
   state_ = State::stopped;
   error_ = std::move(error);
+  end_items_at_ = Time::max();
   end_items(lock, [](const Thread&) { return true; });
+}
+
+void SaveGate::begin_describing() {
+  const Lock lock(mutex_);
+  if (items_under_way().empty()) return;
+  end_items_at_ = now() + options_.timeout;
+  for_threads_.notify_all();
 }
 
 std::vector<uint64_t> SaveGate::resume(const std::function<bool(uint64_t)>& is_mine) {
   Lock lock(mutex_);
   state_ = State::stopped;
+  end_items_at_ = Time::max();
   end_items(lock, [&](const Thread& thread) { return is_mine(*thread.item); });
   error_ = nullptr;
   is_helped_ = is_before_sync_helped_;

@@ -112,6 +112,9 @@ class SaveGate {
 
   /// The attempt has failed. Returns once each item has either ended, or waits to be resumed.
   void stop(std::exception_ptr error);
+  /// Call it before the program's `describe`, which may need a lock that a waiting item holds. The
+  /// waiting items end unless `resume` or `stop` follows within the timeout.
+  void begin_describing();
   /// Ends the waiting items that `is_mine` does not accept, and returns the others.
   std::vector<uint64_t> resume(const std::function<bool(uint64_t)>& is_mine);
   /// Ends the waiting items, and makes `wait_for_turn` return false.
@@ -179,6 +182,7 @@ class SaveGate {
   bool is_save_spoiled_ = false;
   bool is_before_sync_helped_ = false;  // Then `is_helped_` holds for the rest of the loop.
   Time pause_at_ = Time::max();
+  Time end_items_at_ = Time::max();
   Time phase_began_;
   Times times_;
   std::exception_ptr error_;

@@ -199,5 +199,21 @@ TEST_F(SaveGateTest, AReadUnderTheProgramsLockDoesNotDeadlockWithARecovery) {
   EXPECT_THAT(resume(), IsEmpty());
 }
 
+TEST_F(SaveGateTest, NorWithADescribeThatTakesThatLock) {
+  std::mutex programs;
+  start({[&] {
+    SaveGate::overlap([&] {
+      const std::lock_guard lock(programs);
+      read_and_meet_abort();
+    });
+  }});
+  stop();
+  gate.begin_describing();
+  { const std::lock_guard lock(programs); }
+  EXPECT_THAT(resume(), IsEmpty());
+  finish();
+  EXPECT_EQ(finished, 0);
+}
+
 }  // namespace
 }  // namespace epocharray

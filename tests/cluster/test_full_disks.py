@@ -278,3 +278,21 @@ def test_commits_without_repairs_leave_an_absent_hosts_copies_valid(make_hosts, 
             output = succeeds(hosts.launch_all(*OPTIONS, *command, among=[0, 2]).values())
         assert "intact on two machines" in output
     assert (np.load(folder / "again.npy") == np.load(folder / "kept.npy")).all()
+
+
+def test_a_match_that_had_no_room_is_resumed_once_there_is(mount, start, folder):
+    disk = mount("ext4", folder / "disk")
+    fill(disk, leaving=MIB)
+    points = np.random.default_rng(1).random((1001, 3))
+    points[7] = np.nan
+    np.save(folder / "in.npy", points)
+    command = ("match", "in.npy", "--radius", 2, "--skip-bad", "--json", "-o", disk / "out.npy",
+               "--dir", "store", "--workers", 2, "--threads", 1, "--cache", "32MiB")
+    for options in (), ("--resume",):
+        refused = start(*command, *options)
+        assert refused.wait() == 2 and "499500 pairs take" in refused.cause
+    (disk / "filler").unlink()
+    wait_until(lambda: free_bytes(disk) > 100 * MIB, "the room to be free")
+    for _ in range(2):
+        assert start(*command, "--resume").succeeds().result()["skipped_rows"] == 1
+    assert len(np.load(disk / "out.npy")) == 499_500

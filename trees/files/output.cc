@@ -17,6 +17,12 @@ constexpr int kCopyPhases = 3;
 constexpr char kRowsName[] = "_output.rows";
 constexpr char kPassName[] = "write the output";
 
+bool lacks_room(const std::string& path, double bytes) {
+  std::error_code error;
+  const auto disk = std::filesystem::space(std::filesystem::absolute(path).parent_path(), error);
+  return !error && disk.capacity > 0 && bytes > disk.available;
+}
+
 }  // namespace
 
 void check_keeps_input(const Destination& output, const TableReader& input) {
@@ -55,12 +61,15 @@ void check_writable(Job& job, const Destination& output) {
 bool has_room(Job& job, const Destination& output, double bytes) {
   if (output.is_array) return true;
   const Results results = job.phase("look for room", [&](Phase& phase) {
-    std::error_code error;
-    const auto disk =
-        std::filesystem::space(std::filesystem::absolute(output.name).parent_path(), error);
-    phase.sum("lacking", !error && disk.capacity > 0 && bytes > disk.available ? 1 : 0);
+    phase.sum("lacking", lacks_room(output.name, bytes) ? 1 : 0);
   });
   return results.integer("lacking") == 0;
+}
+
+void require_room(Job& job, const Destination& output, double bytes, const std::string& refusal) {
+  job.phase("look for room again", [&](Phase&) {
+    if (lacks_room(output.name, bytes)) throw UsageError(refusal);
+  });
 }
 
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,

@@ -113,6 +113,45 @@ std::optional<Position> box_for_user(const PairsTask& task, const OpenedInputs& 
   return box;
 }
 
+/// Returns the number of pairs. Returns nothing if there was no room for them, and a resume has
+/// found room since: the trees have been dropped by then, so the search must begin again.
+std::optional<std::uint64_t> write_matches(Job& job, const MatchTask& task,
+                                           const OpenedInputs& inputs) {
+  const Distances distances(inputs);
+  const InputTrees trees(job, "_match", inputs, kSearchTreeShape);
+  const Matches matches(job, "_match.pairs", trees.points(),
+                        trees.has_references() ? &trees.references() : nullptr,
+                        distances.radius_in_tree(task.radius));
+  if (task.input.explain) {
+    task.input.explain(
+        fmt::format("there are {} pairs, of {} bytes each", matches.size(), sizeof(Row)));
+  }
+  if (const double bytes = 1.0 * matches.size() * sizeof(Row); !has_room(job, task.output, bytes)) {
+    matches.abandon();
+    trees.drop();
+    require_room(
+        job, task.output, bytes,
+        fmt::format(
+            "{}: {} pairs take {:.3g} GB, for which its disk has no room. Is --radius right?",
+            task.output.name, matches.size(), bytes / 1e9));
+    return std::nullopt;
+  }
+  const OutputTable output(
+      job, task.output, matches.size(),
+      {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}});
+  const Array<Match> found = matches.store(std::bind_front(&Distances::for_user, &distances));
+  trees.drop();
+
+  SortedRecords<Match> sorted(job, found, trees.points().layout);
+  output.write(sorted.schedule(), [&](Phase&, std::uint64_t bucket, const OutputTable::Sink& sink) {
+    sorted.read(bucket, [&](std::uint64_t first, std::span<const Match> some) {
+      write_rows(first, some, sink);
+    });
+  });
+  sorted.drop();
+  return matches.size();
+}
+
 }  // namespace
 
 FofOutcome run_fof(Job& job, const FofTask& task) {
@@ -143,7 +182,6 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
 MatchOutcome run_match(Job& job, const MatchTask& task) {
   if (!(task.radius >= 0)) throw UsageError(fmt::format("--radius can't be {}", task.radius));
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
-  const Distances distances(inputs);
   for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,
              fmt::format("match of '{}' with '{}' into '{}' (radius {})", task.points.name,
@@ -151,35 +189,10 @@ MatchOutcome run_match(Job& job, const MatchTask& task) {
              inputs.explanation, task.input.explain);
   check_writable(job, task.output);
 
-  const InputTrees trees(job, "_match", inputs, kSearchTreeShape);
-  const Matches matches(job, "_match.pairs", trees.points(),
-                        trees.has_references() ? &trees.references() : nullptr,
-                        distances.radius_in_tree(task.radius));
-  if (task.input.explain) {
-    task.input.explain(
-        fmt::format("there are {} pairs, of {} bytes each", matches.size(), sizeof(Row)));
+  for (const std::uint64_t skipped_before = *inputs.skipped_rows;;
+       *inputs.skipped_rows = skipped_before) {
+    if (const auto pairs = write_matches(job, task, inputs)) return {*pairs, *inputs.skipped_rows};
   }
-  if (const double bytes = 1.0 * matches.size() * sizeof(Row); !has_room(job, task.output, bytes)) {
-    matches.abandon();
-    trees.drop();
-    throw UsageError(fmt::format(
-        "{}: {} pairs take {:.3g} GB, for which its disk has no room. Is --radius right?",
-        task.output.name, matches.size(), bytes / 1e9));
-  }
-  const OutputTable output(
-      job, task.output, matches.size(),
-      {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}});
-  const Array<Match> found = matches.store(std::bind_front(&Distances::for_user, &distances));
-  trees.drop();
-
-  SortedRecords<Match> sorted(job, found, trees.points().layout);
-  output.write(sorted.schedule(), [&](Phase&, std::uint64_t bucket, const OutputTable::Sink& sink) {
-    sorted.read(bucket, [&](std::uint64_t first, std::span<const Match> some) {
-      write_rows(first, some, sink);
-    });
-  });
-  sorted.drop();
-  return {matches.size(), *inputs.skipped_rows};
 }
 
 PairsOutcome run_pairs(Job& job, const PairsTask& task) {

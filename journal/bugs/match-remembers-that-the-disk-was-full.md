@@ -1,0 +1,13 @@
+# `match` remembered for good that its output's disk had been full
+
+**How it showed.** A program ran `nbody`, and then `match` into a file whose disk was too full. Room was made, but every `--resume` said again that there was none. Only starting over helped.
+
+**Cause.** The verdict was saved with a phase, after which the trees and counts were dropped. A resume replayed it, and never looked at the disk.
+
+**Fix.** The refusal comes from one more phase, which looks again, and is saved only if there is room. The search then begins again, since its trees are gone.
+
+**Test.** `test_a_match_that_had_no_room_is_resumed_once_there_is` in tests/cluster/test_full_disks.py.
+
+**Cost.** The resume builds the trees and counts again. The refusal is now the error of a phase, like that of a path that can't be written. So a program that catches it and goes on can't take in a replacement, or be resumed.
+
+**Found by** an independent check of the clients' calls.

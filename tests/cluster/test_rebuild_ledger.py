@@ -402,6 +402,14 @@ def test_a_backup_that_is_put_back_into_its_folders_is_told_to_rebuild_a_sites_l
     passes(stores.launch("store", REBUILD, expect=1, write=3))
 
 
+def test_a_store_in_a_sites_etcd_may_lie_in_a_folder_whose_name_is_no_utf_8(stores, folder):
+    name = b"\xff".decode(errors="surrogateescape")
+    passes(stores.launch(name, write=1))
+    stores.copy_unnoticed(name, "copy")
+    assert all(launcher.wait(90) == 2 for launcher in stores.launch("copy", expect=1, write=2).values())
+    passes(stores.launch(name, expect=1))
+
+
 def test_one_host_of_a_store_in_a_sites_etcd_may_get_another_name(make_hosts, folder):
     hosts = make_hosts(3)
     with empty_etcd(hosts, folder / "site") as site:

@@ -351,7 +351,7 @@ LedgerEnv::Found RealLedgerEnv::examine_folder() {
   if (member_ || found.binding.ledger == 0) return found;
   const Json contents = read_checked_json(binding_file_).value();
   const std::string written_in = contents.value(kFolderField, "");
-  const fs::path written_at = contents.value(kPathField, "");
+  const fs::path written_at = path_in(contents.value(kPathField, Json("")));
   const fs::path folder = binding_file_.parent_path();
   const std::string written_on = contents.value(kHostField, found.host);
   // A snapshot of a file system has the original's identity. But unlike a store that was moved, it
@@ -376,7 +376,7 @@ void RealLedgerEnv::save(const LedgerBinding& binding) {
   if (!member_) {
     contents[kFolderField] = identity_of(binding_file_.parent_path());
     contents[kHostField] = hosts_.self;
-    contents[kPathField] = fs::weakly_canonical(binding_file_).string();
+    contents[kPathField] = json_of_path(fs::weakly_canonical(binding_file_));
   }
   replace_file(binding_file_, with_checksum(std::move(contents)), Durability::synced);
   if (member_) member_->note_members(binding.members);

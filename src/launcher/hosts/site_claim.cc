@@ -4,6 +4,7 @@
 
 #include "base/free_space.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/checked_json.h"
 #include "launcher/lost_ledger.h"
 #include "ledger/agent/peer_table.h"
 
@@ -35,7 +36,12 @@ struct FolderEntry {
   std::string path;
   bool operator==(const FolderEntry&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FolderEntry, identity, path)
+void to_json(Json& json, const FolderEntry& entry) {
+  json = {{"identity", entry.identity}, {"path", json_of_path(entry.path)}};
+}
+void from_json(const Json& json, FolderEntry& entry) {
+  entry = {json.at("identity"), path_in(json.at("path"))};
+}
 
 /// A key that is missing or damaged gives an empty value.
 template <class Value>
@@ -123,7 +129,7 @@ Task<bool> SiteClaim::claim_folder() {
   }
   if (folders.size() >= kMostFolders) folders.erase(folders.begin());
   folders.push_back(own);
-  const std::string text = Json(folders).dump(-1, ' ', false, Json::error_handler_t::replace);
+  const std::string text = Json(folders).dump();
   co_return co_await env_.write_key_if_unchanged(binding_, name, key.revision, text);
 }
 

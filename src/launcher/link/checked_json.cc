@@ -34,4 +34,18 @@ std::optional<nlohmann::json> read_checked_json(const std::filesystem::path& fil
   return object;
 }
 
+nlohmann::json json_of_path(const std::string& path) try {
+  nlohmann::json text = path;
+  text.dump();
+  return text;
+} catch (const nlohmann::json::type_error&) {
+  return std::vector<uint8_t>(path.begin(), path.end());
+}
+
+std::string path_in(const nlohmann::json& value) {
+  if (!value.is_array()) return value;
+  const std::vector<uint8_t> bytes = value;
+  return {bytes.begin(), bytes.end()};
+}
+
 }  // namespace epocharray

@@ -15,4 +15,8 @@ std::string with_checksum(nlohmann::json object);
 /// Nothing if there is no such file. Throws Malformed if it is damaged.
 std::optional<nlohmann::json> read_checked_json(const std::filesystem::path& file);
 
+/// A path may have any bytes, and a string of JSON only UTF-8. Any other goes as an array of bytes.
+nlohmann::json json_of_path(const std::string& path);
+std::string path_in(const nlohmann::json& value);
+
 }  // namespace epocharray

@@ -18,6 +18,7 @@
 #include "base/log.h"
 #include "base/threads.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/checked_json.h"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
 
@@ -57,30 +58,18 @@ constexpr std::array kReportKinds{"joining", "failure", "result", "no_ledger", "
                                   "left",    "retired", "rerun",  "exit",      "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
-/// A path may have any bytes, and a string of JSON only UTF-8. Any other goes as an array of bytes.
 constexpr std::array kPathSettings{"data_folder", "ledger_folder", "etcd_ca_file", "etcd_cert_file",
                                    "etcd_key_file"};
 
 std::string text_of(const Settings& settings) {
   nlohmann::json json = settings;
-  for (const char* name : kPathSettings) {
-    try {
-      json[name].dump();
-    } catch (const nlohmann::json::type_error&) {
-      const std::string path = json[name];
-      json[name] = std::vector<uint8_t>(path.begin(), path.end());
-    }
-  }
+  for (const char* name : kPathSettings) json[name] = json_of_path(json[name]);
   return json.dump();
 }
 
 Settings settings_in(const char* text) {
   nlohmann::json json = nlohmann::json::parse(text);
-  for (const char* name : kPathSettings) {
-    if (!json.at(name).is_array()) continue;
-    const std::vector<uint8_t> bytes = json[name];
-    json[name] = std::string(bytes.begin(), bytes.end());
-  }
+  for (const char* name : kPathSettings) json[name] = path_in(json.at(name));
   return json;
 }
 

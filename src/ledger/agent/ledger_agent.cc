@@ -288,7 +288,7 @@ Task<> LedgerAgent::create(bool tentative, std::string record) {
   try {
     const LedgerBinding binding = co_await env_.create_ledger(status, std::move(record));
     bind(binding);
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     failure_to_create_ = fmt::format(
         ". The last try failed: {}. Once that is mended, run this command again", error.what());
     throw;

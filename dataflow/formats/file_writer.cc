@@ -1,6 +1,9 @@
 #include "dataflow/formats/file_writer.h"
 
 #include <fcntl.h>
+#include <unistd.h>
+
+#include <system_error>
 
 #include "base/check.h"
 #include "dataflow/passes/integers.h"
@@ -37,7 +40,7 @@ void FileWriter::write(std::uint64_t first_row, std::span<const std::byte> rows)
   const std::uint64_t bytes = row_bytes(columns_), count = rows.size() / bytes;
   if (places_[0].stride == bytes) {
     const std::uint64_t offset = places_[0].offset + first_row * bytes;
-    if (!direct_) return buffered_.write(offset, rows);
+    if (!direct_) return write_at(offset, rows);
     const std::span<std::byte> copy = aligned_room(rows.size());
     std::ranges::copy(rows, copy.begin());
     return write_at(offset, copy);
@@ -69,6 +72,9 @@ std::span<std::byte> FileWriter::aligned_room(std::uint64_t bytes) {
 // A write of whole pages uses direct I/O, and any other write uses the page cache. Writes don't
 // overlap, so no page is written in both ways.
 void FileWriter::write_at(std::uint64_t offset, std::span<const std::byte> aligned_bytes) const {
+  // If this worker was paused, the others may have finished the file, which has another name then.
+  if (::access(buffered_.path().c_str(), F_OK) != 0 && errno == ENOENT)
+    throw UsageError(buffered_.path() + ": " + std::generic_category().message(ENOENT));
   const bool is_aligned = offset % kAlignment == 0 && aligned_bytes.size() % kAlignment == 0;
   if (direct_ && is_aligned && direct_->try_write(offset, aligned_bytes)) return;
   buffered_.write(offset, aligned_bytes);

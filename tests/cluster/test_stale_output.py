@@ -1,7 +1,10 @@
 """The ledger fences a worker off the store, but not off an output file. It must do no harm there."""
+import contextlib
+import glob
 import os
 import signal
 
+import h5py
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
@@ -77,6 +80,39 @@ def test_a_worker_of_an_earlier_job_that_wakes_during_the_next(start, folder, ca
     new.succeeds()
     assert [file.name for file in folder.glob("out.*")] == ["out.npy"]
     assert_array_equal(np.load(folder / "out.npy"), rows)
+
+
+def times_open(pid, path):
+    count = 0
+    for descriptor in glob.glob(f"/proc/{pid}/fd/*"):
+        with contextlib.suppress(OSError):
+            count += os.path.samefile(descriptor, path)
+    return count
+
+
+def edit_before_a_writer_wakes(start, folder):
+    """The writer is paused at the write of its first column. Gives the edited file's columns, all -1 if it did no harm."""
+    fill_store(start, folder, "store", 1)
+    write, renamed = Hold(folder, "write"), Hold(folder, "renamed")
+    job = start("export", "x", "out.h5", *CLUSTER, "--threads", 1, "--dir", "store", env=HOLDING)
+    sleeper = write.wait_for_pid()
+    os.kill(sleeper, signal.SIGSTOP)
+    renamed.wait_for_pid()
+    with h5py.File(folder / "out.h5", "r+", locking=False) as file:
+        file["a"][:] = file["b"][:] = -1
+    write.release()
+    os.kill(sleeper, signal.SIGCONT)
+    # One descriptor is that of its item, and the other stays for the whole pass.
+    wait_until(lambda: times_open(sleeper, folder / "out.h5") < 2, "the end of the woken worker's item")
+    renamed.release()
+    job.succeeds()
+    with h5py.File(folder / "out.h5") as file:
+        return file["a"][:], file["b"][:]
+
+
+def test_a_writer_that_wakes_when_the_file_has_its_name_begins_no_more_writes(start, folder):
+    _, second = edit_before_a_writer_wakes(start, folder)
+    assert (second == -1).all()
 
 
 def test_a_worker_that_is_lost_while_it_writes_neighbours_changes_no_byte(start, folder):

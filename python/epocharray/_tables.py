@@ -66,6 +66,9 @@ class Bodies(np.ndarray):  # type: ignore
     def __array_finalize__(self, source: Any) -> None:
         self.meta = getattr(source, "meta", {}) if self.dtype.names else {}
 
+    def __array_wrap__(self, result: Any, *_: Any) -> Any:
+        return np.asarray(result)[()]
+
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)
         return np.asarray(part) if isinstance(key, str) else part

@@ -323,6 +323,7 @@ def test_a_run_goes_on_from_bodies_that_are_no_table():
            meta={"BOXSIZE": 1.0}).write("in.fits")
     half = ea.nbody("in.fits", until=0.1, steps=1, **SMALL)
     assert isinstance(half.bodies, np.ndarray) and type(half.bodies["position"]) is np.ndarray
+    assert (half.bodies == half.bodies).all() is np.True_
     for bodies in half.bodies, pickle.loads(pickle.dumps(half.bodies[::-1])):
         first = ea.nbody(bodies, steps=0, **SMALL).first
         assert_allclose([first.time, first.potential], [0.1, half.last.potential], rtol=1e-2)

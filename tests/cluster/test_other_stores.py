@@ -155,6 +155,58 @@ def test_a_copy_keeps_out_of_the_ledger_of_a_job_that_is_ending(make_hosts, star
             passes(second | run("copy", [0], expect=1))
 
 
+class StoreAndCopy:
+    """Each host has both, in paths that differ from host to host."""
+
+    def __init__(self, hosts, folder):
+        self.hosts, self.folder, self.all = hosts, folder, range(len(hosts.addresses))
+        passes(self.launch("store", self.all, write=1))
+        for host in self.all:
+            copy_folder(self.path("store", host), self.path("copy", host))
+
+    def path(self, name, host):
+        return self.folder / f"disk-{host}" / name
+
+    def launch(self, name, on, *options, **parameters):
+        self.hosts.folder = lambda host: self.path(name, host)
+        return launch(self.hosts, self.all, *options, only=on, **parameters)
+
+
+SECOND_FOLDER = "may be a copy of the other's store"
+
+
+@pytest.mark.parametrize("running, other, removes", [("copy", "store", False), ("copy", "store", True),
+                                                     ("store", "copy", False)])
+def test_a_host_comes_back_to_no_job_on_a_copy_of_its_folder(make_hosts, folder, running, other, removes):
+    stores = StoreAndCopy(make_hosts(3), folder)
+    wait_for_commit(stores.launch(running, stores.all, expect=1, write=2, linger=1))
+    stores.hosts.crash(2)
+    if removes:
+        shutil.rmtree(stores.path(running, 2))
+    late = stores.launch(other, [2], "--unavailable-timeout", 3600, expect=1, write=2, linger=1)[2]
+    wait_until(lambda: SECOND_FOLDER in late.stderr or late.workers(), "its word", 90)
+    assert not late.workers() and not stores.hosts.pids(2, "etcd")
+    stores.hosts.crash(0, 1, 2)
+    passes(stores.launch(other, stores.all, expect=1))
+
+
+@pytest.mark.parametrize("options", [(), (REBUILD,)])
+def test_a_fresh_copy_and_its_original_start_no_job_together(make_hosts, folder, options):
+    stores = StoreAndCopy(make_hosts(2), folder)
+    options = *options, "--unavailable-timeout", 3600
+    job = stores.launch("store", [0], *options, expect=1) | stores.launch("copy", [1], *options, expect=1)
+    wait_until(lambda: any(SECOND_FOLDER in each.stderr or each.stdout for each in job.values()), "their word", 90)
+    assert not any(each.stdout for each in job.values())
+    stores.hosts.crash(0, 1)
+    # Without a second folder, this is a host that has moved its part.
+    shutil.rmtree(stores.path("copy", 0))
+    shutil.rmtree(stores.path("store", 1))
+    passes(stores.launch("store", [0], expect=1, write=2) | stores.launch("copy", [1], expect=1, write=2))
+    # From then on they know each other's places.
+    copy_folder(stores.path("copy", 1), stores.path("store", 1))
+    passes(stores.launch("store", [0], expect=2) | stores.launch("copy", [1], expect=2))
+
+
 def test_a_job_does_not_join_another_that_has_one_of_its_hosts(make_hosts, start, folder):
     hosts = make_hosts(4)
     running = wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))

@@ -297,7 +297,8 @@ class HostLauncher {
     if (std::exchange(stage_, Stage::done) != Stage::done) promise_.set_value(outcome_);
   }
 
-  HttpServer::Page answer(std::string_view path) const {
+  HttpServer::Page answer(std::string_view request) const {
+    const std::string_view path = request.substr(0, request.find(kFolderMark));
     if (path == kStatusPath) return {to_line(supervisor_.monitor().status())};
     if (path == kEndpointsPath) {
       Settings settings;
@@ -308,6 +309,11 @@ class HostLauncher {
     if (path.starts_with(kWholeDiskPath))
       whole_disk = std::stoul(std::string(path.substr(kWholeDiskPath.size())));
     LauncherStatus status = agent_.status(path.starts_with(kLauncherWithDisksPath), whole_disk);
+    if (path != request) {
+      status.second_folder =
+          env_.find_second_folder(status.binding.ledger, status.job.folder,
+                                  etcd::decode(std::string(request.substr(path.size() + 1))));
+    }
     status.busy = stage_ < Stage::lingering;
     status.is_at_work = stage_ == Stage::working && supervisor_.is_at_work();
     status.lacks_ledger = stage_ == Stage::working && supervisor_.lacks_ledger();

@@ -25,9 +25,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_s
                                    has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
                                    binding, is_copy, member, log_end, has_data, saved_epochs,
-                                   lineage, folder_place, obstacle, has_failed, disks, busy,
-                                   is_at_work, lacks_ledger, generation, epoch, is_welcome,
-                                   job_is_over, age_ms, workers_age_ms)
+                                   lineage, folder_place, second_folder, obstacle, has_failed,
+                                   disks, busy, is_at_work, lacks_ledger, generation, epoch,
+                                   is_welcome, job_is_over, age_ms, workers_age_ms)
 
 namespace {
 
@@ -79,6 +79,21 @@ LedgerBinding read_binding_file(const fs::path& file) {
   monitoring::announce(LogLevel::warning,
                        file.string() + " is damaged. Asking the other hosts for the ledger");
   return {};
+}
+
+/// What another host's --dir may stand for on this one. Some of its names may differ from host to
+/// host, so these are all paths that begin like one of the two, and end like the other.
+std::set<fs::path> counterparts(fs::path own, fs::path other) {
+  std::set<fs::path> paths{other};
+  std::string own_end, other_end;
+  while (own.has_relative_path() && other.has_relative_path()) {
+    own_end.insert(0, "/" + own.filename().string());
+    other_end.insert(0, "/" + other.filename().string());
+    own = own.parent_path();
+    other = other.parent_path();
+    paths.insert({own / other_end.substr(1), other / own_end.substr(1)});
+  }
+  return paths;
 }
 
 }  // namespace
@@ -294,9 +309,13 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
     url.port = options.port.value_or(url.port);
     std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
     if (options.whole_disk) path = fmt::format("{}{}", kWholeDiskPath, *options.whole_disk);
+    if (!options.folder.empty()) path += kFolderMark + etcd::encode(options.folder);
     const HttpClient::Limits limits{options.timeout, options.timeout};
     const HttpResponse response = co_await http_.post(url, path, "{}", limits);
     auto status = Json::parse(response.body).get<LauncherStatus>();
+    if (!options.folder.empty() && status.second_folder.empty())
+      status.second_folder =
+          find_second_folder(status.binding.ledger, options.folder, status.job.folder);
     // One launcher under two names must not count twice.
     if (status.host == host) answer = std::move(status);
   } catch (const std::exception& error) {
@@ -305,6 +324,21 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
   }
   refusing_.erase(host);
   if (is_refused) refusing_.insert(host);
+}
+
+std::string RealLedgerEnv::find_second_folder(uint64_t ledger, const fs::path& dir,
+                                              const fs::path& other_dir) const {
+  if (ledger == 0 || dir == other_dir) return "";
+  for (const fs::path& place : counterparts(dir, other_dir)) {
+    const fs::path second = place / hosts_.self;
+    if (!is_another_folder_of(ledger, second, binding_file_.parent_path())) continue;
+    return fmt::format(
+        "{0} was given --dir {1}, and another host --dir {2}. One may be a copy of the other's "
+        "store, since {0} has that store in {3} too. Give all hosts the original, or all the copy. "
+        "If {1} has only taken that one's place, run this on {0}: {4}",
+        hosts_.self, dir.string(), other_dir.string(), place.string(), move_aside_command(second));
+  }
+  return "";
 }
 
 LedgerBinding RealLedgerEnv::read_binding() const {

@@ -14,6 +14,8 @@ constexpr std::string_view kLauncherPath = "/launcher";
 constexpr std::string_view kLauncherWithDisksPath = "/launcher/disks";
 /// It is followed by the index of a disk.
 constexpr std::string_view kWholeDiskPath = "/launcher/disks/";
+/// Any of them may be followed by this, and the asker's --dir in base 64.
+constexpr char kFolderMark = '?';
 std::string encode_status(const LauncherStatus& status);
 
 /// Whether `other` is a host's folder that belongs to that ledger, and is not `own`.
@@ -34,6 +36,9 @@ class RealLedgerEnv final : public LedgerEnv {
   void restore(const LedgerBinding& binding);
   /// Whether the host has refused the last poll's connection, and so is up but has no launcher.
   bool has_refused(const std::string& host) const { return refusing_.contains(host); }
+  /// As in LauncherStatus, but only of this host. `dir` is its --dir, and `other_dir` another's.
+  std::string find_second_folder(uint64_t ledger, const std::filesystem::path& dir,
+                                 const std::filesystem::path& other_dir) const;
   /// A key of the launchers' own, beside the ledger's record. One that is missing reads as empty.
   /// These throw std::runtime_error.
   struct Key {

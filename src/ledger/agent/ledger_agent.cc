@@ -302,9 +302,10 @@ Task<> LedgerAgent::help_ledger_back() {
   std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
   std::ranges::copy(witnesses_of_only_voter(), std::back_inserter(asked));
   // What a running job has committed matters only to a host whose member could disturb it.
-  const LedgerEnv::PollOptions options{.with_disks = self_.state == State::waiting &&
-                                                     self_.lineage.epoch != 0 &&
-                                                     self_.binding.member_id != 0};
+  const bool is_comparing = self_.state == State::waiting && self_.lineage.epoch != 0;
+  const LedgerEnv::PollOptions options{
+      .with_disks = is_comparing && self_.binding.member_id != 0,
+      .folder = is_comparing && !options_.at_site ? self_.job.folder : ""};
   const Duration asked_at = age();
   const std::vector<LauncherStatus> answers = co_await ask(asked, options);
   if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
@@ -313,7 +314,8 @@ Task<> LedgerAgent::help_ledger_back() {
         "it with an empty --dir, as after: " +
         options_.move_aside_command);
   }
-  if (self_.state == State::waiting && !is_held_by_the_job_before(answers, asked_at)) {
+  if (self_.state == State::waiting && !is_held_by_the_job_before(answers, asked_at) &&
+      !is_held_by_a_second_folder(answers)) {
     compare_lineages(answers, std::set(asked.begin(), asked.end()).size());
     if (self_.is_copy) look_for_an_original(answers, asked_at);
   }
@@ -353,6 +355,16 @@ bool LedgerAgent::is_held_by_the_job_before(const std::vector<LauncherStatus>& a
   self_.obstacle =
       fmt::format("{} still runs the ledger of the job before, with --dir {}. Wait for its end",
                   other->host, other->job.folder);
+  return true;
+}
+
+/// It only waits, because the other host may be about to end its job, and to come to this one.
+bool LedgerAgent::is_held_by_a_second_folder(const std::vector<LauncherStatus>& answers) {
+  const auto other = std::ranges::find_if(
+      answers, [this](const LauncherStatus& answer) { return may_run_on_a_copy(self_, answer); });
+  if (other == answers.end()) return false;
+  may_be_a_copy_ = hears_a_copy_ = true;
+  self_.obstacle = other->second_folder;
   return true;
 }
 
@@ -518,11 +530,14 @@ Task<> LedgerAgent::coordinate_rebuild() {
   const auto has_offered = [this](const std::string& host) { return offers_.contains(host); };
   std::vector<std::string> missing = options_.hosts;
   std::erase_if(missing, has_offered);
-  const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
+  const LedgerEnv::PollOptions options{
+      .timeout = kSlowestPoll, .with_disks = true, .folder = self_.job.folder};
   const std::vector<LauncherStatus> answers = co_await poll_own_job(missing, options);
   for (const LauncherStatus& answer : answers) {
     if (answer.state > State::forgotten) continue;
     if (answer.has_failed) co_return fail(answer.obstacle);
+    if (may_run_on_a_copy(self_, answer))
+      co_return fail("the ledger is not rebuilt, and nothing was changed: " + answer.second_folder);
     if (answer.state >= self_.state) offers_[answer.host] = answer;
   }
   std::erase_if(missing, has_offered);

@@ -72,6 +72,7 @@ class LedgerAgent {
   Task<> create(bool tentative, std::string record);
   Task<> help_ledger_back();
   bool is_held_by_the_job_before(const std::vector<LauncherStatus>& answers, Duration asked_at);
+  bool is_held_by_a_second_folder(const std::vector<LauncherStatus>& answers);
   void compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked);
   void look_for_an_original(const std::vector<LauncherStatus>& answers, Duration asked_at);
   void take_newer_list(const LedgerBinding& newer);

@@ -92,6 +92,9 @@ struct LauncherStatus {
   /// latter is not sent.
   uint32_t folder_place = 0;
   std::map<std::string, uint32_t> recorded_places;
+  /// If it was asked with a `folder`: in words for the operator, that one of the two hosts has a
+  /// second folder of its ledger, just where the other's --dir points.
+  std::string second_folder;
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;
@@ -168,6 +171,8 @@ class LedgerEnv {
     std::optional<size_t> whole_disk;
     /// Of the launchers to ask, if it is not this job's.
     std::optional<uint16_t> port;
+    /// This host's --dir, if `LauncherStatus::second_folder` is wanted.
+    std::string folder;
   };
   /// The status of those launchers that answer, in the order of `hosts`.
   virtual Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,

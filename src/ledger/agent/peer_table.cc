@@ -207,6 +207,18 @@ bool have_parted(const Lineage& one, const Lineage& other) {
          std::prev(after_one)->second != std::prev(after_other)->second;
 }
 
+bool may_run_on_a_copy(const LauncherStatus& self, const LauncherStatus& peer) {
+  if (peer.second_folder.empty() || peer.binding.ledger != self.binding.ledger) return false;
+  if (self.lineage.epoch == 0 || (!peer.has_data && peer.generation == 0)) return false;
+  if (peer.job_is_over && peer.member == MemberState::none) return false;
+  const auto has_moved = [&](const LauncherStatus& host) {
+    const auto recorded = self.recorded_places.find(host.host);
+    return recorded != self.recorded_places.end() && recorded->second != host.folder_place;
+  };
+  // An older version has recorded no places.
+  return !self.recorded_places.contains(self.host) || has_moved(self) || has_moved(peer);
+}
+
 bool looks_in_the_wrong_place(const LauncherStatus& self, const LauncherStatus& peer) {
   const auto recorded = self.recorded_places.find(peer.host);
   const bool has_part = peer.binding.ledger != 0 ||

@@ -76,6 +76,11 @@ bool may_be_the_job_before(const LauncherStatus& peer, Duration age);
 /// Whether the two are known to have different commits for one epoch, as copies of a store have.
 bool have_parted(const Lineage& one, const Lineage& other);
 
+/// Whether one of the two may run on a copy of the other's store, which their commits need not
+/// show: until both have committed, one passes for an old folder of the other. A second folder is
+/// no sign of that if the two have already worked together where they are now.
+bool may_run_on_a_copy(const LauncherStatus& self, const LauncherStatus& peer);
+
 /// Whether `peer` has nothing of the store, in a folder that is not where it kept its part. That
 /// part may then still exist, and record later commits.
 bool looks_in_the_wrong_place(const LauncherStatus& self, const LauncherStatus& peer);

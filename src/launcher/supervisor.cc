@@ -48,7 +48,8 @@ monitoring::Monitor::Job describe_job(const JobOptions& options,
   monitoring::Monitor::Job job{.program = fmt::format("{}", fmt::join(words, " ")),
                                .workers_in_job = workers.front().expected_workers,
                                .folder = folder,
-                               .shared_disk = options.worker.shared_disk};
+                               .shared_disk = options.worker.shared_disk,
+                               .is_listed_first = workers.front().start_order == 0};
   for (const Settings& worker : workers) job.workers.push_back(worker.name);
   return job;
 }

@@ -47,6 +47,12 @@ bool has_rank_zero(const Status& status) {
   });
 }
 
+/// The earliest time, if there is no such file.
+fs::file_time_type written_at(const fs::path& file) {
+  std::error_code not_there;
+  return fs::last_write_time(file, not_there);
+}
+
 Status first_status(const Monitor::Job& job) {
   Status status{
       .program = job.program, .started_unix_s = unix_seconds(), .shared_disk = job.shared_disk};
@@ -77,6 +83,7 @@ Monitor::Monitor(RealLoop& loop, MonitorOptions options, Job job)
     if (access(folder.c_str(), W_OK) != 0) {
       throw UsageError(fmt::format("--report: can't write in {}", folder.string()));
     }
+    old_report_at_ = written_at(options_.report);
   }
   if (!options_.metrics.empty()) {
     metrics_.emplace(loop, metrics_url(options_.metrics), Tls(), [this](std::string_view) {
@@ -127,11 +134,7 @@ void Monitor::finish(int exit_code, std::string outcome) {
   }
   const Status last = status();
   save(last);
-  // All hosts would write the same report, perhaps to one shared file, so only rank 0's does.
-  if (options_.report.empty() ||
-      (job_.workers.size() < job_.workers_in_job && !has_rank_zero(last))) {
-    return;
-  }
+  if (options_.report.empty() || !owes_report(last)) return;
   try {
     write_report(options_.report, last);
   } catch (const UsageError& error) {
@@ -143,6 +146,15 @@ void Monitor::finish(int exit_code, std::string outcome) {
     save(status());
     throw;
   }
+}
+
+/// All hosts would write the same report, perhaps to one shared file, so only rank 0's does. A job
+/// may end before it has a rank 0. So the first listed host stands in if it has seen no ranks, and
+/// no other host has written the file meanwhile.
+bool Monitor::owes_report(const Status& last) const {
+  if (job_.workers.size() >= job_.workers_in_job || has_rank_zero(last)) return true;
+  return job_.is_listed_first && Summary(last).foremost.generation == 0 &&
+         written_at(options_.report) == old_report_at_;
 }
 
 void Monitor::show() {

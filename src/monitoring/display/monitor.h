@@ -24,6 +24,7 @@ class Monitor {
     size_t workers_in_job = 0;
     std::filesystem::path folder;  ///< Where the status file goes.
     bool shared_disk = false;
+    bool is_listed_first = false;
   };
   /// Throws UsageError if the metrics can't be served or the report can't be written.
   Monitor(RealLoop& loop, MonitorOptions options, Job job);
@@ -52,10 +53,12 @@ class Monitor {
   void measure_rates();
   void show_progress(const Status& now);
   void save(const Status& now);
+  bool owes_report(const Status& last) const;
 
   const MonitorOptions options_;
   const Job job_;
   const Clock::time_point started_ = Clock::now();
+  std::filesystem::file_time_type old_report_at_;
 
   mutable std::mutex mutex_;  // Guards the next three.
   Status status_;

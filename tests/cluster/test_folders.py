@@ -74,6 +74,8 @@ def test_the_name_of_the_hosts_dir_need_not_be_utf_8(make_hosts, folder):
     for program in GENERATE, ("verify",):
         for launcher in hosts.launch_all("--cache", "16MiB", "--", EPOCHARRAY, *program).values():
             launcher.succeeds()
+    for host in 0, 1:  # The tests of older versions read every mark as UTF-8.
+        hosts.erase_marks(host)
 
 
 def test_a_backup_of_a_member_of_etcd_is_kept(make_hosts):

@@ -206,16 +206,12 @@ void SaveGate::overlap(const std::function<void()>& work) {
   try {
     work();
   } catch (...) {
-    gate.end_overlap(thread);  // The item may catch the exception, and go on.
+    gate.hold_within_item(thread);  // The item may catch the exception, and go on.
     throw;
   }
-  gate.end_overlap(thread);
-}
-
-void SaveGate::end_overlap(Thread& thread) {
-  Lock lock(mutex_);
-  thread.has_overlapped = is_clean(thread);
-  if (!thread.holds) is_pausing() ? wait_to_hold(lock, thread) : hold(thread);
+  Lock lock(gate.mutex_);
+  thread.has_overlapped = gate.is_clean(thread);
+  if (!thread.holds) gate.is_pausing() ? gate.wait_to_hold(lock, thread) : gate.hold(thread);
 }
 
 void SaveGate::repeatable(const std::function<void()>& writes) {

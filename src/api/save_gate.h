@@ -156,7 +156,6 @@ class SaveGate {
   void release(Thread& thread);
   void wait_to_hold(Lock& lock, Thread& thread);
   void hold_within_item(Thread& thread);
-  void end_overlap(Thread& thread);
   void note_helper();
   void admit_waiting_threads();
   void end_items(Lock& lock, const std::function<bool(const Thread&)>& may_stay);

@@ -82,6 +82,13 @@ std::string own_command_with(Words start, const std::string& option, const JobOp
   return boost::join(words, " ");
 }
 
+bool show_a_commit_of(uint64_t launch, std::span<const DiskSummary> disks) {
+  return std::ranges::any_of(disks, [launch](const DiskSummary& disk) {
+    return std::ranges::count(disk.ledger().launches(), launch) != 0 &&
+           disk.ledger().run() == disk.committed().run().id();
+  });
+}
+
 /// Those of these workers' disks that hold a store.
 std::vector<DiskSummary> readable_disks(const std::vector<Settings>& workers) {
   std::vector<DiskSummary> disks;
@@ -121,13 +128,7 @@ Words start_to_go_on(const JobOptions& options, uint64_t launch,
                      std::span<const DiskSummary> disks) {
   const Settings& given = options.worker;
   if (given.start == Start::resume_changed) return {"--resume-changed"};
-  const auto shows_own_commit = [&](const DiskSummary& disk) {
-    return std::ranges::count(disk.ledger().launches(), launch) != 0 &&
-           disk.ledger().run() == disk.committed().run().id();
-  };
-  if (given.start == Start::resume || std::ranges::any_of(disks, shows_own_commit)) {
-    return {"--resume"};
-  }
+  if (given.start == Start::resume || show_a_commit_of(launch, disks)) return {"--resume"};
   const DiskSummary::State last = latest_of(disks).committed();
   // If that run has not finished, this host may only have been brought back to it.
   const bool may_be_own = options.is_on_several_hosts && last.run().state() != wire::Run::FINISHED;
@@ -295,6 +296,10 @@ std::string with_advice(std::string cause, const JobOptions& options,
   }
   return fmt::format("{}. {} this{}: {}", cause, advice, explanation_of(start),
                      own_command_with(start, "", options));
+}
+
+bool has_saved_here(const std::vector<Settings>& workers) {
+  return !workers.empty() && show_a_commit_of(workers.front().launch, readable_disks(workers));
 }
 
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {

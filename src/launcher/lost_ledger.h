@@ -32,6 +32,9 @@ std::string renaming_advice(const std::filesystem::path& folder, const JobOption
 std::string with_advice(std::string cause, const JobOptions& options,
                         const std::vector<Settings>& workers);
 
+/// Whether these workers' disks show a commit of their own launch's job.
+bool has_saved_here(const std::vector<Settings>& workers);
+
 /// Reads these workers' folders. It blocks, and throws UsageError.
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers);
 

@@ -1,6 +1,7 @@
 """Listed hosts that belong to another job, another store or another time, and must not count."""
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 
@@ -285,6 +286,23 @@ def test_renamed_hosts_make_no_new_store_and_say_how_to_go_on(make_hosts):
         subprocess.run(renaming, shell=True, check=True)
     passes(launch(hosts, [0, 1], REBUILD, expect=1, write=2))
     passes(launch(hosts, [0, 1], expect=2))
+
+
+@pytest.mark.parametrize("old, new", [([0, 1, 2], [0, 2, 1]), ([0, 1, 2, 3, 4], [0, 1, 2, 5, 6])])
+def test_two_renamed_hosts_among_others_say_how_to_go_on(make_hosts, folder, old, new):
+    hosts = make_hosts(max(new) + 1)
+    passes(launch(hosts, old, write=1))
+    for host in old:
+        hosts.folder(host).rename(folder / f"disk-{host}")
+    for before, after in zip(old, new):
+        (folder / f"disk-{before}").rename(hosts.folder(after))
+    # A program that fails, since the other hosts may happen to have every block.
+    job = hosts.launch_all(*IMPATIENT, "--", "false", among=new)
+    assert all([launcher.wait(90) for launcher in job.values()])
+    for host in new[-2:]:
+        renaming = re.search(r"rebuild the ledger: (mv -T \S+ \S+ && mv -T \S+ \S+\d)", job[host].stderr)[1]
+        subprocess.run(renaming, shell=True, check=True)
+    passes(launch(hosts, new, REBUILD, expect=1))
 
 
 def test_renamed_hosts_on_a_shared_disk_each_take_another_folder(make_hosts, start, folder):

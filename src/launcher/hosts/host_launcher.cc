@@ -349,6 +349,33 @@ class HostLauncher {
   }};
 };
 
+/// Lays out `workers`, and runs them.
+Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOptions& options,
+               std::vector<Settings>& workers) {
+  noting_refusal(options, folder.path(), [&] {
+    if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
+    workers = lay_out_host(folder, hosts, options);
+    if (!options.folder.empty()) note_start(folder.path(), workers);
+  });
+
+  if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
+    monitoring::announce(
+        LogLevel::warning,
+        "with two hosts the ledger has one member: its loss will take --rebuild-ledger");
+  }
+
+  std::promise<Outcome> outcome;
+  RealLoop loop;
+  std::optional<HostLauncher> launcher;
+  const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
+  std::future<Outcome> ended = outcome.get_future();
+  noting_refusal(options, folder.path(), [&] {
+    wait_for_ports(loop, hosts, workers.back().port);
+    loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
+  });
+  return ended.get();
+}
+
 }  // namespace
 
 int run_on_host(const HostList& hosts, JobOptions options) {
@@ -374,29 +401,25 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   }
   // A folder for each host, in case --dir is on a file system that they share.
   const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
+  // A host that has got another name may fail in many ways, and none of them shows why.
+  const std::string renaming = options.folder.empty() || options.worker.shared_disk
+                                   ? ""
+                                   : renaming_advice(folder.path(), options);
   std::vector<Settings> workers;
-  noting_refusal(options, folder.path(), [&] {
-    if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
-    workers = lay_out_host(folder, hosts, options);
-    if (!options.folder.empty()) note_start(folder.path(), workers);
-  });
-
-  if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
-    monitoring::announce(
-        LogLevel::warning,
-        "with two hosts the ledger has one member: its loss will take --rebuild-ledger");
+  Outcome outcome;
+  std::exception_ptr error;
+  try {
+    outcome = run_in(folder, hosts, options, workers);
+  } catch (const std::exception&) {
+    error = std::current_exception();
+    outcome = outcome_of(error);
   }
-
-  std::promise<Outcome> outcome;
-  RealLoop loop;
-  std::optional<HostLauncher> launcher;
-  const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
-  std::future<Outcome> ended = outcome.get_future();
-  noting_refusal(options, folder.path(), [&] {
-    wait_for_ports(loop, hosts, workers.back().port);
-    loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
-  });
-  return conclude(ended.get());
+  // Once the job has saved something in this folder, the other one is out of date.
+  const bool is_said = outcome.cause.find(renaming) != std::string::npos;
+  if (outcome.exit_code != 0 && !is_said && !has_saved_here(workers))
+    monitoring::announce(LogLevel::warning, renaming);
+  if (error) std::rethrow_exception(error);
+  return conclude(outcome);
 }
 
 }  // namespace epocharray

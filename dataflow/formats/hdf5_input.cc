@@ -303,7 +303,9 @@ class WindowedTable : public TableReader {
     table_->read(wanted, first_row, into);
   }
   void check_unchanged() const override { windows_->release(); }
-  void compare_pieces(Job& job) const override { check_rows_differ(&job, pieces_, *windows_); }
+  void compare_pieces(Job* job) const override {
+    check_rows_differ(job, pieces_, *windows_, job != nullptr ? Order::any : Order::same);
+  }
 
  private:
   std::shared_ptr<Windows> windows_;
@@ -321,7 +323,7 @@ std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int
   const auto windows = std::make_shared<Windows>(nullptr, threads);
   Pieces pieces;
   auto table = open_parts(location, windows, pieces);
-  check_rows_differ(nullptr, pieces, *windows);
+  check_rows_differ(nullptr, pieces, *windows, Order::any);
   return table;
 }
 

@@ -230,7 +230,7 @@ class StampedTable : public TableReader {
     for (const std::string& path : named) others.erase(path);
     if (!others.empty()) stamps_.emplace_back(job, std::vector(others.begin(), others.end()));
     files.insert(named.begin(), named.end());
-    if (stamps_[0].compares_pieces()) table_->compare_pieces(job);
+    table_->compare_pieces(stamps_[0].compares_pieces() ? &job : nullptr);
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,

@@ -8,7 +8,7 @@
 namespace epocharray::dataflow::hdf5 {
 namespace {
 
-constexpr std::uint64_t kRowsPerItem = 8 << 20, kBytesPerRead = 1 << 20;
+constexpr std::uint64_t kFirstRows = 64, kRowsPerItem = 8 << 20, kBytesPerRead = 1 << 20;
 
 /// Empty for a group that holds neither particles nor haloes.
 std::string positions_in(const std::string& group) {
@@ -84,21 +84,27 @@ std::vector<Suspect> with_equals(std::vector<Suspect> suspects) {
   return alike;
 }
 
-void check_group(Job* job, const Pieces& pieces, Windows& windows, const std::string& group) {
+void check_group(Job* job, const Pieces& pieces, Windows& windows, const std::string& group,
+                 Order order) {
   const std::string positions = positions_in(group);
   if (positions.empty()) return;
   std::vector<Suspect> suspects;
   for (const std::string& path : pieces.paths) suspects.push_back({path});
   // Each test costs more than the one before, and is left to the files that still agree. The first
-  // only counts the rows, and the second reads the positions.
-  for (const std::string& tested : {positions, positions, group}) {
+  // only counts the rows.
+  std::vector<std::pair<std::string, std::uint64_t>> tests{
+      {positions, 0}, {positions, UINT64_MAX}, {group, UINT64_MAX}};
+  if (order == Order::same)
+    tests = {{positions, 0}, {positions, kFirstRows}, {group, kFirstRows}, {group, UINT64_MAX}};
+  for (const auto& test : tests) {
     std::vector<std::pair<Suspect*, Range>> items;
     for (Suspect& suspect : suspects) {
-      for (std::uint64_t row = 0; row == 0 || row < suspect.rows; row += kRowsPerItem)
-        items.emplace_back(&suspect, Range{row, std::min(row + kRowsPerItem, suspect.rows)});
+      const std::uint64_t end = std::min(suspect.rows, test.second);
+      for (std::uint64_t row = 0; row == 0 || row < end; row += kRowsPerItem)
+        items.emplace_back(&suspect, Range{row, std::min(row + kRowsPerItem, end)});
     }
     const auto findings = find_all(job, windows, items.size(), [&](std::uint64_t item) {
-      return examine(pieces, tested, items[item].first->path, items[item].second);
+      return examine(pieces, test.first, items[item].first->path, items[item].second);
     });
     if (findings.size() != items.size()) throw UsageError(pieces.paths[0] + ": it has changed");
     for (auto found = findings.begin(); const auto& [suspect, range] : items) {
@@ -116,9 +122,9 @@ void check_group(Job* job, const Pieces& pieces, Windows& windows, const std::st
 
 }  // namespace
 
-void check_rows_differ(Job* job, const Pieces& pieces, Windows& windows) {
+void check_rows_differ(Job* job, const Pieces& pieces, Windows& windows, Order order) {
   for (const std::string& part : pieces.parts)
-    check_group(job, pieces, windows, part.substr(0, part.find('/')));
+    check_group(job, pieces, windows, part.substr(0, part.find('/')), order);
 }
 
 }  // namespace epocharray::dataflow::hdf5

@@ -16,11 +16,14 @@ struct Pieces {
       open;
 };
 
+/// Of a copy's rows. To find one in the same order, a few rows of each sound file are enough.
+enum class Order { any, same };
+
 /// Throws UsageError if two files have the same rows in the whole group that a part is, or is in.
 /// Only a group with positions is judged, since other values may well be the same.
 ///
 /// Collective, with up to three phases for each part. Without a `job`, the caller does all the
 /// work. It reads rows, and then releases the `windows`, so don't call it under `lock()`.
-void check_rows_differ(Job* job, const Pieces& pieces, Windows& windows);
+void check_rows_differ(Job* job, const Pieces& pieces, Windows& windows, Order order);
 
 }  // namespace epocharray::dataflow::hdf5

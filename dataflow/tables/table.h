@@ -144,8 +144,8 @@ class TableReader {
   /// It also gives back any memory that those reads took from the cache.
   virtual void check_unchanged() const {}
   /// Collective. Throws UsageError if one of the files that should make up a whole is a copy of
-  /// another. open_file calls it.
-  virtual void compare_pieces(Job&) const {}
+  /// another. open_file calls it. Without a job it runs no phases, and may miss a sorted copy.
+  virtual void compare_pieces(Job*) const {}
 
   std::string origin;  ///< For messages.
   std::uint64_t rows = 0;

@@ -9,7 +9,7 @@ The second reads the positions of pieces with equal counts, and the third all co
 
 Ids alone decide nothing, since sound files may have none, only zeros, or the same in each piece. So a copy whose values were changed still passes: a box that was tiled from one piece is just that, and is sound.
 
-The phase that stamps the input notes that the run has these phases. A run that an older version began is resumed without them, and so without this check.
+The phase that stamps the input notes that the run has these phases. A run that an older version began is resumed without them, and so finds only a copy whose rows are in the same order.
 
 **Test.** `test_a_sorted_copy_in_place_of_a_piece_is_refused` in tests/cluster/test_snapshots.py.
 
@@ -17,3 +17,6 @@ The phase that stamps the input notes that the run has these phases. A run that 
 A worker no longer opens every piece for this check.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** The test fails without the fix. A reversed copy of a piece of 9 million rows, which takes two items, was refused, and passed with one value changed. `nbody` and `fof` on pieces with equal counts were killed in the version before, four times each, and their resumes wrote the same rows.
+But such a resume lost the older check too, which [is mended](resume-of-an-older-run-skips-the-check-of-pieces.md).

@@ -3,6 +3,7 @@ import os
 import shutil
 import signal
 
+import h5py
 import numpy as np
 import pytest
 
@@ -74,3 +75,19 @@ def test_a_resumed_command_claims_only_the_output_that_it_wrote(start, folder, c
     assert refused.wait() == 2 and "another size or time" in refused.cause
     copy.rename(output)
     start(*command, *options, "--resume").succeeds()
+
+
+@pytest.mark.parametrize("seeds", [(0, 1, 2), (0, 1, 0)], ids=["sound", "repacked copy"])
+def test_the_pieces_of_a_snapshot_are_compared_in_a_run_that_an_older_version_began(make_store, folder, seeds):
+    for number, seed in enumerate(seeds):
+        with h5py.File(folder / f"snap.{number}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update(NumFilesPerSnapshot=3, NumPart_Total=[0, 300])
+            file.create_dataset("PartType1/Coordinates", data=np.random.default_rng(seed).random((100, 3)), compression=number)
+    store = make_store(workers=1, machines=1)
+    program = "Driven.ResumesAnInputThatAnOlderVersionHasStamped"
+    for options in (), ("--resume",), ("--start-over",):
+        older = store.run(program, *options)
+        older.wait()
+    assert "it is stopped" in older.stderr
+    resumed = store.run(program, "--resume")
+    assert (resumed.wait() == 0) == (seeds[2] != 0) == ("have the same rows" not in resumed.stderr)

@@ -1,4 +1,7 @@
 // Outputs of runs that are resumed. ../test_resumed_outputs.py drives these.
+#include <fstream>
+
+#include "dataflow/formats/open_file.h"
 #include "program.h"
 #include "trees/files/output.h"
 
@@ -23,6 +26,29 @@ TEST(Driven, WritesAnOutputThatWasBegunWithOtherColumns) {
       sink(0, std::as_writable_bytes(std::span(rows)));
     });
     is_written = !output.is_given_up();
+  }
+}
+
+// For one worker. Its first three jobs make a run as an older version would have left it.
+TEST(Driven, ResumesAnInputThatAnOlderVersionHasStamped) {
+  const char* const phase_name = "stamp the input";
+  Job job = Job::join();
+  if (is_first_time("a run stamps it")) {
+    dataflow::open_file(job, "snap.0.hdf5");
+  } else if (is_first_time("its resume notes the stamp")) {
+    const Results saved = job.phase(phase_name, [](Phase&) {});
+    std::ofstream("stamp") << saved.integer("least_stamp") << ' ' << saved.integer("least_digest");
+  } else if (is_first_time("a new run saves only what older versions did")) {
+    int64_t stamp = 0, digest = 0;
+    std::ifstream("stamp") >> stamp >> digest;
+    job.phase(phase_name, [&](Phase& phase) {
+      phase.gather("stamps", 0, stamp);
+      for (const char* name : {"least_stamp", "greatest_stamp"}) phase.max(name, stamp);
+      for (const char* name : {"least_digest", "greatest_digest"}) phase.max(name, digest);
+    });
+    throw UsageError("it is stopped");
+  } else {
+    dataflow::open_file(job, "snap.0.hdf5");
   }
 }
 

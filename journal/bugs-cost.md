@@ -130,4 +130,4 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | The positions in pieces of a snapshot that have equal counts are [read once more](bugs/sorted-copy-passes-for-a-missing-piece.md), to find a sorted copy | `import` it once |
 | A host that has not seen its job save anything [prints `--ask-after-epoch`](bugs/printed-command-guesses-whether-to-resume.md), which may take one more start | Add `--resume` or `--start-over` |
 | The `--resume` of a command refuses [a finished output that has another size or time](bugs/resume-claims-another-runs-output.md) by now | Put the file back, or begin again |
-| A program that catches [the refusal of `match` for lack of room](bugs/match-remembers-that-the-disk-was-full.md) and goes on can no longer be replayed | Let it end, make room, and resume |
+| A program that is resumed just at [the refusal of `match` for lack of room](bugs/match-remembers-that-the-disk-was-full.md), catches it again and goes on can no longer be replayed | Let it end, make room, and resume |

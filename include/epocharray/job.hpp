@@ -351,6 +351,8 @@ class Job : public Accumulating {
   /// or last recovered. A replay then only catches up with others, who have passed the same checks.
   /// It differs between workers, so the program's phases must not depend on it.
   bool was_under_way() const;
+  /// The name of the phase that a replay would skip next, if any. Call it between phases.
+  std::optional<std::string> next_saved_phase() const;
 
   /// How many threads Phase::for_each uses.
   int threads() const;

@@ -117,6 +117,11 @@ uint64_t Job::epoch() const { return raw(client_->ask(&RankInfo::stamp).epoch); 
 uint64_t Job::generation() const { return raw(client_->ask(&RankInfo::stamp).generation); }
 bool Job::was_under_way() const { return client_->ask(&RankInfo::was_under_way); }
 
+std::optional<std::string> Job::next_saved_phase() const {
+  const std::optional<wire::Outcome> saved = client_->peek_at_saved_phase();
+  return saved ? std::optional(saved->step().name()) : std::nullopt;
+}
+
 int Job::threads() const { return client_->runtime().settings().threads; }
 
 std::shared_ptr<void> Job::limit_threads(int most) {

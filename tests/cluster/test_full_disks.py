@@ -1,12 +1,13 @@
 """Jobs that fill ext4 and XFS. On tmpfs an overwrite needs no room, which hides most of this."""
 import contextlib
 import os
+import signal
 import subprocess
 
 import numpy as np
 import pytest
 
-from harness import EPOCHARRAY, TEST_PROGRAMS, allocated_bytes, wait_until
+from harness import BUILD, EPOCHARRAY, TEST_PROGRAMS, allocated_bytes, wait_until
 
 MIB = 1 << 20
 FILE_SYSTEMS = ["ext4", "xfs"]
@@ -296,3 +297,33 @@ def test_a_match_that_had_no_room_is_resumed_once_there_is(mount, start, folder)
     for _ in range(2):
         assert start(*command, "--resume").succeeds().result()["skipped_rows"] == 1
     assert len(np.load(disk / "out.npy")) == 499_500
+
+
+FALLS_BACK = """
+import time
+import epocharray as ea
+
+job = ea.join()
+try:
+    ea.match(job, "in.npy", radius=2, output="disk/out.npy", quiet=True)
+except ea.UsageError as error:
+    assert "no room" in str(error), error
+    ea.match(job, "in.npy", radius=0.05, output="disk/out.npy", quiet=True)
+job.phase("later", lambda phase: None)
+print("fell back", flush=True)
+while True:
+    job.phase("more work", lambda phase: time.sleep(0.1))
+"""
+
+
+def test_a_program_that_goes_on_after_a_match_had_no_room_is_replayed(mount, start, folder):
+    fill(mount("ext4", folder / "disk"), leaving=4 * MIB)
+    np.save(folder / "in.npy", np.random.default_rng(1).random((1000, 3)))
+    command = ("run", "--workers", 2, "--machines", 2, "--threads", 1, "--cache", "32MiB", "--dir", "store", "--resume",
+               "--", "/usr/bin/python3", "-c", FALLS_BACK)
+    for _ in "first job", "resume":
+        job = start(*command, env={"PYTHONPATH": str(BUILD / "python")})
+        job.wait_for_output("fell back", 2)
+        job.signal_machine("machine-1", signal.SIGKILL)
+        job.wait_for_output("fell back", 3)
+        job.kill()

@@ -66,8 +66,14 @@ bool has_room(Job& job, const Destination& output, double bytes) {
   return results.integer("lacking") == 0;
 }
 
-void require_room(Job& job, const Destination& output, double bytes, const std::string& refusal) {
-  job.phase("look for room again", [&](Phase&) {
+void require_room(Job& job, const Destination& output, double bytes, bool was_replayed,
+                  const std::string& refusal) {
+  // A program may catch the refusal and go on. It could not be replayed if a phase had failed here.
+  const std::string name = "look for room again";
+  const std::optional<std::string> saved = job.next_saved_phase();
+  const bool looks_again = saved ? *saved == name : was_replayed && !job.was_under_way();
+  if (!looks_again) throw UsageError(refusal);
+  job.phase(name, [&](Phase&) {
     if (lacks_room(output.name, bytes)) throw UsageError(refusal);
   });
 }

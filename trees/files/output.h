@@ -45,9 +45,11 @@ void check_writable(Job& job, const Destination& output);
 
 /// Collective. Whether the file system of `output` has that much room, or doesn't say.
 bool has_room(Job& job, const Destination& output, double bytes);
-/// Collective. Throws `refusal` as a UsageError if it has not. That saves nothing, so a resume
-/// looks again.
-void require_room(Job& job, const Destination& output, double bytes, const std::string& refusal);
+/// Collective. Throws `refusal` as a UsageError after `has_room` has said no. But if that verdict
+/// `was_replayed`, and the resumed run had ended there, it looks again, and returns if there is
+/// room.
+void require_room(Job& job, const Destination& output, double bytes, bool was_replayed,
+                  const std::string& refusal);
 
 /// A table that is being written. A file gets its name only when it is whole and durable.
 class OutputTable {

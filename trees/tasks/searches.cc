@@ -126,11 +126,12 @@ std::optional<std::uint64_t> write_matches(Job& job, const MatchTask& task,
     task.input.explain(
         fmt::format("there are {} pairs, of {} bytes each", matches.size(), sizeof(Row)));
   }
+  const std::uint64_t epoch_before = job.epoch();
   if (const double bytes = 1.0 * matches.size() * sizeof(Row); !has_room(job, task.output, bytes)) {
     matches.abandon();
     trees.drop();
     require_room(
-        job, task.output, bytes,
+        job, task.output, bytes, /*was_replayed=*/job.epoch() == epoch_before,
         fmt::format(
             "{}: {} pairs take {:.3g} GB, for which its disk has no room. Is --radius right?",
             task.output.name, matches.size(), bytes / 1e9));

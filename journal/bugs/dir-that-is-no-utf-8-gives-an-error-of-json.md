@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the fixes.
+
+**Independent check.** The tests fail without the fix. `knn` with its store, input and output below a name in Latin-1 ran, and was resumed.

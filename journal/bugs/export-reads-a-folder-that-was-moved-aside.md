@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** The test fails with ac2ff59. A lone host exported the same bytes beside another store's folder, and beside an older copy of its own. That copy could be read as `--dir`, and was refused for an array that it lacks.
+A folder that ends in `.old2` still gives the refusal. A host whose own name ends in `.old` is left out too: `export` is then refused, so give its folder as `--dir`.

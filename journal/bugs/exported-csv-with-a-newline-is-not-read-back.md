@@ -16,3 +16,5 @@ A refusal at the export was tried first, and undone: it left a finished `nbody` 
 An older version's output needs that comment added.
 
 **Found by** an independent check of the readers of files.
+
+**Independent check.** The first test fails without the fix. Random strings of newlines, carriage returns, quotes, commas, byte order marks and lines that look like the output's own comment came back unchanged, from tables of 1 to 20,000 rows, plain and gzipped, and under names with a space.

@@ -12,3 +12,5 @@ No job commits before its first workers have made theirs. A resume is still refu
 **Cost.** The ledger's record has one more flag, which older versions ignore.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. On three hosts, a crashed host rejoined after the output had been moved. A resume without the file was still refused after a crash of all hosts, and after an error of the program. It went on with the file put back.

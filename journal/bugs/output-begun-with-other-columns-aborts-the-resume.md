@@ -12,3 +12,5 @@ ac2ff59 did not show it in four tries.
 **Cost.** None.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** The new comparisons refused no sound run: `nbody --keep none` into FITS, which the version before had begun, was killed at four points, and each resume wrote the same rows. A version without `PartType` was not tried.

@@ -11,3 +11,5 @@
 **Cost.** One look-up of a name for each write, which was not timed.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. Twice a worker of `knn` was paused with the partial file open, and woken when the file had its name. The job succeeded, and wrote the same bytes.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** The test fails with ac2ff59. After the refusal, `tree` without `--resume` built it again. `import` and `generate` claim no dropped array either. A program that saves a tree, uses it and drops it itself still took in a replacement, and was resumed.

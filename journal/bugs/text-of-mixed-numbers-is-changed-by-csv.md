@@ -12,3 +12,6 @@ Text that is all integers, or all reals, in their shortest spelling, still comes
 **Cost.** More columns of text have quotes, or [the comment](comment-on-text-misleads-other-readers.md), and their output is measured twice.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** The test fails without the fix. In 24 random tables, some 500 columns mixed integers around 2^53 and 2^64, reals, signed zeros, infinities, `nan` and empty strings. Each came back as the same text, or as the numbers that it spells.
+An export that the version before had begun was resumed: it gave the new bytes if it was killed at once, and that version's if it was killed while it wrote.

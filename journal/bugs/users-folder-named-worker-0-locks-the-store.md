@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the store's folders.
+
+**Independent check.** The test fails without the fix. A store that the version before had made beside both names took a second job. Without its ledger it was exported and rebuilt, and the user's files stayed. A host's part was still refused with an empty `machine-0` in it.

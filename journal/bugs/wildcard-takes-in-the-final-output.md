@@ -12,3 +12,5 @@ A resume can't tell an output from a new input that the user wants read. So it i
 **Cost.** Four bytes for each file in the saved phase. Beyond 65,536 files, and in a run that an older version began, no names are saved, and all is as before.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. On three hosts, a crashed host rejoined after another file had come to match the wildcard.

@@ -323,6 +323,19 @@ def test_of_an_older_versions_two_copies_the_second_to_run_is_refused_and_loses_
     passes(stores.launch("store", expect=3))
 
 
+def test_an_older_versions_copy_and_its_original_start_no_job_together(stores):
+    stores.copy_unnoticed("store", "copy")
+    stores.forget_folders()
+    job = stores.launch("store", "--unavailable-timeout", 3600, only=[0], expect=1, write=2)
+    stray = stores.launch("copy", "--unavailable-timeout", 3600, only=[1], expect=1, write=2)[1]
+    wait_until(lambda: all("Give all hosts the original" in each.stderr for each in (job[0], stray))
+               or stray.stdout, "their wait", 120)
+    assert not stray.stdout and not stray.workers() and not job[0].workers()
+    stray.process.terminate()
+    stray.wait(60)
+    passes(job | stores.launch("store", only=[1], expect=1, write=2))
+
+
 def test_a_store_does_not_join_the_job_that_its_copy_runs_on_another_port(stores):
     stores.copy_unnoticed("store", "copy")
     stores.forget_folders()

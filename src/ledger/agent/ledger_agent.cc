@@ -60,6 +60,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
            .obstacle = "no host answers"};
   hosts_with_blocks_ = std::move(found.hosts_with_blocks);
   original_beside_ = std::move(found.original_beside);
+  began_as_a_copy_ = found.is_copy;
   if (options_.rebuild) {
     self_.state = State::checking;
     summaries_ = env.summarize_disks();
@@ -305,7 +306,7 @@ Task<> LedgerAgent::help_ledger_back() {
   const bool is_comparing = self_.state == State::waiting && self_.lineage.epoch != 0;
   const LedgerEnv::PollOptions options{
       .with_disks = is_comparing && self_.binding.member_id != 0,
-      .folder = is_comparing && !options_.at_site ? self_.job.folder : ""};
+      .folder = is_comparing && !began_as_a_copy_ ? self_.job.folder : ""};
   const Duration asked_at = age();
   const std::vector<LauncherStatus> answers = co_await ask(asked, options);
   if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
@@ -360,8 +361,10 @@ bool LedgerAgent::is_held_by_the_job_before(const std::vector<LauncherStatus>& a
 
 /// It only waits, because the other host may be about to end its job, and to come to this one.
 bool LedgerAgent::is_held_by_a_second_folder(const std::vector<LauncherStatus>& answers) {
-  const auto other = std::ranges::find_if(
-      answers, [this](const LauncherStatus& answer) { return may_run_on_a_copy(self_, answer); });
+  // A folder that is known to be a copy keeps away by itself.
+  const auto other = std::ranges::find_if(answers, [this](const LauncherStatus& answer) {
+    return !answer.is_copy && may_run_on_a_copy(self_, answer);
+  });
   if (other == answers.end()) return false;
   may_be_a_copy_ = hears_a_copy_ = true;
   self_.obstacle = other->second_folder;

@@ -139,6 +139,8 @@ class LedgerAgent {
   /// that its folder is a copy.
   std::string original_beside_;
   std::map<std::string, uint64_t> copies_heard_;
+  /// Then `look_for_an_original` decides whether it may join, and no second folder holds it back.
+  bool began_as_a_copy_ = false;
   /// Its member is intact, and starts as soon as that is so.
   bool member_is_due_ = false;
   /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.

@@ -13,3 +13,5 @@ After a crash there is no note: tests/known_bugs/only-etcd-member-that-seems-ahe
 **Cost.** A launcher that has a member reads the log's last file as it ends, and syncs once more as it starts.
 
 **Found by** an independent check of the checkpoints.
+
+**Independent check.** Its test fails at 5b1c8179. On two hosts, six different bits of the index were flipped between jobs, three of them with an imitated reboot, and each next job counted on rightly. So did a job of 5b1c8179 on a store with a note, and the job after it.

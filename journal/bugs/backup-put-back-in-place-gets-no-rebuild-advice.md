@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Its test fails at 5b1c8179, and passes with the fix. Nothing else was tried.

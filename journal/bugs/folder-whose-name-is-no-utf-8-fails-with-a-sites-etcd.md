@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** the developers, by trying it.
+
+**Independent check.** Its test passes. It fails at 5b1c8179, which lacks the refusal of the copy too. Nothing else was tried.

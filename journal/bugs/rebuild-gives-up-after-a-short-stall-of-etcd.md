@@ -11,3 +11,5 @@
 **Cost.** A try that lands late leaves a few unused keys in a site's etcd.
 
 **Found by** the check of the promises.
+
+**Independent check.** Its test fails at 5b1c8179, and passes with the fix. A failed try with the launchers' own etcd was not tried.

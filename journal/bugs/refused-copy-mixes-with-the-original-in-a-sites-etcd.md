@@ -15,3 +15,5 @@ Not built: to ask for more originals than copies. A launcher hears only a few ne
 **Cost.** With `--etcd`, after a host's folder is copied to a new disk, the old one must be moved away.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Both tests fail at 5b1c8179. On three hosts, a folder that was replaced by its copy rejoined: at a job's start, three seconds late, and in a running job. A host went on in an empty `--dir` beside its old one.

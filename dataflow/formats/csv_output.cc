@@ -267,13 +267,19 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
     names = line_of_names(fields, table.rows, partial.path());
     measured = job.phase("measure the output with its quotes", measure);
   }
-  std::vector<std::uint64_t> offsets = measured.gathered<std::uint64_t>("bytes");
+  const std::vector<std::uint64_t> sizes = measured.gathered<std::uint64_t>("bytes");
+  std::vector<std::uint64_t> offsets = sizes;
   const std::string comment = comment_on_text(fields, readings);
   offsets.at(0) += comment.size();
   std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::uint64_t{0});
 
   partial.fill("write the output", Schedule::even(chunks, 1, 1), [&](Phase&, std::uint64_t chunk) {
-    const std::string text = (chunk == 0 ? comment : "") + text_of_chunk(chunk);
+    std::string text = text_of_chunk(chunk);
+    // An older version may have measured it. Any other size would damage the rows beside it.
+    if (chunk == 0 && text.size() != sizes[0] && !annotations.empty())
+      text.replace(0, annotations.size(), without_bare_columns(annotations) + '\n');
+    if (text.size() != sizes[chunk]) refuse_other_columns(partial.path());
+    if (chunk == 0) text.insert(0, comment);
     File file(partial.path(), O_WRONLY);
     file.write(offsets[chunk], std::as_bytes(std::span(text)));
     file.close();

@@ -182,6 +182,12 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
   return std::string(kCommentStart) + encode_annotations(header, columns);
 }
 
+std::string without_bare_columns(std::string_view comment) {
+  Json json = Json::parse(comment.substr(kCommentStart.size()));
+  json.erase("bare");
+  return std::string(kCommentStart) + text_of(json);
+}
+
 void decode_annotation_comment(std::string_view text, TableReader& table) {
   const std::size_t start = text.find(kCommentStart);
   if (start == std::string_view::npos) return;

@@ -24,6 +24,8 @@ inline std::string annotations_attribute(const std::string& array) { return arra
 /// in a format that can't leave a field empty.
 std::string annotation_comment(const TableHeader& header, const Columns& columns,
                                bool has_empty_fields);
+/// Such a comment as older versions wrote it, which did not list the columns that have no unit.
+std::string without_bare_columns(std::string_view comment);
 /// Decodes such a comment, if `text` has one.
 void decode_annotation_comment(std::string_view text, TableReader& table);
 

@@ -59,6 +59,20 @@ def test_an_output_that_was_begun_with_other_columns_is_written_anew(make_store,
     assert rows.tolist() == [(1, 2), (3, 4)] and not list(folder.glob("*.partial*"))
 
 
+@pytest.mark.parametrize("missing", [0, 1])
+def test_text_has_the_size_that_an_older_version_measured_or_is_refused(make_store, folder, missing):
+    store = make_store(workers=1, machines=1)
+    older = '# epocharray: {"G_units":["pc","",""]}\na\n7\n7\n'
+    program, size = "Driven.WritesTextThatAnOlderVersionHasMeasured", len(older) - missing
+    assert store.run(program, bytes=size).wait() != 0
+    resumed = store.run(program, "--resume", bytes=size)
+    if missing:
+        assert resumed.wait() != 0 and "the version that began it" in resumed.stdout + resumed.stderr
+        assert not (folder / "out.csv").exists()
+    else:
+        assert resumed.wait() == 0 and (folder / "out.csv").read_text() == older
+
+
 @pytest.mark.parametrize("command, name", [
     (("export", "x", "out.csv"), "out.csv"), (("knn", "x", "-k", 1, "-o", "out.h5"), "out.h5"),
     (("fof", "x", "--link", 0.1, "-o", "out.npy"), "out.groups.npy"), (("nbody", "x", "--steps", 0, "-o", "out.npy"), "out.npy")],

@@ -52,5 +52,25 @@ TEST(Driven, ResumesAnInputThatAnOlderVersionHasStamped) {
   }
 }
 
+// For one worker. Its first job stands for an older version, which measured a text of BYTES.
+TEST(Driven, WritesTextThatAnOlderVersionHasMeasured) {
+  struct Sevens : TableReader {
+    void read(const Wanted&, uint64_t, std::span<std::byte> into) const override {
+      std::ranges::fill(into, std::byte{7});
+    }
+  } table;
+  table.rows = 2;
+  table.columns = {{"a", "|u1"}};
+  table.header.units_of_constant = {"pc", "", ""};
+  Job job = Job::join();
+  const OutputTable output(job, {"out.csv"}, table.rows, table.columns, table.header);
+  if (is_first_time("version")) {
+    job.phase("measure the output",
+              [&](Phase& phase) { phase.gather("bytes", 0, parameter("BYTES")); });
+    job.phase("stop", [](Phase&) { throw UsageError("it is stopped"); });
+  }
+  output.copy_from(table);
+}
+
 }  // namespace
 }  // namespace epocharray::test

@@ -124,6 +124,8 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A true integer in one kind of a snapshot that [equals another kind's null value](bugs/later-kinds-null-value-becomes-a-number.md) is refused | Give the kinds one null value, or read one at a time |
 | `nbody` refuses the header's G for [masses or velocities that have lost their unit](bugs/masses-that-lost-their-unit-keep-the-old-g.md) | `--units`, or keep the units |
 | In Python, a file's unit [whose `h` may be an hour or the Hubble parameter](bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter.md), such as `g/h`, comes back unrecognized | Give the column its unit |
+| Positions [in `ckpc` or `cMpc`](bugs/comoving-unit-keeps-the-old-box.md) don't get the box of a header that is in another unit | `--units`, or `--box` |
+| A `match`, `fof` or `pairs` with [pairs just on the radius or an edge](bugs/match-and-fof-miss-a-pair-on-the-radius.md), which an older version has stopped, may abort or mix both versions' rounding | Begin again, or finish it with that version |
 | [Bare numbers under a new name](bugs/renamed-bare-numbers-keep-the-old-box.md) in a result don't get its header's box, time or G | `--units`, or keep the units |
 | In Python, the array of bodies from `nbody` [keeps its units, box, G and time](bugs/returned-bodies-lose-their-g-box-and-time.md) for the next call | `np.asarray(bodies)` has none |
 | `nbody` asks for the softening of a table of one kind [to which rows were added](bugs/stacked-outputs-get-the-last-ones-softening.md) | `--softening` and `--kernel` |

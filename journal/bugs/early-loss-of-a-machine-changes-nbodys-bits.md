@@ -12,3 +12,5 @@ If the cluster has grown by then, or a resume has given its threads less memory,
 **Cost.** None.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. The case that showed the bug, with a real kill during the pass for `--skip-bad`, now changes no bit. Runs that 5b1c8179 had stopped while they wrote their output were resumed, and gave that version's bytes.

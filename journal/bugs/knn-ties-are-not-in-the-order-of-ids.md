@@ -12,3 +12,5 @@ To sort only the k that were found would make the first of `-k 2` differ from th
 **Cost.** None. Where distances are written alike, `knn -k 1 --reference` may name another point than the first row of `match`.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** No promise was weakened: "Exactness" in trees/README.md already defined the order by squared distances at ac2ff59, and the point that comes first is the nearer one in float64. The test passes with and without this change, as it should.

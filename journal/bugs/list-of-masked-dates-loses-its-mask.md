@@ -11,3 +11,6 @@
 **Cost.** A list of integers with `np.ma.masked` now comes back as a masked array of integers does, and not as floats with NaN.
 
 **Found by** an independent check.
+
+**Independent check.** The tests fail without the fix. Of 28 kinds of list that were converted by both versions, such as booleans, text, objects, Quantities, complex numbers and whole rows with `np.ma.masked`, none lost a mask or was newly refused.
+A row that is itself a list of nothing but `np.ma.masked` still makes a column of integers floats, as before.

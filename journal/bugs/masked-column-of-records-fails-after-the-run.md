@@ -11,3 +11,5 @@
 **Test.** `test_so_does_a_column_of_records` in `tests/python/test_notebook.py`.
 
 **Cost.** None.
+
+**Independent check.** Nested, aligned, strided and two-dimensional records, records with objects or dates, a masked array with nothing masked, and astropy's `Masked` all came back from `nbody` with their masks. All but the last were tried both as an array and as a table, and their values compared.

@@ -11,3 +11,7 @@
 **Cost.** For pairs within the last bit of the radius, as on a lattice, the answer may differ from SciPy's, which compares squares. A `match` or `fof` with such pairs that an older version has stopped should begin again.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The tests fail without the fix. For 36 radii, nearly all taken from written distances, in open space, in a box and on the sky up to 180 degrees, `match` and `fof` agreed with a wider search. So did `pairs`, except that an edge of 180 degrees includes opposite points, as it did before.
+A `match` on a lattice with `--radius` the root of 3, which 5b1c8179 had stopped after its count, could not be resumed: the workers abort with `broken invariant`, and no output is written. That version could still finish it.
+By the code, such a `fof`, or `pairs` on the sky, judges each pair in the last bit by the version that met it.

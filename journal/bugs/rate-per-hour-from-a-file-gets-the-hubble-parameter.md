@@ -12,3 +12,5 @@ In any other table a rate is per hour, as FITS and astropy define it, unless it 
 **Cost.** If neither positions nor masses have `h`, a column in `g/h` or `W h-2` must be given its unit before it can be converted. A table that means the Hubble parameter in its positions, and an hour in `kg/h`, is still read in the first way throughout.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** The tests fail without the fix. 46 texts were converted by both versions, beside positions in four units. Beside positions with `h`, every unit that astropy knows is as before. Elsewhere, `AU/h`, `Jy/h` and `earthMass/h` are now per hour, as `kg/h` is.

@@ -12,3 +12,6 @@
 Snapshots, other programs' catalogues and older outputs have no such list, and are read as before. Numbers that are changed under their old name and unit can't be told from the original.
 
 **Found by** the developers, by reading.
+
+**Independent check.** The test fails without the fix. Columns that never had a unit, also a vector and a name with a blank, were still read from all four formats and from a QTable.
+The list made the comment of a CSV output longer, which [damaged one that the older version had begun](resumed-csv-output-overlaps-its-rows.md). That is fixed. Such outputs in .npy and FITS came out as the older version writes them.

@@ -11,3 +11,6 @@
 **Cost.** A call on such bodies now takes their box, G and time, as it does from an output file, so `until` counts from the start of the first run. `np.asarray(bodies)` gives the numbers alone, and so does what NumPy joins or saves.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. Copies, sorts, selections of rows or of columns, `np.delete` and `np.ma.array` kept the box, G and time. `np.concatenate`, `Table(bodies)`, a `recarray` and `drop_fields` give the numbers alone, so a run on those has G = 1, as on any array.
+A bare array as `velocity` or `mass` beside bodies with units is now refused, as beside a QTable, unless `units`, or for masses `G`, is given. The catalogue of `fof` is still a plain array.

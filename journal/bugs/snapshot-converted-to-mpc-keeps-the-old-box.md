@@ -10,4 +10,7 @@
 
 **Cost.** A snapshot with h whose `Coordinates` say `Mpc`, but are in Mpc/h, needs `--units Coordinates=Mpc/h`, as the message says.
 
-**Found by** an independent check of that change. The undoing has had no check of its own.
+**Found by** an independent check of that change.
+
+**Independent check.** `pairs`, `knn`, `fof` and `nbody` refused such a snapshot. `pairs` also refused one dataset of it, one in which only a kind or one of three files was converted, `kpc`, and the attributes `unit` and `Units`. In `kpc/h`, and from SWIFT in `kpc`, the counts were right.
+With `cMpc` it still kept the old box, which is [now fixed](comoving-unit-keeps-the-old-box.md). A name that is not understood, such as `megaparsec`, is [an open bug](../../tests/known_bugs/unit-that-is-not-understood-keeps-the-old-box).

@@ -13,3 +13,5 @@ A column `PartType` would have told too, but would have changed the rows of ever
 **Cost.** A line or a few in such a table's `HISTORY`. Rows from a table without such lines, as an older version wrote it, are still noticed only if they make the stack longer than its header says.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** The tests fail without the fix. Stacks of a static and of a comoving snapshot were refused in memory, and from FITS, ECSV and HDF5. A cut table, a stack of one kind, all kinds together, and a table with a `HISTORY` of its own were not refused; the static ones gave the older version's potential.

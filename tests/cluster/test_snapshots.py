@@ -150,6 +150,22 @@ def test_coordinates_that_name_their_unit_without_h_do_not_get_the_old_box(start
     assert run(*pairs, *remedy).result()["counts"] == expected
 
 
+@pytest.mark.parametrize("unit, factor", [("ckpc/h", 1000), ("cMpc", 1 / 0.7), ("cMpc/h", 1)])
+def test_nor_do_coordinates_in_another_comoving_unit(start, run, folder, unit, factor):
+    name = write_gadget(folder, particles(), files=1)
+    expected = run("pairs", name, "--edges", "0,5", "--json").result()["counts"]
+    with h5py.File(folder / name, "a") as file:
+        for kind in 0, 1, 4, 5:
+            file[f"PartType{kind}/Coordinates"][...] *= factor
+            file[f"PartType{kind}/Coordinates"].attrs["units"] = unit
+    pairs = "pairs", name, "--edges", f"0,{5 * factor}", "--json"
+    if factor != 1:
+        command = start(*pairs, *CLUSTER)
+        assert command.wait() == 2 and "can't be converted" in command.stderr
+        pairs += "--box", BOX * factor
+    assert run(*pairs).result()["counts"] == expected
+
+
 def test_a_kind_that_was_added_by_hand_is_read_or_refused(start, run, folder):
     kinds = particles()
     name = write_gadget(folder, kinds, files=1)

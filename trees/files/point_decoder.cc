@@ -55,6 +55,15 @@ std::string unit_or_none(const Column& column) {
   return column.unit.empty() ? "has no unit" : fmt::format("is in '{}'", column.unit);
 }
 
+/// Whether `text` is a comoving length, such as "ckpc/h", of another size than `unit`.
+bool is_other_comoving(std::string_view text, std::string_view unit) {
+  if (!text.starts_with("ckpc") && !text.starts_with("cMpc") && !text.starts_with("cGpc"))
+    return false;
+  text.remove_prefix(1);
+  constexpr double kRounding = 1e-3;  // Of a parsec in a snapshot's header.
+  return parse_unit(text) && std::abs(conversion_factor(unit, text).value_or(0) - 1) > kRounding;
+}
+
 }  // namespace
 
 bool PointDecoder::holds_points(const Columns& columns) {
@@ -300,7 +309,7 @@ double PointDecoder::factor_from_header(Quantity quantity, const Field& field) c
         "saves units in HDF5 only with serialize_meta=True, and an h in FITS only from a QTable",
         table_->origin, unit, column.name));
   }
-  if (!parse_unit(unit) || !parse_unit(column.unit) ||
+  if (!parse_unit(unit) || !(parse_unit(column.unit) || is_other_comoving(column.unit, unit)) ||
       conversion_factor(unit, columns_[field.column].unit) == 1)
     return 1;
   if (const std::optional<double> factor = conversion_factor(unit, column.unit)) return *factor;

@@ -1,0 +1,13 @@
+# Coordinates that were converted to `cMpc` or `ckpc/h` kept the header's box
+
+**How it showed.** A snapshot in Mpc/h had its `Coordinates` divided by h, and given the unit `cMpc`. `pairs` counted 1,144 pairs for 307, with exit code 0. With `Mpc` it [was refused](snapshot-converted-to-mpc-keeps-the-old-box.md).
+
+**Cause.** A unit that is not understood was taken to be the header's, and the comoving spellings are among those.
+
+**Fix.** `ckpc`, `cMpc` and `cGpc`, with or without h, are compared with the header's unit, and refused if their size differs. If it is the same, they are read as before.
+
+**Test.** `test_nor_do_coordinates_in_another_comoving_unit` in tests/cluster/test_snapshots.py.
+
+**Cost.** Coordinates that say `cMpc`, but are in the header's Mpc/h, need `--units`, as the message says. Other names are [an open bug](../../tests/known_bugs/unit-that-is-not-understood-keeps-the-old-box).
+
+**Found by** an independent check of the fix.

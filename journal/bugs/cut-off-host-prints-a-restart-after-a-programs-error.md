@@ -8,6 +8,6 @@
 
 **Fix.** That rule holds only after `--start-over`. The two tests are restored.
 
-**Test.** `Advice.AJobThatHasWaitedInVainIsToBeResumed` in `launch_test`.
+**Test.** `Advice.AJobThatHasWaitedInVainIsToBeResumed` in `launch_test`. It judges the printed command itself, for each kind of start.
 
 **Cost.** None. A host that missed all commits still prints no `--resume` if its job had `--start-over`, or if its disks hold an earlier run of that command that did not finish. That was [fixed later](printed-command-guesses-whether-to-resume.md).

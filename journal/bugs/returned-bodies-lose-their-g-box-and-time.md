@@ -14,3 +14,5 @@
 
 **Independent check.** The test fails without the fix. Copies, sorts, selections of rows or of columns, `np.delete` and `np.ma.array` kept the box, G and time. `np.concatenate`, `Table(bodies)`, a `recarray` and `drop_fields` give the numbers alone, so a run on those has G = 1, as on any array.
 A bare array as `velocity` or `mass` beside bodies with units is now refused, as beside a QTable, unless `units`, or for masses `G`, is given. The catalogue of `fof` is still a plain array.
+
+A later check compared 32 operations on the bodies with those on a plain array. By then `np.delete` had lost the header again, which [is mended](bodies-without-a-row-lose-their-g-box-and-time.md).

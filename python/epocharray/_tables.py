@@ -67,7 +67,8 @@ class Bodies(np.ndarray):  # type: ignore
         self.meta = getattr(source, "meta", {}) if self.dtype.names else {}
 
     def __array_wrap__(self, result: Any, *_: Any) -> Any:
-        return np.asarray(result)[()]
+        plain = np.asarray(result)
+        return Bodies.of(plain, self.meta) if plain.dtype.names else plain[()]
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)

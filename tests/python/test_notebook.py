@@ -328,6 +328,8 @@ def test_a_run_goes_on_from_bodies_that_are_no_table():
         first = ea.nbody(bodies, steps=0, **SMALL).first
         assert_allclose([first.time, first.potential], [0.1, half.last.potential], rtol=1e-2)
     assert ea.nbody(np.asarray(half.bodies), steps=0, **SMALL).first.time == 0
+    assert_allclose(ea.nbody(np.delete(half.bodies, 3), steps=0, **SMALL).first.time, 0.1)
+    assert np.squeeze(half.bodies[:1]).shape == ()
 
 
 def test_a_stack_of_results_does_not_get_the_last_ones_softening(folder):

@@ -208,6 +208,15 @@ def test_a_fresh_copy_and_its_original_start_no_job_together(make_hosts, folder,
     passes(stores.launch("store", [0], expect=2) | stores.launch("copy", [1], expect=2))
 
 
+def test_an_empty_host_rebuilds_no_ledger_for_a_copy_and_its_original(make_hosts, folder):
+    stores = StoreAndCopy(make_hosts(3), folder)
+    shutil.rmtree(folder / "disk-0")
+    mixed = stores.launch("copy", [0, 1], REBUILD, expect=1) | stores.launch("store", [2], REBUILD, expect=1)
+    are_refused(mixed, SECOND_FOLDER)
+    # The empty host's own --dir does not matter.
+    passes(stores.launch("copy", [0], REBUILD, expect=1) | stores.launch("store", [1, 2], REBUILD, expect=1))
+
+
 def test_a_job_does_not_join_another_that_has_one_of_its_hosts(make_hosts, start, folder):
     hosts = make_hosts(4)
     running = wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))

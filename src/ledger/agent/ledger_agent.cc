@@ -551,6 +551,8 @@ Task<> LedgerAgent::coordinate_rebuild() {
         missing.front());
     co_return;
   }
+  if (const std::string mix = self_.has_data ? "" : mix_of_copies(offers_); !mix.empty())
+    co_return fail("the ledger is not rebuilt, and nothing was changed: " + mix);
   std::vector<std::string> disks;
   std::vector<std::pair<std::string, size_t>> places;
   for (const auto& [host, offer] : offers_) {

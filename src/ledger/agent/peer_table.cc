@@ -219,6 +219,17 @@ bool may_run_on_a_copy(const LauncherStatus& self, const LauncherStatus& peer) {
   return !self.recorded_places.contains(self.host) || has_moved(self) || has_moved(peer);
 }
 
+std::string mix_of_copies(const std::map<std::string, LauncherStatus>& answers) {
+  for (const auto& [host, one] : answers) {
+    if (!one.has_data || one.second_folder.empty()) continue;
+    for (const auto& [other_host, other] : answers) {
+      const bool has_store = other.has_data && other.binding.ledger == one.binding.ledger;
+      if (has_store && other.second_folder.empty()) return one.second_folder;
+    }
+  }
+  return "";
+}
+
 bool looks_in_the_wrong_place(const LauncherStatus& self, const LauncherStatus& peer) {
   const auto recorded = self.recorded_places.find(peer.host);
   const bool has_part = peer.binding.ledger != 0 ||

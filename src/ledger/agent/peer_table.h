@@ -81,6 +81,10 @@ bool have_parted(const Lineage& one, const Lineage& other);
 /// no sign of that if the two have already worked together where they are now.
 bool may_run_on_a_copy(const LauncherStatus& self, const LauncherStatus& peer);
 
+/// The same among the answers that an empty host has got, in words for the operator: some hosts run
+/// beside a second folder where its --dir points, and others of that ledger don't.
+std::string mix_of_copies(const std::map<std::string, LauncherStatus>& answers);
+
 /// Whether `peer` has nothing of the store, in a folder that is not where it kept its part. That
 /// part may then still exist, and record later commits.
 bool looks_in_the_wrong_place(const LauncherStatus& self, const LauncherStatus& peer);

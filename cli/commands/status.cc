@@ -93,7 +93,7 @@ class Source {
     std::error_code missing;
     const fs::directory_iterator entries(folder_, missing);
     for (const fs::path& host : entries) {
-      if (fs::is_directory(host)) folders.insert(host);
+      if (fs::is_directory(host) && host.filename() != "lost+found") folders.insert(host);
     }
     Status all;
     for (Status& status : statuses_of_latest_job(folders)) all.add_host(std::move(status));

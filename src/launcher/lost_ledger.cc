@@ -1,6 +1,7 @@
 #include "launcher/lost_ledger.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
 #include <set>
@@ -221,6 +222,8 @@ std::string renaming_advice(const fs::path& folder, const JobOptions& options) {
   std::set<fs::path> parts;
   std::error_code unreadable;
   for (const fs::path& other : fs::directory_iterator(folder.parent_path(), unreadable)) {
+    // Another user's folder, such as lost+found at the top of a disk, can't be looked into.
+    if (access(other.c_str(), X_OK) != 0) continue;
     if (other.extension() != ".old" && holds_store(other) && has_data(other)) parts.insert(other);
   }
   if (parts.empty()) return "";

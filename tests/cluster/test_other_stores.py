@@ -217,6 +217,17 @@ def test_an_empty_host_rebuilds_no_ledger_for_a_copy_and_its_original(make_hosts
     passes(stores.launch("copy", [0], REBUILD, expect=1) | stores.launch("store", [1, 2], REBUILD, expect=1))
 
 
+def test_a_folder_of_another_user_in_dir_does_not_stop_an_empty_host(make_hosts, start):
+    hosts = make_hosts(1)
+    (hosts.folder(0) / "lost+found").mkdir(0o700, parents=True)
+    shutil.chown(hosts.folder(0) / "lost+found", "nobody")
+    like_a_user = "setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"
+    wrapper = [*hosts.wrapper(0), *like_a_user]
+    hosts.wrapper = lambda host: wrapper
+    passes(launch(hosts, [0], write=1))
+    start("status", "--dir", hosts.folder(0), wrapper=like_a_user).succeeds()
+
+
 def test_a_job_does_not_join_another_that_has_one_of_its_hosts(make_hosts, start, folder):
     hosts = make_hosts(4)
     running = wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))

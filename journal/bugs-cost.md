@@ -57,7 +57,8 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | With `--etcd`, a store whose folders [were all copied](bugs/copy-of-a-store-shares-the-sites-ledger.md), or moved to other file systems, does not start | The printed `--rebuild-ledger`, once |
 | With `--etcd`, [the second of two copies](bugs/older-copy-shares-the-sites-ledger.md) that look alike does not start, though it may be the original. Nor does a store all of whose hosts were renamed, or a host whose `--port` is not the job's | The printed `--rebuild-ledger`, once; the job's `--port` |
 | With `--etcd`, a host does not start on a copy of its folder [while the original is still there](bugs/refused-copy-mixes-with-the-original-in-a-sites-etcd.md) | Move that away |
-| A host whose folder was copied to another `--dir` does not start [while the old one lies where the other hosts have theirs](bugs/job-on-a-copy-takes-over-a-folder-of-the-original.md), also [with `--etcd`](bugs/older-copy-and-its-original-share-a-first-job.md) | The printed `mv` |
+| A host whose folder was copied to another `--dir` does not start [while the old one lies where the other hosts have theirs](bugs/job-on-a-copy-takes-over-a-folder-of-the-original.md), also [with `--etcd`](bugs/older-copy-and-its-original-share-a-first-job.md). Nor does a host that was away while another got an empty `--dir` beside its old folder | The printed `mv` |
+| A first host that is started after its job's end [replaces a shared `--report`](bugs/failed-job-leaves-the-report-of-the-job-before.md) with that of its failure | |
 | A job's end waits until lost copies are rebuilt, and fails if they can't be | |
 | A ledger of one member whose host was rebooted waits for the job's other hosts | `--rebuild-ledger` |
 | `OutOfDisk` comes while up to 256 MiB are free | |

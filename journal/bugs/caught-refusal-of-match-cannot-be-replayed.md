@@ -11,3 +11,5 @@
 **Cost.** None beyond that of the earlier fix.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** A `match` with `--reference` and bad rows in both files was refused, and resumed once there was room. It gave the pairs and the count of skipped rows of a run that had room. A program that catches the refusal was not tried.

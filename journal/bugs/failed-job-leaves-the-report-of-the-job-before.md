@@ -8,6 +8,8 @@
 
 **Test.** `test_a_job_on_several_hosts_that_ends_without_ranks_replaces_the_report` in tests/cluster/test_watching.py.
 
-**Cost.** None.
+**Cost.** See the check below.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Its test fails without it. It has one cost: if the hosts share the file, and the first is started only after the others have finished the job, the report of its failed start replaces theirs. It can't tell that job from the one before.

@@ -18,3 +18,7 @@ The launcher waits and does not fail at once, since the other host may be about 
 **Cost.** After one host's folder is copied to another `--dir`, the old one must be moved away, with the printed command. That looks just like a mistyped `--dir`. A launcher's request and its status each have one more field.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Its tests fail without it. On two to four hosts with different `--dir`s, jobs still ran on a store and on its copy in turn, with a moved folder, with an empty one beside the old one, and under long or odd names.
+The only voter's original was kept out of a job on the copy. One sound case that worked before now waits: a host that was away while another got an empty `--dir`, and kept its old folder. It joins after the printed `mv`.
+A rebuild whose first host is empty still mixed the two, which [is mended](empty-host-rebuilds-a-ledger-for-two-copies.md).

@@ -14,3 +14,5 @@ Nothing was lost, but no printed command helped.
 **Cost.** None.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** Both cases of its test fail without it. The change was read. The search for another folder, which is older than this fix, [failed on a `lost+found`](lost-and-found-stops-an-empty-host.md).

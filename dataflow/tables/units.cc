@@ -137,6 +137,38 @@ class UnitParser {
   std::string_view rest_;
 };
 
+/// Loose names, and what `parse_unit` calls them. Some don't change a unit's size.
+constexpr Named<const char*> kLooseNames[] = {
+    {"pc cpc pccm parsecs", "pc"},
+    {"kpc ckpc kpccm kiloparsec kiloparsecs", "kpc"},
+    {"mpc cmpc mpccm megaparsec megaparsecs", "Mpc"},
+    {"gpc cgpc gpccm gigaparsec gigaparsecs", "Gpc"},
+    {"kilometer kilometers kilometre kilometres", "km"},
+    {"meters metres", "m"},
+    {"centimeter centimeters centimetre centimetres", "cm"},
+    {"lightyear lightyears", "lyr"},
+    {"second seconds", "s"},
+    {"kms kmps", "km/s"},
+    {"per", "/"},
+    {"hinv", "h-1"},
+    {"a c com comoving peculiar", ""}};
+
+std::optional<Unit> parse_loosely(std::string_view text) {
+  static const std::vector<std::pair<std::string, std::string>> kSigns = {
+      {"/sqrt(a)", ""}, {"sqrt(a)", ""}, {"a**1/2", ""}, {"co-moving", ""},
+      {"⁻¹", "-1 "},    {"(", ""},       {")", ""},      {"[", ""},
+      {"]", ""},        {"$", ""},       {",", " "},     {"_", " "}};
+  const std::string lower = absl::StrReplaceAll(absl::AsciiStrToLower(std::string(text)), kSigns);
+  std::string plain;
+  for (auto at = lower.begin(); at != lower.end();) {
+    const auto end = std::max(at + 1, std::find_if_not(at, lower.end(), absl::ascii_isalpha));
+    const std::string word(at, end);
+    plain += look_up(kLooseNames, word).value_or(word.c_str());
+    at = end;
+  }
+  return parse_unit(plain.erase(0, plain.find_first_not_of(" .*")));
+}
+
 }  // namespace
 
 Unit Unit::operator*(const Unit& other) const {
@@ -189,6 +221,33 @@ std::optional<double> conversion_factor(std::string_view from, std::string_view 
   // Both sizes are rounded, but a kpc must be exactly 0.001 Mpc.
   const double factor = a->in_cgs / b->in_cgs, round = std::pow(10, std::round(std::log10(factor)));
   return std::abs(factor / round - 1) < 1e-15 ? round : factor;
+}
+
+bool is_code_unit(std::string_view text) {
+  static constexpr Named<bool> kWords[] = {
+      {"code internal simulation sim gadget arepo gizmo swift comoving unit units length velocity "
+       "time mass unitlength unitvelocity u l t",
+       true}};
+  const std::vector<std::string> words =
+      absl::StrSplit(std::string(text), absl::ByAnyChar(" _-/()[]"), absl::SkipEmpty());
+  return !words.empty() && std::ranges::all_of(words, [](const std::string& word) {
+    return look_up(kWords, word).has_value();
+  });
+}
+
+bool are_spellings_of_one_unit(std::string_view a, std::string_view b) {
+  const auto as_in_fits = [](std::string_view text) {
+    std::string ascii(text);
+    std::ranges::replace_if(
+        ascii, [](char c) { return !absl::ascii_isprint(c); }, ' ');
+    return tidy_unit(ascii);
+  };
+  if (as_in_fits(a) == as_in_fits(b)) return true;
+  constexpr double kRounding = 1e-3;  // Of a parsec in a snapshot's header.
+  const std::optional<Unit> first = parse_unit(a) ? parse_unit(a) : parse_loosely(a),
+                            second = parse_unit(b) ? parse_unit(b) : parse_loosely(b);
+  return first && second && first->dimension == second->dimension &&
+         std::abs(first->in_cgs / second->in_cgs - 1) <= kRounding;
 }
 
 bool is_logarithmic(std::string_view unit) {

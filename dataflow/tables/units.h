@@ -42,6 +42,13 @@ std::optional<double> degrees_in(std::string_view unit);
 /// the same thing, or if they differ and one is unknown.
 std::optional<double> conversion_factor(std::string_view from, std::string_view to);
 
+/// Whether the text says only "in the simulation's own units", as "code_length" does.
+bool is_code_unit(std::string_view text);
+
+/// Whether the two name one unit, in spellings that may be too loose for `parse_unit`, such as
+/// "ckpc/h", "kpc/h (comoving)" or "kiloparsecs/h". No number is converted on that evidence.
+bool are_spellings_of_one_unit(std::string_view a, std::string_view b);
+
 /// Whether numbers in this unit are logarithms: "dex(solMass)", "log(Mpc)", "[Msun]" or "mag".
 bool is_logarithmic(std::string_view unit);
 

@@ -8,6 +8,6 @@
 
 **Test.** `test_nor_do_coordinates_in_another_comoving_unit` in tests/cluster/test_snapshots.py.
 
-**Cost.** Coordinates that say `cMpc`, but are in the header's Mpc/h, need `--units`, as the message says. Other names are [an open bug](../../tests/known_bugs/unit-that-is-not-understood-keeps-the-old-box).
+**Cost.** Coordinates that say `cMpc`, but are in the header's Mpc/h, need `--units`, as the message says. Other names were [fixed later](unit-that-is-not-understood-keeps-the-old-box.md).
 
 **Found by** an independent check of the fix.

@@ -13,4 +13,4 @@
 **Found by** an independent check of that change.
 
 **Independent check.** `pairs`, `knn`, `fof` and `nbody` refused such a snapshot. `pairs` also refused one dataset of it, one in which only a kind or one of three files was converted, `kpc`, and the attributes `unit` and `Units`. In `kpc/h`, and from SWIFT in `kpc`, the counts were right.
-With `cMpc` it still kept the old box, which is [now fixed](comoving-unit-keeps-the-old-box.md). A name that is not understood, such as `megaparsec`, is [an open bug](../../tests/known_bugs/unit-that-is-not-understood-keeps-the-old-box).
+With `cMpc` it still kept the old box, which is [now fixed](comoving-unit-keeps-the-old-box.md). A name that is not understood, such as `megaparsec`, was [fixed later](unit-that-is-not-understood-keeps-the-old-box.md).

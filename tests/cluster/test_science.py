@@ -511,6 +511,35 @@ def test_the_header_follows_columns_that_were_converted(run, refused, folder, ep
     assert run("pairs", "in.fits", "--edges", "0,1", "--units", "position=Mpc", "--json").result()["box"] == [10] * 3
 
 
+def test_a_unit_that_is_not_understood_does_not_get_the_old_box(run, refused, folder):
+    def result_in(unit):
+        Table({"position": 1000 * POSITION}).write(folder / "in.fits", overwrite=True)
+        run("nbody", "in.fits", "--units", f"position={unit}", "--box", 1000, "--G", 1, "--steps", 0, "-o", "out.fits")
+        assert box() == 1000
+
+    def box(*options):
+        return run(*pairs, *options).result()["box"][0]
+
+    def rename(unit):
+        fits.setval(folder / "out.fits", "TUNIT2", ext=1, value=unit)
+
+    pairs = "pairs", "out.fits", "--edges", "0,0.1", "--json"
+    result_in("kpc")
+    for same in "code_length", "kiloparsecs", "kpc (comoving)":
+        rename(same)
+        assert box() == 1000
+    for other in "furlong", "megaparsec":
+        rename(other)
+        refused("no known unit", *pairs)
+    assert (box("--units", "position=Mpc"), box("--units", "position=kpc"), box("--box", 2)) == (1, 1000, 2)
+    result_in("kiloparsec")  # Now it is the header's unit that is not understood.
+    rename("kpc")
+    assert box() == 1000
+    for other, message in ("Mpc", "can't be converted"), ("", "has lost its unit"):
+        rename(other)
+        refused(message, *pairs)
+
+
 def test_a_name_with_a_slash_goes_through_hdf5(run, folder):
     names = ["[Fe/H]", "M/L", "M_L"]
     Table([POSITION, MASS, RA, DEC], names=["position", *names]).write(folder / "in.fits")

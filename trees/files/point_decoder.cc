@@ -55,13 +55,10 @@ std::string unit_or_none(const Column& column) {
   return column.unit.empty() ? "has no unit" : fmt::format("is in '{}'", column.unit);
 }
 
-/// Whether `text` is a comoving length, such as "ckpc/h", of another size than `unit`.
-bool is_other_comoving(std::string_view text, std::string_view unit) {
-  if (!text.starts_with("ckpc") && !text.starts_with("cMpc") && !text.starts_with("cGpc"))
-    return false;
-  text.remove_prefix(1);
-  constexpr double kRounding = 1e-3;  // Of a parsec in a snapshot's header.
-  return parse_unit(text) && std::abs(conversion_factor(unit, text).value_or(0) - 1) > kRounding;
+/// Whether a column in `own` may differ from a header in `unit`, which is not empty.
+bool may_have_been_converted(const std::string& own, const std::string& unit) {
+  if (own.empty() || is_code_unit(own)) return false;
+  return (parse_unit(own) && parse_unit(unit)) || !are_spellings_of_one_unit(own, unit);
 }
 
 }  // namespace
@@ -291,28 +288,40 @@ bool PointDecoder::has_lost_unit(Quantity quantity) const {
                          : quantity == kOfMass ? mass_
                                                : velocity_;
   if (fields.empty() || (quantity == kOfVelocity && header.has_root_of_a())) return false;
-  return header.units_of_constant && parse_unit((*header.units_of_constant)[quantity]) &&
+  if (!header.units_of_constant) return false;
+  const std::string& unit = (*header.units_of_constant)[quantity];
+  return !unit.empty() && !is_code_unit(unit) &&
          is_bare(table_->columns[fields[0].column], quantity);
 }
 
 /// `--units` corrects the name of a unit, and converts nothing. So the table's own name counts,
-/// unless the user says that the header is right, or the table has lost its units.
+/// unless the user says that the header is right, or the table has lost its units, or its name is
+/// not understood.
 double PointDecoder::factor_from_header(Quantity quantity, const Field& field) const {
   if (!table_->header.units_of_constant) return 1;
   const std::string& unit = (*table_->header.units_of_constant)[quantity];
+  if (unit.empty()) return 1;
   const bool is_lost = has_lost_unit(kOfLength) || has_lost_unit(quantity);
   const Column& column = (is_lost ? columns_ : table_->columns)[field.column];
-  if (is_lost && parse_unit(unit) && column.unit.empty()) {
+  if (is_lost && !is_code_unit(unit) && column.unit.empty()) {
     throw UsageError(fmt::format(
         "{0}: its header's box, softening or time is in terms of '{1}', but '{2}' has lost its "
         "unit, and may have been converted. Say what it is in, as in --units '{2}={1}'. astropy "
         "saves units in HDF5 only with serialize_meta=True, and an h in FITS only from a QTable",
         table_->origin, unit, column.name));
   }
-  if (!parse_unit(unit) || !(parse_unit(column.unit) || is_other_comoving(column.unit, unit)) ||
-      conversion_factor(unit, columns_[field.column].unit) == 1)
-    return 1;
-  if (const std::optional<double> factor = conversion_factor(unit, column.unit)) return *factor;
+  const std::string& given = columns_[field.column].unit;
+  if (!may_have_been_converted(column.unit, unit) || conversion_factor(unit, given) == 1) return 1;
+  const bool is_understood = parse_unit(column.unit).has_value();
+  if (const auto factor = conversion_factor(unit, is_understood ? column.unit : given))
+    return *factor;
+  if (!is_understood && parse_unit(unit) && !parse_unit(given)) {
+    throw UsageError(fmt::format(
+        "{0}: its header's box, softening or time is in terms of '{1}', which can't be converted "
+        "to the '{2}' of '{3}', since that is no known unit. Say what the column is in, as in "
+        "--units '{3}={1}'",
+        table_->origin, unit, given, column.name));
+  }
   throw UsageError(fmt::format(
       "{0}: its header's box, softening or time is in terms of '{1}', which can't be converted to "
       "the '{2}' of '{3}'. If the column is in fact in '{1}', give --units '{3}={1}'. "

@@ -14,3 +14,7 @@ can't be told from one that waits for ever. And the time began in a private hook
 **Cost.** The old bug is open again.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** On two workers, a thread's 9 s of writing ran to its end after `sys.exit(2)`, also after `job.leave()` or `job.fail`, and as a task of a `ThreadPoolExecutor`. The exit code was 2, and 0 in the program
+that caught the exception. An uncaught exception ended a job with a busy `ProcessPoolExecutor` that was imported after `join`. All that holds with and without the later
+[exit-waits-for-threads-that-nothing-can-wake.md](exit-waits-for-threads-that-nothing-can-wake.md).

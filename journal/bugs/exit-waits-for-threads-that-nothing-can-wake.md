@@ -13,3 +13,6 @@ waits on, as Python does. So a thread that polls still keeps the job: tests/know
 **Cost.** The exit code is 1, whatever `sys.exit` was given, which Python does not tell. The watcher starts from a private hook of `threading`; without that, or without /proc, all is as before.
 
 **Found by** an independent check of [uncaught-error-waits-for-ever-for-a-thread.md](uncaught-error-waits-for-ever-for-a-thread.md).
+
+**Independent check.** The test fails without the fix, and the types check. A thread that slept, computed, ran a phase or asyncio, or waited for a child, a daemon, a C thread or a pool, finished as before, with the same
+exit code. But in a script named `ea-reduce.py` it was cut short: [exit-cuts-short-a-program-named-like-the-librarys-threads.md](exit-cuts-short-a-program-named-like-the-librarys-threads.md).

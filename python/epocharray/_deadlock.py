@@ -33,9 +33,12 @@ def _endless_waits() -> Optional[dict[str, list[str]]]:
     """How often each thread has run, or None unless all wait without a timeout. If two answers are
     equal, all were waiting at the same moment."""
     switches = {}
+    python_threads = {str(each.native_id) for each in threading.enumerate()}
     try:
         for thread in pathlib.Path("/proc/self/task").iterdir():
             is_own = (thread / "comm").read_text().startswith(_OWN_THREADS)
+            if is_own and thread.name in python_threads:
+                return None  # The program has such a name itself, which its threads inherit.
             if is_own or thread.name == str(threading.get_native_id()):
                 continue
             call, _, operation, _, timeout, *_ = (thread / "syscall").read_text().split()

@@ -833,6 +833,11 @@ def exit_while_a_thread_writes(job):
         sys.exit(2)
 
 
+def exit_while_a_thread_of_a_namesake_writes(job):
+    pathlib.Path("/proc/self/comm").write_text("ea-reduce.py")  # As for a script of that name.
+    exit_while_a_thread_writes(job)
+
+
 def exit_while_a_thread_waits_for_work(job):
     threading.Thread(target=queue.Queue().get, name="server").start()
     job.phase("first", lambda _: None)

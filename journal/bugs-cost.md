@@ -121,7 +121,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | After an uncaught exception, [a Python worker waits only 5 s for its other threads](bugs/uncaught-error-waits-for-ever-for-a-thread.md) | Catch the exception, and wait for them |
 | A replay [calls a loop's `describe` even if it reads arrays](bugs/loop-described-by-an-array-is-not-checked.md), and refuses another count. The loop saves up to 16 KiB more | Give it the same items |
 | If `describe` has read more, a replay [reads up to 1024 blocks of that again](bugs/loop-described-by-a-large-array-is-not-checked.md). The loop saves up to 36 KiB more | Give it the same items |
-| A loop whose [`before_sync` writes on other threads](bugs/before-sync-with-threads-hangs-a-long-loop.md) may have a save rolled back, and its items then no longer overlap saves | Write on the thread that calls `before_sync` |
+| A loop whose [`before_sync` writes on other threads](bugs/before-sync-with-threads-hangs-a-long-loop.md), or [is slow while an item's thread first writes](bugs/workers-spoil-a-loops-saves-in-turn.md), may have a save rolled back, and its items then no longer overlap saves | Write on the thread that calls `before_sync` |
 | A true integer in one kind of a snapshot that [equals another kind's null value](bugs/later-kinds-null-value-becomes-a-number.md) is refused | Give the kinds one null value, or read one at a time |
 | `nbody` refuses the header's G for [masses or velocities that have lost their unit](bugs/masses-that-lost-their-unit-keep-the-old-g.md) | `--units`, or keep the units |
 | In Python, a file's unit [whose `h` may be an hour or the Hubble parameter](bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter.md), such as `g/h`, comes back unrecognized | Give the column its unit |

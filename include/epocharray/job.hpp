@@ -123,7 +123,7 @@ class Phase : public Accumulating {
   /// Runs `work`, which should mostly read and compute, concurrently with any saves. A save neither
   /// waits for `work` nor suspends it, and `work` may hold read checkouts meanwhile. So the loop's
   /// `before_sync` may run at the same time as `work`. If that writes or contributes on other
-  /// threads, one save may be rolled back, and this worker's later saves wait for `work`.
+  /// threads, one save may be rolled back, and the loop's later saves wait for `work`.
   ///
   /// Two kinds of call inside `work` do wait for a save that is under way: writes, and queries
   /// about ranks, homes or the catalogue. After such a call the next save waits for the item's next
@@ -133,6 +133,7 @@ class Phase : public Accumulating {
   /// If a machine fails, `work` waits for the recovery and then goes on where it was. But it may
   /// get the abort's exception instead, so that the item runs again from its start, if:
   /// - the item has made one of those queries, or has written since the last save;
+  /// - an exception has left this or an earlier `work` of the item;
   /// - the recovery has assigned the item to another worker;
   /// - the job has saved without this worker;
   /// - a thread that some item has started itself has used an array, other than by cache hits;

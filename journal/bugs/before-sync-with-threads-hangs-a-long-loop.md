@@ -12,3 +12,6 @@ items to end, as they do once an item's helper has written. So the doubt can't a
 **Cost.** Such a loop loses 2.5 s and the work since its last save. So does one in which an item's helper first writes during a `before_sync` that takes longer than that. The science commands have no such threads.
 
 **Found by** an independent check of the library.
+
+**Independent check.** The test and the first case hang without the fix. Five jobs, each with seven such loops, counted exactly through kills and pauses. But on many workers, a slow `before_sync` was rolled back
+again and again: [workers-spoil-a-loops-saves-in-turn.md](workers-spoil-a-loops-saves-in-turn.md). Since then all workers' saves wait.

@@ -11,3 +11,7 @@
 **Cost.** Such an exception waits for a save that is under way.
 
 **Found by** an independent check of the library.
+
+**Independent check.** The first case counts 22 without the fix, and 20 with it. Five jobs of 28 loops, in which every other item caught such an exception, counted exactly through 58 kills and 40 pauses.
+`knn` and `nbody` gave the same bits through 24 kills and 19 pauses, and ThreadSanitizer found nothing in `api_test`. But the fix had a bug of its own:
+[exception-from-an-overlap-outlasts-its-abort.md](exception-from-an-overlap-outlasts-its-abort.md).

@@ -1,6 +1,7 @@
 #include "api/save_gate.h"
 
 #include <algorithm>
+#include <string_view>
 #include <utility>
 
 #include "epocharray/errors.hpp"
@@ -13,6 +14,15 @@ constexpr std::chrono::milliseconds kWaitingPeriod{100};
 
 Time now() { return std::chrono::steady_clock::now(); }
 double seconds_since(Time time) { return std::chrono::duration<double>(now() - time).count(); }
+
+/// An abort brings its cause to every worker, as text.
+bool tells_of_spoiled_save(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const EpochAborted& abort) {
+  return std::string_view(abort.what()).find(SaveGate::kSpoiledSave) != std::string_view::npos;
+} catch (...) {
+  return false;
+}
 
 }  // namespace
 
@@ -206,6 +216,7 @@ void SaveGate::overlap(const std::function<void()>& work) {
   try {
     work();
   } catch (...) {
+    note_interrupted();             // The exception may follow from an abort.
     gate.hold_within_item(thread);  // The item may catch the exception, and go on.
     throw;
   }
@@ -343,10 +354,7 @@ void SaveGate::run_before_sync(const std::function<void()>& before_sync) {
   before_sync();
   lock.lock();
   is_in_before_sync_ = false;
-  if (!is_save_spoiled_) return;
-  throw EpochAborted(
-      "a loop's before_sync seems to wait for a thread that writes or contributes, so the loop's "
-      "items will no longer overlap its saves");
+  if (is_save_spoiled_) throw EpochAborted(kSpoiledSave);
 }
 
 std::vector<uint64_t> SaveGate::items_under_way() const {
@@ -380,6 +388,8 @@ void SaveGate::stop(std::exception_ptr error) {
   Lock lock(mutex_);
   state_ = State::stopped;
   error_ = std::move(error);
+  // Otherwise each worker could spoil a save in its turn, until the job gives up.
+  is_before_sync_helped_ |= tells_of_spoiled_save(error_);
   end_items_at_ = Time::max();
   end_items(lock, [](const Thread&) { return true; });
 }

@@ -41,6 +41,11 @@ class SaveGate {
     std::function<void()> while_waiting;
   };
 
+  /// The cause of the abort that `run_before_sync` throws.
+  static constexpr char kSpoiledSave[] =
+      "a loop's before_sync seems to wait for a thread that writes or contributes, so the loop's "
+      "items will no longer overlap its saves";
+
   explicit SaveGate(Options options) : options_(std::move(options)) {}
 
   // ---- For the library's calls

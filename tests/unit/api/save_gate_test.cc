@@ -6,10 +6,13 @@
 #include <latch>
 #include <thread>
 
+#include "epocharray/errors.hpp"
+#include "io/task.h"
+
 namespace epocharray {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using Item = std::function<void()>;
@@ -21,12 +24,15 @@ class SaveGateTest : public testing::Test {
  protected:
   ~SaveGateTest() override { gate.end_loop(); }
 
-  void start(const std::vector<Item>& items) {
+  void begin(const std::vector<Item>& items) {
     gate.begin_loop(static_cast<int>(items.size()));
     SaveGate::enter_as_saver();
     for (int index = 0; const Item& item : items) {
       threads_.emplace_back([this, item, index = index++] { work(index, item); });
     }
+  }
+  void start(const std::vector<Item>& items) {
+    begin(items);
     resume();
   }
   std::vector<uint64_t> resume(bool are_mine = true) {
@@ -117,6 +123,21 @@ TEST_F(SaveGateTest, AnExceptionLeavesAnOverlapOnlyAfterTheSave) {
   EXPECT_EQ(finished, 1);
 }
 
+TEST_F(SaveGateTest, ASaveWaitsForAnOverlapOnceAnotherWorkerHasSpoiledOne) {
+  std::latch begun(1);
+  const Item item = [&] {
+    SaveGate::overlap([&] {
+      begun.count_down();
+      std::this_thread::sleep_for(100ms);
+    });
+  };
+  begin({item});
+  gate.stop(std::make_exception_ptr(EpochAborted("rolled back: "s + SaveGate::kSpoiledSave)));
+  resume();
+  begun.wait();
+  EXPECT_THAT(gate.close(), IsEmpty());
+}
+
 TEST_F(SaveGateTest, ASaveWaitsForAnOverlapWhoseHelperHasWritten) {
   std::latch written(1);
   start({[&] {
@@ -182,6 +203,30 @@ TEST_F(SaveGateTest, AnItemThatGoesToAnotherWorkerEndsEvenIfItCatchesTheAbort) {
   EXPECT_THAT(resume(/*are_mine=*/false), IsEmpty());
   finish();
   EXPECT_EQ(finished, 0);
+}
+
+TEST_F(SaveGateTest, AnExceptionThatFollowsFromAnAbortDoesNotOutlastIt) {
+  std::latch begun(1), stopped(1);
+  const Item meets_abort = [&] {
+    begun.wait();
+    const Finally tell([&] { stopped.count_down(); });
+    SaveGate::overlap([&] {
+      SaveGate::repeatable([&] { gate.before_write(); });
+      gate.fail(abort);
+      for (;; std::this_thread::sleep_for(1ms)) SaveGate::safepoint();
+    });
+  };
+  const Item gives_up = [&] {
+    SaveGate::overlap([&] {
+      begun.count_down();
+      stopped.wait();
+      throw std::runtime_error("another item has failed");
+    });
+  };
+  start({meets_abort, gives_up});
+  stop();
+  EXPECT_THAT(resume(), IsEmpty());
+  finish();
 }
 
 TEST_F(SaveGateTest, AReadUnderTheProgramsLockDoesNotDeadlockWithARecovery) {

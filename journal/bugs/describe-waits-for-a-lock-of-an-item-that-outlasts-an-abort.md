@@ -11,3 +11,6 @@
 **Cost.** With so slow a `describe`, no item outlasts an abort.
 
 **Found by** an independent check of the library.
+
+**Independent check.** The test and the first case hang without the fix, and end with it. Five jobs counted exactly through kills and pauses, each with seven loops that shared such a lock, and seven whose `describe`
+was only slow. The test covers the gate, but not the loop's call of it. Items now unwind while a slow `describe` still runs, so what both touch needs a lock.

@@ -14,3 +14,6 @@ and one through a resume. No count was refused, and the sums were exact.
 **Cost.** Such a loop's saved results grow by up to 36 KiB, and a replay reads those records again on each worker. The format is the same.
 
 **Found by** an independent check of the earlier fix.
+
+**Independent check.** In five jobs of 28 loops, `describe` read 400 KB of an array. After its loop the array was dropped, shrunk, grown, discarded, changed, made anew with another type, or left alone. Through 58 kills,
+40 pauses and five resumes, `describe` never saw a changed record, no count was refused, and the sums were exact.

@@ -135,3 +135,4 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | A host that has not seen its job save anything [prints `--ask-after-epoch`](bugs/printed-command-guesses-whether-to-resume.md), which may take one more start | Add `--resume` or `--start-over` |
 | The `--resume` of a command refuses [a finished output that has another size or time](bugs/resume-claims-another-runs-output.md) by now | Put the file back, or begin again |
 | A program that is resumed just at [the refusal of `match` for lack of room](bugs/match-remembers-that-the-disk-was-full.md), catches it again and goes on can no longer be replayed | Let it end, make room, and resume |
+| On a file system [without leases](bugs/mapping-without-leases-leaves-one-copy.md), such as NFS, each sync reads the whole store: 2.6 s for 20 ms with 690 MB | Use a local disk, or set `EPOCHARRAY_NO_MAPPED_WRITERS` |

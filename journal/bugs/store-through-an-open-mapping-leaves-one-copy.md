@@ -9,7 +9,7 @@ Damage to an older part of a manifest was missed too, however it was written.
 For the question it lets its own requests end, and makes its own descriptor read-only for a moment. While there is a writer, each sync reads all blocks and the whole manifest. Readers, such as a backup or the worker's
 neighbours, cause only the question. A forked child of the program gives up the worker's descriptors, since it would pass for a writer.
 
-Nothing is asked without fanotify and inotify, where leases are forbidden, or on a file system that is not known to be local: NFS refuses leases for reasons of its own. Those work as before, which is [an open bug](../../tests/known_bugs/mapping-without-leases-leaves-one-copy).
+Nothing is asked without fanotify and inotify. Where no lease is granted, [a writer is assumed](mapping-without-leases-leaves-one-copy.md).
 With inotify alone, another program's open or close within the question's few microseconds passes for the worker's own.
 
 These signs were tried first, on ext4 and XFS, and fail:

@@ -10,8 +10,8 @@ import subprocess
 
 import pytest
 
-from harness import copy_folder, wait_until
-from programs import KIB
+from harness import TEST_PROGRAMS, copy_folder, wait_until
+from programs import KIB, Store
 from test_store_files import block_bytes, swap
 
 WORDS = 640 * 4 * KIB // 8
@@ -131,6 +131,42 @@ def test_a_store_through_a_mapping_that_stays_open_is_found_by_the_next_sync(mak
         job.wait_for_output("done", store.workers)
         job.kill()
     survives_a_second_loss(store, write or 2)
+
+
+@pytest.fixture
+def overlay(folder):
+    for name in "lower", "upper", "work", "overlay":
+        (folder / name).mkdir()
+    layers = f"lowerdir={folder}/lower,upperdir={folder}/upper,workdir={folder}/work"
+    if subprocess.run(["mount", "-t", "overlay", "-o", layers, "overlay", folder / "overlay"]).returncode != 0:
+        pytest.skip("overlayfs can't be mounted")
+    yield folder / "overlay"
+    subprocess.run(["umount", "--lazy", folder / "overlay"], check=True)
+
+
+@pytest.mark.parametrize("where", ["no leases", "overlay"])
+def test_a_mapping_of_which_no_lease_tells_is_found_by_the_next_sync(request, start, folder, where):
+    parent = request.getfixturevalue("overlay") if where == "overlay" else folder
+    wrapper = ["env", f"LD_PRELOAD={TEST_PROGRAMS}/libno_locks.so"] if where == "no leases" else []
+    store = Store(start, parent / "store", workers=2, machines=2)
+    job = store.run("Driven.WaitsForAnAccident", "--scrub-rate", 0, words=WORDS, write=0, wrapper=wrapper)
+    job.wait_for_output("waiting in step 2", store.workers)
+    blocks, size = store.path / "machine-0/worker-0/blocks", ctypes.c_size_t(1 << 30)
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    with blocks.open("r+b") as file:  # Python's own mmap would keep a descriptor.
+        address = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+    try:
+        shell(folder, "touch 'step 2.flag'")
+        job.wait_for_output("waiting in step 3", store.workers)
+        at = ctypes.string_at(address, blocks.stat().st_size).index(block_bytes(7, 2))
+        ctypes.memmove(address + at, block_bytes(7, 1), 4 * KIB)
+        shell(folder, "touch 'step 3.flag'")
+        job.wait_for_output("done", store.workers)
+        job.kill()
+    finally:
+        libc.munmap(ctypes.c_void_p(address), size)
+    survives_a_second_loss(store, 2)
 
 
 def test_a_removed_folder_is_rebuilt_without_waiting_for_a_sync(make_store, folder):

@@ -7,6 +7,7 @@
 #include <sys/fanotify.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -14,7 +15,9 @@
 #include <array>
 #include <chrono>
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 namespace epocharray {
@@ -93,29 +96,41 @@ class ClosedOnFork {
 
 // ---- Leases
 
-/// A network file system refuses leases for reasons of its own, with the same error. Each sync
-/// would then read the whole disk, so only these are asked.
-bool has_plain_leases(const File& file) {
-  constexpr uint32_t kZfs = 0x2FC12FC1;
-  constexpr std::array<uint32_t, 6> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                           F2FS_SUPER_MAGIC, TMPFS_MAGIC,     kZfs};
-  struct statfs system {};
-  return fstatfs(file.descriptor, &system) == 0 &&
-         std::ranges::count(kLocal, static_cast<uint32_t>(system.f_type)) != 0;
-}
-
-/// The kernel refuses a read lease exactly if the file is open, or mapped, for writing. io_uring,
-/// or a child that is about to call exec, may hold on to our own closed descriptor for a moment.
-bool is_open_for_writing(int read_only) {
+/// The kernel grants a read lease only if the file is not open, or mapped, for writing. Where it
+/// grants none at all, as NFS mostly does, a writer has to be assumed. io_uring, or a child that is
+/// about to call exec, may hold on to our own closed descriptor for a moment.
+bool gets_lease(int read_only) {
   constexpr int kTries = 5;
   // A writer that comes during the lease sends a signal. Unlike SIGIO, this one ends no process.
   if (fcntl(read_only, F_SETSIG, SIGURG) != 0) return false;
   for (int tries = 1; fcntl(read_only, F_SETLEASE, F_RDLCK) != 0; ++tries) {
-    if (errno != EAGAIN) return false;  // Leases are forbidden.
-    if (tries == kTries) return true;
+    if (errno != EAGAIN || tries == kTries) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(tries));
   }
   fcntl(read_only, F_SETLEASE, F_UNLCK);
+  return true;
+}
+
+/// On overlayfs a mapping holds the file underneath, so a lease misses it once its descriptor is
+/// closed. This finds it in the processes that we may inspect.
+bool is_mapped_under_overlay(const File& file) {
+  struct statfs system {};
+  struct stat status {};
+  if (fstatfs(file.descriptor, &system) != 0 || system.f_type != OVERLAYFS_SUPER_MAGIC ||
+      fstat(file.descriptor, &status) != 0) {
+    return false;
+  }
+  // The device and the folder that are shown depend on the kernel's version.
+  const std::string inode = fmt::format(" {} ", status.st_ino);
+  const std::string name = "/" + file.path.filename().string();
+  std::error_code error;
+  for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
+       process.increment(error)) {
+    std::ifstream maps(process->path() / "maps");
+    for (std::string line; std::getline(maps, line);) {
+      if (line.ends_with(name) && line.find(inode) != std::string::npos) return true;
+    }
+  }
   return false;
 }
 
@@ -126,10 +141,8 @@ bool reopen(int descriptor, int flags) {
   return opened && dup3(opened.get(), descriptor, O_CLOEXEC) >= 0;
 }
 
-enum class Writer { none, found, unknown };
-
 /// Our own descriptor counts as a writer too, so it is read-only during the question.
-std::error_code find_writer(const File& file, Writer& writer) {
+std::error_code find_writer(const File& file, bool& may_have_writer) {
   const int descriptor = file.descriptor;
   const int direct = fcntl(descriptor, F_GETFL) & O_DIRECT;
   // A new descriptor may not hear that one of this descriptor's writes has failed.
@@ -137,9 +150,9 @@ std::error_code find_writer(const File& file, Writer& writer) {
   const std::lock_guard no_forks(ClosedOnFork::get().mutex);
   // Nothing is in flight, so for now the folder's lock is enough to keep a successor out.
   flock(descriptor, LOCK_UN);
-  writer = Writer::unknown;
+  may_have_writer = true;
   if (access(file.path.c_str(), W_OK) == 0 && reopen(descriptor, O_RDONLY)) {
-    writer = is_open_for_writing(descriptor) ? Writer::found : Writer::none;
+    may_have_writer = !gets_lease(descriptor);
     if (!reopen(descriptor, O_RDWR | direct)) return {errno, std::generic_category()};
     if (direct == 0) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
   }
@@ -147,14 +160,18 @@ std::error_code find_writer(const File& file, Writer& writer) {
   return {};
 }
 
+/// Off by default, since a store through a mapping then goes unnoticed. It saves reading the whole
+/// disk in each sync where there are no leases. Set it there if nothing else writes to the store.
+/// See journal/bugs/mapping-without-leases-leaves-one-copy.md.
+bool rules_out_mappings() { return std::getenv("EPOCHARRAY_NO_MAPPED_WRITERS") != nullptr; }
+
 }  // namespace
 
 OtherWriters::OtherWriters(std::vector<File> files)
     : files_(std::move(files)),
       fanotify_(watch_with_fanotify(files_)),
       inotify_(fanotify_ ? Descriptor() : watch_with_inotify(files_)),
-      can_look_((fanotify_ || inotify_) && std::ranges::all_of(files_, has_plain_leases) &&
-                access("/proc/self/fd", X_OK) == 0) {
+      can_look_((fanotify_ || inotify_) && !rules_out_mappings()) {
   ClosedOnFork& forks = ClosedOnFork::get();
   const std::lock_guard lock(forks.mutex);
   for (const File& file : files_) forks.descriptors.push_back(file.descriptor);
@@ -183,11 +200,12 @@ std::error_code OtherWriters::look_for_open_writer() {
   was_opened_ = false;
   for (const File& file : files_) {
     read_events(false);
-    Writer writer = Writer::unknown;
-    if (const std::error_code error = find_writer(file, writer)) return error;
+    bool may_have_writer = true;
+    if (const std::error_code error = find_writer(file, may_have_writer)) return error;
     read_events(true);
-    count_ += writer == Writer::found ? 1 : 0;
-    was_opened_ = was_opened_ || writer != Writer::none;
+    if (!may_have_writer && !is_mapped_under_overlay(file)) continue;
+    ++count_;
+    was_opened_ = true;
   }
   return {};
 }

@@ -32,8 +32,9 @@ class OtherWriters {
 
   /// Whether, as of the last `count`, another program may have a file open for writing.
   bool may_have_open_writer();
-  /// If there is one, the count grows. This closes the descriptors, and opens them again under the
-  /// same numbers, so nothing else may use them meanwhile. After an error they can't be written.
+  /// If there is one, or none can be ruled out, the count grows. This closes the descriptors, and
+  /// opens them again under the same numbers, so nothing else may use them meanwhile. After an
+  /// error they can't be written.
   std::error_code look_for_open_writer();
 
  private:

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -114,6 +115,23 @@ std::optional<Identity> identity_of(const std::string& path) {
                   {file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec}};
 }
 
+/// An extended attribute that names the run that wrote a file. An edit or a move keeps it. Not
+/// every file system has such attributes, so a file without one may be anybody's.
+constexpr char kRunAttribute[] = "user.epocharray.run";
+
+std::string mark_of(const Job& job) { return fmt::format("{:016x}", job.run_id()); }
+
+void mark_as_ours(const Job& job, const std::string& path) {
+  const std::string mark = mark_of(job);
+  ::setxattr(path.c_str(), kRunAttribute, mark.data(), mark.size(), 0);
+}
+
+bool is_another_runs(const Job& job, const std::string& path) {
+  const std::string ours = mark_of(job);
+  std::string mark = ours;
+  return ::getxattr(path.c_str(), kRunAttribute, mark.data(), mark.size()) > 0 && mark != ours;
+}
+
 Results on_one_worker(Job& job, const std::string& name, const std::function<void(Phase&)>& work) {
   return job.phase(name,
                    [&](Phase& phase) { phase.for_each(1, [&](std::uint64_t) { work(phase); }); });
@@ -204,6 +222,7 @@ bool PartialFile::take_the_name() const {
     if (should_give_up()) return;
     const std::optional<Identity> identity = identity_of(path_);
     if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
+    mark_as_ours(job_, path_);
     take_permissions(path_, name_);
     phase.gather("identity", 0, *identity);
   };
@@ -245,10 +264,13 @@ void check_still_exists(const Job& job, const std::string& name, const std::stri
   if (job.was_under_way()) return;
   const File folder(folder_of(name), O_RDONLY);  // NFS then forgets that the name was missing.
   const std::optional<Identity> found = identity_of(name);
-  if (found && (stamp.empty() || found->has(stamp))) return;
+  if (found && (stamp.empty() ? !is_another_runs(job, name) : found->has(stamp))) return;
+  const char* const finding = !found          ? "it is gone"
+                              : stamp.empty() ? "another run has written the file of that name"
+                                              : "the file of that name has another size or time";
   throw UsageError(
       fmt::format("{}: the run that this one continues wrote it, but {}: put it back, or {}", name,
-                  found ? "the file of that name has another size or time" : "it is gone", remedy));
+                  finding, remedy));
 }
 
 }  // namespace epocharray::dataflow

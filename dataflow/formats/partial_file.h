@@ -53,7 +53,8 @@ class PartialFile {
                    const std::function<void(Phase&, std::uint64_t item)>& write) const;
   /// Collective. Gives the filled file its name, and the permissions of any file that it replaces.
   /// Throws UsageError in a job that resumes after this, if a required file has been removed since,
-  /// or if it `is_left_alone` by its run and another file has its name.
+  /// or if another run's output has its name. If it `is_left_alone` by its run, any other file
+  /// counts.
   void publish(bool is_left_alone = false) const;
   /// Once it is published: its size and time, which a move or a faithful copy keeps.
   const std::string& stamp() const { return stamp_; }
@@ -80,8 +81,8 @@ class PartialFile {
 [[noreturn]] void refuse_other_columns(const std::string& name);
 
 /// For an output whose writing was replayed. Throws UsageError, which ends in `remedy`, if it has
-/// been removed before this job began, or has not that `stamp`, unless that is empty. Within a job,
-/// a finished output may be moved away.
+/// been removed before this job began, or has not that `stamp`, or, if that is empty, is marked as
+/// another run's. Within a job, a finished output may be moved away.
 void check_still_exists(const Job& job, const std::string& name, const std::string& stamp,
                         const std::string& remedy);
 

@@ -348,6 +348,8 @@ class Job : public Accumulating {
   std::uint64_t epoch() const;
   /// Rises with each rollback and each change of the job's workers.
   std::uint64_t generation() const;
+  /// A random number that all jobs of one run share: the first, and those that resume it.
+  std::uint64_t run_id() const;
   /// Whether this job, and not just one that it resumes, had committed when this worker joined it
   /// or last recovered. A replay then only catches up with others, who have passed the same checks.
   /// It differs between workers, so the program's phases must not depend on it.

@@ -115,6 +115,7 @@ Range Job::ranks_on(int machine) const {
 
 uint64_t Job::epoch() const { return raw(client_->ask(&RankInfo::stamp).epoch); }
 uint64_t Job::generation() const { return raw(client_->ask(&RankInfo::stamp).generation); }
+uint64_t Job::run_id() const { return client_->ask(&RankInfo::run); }
 bool Job::was_under_way() const { return client_->ask(&RankInfo::was_under_way); }
 
 std::optional<std::string> Job::next_saved_phase() const {

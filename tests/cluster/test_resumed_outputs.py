@@ -105,3 +105,39 @@ def test_the_pieces_of_a_snapshot_are_compared_in_a_run_that_an_older_version_be
     assert "it is stopped" in older.stderr
     resumed = store.run(program, "--resume")
     assert (resumed.wait() == 0) == (seeds[2] != 0) == ("have the same rows" not in resumed.stderr)
+
+
+WRITES_AND_EDITS = """
+import os, shutil, sys
+import epocharray as ea
+
+job = ea.join()
+for k in 1, 2:
+    ea.knn(job, "in.npy", k=k, output="near.npy", quiet=True)
+def edit(phase):
+    with open("near.npy", "ab") as file:
+        file.write(b"a note")
+    if sys.argv[1] == "replaces":
+        os.replace(shutil.copyfile("near.npy", "edited"), "near.npy")
+job.phase("edit", edit)
+"""
+
+
+@pytest.mark.parametrize("edit", ["appends", "replaces"])
+def test_a_resumed_program_knows_its_edited_output_from_another_runs(start, folder, edit):
+    def run(store, how, *options):
+        return start("run", "--dir", store, "--workers", 1, "--threads", 1, "--cache", "16MiB", *options,
+                     "--", "/usr/bin/python3", "-c", WRITES_AND_EDITS, how, env={"PYTHONPATH": str(BUILD / "python")})
+
+    np.save(folder / "in.npy", np.random.default_rng(1).random((100, 3)))
+    try:
+        os.setxattr(folder, "user.test", b"")
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
+    run("a", edit).succeeds()
+    (folder / "near.npy").rename(folder / "kept")
+    run("b", "appends").succeeds()
+    refused = run("a", edit, "--resume")
+    assert refused.wait() != 0 and "another run has written" in refused.stderr
+    (folder / "kept").rename(folder / "near.npy")
+    run("a", edit, "--resume").succeeds()

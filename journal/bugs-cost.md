@@ -136,3 +136,5 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | The `--resume` of a command refuses [a finished output that has another size or time](bugs/resume-claims-another-runs-output.md) by now | Put the file back, or begin again |
 | A program that is resumed just at [the refusal of `match` for lack of room](bugs/match-remembers-that-the-disk-was-full.md), catches it again and goes on can no longer be replayed | Let it end, make room, and resume |
 | On a file system [without leases](bugs/mapping-without-leases-leaves-one-copy.md), such as NFS, each sync reads the whole store: 2.6 s for 20 ms with 690 MB | Use a local disk, or set `EPOCHARRAY_NO_MAPPED_WRITERS` |
+| An output is [copied once](bugs/paused-write-reaches-a-finished-output.md) if a worker that was writing it has fallen silent | |
+| The `--resume` of a program refuses [an output that another run has replaced](bugs/resumed-program-claims-another-runs-output.md) | Put the file back, or `setfattr -x user.epocharray.run FILE` |

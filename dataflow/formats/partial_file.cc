@@ -6,10 +6,12 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <charconv>
 #include <filesystem>
 #include <mutex>
 #include <random>
+#include <utility>
 
 #include "dataflow/formats/format.h"
 #include "dataflow/tables/file.h"
@@ -132,6 +134,32 @@ bool is_another_runs(const Job& job, const std::string& path) {
   return ::getxattr(path.c_str(), kRunAttribute, mark.data(), mark.size()) > 0 && mark != ours;
 }
 
+/// The copy must leave room, since the store may be on the same disk.
+bool needs_and_fits_a_copy(const std::string& path, std::uint64_t bytes) try {
+  std::error_code error;
+  return File(path, O_RDONLY).has_announced_writer() &&
+         fs::space(path, error).available / 2 >= bytes && !error;
+} catch (const UsageError&) {
+  return false;
+}
+
+void copy_durably(const std::string& from, const std::string& to, Range range) {
+  constexpr std::uint64_t kBytesPerWrite = 2 << 20;
+  const File source(from, O_RDONLY);
+  File copy(to, O_WRONLY | O_CREAT);
+  take_permissions(to, from, S_IRUSR | S_IWUSR);
+  source.forget_cached(range.begin, range.end - range.begin);
+  std::vector<std::byte> bytes;
+  for (std::uint64_t offset = range.begin; offset < range.end; offset += bytes.size()) {
+    bytes.resize(std::min(kBytesPerWrite, range.end - offset));
+    source.read(offset, bytes);
+    copy.write(offset, bytes);
+  }
+  copy.sync();
+  copy.close();
+  if (range.begin == 0) File(folder_of(to), O_RDONLY).sync();
+}
+
 Results on_one_worker(Job& job, const std::string& name, const std::function<void(Phase&)>& work) {
   return job.phase(name,
                    [&](Phase& phase) { phase.for_each(1, [&](std::uint64_t) { work(phase); }); });
@@ -156,6 +184,7 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
   is_given_up_ = results.gathered<Tag>("tag").empty();
   if (is_given_up_) return;
   const Tag chosen = results.gathered<Tag>("tag").front();
+  tag_ = chosen;
   path_ = path_with(name_, chosen);
   places_ = results.gathered<Placement>("places");
 
@@ -190,15 +219,25 @@ PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
   // back a file that nobody has open.
   std::optional<File> held;
   std::mutex holding;
+  bool is_announced = false;
+  std::atomic<int> running_items = 0;
   const auto body = [&](Phase& phase, std::uint64_t item) {
     if (should_give_up()) return phase.max(kGivenUp, 1);
-    if (const std::lock_guard lock(holding); !held) held.emplace(path_, O_WRONLY);
+    ++running_items;
+    const std::shared_ptr<void> at_end(nullptr, [&](void*) { --running_items; });
+    if (const std::lock_guard lock(holding); !is_announced) {
+      if (!held) held.emplace(path_, O_WRONLY);
+      held->announce_writer(true);
+      is_announced = true;
+    }
     write(phase, item);
   };
   // A saved item is not run again, so its rows must be durable before the sync, even if this host
-  // then fails.
+  // then fails. After the last sync, only a worker that was left behind is still announced.
   const auto sync = [&](Phase&) {
-    if (const std::lock_guard lock(holding); held) held->sync();
+    const std::lock_guard lock(holding);
+    if (held) held->sync();
+    if (running_items == 0 && std::exchange(is_announced, false)) held->announce_writer(false);
   };
   PassResults results =
       run_pass(job_, {.name = pass, .schedule = schedule, .body = body, .before_sync = sync});
@@ -222,17 +261,24 @@ bool PartialFile::take_the_name() const {
     if (should_give_up()) return;
     const std::optional<Identity> identity = identity_of(path_);
     if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
+    if (needs_and_fits_a_copy(path_, identity->bytes)) phase.gather("to_copy", 0, identity->bytes);
     mark_as_ours(job_, path_);
     take_permissions(path_, name_);
     phase.gather("identity", 0, *identity);
   };
-  const auto ours = on_one_worker(job_, "finish the output", look).gathered<Identity>("identity");
+  Results found = on_one_worker(job_, "finish the output", look);
+  if (const auto bytes = found.gathered<std::uint64_t>("to_copy"); !bytes.empty()) {
+    change_to_a_copy(bytes[0]);
+    found = on_one_worker(job_, "finish the output", look);
+  }
+  const auto ours = found.gathered<Identity>("identity");
   if (ours.empty()) return false;
   stamp_ = ours[0].stamp();
 
   const auto rename = [&](Phase& phase) {
     if (need_ == Need::unwanted) return;
     std::error_code error;
+    fs::remove(spare_path_, error);
     fs::rename(path_, name_, error);
     const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
     const bool was_gone = error == std::errc::no_such_file_or_directory;
@@ -246,10 +292,41 @@ bool PartialFile::take_the_name() const {
   return !on_one_worker(job_, "name the output", rename).gathered<int>("named").empty();
 }
 
+/// The copy is made in one phase, and each attempt has a file of its own. So all who wrote to the
+/// one that commits have ended. If it can't be written, the file stays as it is.
+void PartialFile::change_to_a_copy(std::uint64_t bytes) const {
+  constexpr std::uint64_t kBytesPerItem = 64 << 20;
+  std::error_code ignored;
+  Tag tried = tag_;
+  const Results results = job_.phase("copy the output", [&](Phase& phase) {
+    tried = tag_ + 1 + job_.generation();
+    if (job_.rank() == 0) {
+      phase.gather("tag", 0, tried);
+      for (const Tag tag : tags_in_use(name_)) {
+        const bool is_earlier_attempt = tag != tag_ && tag - tag_ < tried - tag_;
+        if (is_earlier_attempt) fs::remove(path_with(name_, tag), ignored);
+      }
+    }
+    phase.for_each(bytes / kBytesPerItem + 1, [&](std::uint64_t item) {
+      try {
+        copy_durably(path_, path_with(name_, tried),
+                     {item * kBytesPerItem, std::min((item + 1) * kBytesPerItem, bytes)});
+      } catch (const UsageError&) {
+        phase.max("has_failed", 1);
+      }
+    });
+  });
+  const Tag chosen = results.gathered<Tag>("tag").at(0);
+  if (tried != tag_ && tried != chosen) fs::remove(path_with(name_, tried), ignored);
+  spare_path_ = path_with(name_, chosen);
+  if (results.integer("has_failed") == 0) std::swap(path_, spare_path_);
+}
+
 void PartialFile::remove() const {
   on_one_worker(job_, "remove the output", [&](Phase&) {
     std::error_code ignored;  // Its disk may be gone.
     fs::remove(path_, ignored);
+    fs::remove(spare_path_, ignored);
   });
 }
 

@@ -6,7 +6,8 @@
 // used, and only the file of the attempt that commits is filled. Any late system call is then
 // harmless:
 // - a creation makes a file that nobody reads;
-// - a write repeats bytes that the others wrote there, as both come from the same commit;
+// - a write repeats bytes that the others wrote there, as both come from the same commit.
+//   It would still undo a later edit, so if such a writer is left, a copy gets the name instead;
 // - a rename or a removal was decided by a commit, and either does that or finds the name gone.
 #pragma once
 
@@ -65,11 +66,14 @@ class PartialFile {
   /// This worker's own view, for use inside a phase.
   bool should_give_up() const;
   bool take_the_name() const;
+  void change_to_a_copy(std::uint64_t bytes) const;
 
   Job& job_;
   std::string name_;
   Need need_;
-  std::string path_;
+  std::uint64_t tag_ = 0;
+  mutable std::string path_;
+  mutable std::string spare_path_;  // Of a file that was copied, or of a copy that failed.
   std::vector<Placement> places_;
   bool has_seen_creation_ = false;  // Otherwise this worker has replayed it.
   mutable std::string stamp_;

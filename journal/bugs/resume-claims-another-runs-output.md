@@ -5,7 +5,7 @@
 **Cause.** A replay checked only that the name exists.
 
 **Fix.** The resume of a command compares the file's size and time with those that the run has saved. A move or `cp -a` keeps both, while a file that is overwritten in place keeps its inode. `nbody` saves them with its state.
-A program's calls are not checked so, since a program may write one name twice, or change the file, and could then never be resumed. That is [an open bug](../../tests/known_bugs/resumed-program-claims-another-runs-output).
+A program's calls are not checked so, since a program may write one name twice, or change the file, and could then never be resumed. They [go by a mark](resumed-program-claims-another-runs-output.md).
 
 **Test.** `test_a_resumed_command_claims_only_the_output_that_it_wrote` in tests/cluster/test_resumed_outputs.py.
 

@@ -13,6 +13,7 @@ from harness import TEST_PROGRAMS, wait_until
 
 CLUSTER = ("--workers", 3, "--cache", "16MiB", "--failure-timeout", 2)
 HOLDING = {"LD_PRELOAD": str(TEST_PROGRAMS / "libhold_calls.so")}
+NO_LOCKS = {"LD_PRELOAD": f"{HOLDING['LD_PRELOAD']} {TEST_PROGRAMS}/libno_locks.so"}
 
 
 class Hold:
@@ -82,20 +83,21 @@ def test_a_worker_of_an_earlier_job_that_wakes_during_the_next(start, folder, ca
     assert_array_equal(np.load(folder / "out.npy"), rows)
 
 
-def times_open(pid, path):
+def times_open(pid, status):
     count = 0
     for descriptor in glob.glob(f"/proc/{pid}/fd/*"):
         with contextlib.suppress(OSError):
-            count += os.path.samefile(descriptor, path)
+            count += os.path.samestat(os.stat(descriptor), status)
     return count
 
 
-def edit_before_a_writer_wakes(start, folder):
+def edit_before_a_writer_wakes(start, folder, has_locks=False):
     """The writer is paused at the write of its first column. Gives the edited file's columns, all -1 if it did no harm."""
     fill_store(start, folder, "store", 1)
     write, renamed = Hold(folder, "write"), Hold(folder, "renamed")
-    job = start("export", "x", "out.h5", *CLUSTER, "--threads", 1, "--dir", "store", env=HOLDING)
+    job = start("export", "x", "out.h5", *CLUSTER, "--threads", 1, "--dir", "store", env=HOLDING if has_locks else NO_LOCKS)
     sleeper = write.wait_for_pid()
+    partial = next(folder.glob("out.h5.partial-*")).stat()
     os.kill(sleeper, signal.SIGSTOP)
     renamed.wait_for_pid()
     with h5py.File(folder / "out.h5", "r+", locking=False) as file:
@@ -103,7 +105,7 @@ def edit_before_a_writer_wakes(start, folder):
     write.release()
     os.kill(sleeper, signal.SIGCONT)
     # One descriptor is that of its item, and the other stays for the whole pass.
-    wait_until(lambda: times_open(sleeper, folder / "out.h5") < 2, "the end of the woken worker's item")
+    wait_until(lambda: times_open(sleeper, partial) < 2, "the end of the woken worker's item")
     renamed.release()
     job.succeeds()
     with h5py.File(folder / "out.h5") as file:
@@ -113,6 +115,29 @@ def edit_before_a_writer_wakes(start, folder):
 def test_a_writer_that_wakes_when_the_file_has_its_name_begins_no_more_writes(start, folder):
     _, second = edit_before_a_writer_wakes(start, folder)
     assert (second == -1).all()
+
+
+def test_the_write_at_which_a_worker_was_paused_does_not_reach_the_finished_file(start, folder):
+    first, second = edit_before_a_writer_wakes(start, folder, has_locks=True)
+    assert (first == -1).all() and (second == -1).all()
+    assert [file.name for file in folder.glob("out.*")] == ["out.h5"]
+
+
+@pytest.mark.parametrize("name", ["out.csv", "out.h5"])
+def test_a_job_that_is_killed_while_it_copies_its_output_away_from_a_paused_writer(start, folder, name):
+    np.save(folder / "in.npy", np.arange(600_000))
+    options = *CLUSTER, "--threads", 1, "--dir", "store"
+    start("import", "in.npy", "x", *options).succeeds()
+    write = Hold(folder, "write")
+    job = start("export", "x", name, *options, env=HOLDING)
+    sleeper = write.wait_for_pid()
+    create = Hold(folder, "create")
+    os.kill(sleeper, signal.SIGSTOP)
+    create.wait_for_pid()
+    job.kill()
+    start("export", "x", name, *options, "--resume").succeeds()
+    assert [file.name for file in folder.glob("out.*")] == [name]
+    assert read_back(start, folder, name).tobytes() == np.arange(600_000).tobytes()
 
 
 def test_a_worker_that_is_lost_while_it_writes_neighbours_changes_no_byte(start, folder):

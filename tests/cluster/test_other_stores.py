@@ -191,6 +191,22 @@ def test_a_host_comes_back_to_no_job_on_a_copy_of_its_folder(make_hosts, folder,
     passes(stores.launch(other, stores.all, expect=1))
 
 
+@pytest.mark.parametrize("store, copy", [("store-{}", "my-copy-{}"), ("store-{}", "store-{}.bak")])
+def test_a_copy_is_noticed_where_the_hosts_name_is_part_of_a_folders(make_hosts, folder, store, copy):
+    class Stores(StoreAndCopy):
+        def path(self, name, host):
+            return folder / (store if name == "store" else copy).format(f"node{9 + host}")
+
+    stores = Stores(make_hosts(2), folder)
+    wait_for_commit(stores.launch("copy", stores.all, expect=1, write=2, linger=1))
+    stores.hosts.crash(1)
+    late = stores.launch("store", [1], "--unavailable-timeout", 3600, expect=1, write=2, linger=1)[1]
+    wait_until(lambda: SECOND_FOLDER in late.stderr or late.workers(), "its word", 90)
+    assert not late.workers()
+    stores.hosts.crash(0, 1)
+    passes(stores.launch("store", stores.all, expect=1))
+
+
 @pytest.mark.parametrize("options", [(), (REBUILD,)])
 def test_a_fresh_copy_and_its_original_start_no_job_together(make_hosts, folder, options):
     stores = StoreAndCopy(make_hosts(2), folder)

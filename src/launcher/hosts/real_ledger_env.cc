@@ -81,17 +81,30 @@ LedgerBinding read_binding_file(const fs::path& file) {
   return {};
 }
 
-/// What another host's --dir may stand for on this one. Some of its names may differ from host to
-/// host, so these are all paths that begin like one of the two, and end like the other.
-std::set<fs::path> counterparts(fs::path own, fs::path other) {
+/// Where `path` has one of `marks`, and its end.
+std::vector<size_t> cuts_of(const std::string& path, std::string_view marks) {
+  std::vector<size_t> cuts;
+  for (size_t at = 0; at <= path.size(); ++at) {
+    if (at == path.size() || marks.find(path[at]) != marks.npos) cuts.push_back(at);
+  }
+  return cuts;
+}
+
+/// What another host's --dir may stand for on this one. Some of its names, or words in them, may
+/// differ from host to host. So these are all paths that begin like one of the two, and end like
+/// the other, when both are cut after as many names or words, from either end.
+std::set<fs::path> counterparts(const std::string& own, const std::string& other) {
   std::set<fs::path> paths{other};
-  std::string own_end, other_end;
-  while (own.has_relative_path() && other.has_relative_path()) {
-    own_end.insert(0, "/" + own.filename().string());
-    other_end.insert(0, "/" + other.filename().string());
-    own = own.parent_path();
-    other = other.parent_path();
-    paths.insert({own / other_end.substr(1), other / own_end.substr(1)});
+  const auto splice = [&](size_t in_own, size_t in_other) {
+    paths.insert({own.substr(0, in_own) + other.substr(in_other),
+                  other.substr(0, in_other) + own.substr(in_own)});
+  };
+  for (const std::string_view marks : {"/", "/-_."}) {
+    const std::vector<size_t> ours = cuts_of(own, marks), theirs = cuts_of(other, marks);
+    for (size_t i = 0; i < std::min(ours.size(), theirs.size()); ++i) {
+      splice(ours[i], theirs[i]);
+      splice(ours.rbegin()[i], theirs.rbegin()[i]);
+    }
   }
   return paths;
 }

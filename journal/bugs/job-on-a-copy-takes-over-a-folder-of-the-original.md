@@ -5,7 +5,7 @@ On two hosts, the printed `--rebuild-ledger` then did the same to the other fold
 
 **Cause.** [Commits tell copies apart](folder-of-a-cloned-store-is-believed.md) only once both have made one. Until then, either passes for an old folder of the other.
 
-**Fix.** A launcher with data tells each host that it asks its `--dir`. If the two differ, both look for a second folder of that ledger where the other's `--dir` points, also with the names that differ from host to host put in.
+**Fix.** A launcher with data tells each host that it asks its `--dir`. If the two differ, both look for a second folder of that ledger where the other's `--dir` points, also with the names that differ from host to host put in, [or such words of a name](copy-named-after-its-host-passes-for-an-old-disk.md).
 If either finds one, the asker starts neither its member nor its workers, and says which folders these are. A rebuild is refused likewise. Both hosts look, because the script may have removed one host's copy.
 A second folder does not count if the asker's disks record both hosts where they are now. So hosts that have worked together with different `--dir`s go on as before.
 

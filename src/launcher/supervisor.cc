@@ -223,9 +223,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       if (rest_ != nullptr && !job_end_) note_job_end(report->text);
       break;
     case Report::Kind::no_ledger:
-      if (rest_ != nullptr && !failure_ && !std::exchange(is_considering_, true)) {
-        timers_.spawn(consider_giving_up(std::move(report->text)));
-      }
+      consider_giving_up(std::move(report->text));
       break;
     case Report::Kind::left:
       heard.left = true;
@@ -274,7 +272,12 @@ Task<> Supervisor::hear_from_rank_zero() {
   verdict_is_nearer_.notify_all();
 }
 
-Task<> Supervisor::consider_giving_up(std::string trouble) {
+void Supervisor::consider_giving_up(std::string trouble) {
+  if (rest_ == nullptr || failure_ || std::exchange(is_considering_, true)) return;
+  timers_.spawn(give_up_unless_job_goes_on(std::move(trouble)));
+}
+
+Task<> Supervisor::give_up_unless_job_goes_on(std::string trouble) {
   const std::optional<std::string> cause = co_await rest_->why_give_up(std::move(trouble));
   if (cause && !job_left_) fail({loop_.now(), 1, *cause});
   is_considering_ = false;
@@ -295,8 +298,12 @@ bool Supervisor::is_welcome() const {
 }
 
 bool Supervisor::is_at_work() const {
-  const auto has_joined = [](const Worker& worker) {
-    return worker.pid != 0 && worker.heard.program != 0;
+  const auto has_joined = [this](const Worker& worker) {
+    if (worker.pid == 0 || worker.heard.program == 0) return false;
+    if (!worker.disk_failing_since) return true;
+    // One whose disk still fails ends before it has a generation.
+    const monitoring::WorkerState state = monitor_.status().workers[worker.index];
+    return state.stage != monitoring::Stage::stopped && state.generation != 0;
   };
   return !job_is_over() && std::ranges::any_of(workers_, has_joined) && !lacks_ledger();
 }
@@ -366,6 +373,8 @@ bool Supervisor::may_restart(Worker& worker, const Exit& exit) {
       worker.disk_failed_in_epoch = epoch;
     }
     if (loop_.now() - *worker.disk_failing_since < options_.worker.unavailable_timeout) return true;
+    // Such a worker never gets as far as the ledger, so it can't find out that the job has ended.
+    if (worker.losses < options_.max_restarts) consider_giving_up(failure_of(worker, exit).cause);
   }
   return ++worker.losses <= options_.max_restarts;
 }

@@ -53,7 +53,7 @@ class Supervisor {
     virtual ~RestOfJob() = default;
     /// Waits until the program has ended on the host of rank 0.
     virtual Task<std::optional<std::string>> await_rank_zero(JobEnd end) = 0;
-    /// Called again and again while a worker has been without the ledger for too long.
+    /// Called again and again while a worker has lacked the ledger or its disk for too long.
     virtual Task<std::optional<std::string>> why_give_up(std::string trouble) = 0;
     /// Whether the other hosts say that the job is over, in a later generation than this.
     virtual Task<bool> has_ended_after(uint64_t generation) = 0;
@@ -138,7 +138,8 @@ class Supervisor {
   Task<> hear_from_rank_zero();
   /// Whether only another host can tell if the program's end has run on rank 0.
   bool relies_on_other_host() const;
-  Task<> consider_giving_up(std::string trouble);
+  void consider_giving_up(std::string trouble);
+  Task<> give_up_unless_job_goes_on(std::string trouble);
   /// How the program ended, given how the worker's process did, which may be a script around it.
   static Exit exit_of_program(const Heard& heard, Exit exit);
   /// Why the job has failed, or nothing if it has succeeded. For when no worker is left.

@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from harness import BUILD, EPOCHARRAY, send, wait_until
+from harness import BUILD, EPOCHARRAY, TEST_PROGRAMS, send, wait_until
 
 # Each of six phases adds its argument. The job waits after the third while there is a file `hold`.
 STEPS = """
@@ -511,6 +511,38 @@ def test_a_host_that_has_missed_the_end_is_not_told_to_rebuild_the_ledger(half_w
     hosts.heal()
     words = printed_by(launchers[2])
     assert "--resume" in words and REBUILD not in launchers[2].stderr
+
+
+# Every worker has blocks of its own, and reads them from its disk in each phase.
+CHURN = """
+import epocharray
+job = epocharray.join()
+x = job.array("x", 8_000_000, "i8")
+def add(phase):
+    for rows in phase.share(x):
+        x[rows] = x[rows] + 1
+while True:
+    job.phase("add", add)
+    print("workers", job.size, flush=True)
+"""
+
+
+def test_a_host_whose_disk_keeps_failing_ends_once_the_job_has(make_hosts, folder):
+    hosts = make_hosts(3)
+
+    def launch(host):
+        failing = {"LD_PRELOAD": str(TEST_PROGRAMS / "libfailing_reads.so"), "EPOCHARRAY_NO_IO_URING": "1",
+                   "FAILING_READS": str(folder / f"failing-{host}")}
+        return hosts.launch(host, *OPTIONS, "--unavailable-timeout", 15, "--max-restarts", 1000,
+                            "--", sys.executable, "-c", CHURN, env=ENV | failing)
+
+    job = [launch(host) for host in range(3)]
+    job[2].wait_for_output("workers 3", times=2, timeout_s=120)
+    (folder / "failing-2").touch()
+    job[2].wait_for_output("could not read back", times=2)
+    for launcher in job[:2]:
+        send(launcher.process.pid, signal.SIGTERM)
+    assert job[2].wait(120) != 0
 
 
 def test_a_host_comes_back_from_another_login_but_not_with_another_parameter(make_hosts, folder):

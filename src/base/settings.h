@@ -82,9 +82,6 @@ struct Settings {
   Inputs inputs;
   /// A digest of the set of hosts in --hosts.
   uint64_t listed_hosts = 0;
-  /// On several hosts: the first generation whose list was yet to be made when the launcher started
-  /// its workers. 0 if that is not known.
-  uint64_t launched_for_generation = 0;
   /// How many workers the whole job starts with, and this worker's index among them.
   uint32_t expected_workers = 1;
   uint32_t start_order = 0;

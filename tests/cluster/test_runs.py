@@ -600,7 +600,7 @@ SLOW = STEPS.replace('wait_while("import")', 'wait_while("slow" if os.environ["S
 
 
 @pytest.mark.parametrize("second", ["is slow to join", "is launched later", "has gone on in a loop"])
-def test_a_job_that_waits_on_one_host_learns_only_from_hosts_launched_with_it(make_hosts, folder, second):
+def test_a_job_that_waits_on_one_host_takes_in_none_with_another_value(make_hosts, folder, second):
     (folder / "steps.py").write_text(SLOW)
     hosts = make_hosts(3)
 
@@ -615,23 +615,16 @@ def test_a_job_that_waits_on_one_host_learns_only_from_hosts_launched_with_it(ma
         hosts.crash(1)
         job[1] = launch(1, "1", "slow")
         job[1].wait_for_output("at slow")
-    if second != "is slow to join":
-        send(*job.pop().workers().values(), signal.SIGSTOP)
+    send(*job.pop().workers().values(), signal.SIGSTOP)
     if second == "is launched later":
         hosts.crash(1)
     (folder / "prompt").unlink()
     wait_until(lambda: "but only machine" in job[0].stderr, "the wait for a second host", 90)
     if second == "is launched later":
         job[1] = launch(1, "1", "slow")
-    (folder / "hold").touch()
     (folder / "slow").unlink()
-    if second == "is slow to join":
-        job[0].wait_for_output("workers 3", timeout_s=90)
-        (folder / "hold").unlink()
-        assert answers(*job) == {6}
-    else:
-        wait_until(lambda: "another job" in job[1].stderr or "at joined" in job[1].stdout, "its fate", 90)
-        assert "--may-differ 'SLOW'" in job[1].stderr
+    wait_until(lambda: "another job" in job[1].stderr or "at joined" in job[1].stdout, "its fate", 90)
+    assert "--may-differ 'SLOW'" in job[1].stderr
 
 
 def stay_apart(job, folder):

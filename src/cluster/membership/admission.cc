@@ -85,13 +85,6 @@ Task<bool> Admission::join() {
 Task<bool> Admission::is_job_gone(Duration pause) {
   const Settings& settings = context_.settings;
   const Record& record = ledger_.record();
-  const LedgerClient::Change learn = [&](Record& changed) {
-    return learn_from_slow_host(changed, settings);
-  };
-  if (Record trial = record; learn(trial)) {
-    co_await ledger_.update(learn);
-    co_return false;
-  }
   if (may_join(record, settings.launch, purpose_of(settings))) {
     awaited_run_ = record.run();
     co_await joiner_.ask_to_join();

@@ -181,7 +181,6 @@ class HostLauncher {
     for (const fs::path folder : agent_.folders_of_hosts()) {
       if (!folder.empty()) recall_starts(folder / first_worker_.host, first_worker_);
     }
-    first_worker_.launched_for_generation = co_await env_.next_generation(agent_.binding());
     stage_ = Stage::working;
     workers_started_ = loop_.now();
     outcome_ = co_await supervisor_.run(&other_hosts_);
@@ -199,7 +198,6 @@ class HostLauncher {
   void refresh(Settings& worker) const {
     env_.point_at(agent_.binding(), worker);
     worker.inputs.left_behind = first_worker_.inputs.left_behind;
-    worker.launched_for_generation = first_worker_.launched_for_generation;
   }
 
   /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.

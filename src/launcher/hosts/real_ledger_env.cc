@@ -158,7 +158,6 @@ class RealLedgerEnv::Api final : public EtcdApi {
     const Key found{etcd::bytes_at(entry, "value"), etcd::number_at(entry, "mod_revision")};
     co_return found;
   }
-  Task<std::string> read_record() { return read_etcd_record(client_, prefix_); }
   Task<LedgerKeys> read_keys(uint64_t revision) {
     return read_ledger_keys(client_, prefix_, revision);
   }
@@ -490,17 +489,6 @@ Task<bool> RealLedgerEnv::write_key_if_unchanged(const LedgerBinding& binding, s
 
 Task<RealLedgerEnv::Key> RealLedgerEnv::read_key(const LedgerBinding& binding, std::string key) {
   return any_voter_->aim(binding.ledger, endpoints_of(binding)).read_key(std::move(key));
-}
-
-Task<uint64_t> RealLedgerEnv::next_generation(const LedgerBinding& binding) {
-  try {
-    Api& voter = any_voter_->aim(binding.ledger, endpoints_of(binding));
-    const std::string bytes = co_await voter.read_record();
-    const auto record = bytes.empty() ? wire::LedgerRecord() : parse_ledger_record(bytes);
-    co_return record.generation() + (record.state() == wire::LedgerRecord::OPEN ? 0 : 1);
-  } catch (const std::exception&) {
-    co_return 0;
-  }
 }
 
 EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {

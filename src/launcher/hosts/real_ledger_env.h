@@ -49,8 +49,6 @@ class RealLedgerEnv final : public LedgerEnv {
   Task<bool> write_key_if_unchanged(const LedgerBinding& binding, std::string key,
                                     uint64_t revision, std::string value);
   Task<Key> read_key(const LedgerBinding& binding, std::string key);
-  /// The first generation whose list is yet to be made. 0 if the ledger does not tell.
-  Task<uint64_t> next_generation(const LedgerBinding& binding);
 
   void log(LogLevel level, std::string_view message) override;
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,

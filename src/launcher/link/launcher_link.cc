@@ -46,7 +46,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, inp
                                    port, tls, cache_bytes, disk_bytes, block_bytes, threads,
                                    hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
                                    save_interval, start_timeout, unavailable_timeout,
-                                   leaves_two_copies, ask_after_epoch, launched_for_generation)
+                                   leaves_two_copies, ask_after_epoch)
 
 namespace {
 

@@ -227,7 +227,6 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   displace_job(record);
   record.set_run(random | 1);
   *record.mutable_purpose() = purpose;
-  record.mutable_purpose()->set_first_generation(record.generation());
   auto& unsaved = *record.mutable_unsaved_commands();
   if (has_begun_unsaved(record, purpose.command())) return;
   if (unsaved.size() >= kMaxUnsavedCommands) unsaved.erase(unsaved.begin());
@@ -334,22 +333,6 @@ bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpos
   }
   if (start_of(purpose) == Start::over) return start_of(record.purpose()) == Start::over;
   return !wants_saved_run(record, purpose) || record.run() == record.saved_run().id();
-}
-
-bool learn_from_slow_host(Record& record, const Settings& settings) {
-  const uint64_t first_generation = record.purpose().first_generation();
-  if (first_generation == 0 || first_generation != settings.launched_for_generation ||
-      record.launches_size() != 1 || record.run() == record.saved_run().id()) {
-    return false;
-  }
-  wire::Registration own;
-  *own.mutable_purpose() = purpose_of(settings);
-  if (may_join(record, settings.launch, own.purpose())) return false;
-  Record changed = record;
-  learn_what_differs(changed, {&own, 1}, record.purpose());
-  if (!may_join(changed, settings.launch, own.purpose())) return false;
-  record = std::move(changed);
-  return true;
 }
 
 Fate fate_in_finished_run(const Record& record, const Settings& settings) {

@@ -29,12 +29,6 @@ wire::Purpose purpose_of(const Settings& settings);
 /// Whether the present job takes in a worker of this launch and purpose.
 bool may_join(const wire::LedgerRecord& record, uint64_t launch, const wire::Purpose& purpose);
 
-/// For a worker whose host was launched in time for the present job's first list, but whose program
-/// was slow to join. If that job still waits on one host, it learns which inputs are each host's
-/// own, as it would have then. Returns whether that has made the worker welcome, and otherwise
-/// changes nothing.
-bool learn_from_slow_host(wire::LedgerRecord& record, const Settings& settings);
-
 /// What became of this host's launch in the job that finished the saved run, or the run
 /// of its command that has since been exported.
 Fate fate_in_finished_run(const wire::LedgerRecord& record, const Settings& settings);

@@ -11,3 +11,6 @@
 **Test.** `Advice.AJobThatHasWaitedInVainIsToBeResumed` in `launch_test`. It judges the printed command itself, for each kind of start.
 
 **Cost.** None. A host that missed all commits still prints no `--resume` if its job had `--start-over`, or if its disks hold an earlier run of that command that did not finish. That was [fixed later](printed-command-guesses-whether-to-resume.md).
+
+**Independent check.** It was made after that later fix. One of three hosts was cut off before the first commit, and the program then failed on the others: on a new store, after a failed run,
+and with `--start-over` after a failed run and a site's etcd. Each time the printed command changed nothing and asked, and the `--resume` that it printed gave the right answer.

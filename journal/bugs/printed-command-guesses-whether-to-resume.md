@@ -18,3 +18,7 @@ One function, `start_to_go_on`, now chooses for the commands with `--rebuild-led
 **Test.** In `tests/cluster/test_runs.py`: `test_the_printed_rebuild_command_resumes_an_unfinished_run` and the five after it. They run the printed commands.
 
 **Cost.** Where the answer is in doubt, it takes one more start. That includes a rebuild of the ledger on several hosts that were brought back to an unfinished run without `--resume`.
+
+**Independent check.** The printed commands were followed to an answer in 17 cases on three hosts, with the launchers' etcd or a site's, and every answer was right. In eight, a host was cut off before the first commit,
+and the job then finished, failed, was stopped or crashed, with or without `--start-over` and an earlier run. In four, one host was started alone after a finished or a failed run. In two, all crashed after the last barrier.
+In three, the build before this fix had left a crashed run, twice with its ledger lost. `nbody` on one host also went on after its ledger was removed. After a rebuild on several hosts, the question calls a failed run "unfinished".

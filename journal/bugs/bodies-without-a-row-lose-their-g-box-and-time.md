@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** Its test fails without it. 39 operations gave the same bytes as on a plain array, with NumPy 1.24. Every form of `np.delete` and `np.insert` kept the header. `np.append`, `np.resize`, `np.where` and a generator's `permutation` give the numbers alone, as `np.concatenate` does.

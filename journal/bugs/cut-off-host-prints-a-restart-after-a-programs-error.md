@@ -14,3 +14,5 @@
 
 **Independent check.** It was made after that later fix. One of three hosts was cut off before the first commit, and the program then failed on the others: on a new store, after a failed run,
 and with `--start-over` after a failed run and a site's etcd. Each time the printed command changed nothing and asked, and the `--resume` that it printed gave the right answer.
+
+**Independent check** of the newer form of the `Advice` tests. They keep every earlier cause and check. All four fail if a host that has seen nothing is made to print `--resume`.

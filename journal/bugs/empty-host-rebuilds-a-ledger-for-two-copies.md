@@ -13,3 +13,6 @@
 **Cost.** Such a rebuild is refused also if that second folder is only an old one. Move it away, with the printed command.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** Its test fails without it. Three more mixes, on three and four hosts, were refused. Rebuilds ran with all hosts on the store, all on the copy, a new `--dir` on the empty host, and a copy on one host only.
+One mix still runs: the empty host's `--dir` points at the copy, and the host that is on the original has removed its own copy. Only a comparison of two hosts with data would show that. It is a second case of the open bug above.

@@ -12,4 +12,4 @@
 
 **Found by** an independent check of the operator's tools.
 
-**Independent check.** Its test fails without it. It has one cost: if the hosts share the file, and the first is started only after the others have finished the job, the report of its failed start replaces theirs. It can't tell that job from the one before.
+**Independent check.** Its test fails without it. It has one cost: if the hosts share the file, and the first is started only after the others have finished the job, the report of its failed start replaces theirs. It can't tell that job from the one before. That is [open](../../tests/known_bugs/late-first-host-replaces-a-shared-report).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent check of the fix for [some renamed hosts](some-renamed-hosts-get-no-advice.md).
+
+**Independent check.** Its test fails without it. Beside a closed `lost+found`, `run`, `status`, `ls`, `verify` and `report` worked on one host, and jobs and a rebuild on two. `status --dir` still fails, and names the folder, if `--dir` holds a closed folder of another name.

@@ -127,7 +127,7 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | In Python, a file's unit [whose `h` may be an hour or the Hubble parameter](bugs/rate-per-hour-from-a-file-gets-the-hubble-parameter.md), such as `g/h`, comes back unrecognized | Give the column its unit |
 | Positions [in `ckpc` or `cMpc`](bugs/comoving-unit-keeps-the-old-box.md) don't get the box of a header that is in another unit | `--units`, or `--box` |
 | Positions or velocities [in a unit that is not understood](bugs/unit-that-is-not-understood-keeps-the-old-box.md) don't get the header's box, softening or time, unless it is plainly the header's unit | `--units`; finish a stopped run with the older version |
-| A `match`, `fof` or `pairs` with [pairs just on the radius or an edge](bugs/match-and-fof-miss-a-pair-on-the-radius.md), which an older version has stopped, may abort or mix both versions' rounding | Begin again, or finish it with that version |
+| A `match`, `fof` or `pairs` with [pairs just on the radius or an edge](bugs/match-and-fof-miss-a-pair-on-the-radius.md), which an older version has stopped, may [be refused](bugs/resumed-match-aborts-on-an-older-count.md) or mix both versions' rounding | Begin again, or finish it with that version |
 | [Bare numbers under a new name](bugs/renamed-bare-numbers-keep-the-old-box.md) in a result don't get its header's box, time or G | `--units`, or keep the units |
 | In Python, the array of bodies from `nbody` [keeps its units, box, G and time](bugs/returned-bodies-lose-their-g-box-and-time.md) for the next call | `np.asarray(bodies)` has none |
 | `nbody` asks for the softening of a table of one kind [to which rows were added](bugs/stacked-outputs-get-the-last-ones-softening.md) | `--softening` and `--kernel` |

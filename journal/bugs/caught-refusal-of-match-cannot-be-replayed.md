@@ -13,3 +13,5 @@
 **Found by** an independent check of the fix.
 
 **Independent check.** A `match` with `--reference` and bad rows in both files was refused, and resumed once there was room. It gave the pairs and the count of skipped rows of a run that had room. A program that catches the refusal was not tried.
+
+**Independent check.** The test fails without the fix. The cases of a replacement and of a resume were read, and no fault was found. No other run filled a disk.

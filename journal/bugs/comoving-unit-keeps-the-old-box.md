@@ -11,3 +11,5 @@
 **Cost.** Coordinates that say `cMpc`, but are in the header's Mpc/h, need `--units`, as the message says. Other names were [fixed later](unit-that-is-not-understood-keeps-the-old-box.md).
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The test fails without the fix. In snapshots whose header agrees, `ckpc/h`, `ckpc` and three spellings of `cMpc/h` gave the counts of 5b1c8179. If `HubbleParam` is 1, `ckpc/h` is now refused, as `kpc/h` was already, and needs `--units`. This was before the later fix.

@@ -13,5 +13,5 @@
 **Found by** an independent check of the clients' calls.
 
 **Independent check.** The tests fail without the fix. For 36 radii, nearly all taken from written distances, in open space, in a box and on the sky up to 180 degrees, `match` and `fof` agreed with a wider search. So did `pairs`, except that an edge of 180 degrees includes opposite points, as it did before.
-A `match` on a lattice with `--radius` the root of 3, which 5b1c8179 had stopped after its count, could not be resumed: the workers abort with `broken invariant`, and no output is written. That version could still finish it.
+A `match` on a lattice with `--radius` the root of 3, which 5b1c8179 had stopped after its count, could not be resumed: the workers aborted with `broken invariant`, and no output was written. That version could still finish it. It now [says what to do](resumed-match-aborts-on-an-older-count.md).
 By the code, such a `fof`, or `pairs` on the sky, judges each pair in the last bit by the version that met it.

@@ -11,3 +11,6 @@
 **Cost.** With `--etcd` too, hosts whose `--dir`s differ wait while one's `--dir` points at a second folder of the store on the other, unless their disks record both where they are. Move that folder away, with the printed command.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The test fails without the fix. A real store of ac2ff59 on three hosts was copied. Trials that mixed its folders with the copy's ended with errors, also with `--rebuild-ledger`. After one plain trial, and after those rebuilds, the original was read, and had its data.
+A host may start its workers before it hears of the second folder. Its folder then counts as the store's in etcd, and the other one of that host is refused, with advice. Stores of ac2ff59 and 5b1c8179 whose hosts have different `--dir`s ran as before.

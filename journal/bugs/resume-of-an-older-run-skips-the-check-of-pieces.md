@@ -11,3 +11,5 @@
 **Cost.** Each worker of such a run opens every piece, as it did before. A sorted copy is still not found there.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The test fails without the fix. A repacked copy that the real 5b1c8179 had refused was refused again by `--resume`. Commands on a sound snapshot in three pieces were killed in that version, and their resumes wrote the rows of a clean run.

@@ -12,3 +12,6 @@ The other formats write their header when the file is created, and save the plac
 **Cost.** Such a file lacks the list, as all older outputs do.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The test fails without the fix. `knn`, `match`, `pairs`, `fof`, `nbody`, `import` and `export` of 5b1c8179 were killed at random moments, or as an output was begun, with CSV, HDF5, FITS and .npy outputs. In about 290 runs, every resume wrote the rows of a clean run, except for three of `export`, which had not begun, and were refused as the resume of another command.
+Of about 45 runs of ac2ff59, which take `--resume-changed`, 17 ended with an error. The others wrote the rows of a clean run of one of the two versions.

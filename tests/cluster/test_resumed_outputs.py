@@ -73,6 +73,16 @@ def test_text_has_the_size_that_an_older_version_measured_or_is_refused(make_sto
         assert resumed.wait() == 0 and (folder / "out.csv").read_text() == older
 
 
+@pytest.mark.parametrize("older_radius", [1, 3], ids=["fewer", "more"])
+def test_a_match_that_an_older_version_counted_otherwise_says_what_to_do(make_store, older_radius):
+    store = make_store(workers=1, machines=1)
+    program = "Driven.FindsMatchesThatAnOlderVersionHasCounted"
+    assert store.run(program, older_radius=older_radius).wait() != 0
+    resumed = store.run(program, "--resume", older_radius=older_radius)
+    assert resumed.wait() != 0 and "other pairs than this run has counted" in resumed.stdout + resumed.stderr
+    assert store.run(program, "--start-over", older_radius=older_radius).wait() == 0
+
+
 @pytest.mark.parametrize("command, name", [
     (("export", "x", "out.csv"), "out.csv"), (("knn", "x", "-k", 1, "-o", "out.h5"), "out.h5"),
     (("fof", "x", "--link", 0.1, "-o", "out.npy"), "out.groups.npy"), (("nbody", "x", "--steps", 0, "-o", "out.npy"), "out.npy")],

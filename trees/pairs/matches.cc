@@ -4,7 +4,6 @@
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
-#include "base/check.h"
 #include "dataflow/passes/arrays.h"
 #include "trees/tiles.h"
 #include "trees/traversal.h"
@@ -13,6 +12,13 @@ namespace epocharray::trees {
 namespace {
 
 constexpr std::size_t kMatchesPerWrite = 1 << 15;
+
+[[noreturn]] void refuse_other_count() {
+  throw UsageError(
+      "the search finds other pairs than this run has counted. An older version judged pairs that "
+      "are just on the radius differently. If one began this run, start again with --start-over in "
+      "place of --resume");
+}
 
 /// Fills a range of an array.
 class MatchWriter {
@@ -26,12 +32,12 @@ class MatchWriter {
   }
   void close() {
     flush();
-    EA_CHECK(left_.empty());
+    if (!left_.empty()) refuse_other_count();
   }
 
  private:
   void flush() {
-    EA_CHECK(buffer_.size() <= left_.size());
+    if (buffer_.size() > left_.size()) refuse_other_count();
     array_.put(std::exchange(left_.begin, left_.begin + buffer_.size()), buffer_);
     buffer_.clear();
   }

@@ -6,6 +6,7 @@
 #include "dataflow/shuffle/sorted_records.h"
 #include "program.h"
 #include "trees/fof/fof.h"
+#include "trees/pairs/matches.h"
 
 namespace epocharray::test {
 namespace {
@@ -125,6 +126,19 @@ TEST(Searches, GroupsWithMoreLinksThanThereIsRoomFor) {
     for (auto point = batch.points.begin(); const int64_t number : groups.numbers_of(batch.range()))
       ASSERT_EQ(number, point++->id / kLength);
   });
+}
+
+// For one worker. Its first job stands for an older version, which counted within OLDER_RADIUS.
+TEST(Driven, FindsMatchesThatAnOlderVersionHasCounted) {
+  const auto source = [](uint64_t id, std::span<Point> points) {
+    for (Point& point : points) point = {id, {1.0 * id, 0, 0}}, ++id;
+  };
+  const bool is_older = is_first_time("version");
+  Job job = Job::join();
+  const Tree tree = build_tree(job, load_points(job, "line", 100, source));
+  const Matches matches(job, "pairs", tree, nullptr, is_older ? parameter("OLDER_RADIUS") : 2);
+  if (is_older) throw UsageError("it is stopped");
+  matches.store();
 }
 
 }  // namespace

@@ -138,4 +138,4 @@ No job was timed on separate machines. The figures in docs/benchmarks.md and doc
 | On a file system [without leases](bugs/mapping-without-leases-leaves-one-copy.md), such as NFS, each sync reads the whole store: 2.6 s for 20 ms with 690 MB | Use a local disk, or set `EPOCHARRAY_NO_MAPPED_WRITERS` |
 | An output is [copied once](bugs/paused-write-reaches-a-finished-output.md) if a worker that was writing it has fallen silent | |
 | The `--resume` of a program refuses [an output that another run has replaced](bugs/resumed-program-claims-another-runs-output.md) | Put the file back, or `setfattr -x user.epocharray.run FILE` |
-| On several hosts, workers [whose disks keep failing](bugs/host-with-a-failing-disk-outlasts-its-job.md) are restarted past `--unavailable-timeout` only while the job goes on | A longer timeout |
+| On several hosts, workers [whose disks keep failing](bugs/host-with-a-failing-disk-outlasts-its-job.md) are restarted past twice `--unavailable-timeout` only while the job goes on | A longer timeout |

@@ -13,3 +13,5 @@ Its folder was refilled with the trial's data, with exit code 0. After `--rebuil
 **Cost.** That of the first fix, now for these names too: after one host's folder is copied to another `--dir`, the old one must be moved away.
 
 **Found by** the developers, by reading.
+
+**Independent check.** The test fails without the fix. In four layouts of three hosts, each with a `--dir` of another name and a backup such as `NAME.bak` or `backup/NAME`, the job ran, and a crashed host started its workers again.

@@ -13,3 +13,5 @@ outlasted the abort in that wait, so its exception counted as a failure of the n
 **Cost.** An item that has caught such an exception runs again from its start after an abort.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The change was read, and its test passed 100 times on one core under load. The two jobs were not run again.

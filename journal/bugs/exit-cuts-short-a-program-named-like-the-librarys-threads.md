@@ -13,3 +13,5 @@ its script, and threads inherit the name. So the watcher passed over every threa
 **Cost.** Such a program still waits for ever for a thread that nothing can wake.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** By reading, the change can only make the watcher wait on. The test passed under load, and a thread that nothing can wake still ended a job of another name.

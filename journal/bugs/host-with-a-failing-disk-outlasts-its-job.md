@@ -11,4 +11,7 @@ for as long as the check waited. With its `--max-restarts 1000` that would have 
 
 **Test.** `test_a_host_whose_disk_keeps_failing_ends_once_the_job_has` in tests/cluster/test_runs.py.
 
-**Cost.** On several hosts, if the disks of all fail for longer than `--unavailable-timeout`, a large `--max-restarts` no longer waits that out. Raise the timeout too.
+**Cost.** On several hosts, if the disks of all fail for longer than twice `--unavailable-timeout`, a large `--max-restarts` no longer waits that out. Raise the timeout too.
+
+**Independent check.** While the job went on, such a host kept trying past the timeout, and rejoined once its disk worked. But a short pause of another host could make it give up:
+[host-with-a-failing-disk-gives-up-in-a-pause.md](host-with-a-failing-disk-gives-up-in-a-pause.md). With that fix, two such hosts of five ended after the others were stopped, and the test passed five times on two cores under heavy load.

@@ -13,3 +13,6 @@ Otherwise whatever needs the header's box, softening, time or H0 is refused. `--
 Where the column's unit is not understood, `--units` used to leave the header's numbers as they were, whatever it named.
 
 **Found by** an independent check of [the fix for comoving units](comoving-unit-keeps-the-old-box.md).
+
+**Independent check.** The test fails without the fix. Sixteen untouched results of the version before, in four formats and four units that are not understood, kept their box. So did snapshots whose coordinates
+name the header's unit in eight ways, such as `kpccm/h` and `internal units`. Those in `megaparsec/h` and `cMpc/h` were refused. Coordinates that say `dimensionless` still get the header's box.

@@ -13,3 +13,5 @@ saves, so in each attempt another did the same. Those aborts count toward the tw
 **Cost.** For the rest of that loop, saves wait for the items of all workers. A worker that had no items left at the abort, or is new, may still spoil one more save.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** The change was read, and its test passed 100 times on one core under load. The job of 100 workers was not run again.

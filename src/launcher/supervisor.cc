@@ -223,7 +223,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       if (rest_ != nullptr && !job_end_) note_job_end(report->text);
       break;
     case Report::Kind::no_ledger:
-      consider_giving_up(std::move(report->text));
+      consider_giving_up(std::move(report->text), loop_.now());
       break;
     case Report::Kind::left:
       heard.left = true;
@@ -272,14 +272,14 @@ Task<> Supervisor::hear_from_rank_zero() {
   verdict_is_nearer_.notify_all();
 }
 
-void Supervisor::consider_giving_up(std::string trouble) {
+void Supervisor::consider_giving_up(std::string trouble, Time not_before) {
   if (rest_ == nullptr || failure_ || std::exchange(is_considering_, true)) return;
-  timers_.spawn(give_up_unless_job_goes_on(std::move(trouble)));
+  timers_.spawn(give_up_unless_job_goes_on(std::move(trouble), not_before));
 }
 
-Task<> Supervisor::give_up_unless_job_goes_on(std::string trouble) {
+Task<> Supervisor::give_up_unless_job_goes_on(std::string trouble, Time not_before) {
   const std::optional<std::string> cause = co_await rest_->why_give_up(std::move(trouble));
-  if (cause && !job_left_) fail({loop_.now(), 1, *cause});
+  if (cause && !job_left_ && loop_.now() >= not_before) fail({loop_.now(), 1, *cause});
   is_considering_ = false;
 }
 
@@ -372,9 +372,12 @@ bool Supervisor::may_restart(Worker& worker, const Exit& exit) {
       worker.disk_failing_since = loop_.now();
       worker.disk_failed_in_epoch = epoch;
     }
-    if (loop_.now() - *worker.disk_failing_since < options_.worker.unavailable_timeout) return true;
+    const Duration timeout = options_.worker.unavailable_timeout;
+    if (loop_.now() - *worker.disk_failing_since < timeout) return true;
     // Such a worker never gets as far as the ledger, so it can't find out that the job has ended.
-    if (worker.losses < options_.max_restarts) consider_giving_up(failure_of(worker, exit).cause);
+    // The other hosts may be silent only briefly, so they get a whole timeout of their own.
+    if (worker.losses < options_.max_restarts)
+      consider_giving_up(failure_of(worker, exit).cause, *worker.disk_failing_since + 2 * timeout);
   }
   return ++worker.losses <= options_.max_restarts;
 }

@@ -138,8 +138,8 @@ class Supervisor {
   Task<> hear_from_rank_zero();
   /// Whether only another host can tell if the program's end has run on rank 0.
   bool relies_on_other_host() const;
-  void consider_giving_up(std::string trouble);
-  Task<> give_up_unless_job_goes_on(std::string trouble);
+  void consider_giving_up(std::string trouble, Time not_before);
+  Task<> give_up_unless_job_goes_on(std::string trouble, Time not_before);
   /// How the program ended, given how the worker's process did, which may be a script around it.
   static Exit exit_of_program(const Heard& heard, Exit exit);
   /// Why the job has failed, or nothing if it has succeeded. For when no worker is left.

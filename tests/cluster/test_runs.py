@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -543,6 +544,24 @@ def test_a_host_whose_disk_keeps_failing_ends_once_the_job_has(make_hosts, folde
     for launcher in job[:2]:
         send(launcher.process.pid, signal.SIGTERM)
     assert job[2].wait(120) != 0
+
+
+def test_a_host_with_a_failing_disk_sits_out_a_pause_of_the_other(make_hosts, folder):
+    hosts = make_hosts(2)
+    failing = {"LD_PRELOAD": str(TEST_PROGRAMS / "libfailing_reads.so"), "EPOCHARRAY_NO_IO_URING": "1",
+               "FAILING_READS": str(folder / "failing"), "FAILING_FILE": f"{hosts.addresses[1]}/worker-1/blocks"}
+    job = hosts.launch_all(*OPTIONS, "--workers-per-host", 2, "--unavailable-timeout", 40,
+                           "--", sys.executable, "-c", CHURN, env=ENV | failing)
+    job[1].wait_for_output("workers 4", times=2, timeout_s=120)
+    (folder / "failing").touch()
+    job[1].wait_for_output("could not read back", timeout_s=120)
+    time.sleep(38)  # The pause begins just before the disk has failed for the whole timeout.
+    hosts.signal(0, signal.SIGSTOP)
+    time.sleep(10)
+    hosts.signal(0, signal.SIGCONT)
+    phases = job[1].stdout.count("workers")
+    wait_until(lambda: job[1].stdout.count("workers") > phases + 2 or job[1].process.poll(), "its fate", 120)
+    assert job[1].process.poll() is None, job[1].stderr[-2000:]
 
 
 def test_a_host_comes_back_from_another_login_but_not_with_another_parameter(make_hosts, folder):

@@ -5,11 +5,14 @@
 **Cause.** A worker [asks for a lease](store-through-an-open-mapping-leaves-one-copy.md) to learn whether a writer is left. It asked only on six local file systems, and took "no leases here" for "no writer".
 
 **Fix.** It asks on every file system, and assumes a writer unless the lease is granted. `/proc` can't stand in for the lease, since it hides root's processes from a user, and so would rule nothing out on a usual host.
-overlayfs grants a lease in spite of a mapping whose descriptor is closed. There the worker also reads `/proc/*/maps`, which misses the processes that it may not inspect.
+overlayfs grants a lease in spite of a mapping whose descriptor is closed. That is [an open bug](../../tests/known_bugs/mapping-without-a-descriptor-on-overlayfs-leaves-one-copy).
 
-**Test.** `test_a_mapping_of_which_no_lease_tells_is_found_by_the_next_sync` in tests/cluster/test_live_folders.py. No test runs on NFS or Lustre.
+**Test.** `test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs` in tests/cluster/test_live_folders.py. No test runs on NFS or Lustre.
 
 **Cost.** Where no lease is granted, each sync reads the worker's whole disk. An empty phase on 690 MB took 2.6 s, for 20 ms, on a loaded machine, and that grows with the store.
 With `EPOCHARRAY_NO_MAPPED_WRITERS` an operator says that no program maps the files, and gets the old speed. File systems with leases read no more than before.
 
 **Found by** an independent check of the fixes.
+
+**Independent check.** At first the worker also read `/proc/*/maps` on overlayfs. That slowed plain use on a busy host, a small `knn` from 1.2 s to 16.6 s, and the fix's own test ran out of time. That part is undone, and the test's case for overlayfs now keeps a descriptor.
+Both cases fail without the fix. Jobs of a user who is not root gave the right answers on overlayfs and tmpfs.

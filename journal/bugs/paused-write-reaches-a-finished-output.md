@@ -13,3 +13,6 @@ That, and a file system without locks, is [an open bug](../../tests/known_bugs/p
 **Cost.** A lock and an unlock for each worker and save. After a machine has fallen silent during the writing, the output is read and written once more. An older version can't resume a run that has made such a copy.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The test fails without the fix. A user who is not root wrote all four formats with `knn`, on overlayfs and tmpfs, over a read-only file, with a paused writer. Each time a copy got the name, with the right contents and mode, and the woken worker left it alone.
+A worker that was killed or paused in the copy of 160 MB changed no byte, and left no partial file. Four runs that the version before had begun, killed at a write or on either side of the rename, were resumed rightly.

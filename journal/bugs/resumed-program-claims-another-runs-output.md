@@ -12,3 +12,6 @@ So a foreign file without a mark passes too, which is [an open bug](../../tests/
 **Cost.** A program that itself moves another run's output to the name of one of its own is refused too. `setfattr -x user.epocharray.run FILE` lets it go on.
 
 **Found by** an independent check of the operator's tools.
+
+**Independent check.** The test fails without the fix. A program knew its own output after two resumes, after `--rebuild-ledger`, in a copy of its store, and without one machine's folder.
+One more cost: a plain `cp` of the right file over the other run's keeps that run's mark, so the resume is still refused. `mv` works, and docs/files.md says so.

@@ -2,13 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <pthread.h>
 #include <sys/fanotify.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
-#include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,7 +14,6 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
-#include <fstream>
 #include <thread>
 
 namespace epocharray {
@@ -98,7 +94,8 @@ class ClosedOnFork {
 
 /// The kernel grants a read lease only if the file is not open, or mapped, for writing. Where it
 /// grants none at all, as NFS mostly does, a writer has to be assumed. io_uring, or a child that is
-/// about to call exec, may hold on to our own closed descriptor for a moment.
+/// about to call exec, may hold on to our own closed descriptor for a moment. overlayfs misses a
+/// mapping whose descriptor is closed: see the README's known issues.
 bool gets_lease(int read_only) {
   constexpr int kTries = 5;
   // A writer that comes during the lease sends a signal. Unlike SIGIO, this one ends no process.
@@ -109,29 +106,6 @@ bool gets_lease(int read_only) {
   }
   fcntl(read_only, F_SETLEASE, F_UNLCK);
   return true;
-}
-
-/// On overlayfs a mapping holds the file underneath, so a lease misses it once its descriptor is
-/// closed. This finds it in the processes that we may inspect.
-bool is_mapped_under_overlay(const File& file) {
-  struct statfs system {};
-  struct stat status {};
-  if (fstatfs(file.descriptor, &system) != 0 || system.f_type != OVERLAYFS_SUPER_MAGIC ||
-      fstat(file.descriptor, &status) != 0) {
-    return false;
-  }
-  // The device and the folder that are shown depend on the kernel's version.
-  const std::string inode = fmt::format(" {} ", status.st_ino);
-  const std::string name = "/" + file.path.filename().string();
-  std::error_code error;
-  for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
-       process.increment(error)) {
-    std::ifstream maps(process->path() / "maps");
-    for (std::string line; std::getline(maps, line);) {
-      if (line.ends_with(name) && line.find(inode) != std::string::npos) return true;
-    }
-  }
-  return false;
 }
 
 /// Puts a new opening of the same file in the descriptor's place.
@@ -203,7 +177,7 @@ std::error_code OtherWriters::look_for_open_writer() {
     bool may_have_writer = true;
     if (const std::error_code error = find_writer(file, may_have_writer)) return error;
     read_events(true);
-    if (!may_have_writer && !is_mapped_under_overlay(file)) continue;
+    if (!may_have_writer) continue;
     ++count_;
     was_opened_ = true;
   }

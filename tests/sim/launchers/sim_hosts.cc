@@ -304,6 +304,9 @@ class Launcher final : public LedgerEnv {
     }
     const MemberFiles& files = *member->files;
     const Entry& state = *leader->files->applied;
+    // A real learner refuses a linearizable read.
+    const auto listed = std::ranges::find(state.members, files.id, &EtcdMember::id);
+    if (listed != state.members.end() && listed->learner) co_return std::nullopt;
     const Sample sample{1 + state.revision - (files.is_damaged && !files.has_changed_record),
                         files.is_damaged, !files.has_changed_record, state.epoch};
     co_return sample;

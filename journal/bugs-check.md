@@ -418,3 +418,24 @@ All shared the machine with other work, at loads of 50 to 270.
 | `make demo` and `make test` in a fresh Debian 12 root | 282fd9c; cdae505 | The demo worked. 2,003 tests passed, and one failed, which was wrong: see b07ba0b above. |
 | `make test` on 2 cores | 46f49e0 | The release build's unit tests, 1,212 tests of pytest and the short outside check passed, in 112 minutes. The other builds had not ended when this was written. |
 | `make lint` | d912ce0 | Passed |
+
+## Changed tests after 5b1c817
+
+Each was judged by someone who did not make it. The scripts of the ten bugs that were closed, each as it was before its removal, pass at 113e6e5.
+
+| Change | Verdict |
+|---|---|
+| ec65fda, edca6fe, 10ac7f7, c85030f, ebf9a70, c1e0c04, 94ea993, fdb17b1, scripts of fixed bugs | Accepted. Tests have taken their place. |
+| e0951f7, 93ed85e, two more such scripts | Accepted for their own cases. What is left of each is a new open bug: [a folder in its copy's job](../tests/known_bugs/folder-that-joins-the-job-of-its-copy-is-refilled), and [overlayfs](../tests/known_bugs/mapping-without-a-descriptor-on-overlayfs-leaves-one-copy). |
+| 6bc7e34, f70724e, 32eadbe, b89e3a3, 4fda6ff, four known bugs' scripts narrowed | Accepted. The old cases are fixed and have tests, and the new ones show what is still open. That of b89e3a3 was only read. |
+| e1df936, a second case in a known bug's script | The first is unchanged. |
+| b91c53d, `erase_marks` | As strict. It compares bytes, and erases the same marks. |
+| ebf9a70, the CSV fuzzer | Not weaker. It has one more dialect. |
+| 94ea993, the printed rebuild of an unfinished run | As strict. It had required the guess behind a wrong answer. It now requires the refusal, and then the same answer. |
+| 94ea993, 251c8a6, the `Advice` tests | The first left them unchanged but weaker, since `--resume` now stood in a condition. The second makes them stricter: each requires the exact command, and a planted guess fails all four. |
+| 6387f88, d15fd83, tests of this series | Not weaker. The first has the same assertions, and fails at 5b1c817. The second only adds lines. |
+| 735c763, the save gate's fixture | As strict. It makes the same calls in the same order. |
+| 4fda6ff, the writer that wakes | As strict. It runs without locks, where the copy can't hide a second write. With locks, a new test requires that neither column is harmed. |
+| 3946328, 66dbe53, slow hosts | Undone. A test of this series now requires the refusal where it had required the admission, which [gave a wrong answer](bugs/slow-hosts-of-another-job-are-taken-in.md). Its other two cases are as they were, and the known bug's script is back unchanged. |
+| 113e6e5, a mapping on overlayfs, a test of this series | **Weaker:** it keeps a descriptor, and still fails at 5b1c817. Accepted only because that part of the fix was undone, and the old case is the script of an open bug. |
+| eafd0f4, 1b72bc9, 3c50ea7 and the rest | They only add tests, imports or libraries. |

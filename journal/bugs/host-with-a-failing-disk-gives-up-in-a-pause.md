@@ -13,3 +13,6 @@ That is right for a worker that has lacked the ledger for the whole timeout. But
 **Cost.** With a large `--max-restarts`, a host whose disk keeps failing outlasts its job by up to twice the timeout.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** With a timeout of 30 s and `--max-restarts 1000`, the other host was paused for 14 s when the disk had failed for 28, 66 and 70 s. The job went on each time, as it did at 66 s with the default of three restarts.
+The test of a host that must end after its job still passes.

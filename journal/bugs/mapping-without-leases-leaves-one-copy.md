@@ -16,3 +16,5 @@ With `EPOCHARRAY_NO_MAPPED_WRITERS` an operator says that no program maps the fi
 
 **Independent check.** At first the worker also read `/proc/*/maps` on overlayfs. That slowed plain use on a busy host, a small `knn` from 1.2 s to 16.6 s, and the fix's own test ran out of time. That part is undone, and the test's case for overlayfs now keeps a descriptor.
 Both cases fail without the fix. Jobs of a user who is not root gave the right answers on overlayfs and tmpfs.
+
+That undoing was checked in turn. On a loaded host, a small `knn` took 2.8 and 3.8 s on overlayfs, and 3.2 and 4.4 s beside it, and wrote the same bytes. The test's case for overlayfs fails at 5b1c8179, and the open bug's script shows the case that it no longer covers.

@@ -11,3 +11,6 @@
 **Cost.** Such a run begins again. A part of the tree in which the older version counted no pair is not searched again, and so keeps that version's answer.
 
 **Found by** an independent check of the fix.
+
+**Independent check.** 5b1c8179 was killed after its count on a lattice of 729,000 points, with three workers. Two resumes ended with exit code 2 and no output, and `--start-over` finished.
+The last sentence of the cost is real, and nothing warns of it: where all 42,875 pairs on the radius lay far from any other pair, the resume **exited with 0 and lacked them,** as the older version would have. So start such a run again, whether or not it is refused.

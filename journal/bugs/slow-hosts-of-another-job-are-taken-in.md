@@ -15,3 +15,5 @@ that had been launched before the job's first list. But that may be any time bef
 **Test.** `test_a_job_that_waits_on_one_host_takes_in_none_with_another_value` in `tests/cluster/test_runs.py`.
 
 **Cost.** The old bug is open again.
+
+**Independent check.** The undoing is complete: in src/ it reverses that fix line for line, and no document still promises it. The three cases of the test pass, and the old bug's script, unchanged, shows that bug again.

@@ -8,9 +8,9 @@
 
 **Test.** `test_a_match_that_an_older_version_counted_otherwise_says_what_to_do` in tests/cluster/test_resumed_outputs.py. The case above was repeated with the real older version, and `--start-over` then wrote the file of a clean run.
 
-**Cost.** Such a run begins again. A part of the tree in which the older version counted no pair is not searched again, and so keeps that version's answer.
+**Cost.** Such a run begins again.
 
 **Found by** an independent check of the fix.
 
 **Independent check.** 5b1c8179 was killed after its count on a lattice of 729,000 points, with three workers. Two resumes ended with exit code 2 and no output, and `--start-over` finished.
-The last sentence of the cost is real, and nothing warns of it: where all 42,875 pairs on the radius lay far from any other pair, the resume **exited with 0 and lacked them,** as the older version would have. So start such a run again, whether or not it is refused.
+But where all 42,875 pairs on the radius lay far from any other pair, the resume [exited with 0 and lacked them](resumed-match-keeps-an-older-count-of-none.md).

@@ -73,7 +73,7 @@ def test_text_has_the_size_that_an_older_version_measured_or_is_refused(make_sto
         assert resumed.wait() == 0 and (folder / "out.csv").read_text() == older
 
 
-@pytest.mark.parametrize("older_radius", [1, 3], ids=["fewer", "more"])
+@pytest.mark.parametrize("older_radius", [0, 1, 3], ids=["none", "fewer", "more"])
 def test_a_match_that_an_older_version_counted_otherwise_says_what_to_do(make_store, older_radius):
     store = make_store(workers=1, machines=1)
     program = "Driven.FindsMatchesThatAnOlderVersionHasCounted"

@@ -37,6 +37,7 @@ class MatchWriter {
 
  private:
   void flush() {
+    if (buffer_.empty()) return;
     if (buffer_.size() > left_.size()) refuse_other_count();
     array_.put(std::exchange(left_.begin, left_.begin + buffer_.size()), buffer_);
     buffer_.clear();
@@ -160,7 +161,6 @@ Array<Match> Matches::store(const Measure& measure) const {
   const Array<Match> matches = fresh_array<Match>(job_, name_, size());
   const Tree& sources = references_ ? *references_ : queries_;
   sweep_items(job_, "find " + name_, queries_, [&](const SweepItem& item) {
-    if (offsets_[item.index].empty()) return;
     MatchWriter writer(matches, offsets_[item.index], measure);
     item.for_each_batch([&](const Batch& batch) {
       MatchRule(batch, sources, !references_, radius_, &writer).run();

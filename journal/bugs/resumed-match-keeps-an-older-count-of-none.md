@@ -1,0 +1,13 @@
+# The resume of an older version's `match` lacked pairs on the radius, and exited with 0
+
+**How it showed.** 5b1c8179 was killed after its count. The next version's `--resume` wrote 7,998,000 of 8,040,875 pairs, which was the older version's answer.
+
+**Found by** an independent check of [the fix for such runs](resumed-match-aborts-on-an-older-count.md).
+
+**Cause.** A part of the tree with a count of 0 was not searched again, so nothing was compared with that count.
+
+**Fix.** Every part is searched, and so that run is refused like the others.
+
+**Test.** The case `none` of `test_a_match_that_an_older_version_counted_otherwise_says_what_to_do` in tests/cluster/test_resumed_outputs.py.
+
+**Cost.** Parts without any pair are searched twice, as all others are.

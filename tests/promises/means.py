@@ -26,7 +26,9 @@ class Means:
         return self._random.sample(hosts, count)
 
     def _worker(self, host=None):
-        return self._random.choice(self._job.workers(self._host() if host is None else host))
+        """Workers that have found their files damaged may not have been restarted yet."""
+        host = self._host() if host is None else host
+        return self._random.choice(self._job.wait(lambda: self._job.workers(host), "a worker"))
 
     def _sleep(self, least, most):
         """In failure timeouts."""

@@ -416,7 +416,7 @@ All shared the machine with other work, at loads of 50 to 270.
 | The inside check, 3 jobs of three hosts from seed 49000 | 942183a | 168 faults, and no breach in any record. **One job failed** at its end: [an open bug](../tests/known_bugs/rank-0-lost-after-the-last-barrier-needs-a-resume). |
 | The inside check, 2 jobs of four workers a host from seed 53000 | 942183a | 112 faults, no breach |
 | `make demo` and `make test` in a fresh Debian 12 root | 282fd9c; cdae505 | The demo worked. 2,003 tests passed, and one failed, which was wrong: see b07ba0b above. |
-| `make test` on 2 cores | 46f49e0 | The release build's unit tests, 1,212 tests of pytest and the short outside check passed, in 112 minutes. The other builds had not ended when this was written. |
+| `make test` on 2 cores | 46f49e0 | The release build's unit tests, 1,212 tests of pytest and the short outside check passed, in 112 minutes. It was stopped after 160, in the ThreadSanitizer build, and nothing had failed. |
 | `make lint` | d912ce0 | Passed |
 
 ## Changed tests after 5b1c817
@@ -439,3 +439,37 @@ Each was judged by someone who did not make it. The scripts of the ten bugs that
 | 3946328, 66dbe53, slow hosts | Undone. A test of this series now requires the refusal where it had required the admission, which [gave a wrong answer](bugs/slow-hosts-of-another-job-are-taken-in.md). Its other two cases are as they were, and the known bug's script is back unchanged. |
 | 113e6e5, a mapping on overlayfs, a test of this series | **Weaker:** it keeps a descriptor, and still fails at 5b1c817. Accepted only because that part of the fix was undone, and the old case is the script of an open bug. |
 | eafd0f4, 1b72bc9, 3c50ea7 and the rest | They only add tests, imports or libraries. |
+
+## The last checks
+
+6 January 2027. Three independent checks hunted for an hour at 5b1c817, in the core, the clients and the operator's tools, and found 20 bugs. Others then attacked each fix, and found more.
+Three fixes that had made things worse were undone, wholly or in part. So expect that bugs remain. All runs shared 32 cores, at loads of 100 to 1,090.
+
+| Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
+|---|---|---|---|---|---|---|---|
+| 5b1c817 | the usual ones, with nothing declared | 34000 | 26 | 156 | 3,558 | 809,360 | **5** |
+| 5b1c817 | the same | 41000 | 26 | 130 | 1,456 | 351,605 | **6** |
+| 5b1c817 | the usual ones, declared | 41000 | 26 | 130 | 1,371 | 301,419 | 0 |
+| 5b1c817 | the added and further kinds, and one host | 41100 on | 42 | 937 | 4,471 | 694,053 | 0 |
+| 5b1c817 | new kinds | 41300 on | 25 | 677 | 4,300 | 1,016,031 | **2** |
+| 113e6e5 | the usual ones, with nothing declared | 45000 | 26 | 105 | 788 | 250,851 | **6** |
+| 113e6e5 | the usual ones, declared | 45100 | 26 | 145 | 1,622 | 366,310 | 0 |
+| 113e6e5 | the added kinds | 45200 | 14 | 117 | 2,382 | 321,683 | 0 |
+| 113e6e5 | further kinds | 45300 | 9 | 460 | 247 | 88,507 | 0 |
+| 113e6e5 | a site's etcd | 45400 | 4 | 125 | 711 | 181,147 | 0 |
+
+No commit was lost, and no read was wrong. With nothing declared, every breach was a refusal that prints `--may-differ`: [added hosts and resumes](../tests/known_bugs/added-host-with-its-own-variable-is-refused),
+and in seed 45019 [a late host](../tests/known_bugs/late-listed-hosts-are-refused-for-their-own-variable). The two from 41300 on were probably the check's own bridge, which changed its address.
+One of them led to [a bug](bugs/rebuild-gives-up-after-a-short-stall-of-etcd.md). After 113e6e5 only [`match`](bugs/resumed-match-keeps-an-older-count-of-none.md) has changed.
+
+At 113e6e5, 130 of the 131 scripts of ac2ff59's bugs hold. That of `one-digit-in-a-json-file-stops-all-hosts` reads a file that is gone. A copy that tries each host as the victim holds.
+
+| Run | Commit | Result |
+|---|---|---|
+| The whole outside check | 5b1c817 | 86 jobs and 834 faults. **One job failed:** [host-with-a-failing-disk-outlasts-its-job](bugs/host-with-a-failing-disk-outlasts-its-job.md). It passed with that fix. The 551 other cases passed. |
+| The inside check, from seeds 51000, 49000 and 53000 | 113e6e5 | No breach in any record, but **seven jobs failed.** Seed 51000 met [an open bug](../tests/known_bugs/host-without-the-jobs-wrapper-is-taken-for-another-job). Six stood still for 150 s in the same minutes, at a load near 1,000. In the two whose logs were read, the ledger took up to 6 s to answer, and a lease lasts 1 s. |
+| The workers' simulator, 260,000 seeds from 20,210,001 | 5b1c817 | **Seed 20425192 fails,** also at 113e6e5. Both copies of some blocks are lost, and the job waits for an absent worker, as it should. It says `DataUnavailable` 2.6 s after the simulator has given up. The simulator's limit was left as it is. |
+| The launchers' simulator, 100,000 seeds from 30,000,001 | 14b5df2 | **One fails:** [an open bug](../tests/known_bugs/launcher-gives-up-just-after-its-obstacle-has-gone). Before 14b5df2 three more had failed, as a simulated learner answered a read that a real one refuses. An independent check confirmed that on etcd 3.4.23, and that three planted bugs about damaged members are still caught. |
+| The soak with `--nbody`, two hours | 5b1c817 | 25,416 epochs. All 58 snapshots have the bytes of the run without faults. **Two figures missed the mark of 10%:** etcd's memory rose from 57 to 67 MiB, as [before](soak.md), and the store of `nbody` from 5.1 to 5.7 MiB. The cause of that was not looked for. |
+| The main job on 1,000 workers, 4 million points, with a failure timeout of 20 s | 5b1c817 | The clean run passed. Under faults it got to epoch 25 of 106, at a load near 400. Then **a host that was brought back gave up** waiting for the ledger, whose members were still being changed. The faults lasted ten times as long as usual, but `--start-timeout` had not been raised. So no digests were compared. |
+| The same | 58256ef | Stopped during the clean run, since it starved the other checks |

@@ -29,6 +29,15 @@ The fixes from 46f49e0 to 08db0ac ran in the same way. Both gave the same digest
 
 Only in the last row are the ranges apart. The likely cause is the [thread that reads datagrams](bugs/forged-datagrams-share-the-thread-of-heartbeats.md), which was not timed alone.
 
+At the end, ac2ff59 and 113e6e5 ran in the same way. They found the same neighbours. The motions differ, as gravity now measures its error.
+
+| | ac2ff59 | 113e6e5 | |
+|---|---|---|---|
+| `bench job`, s | 22.6 [19.2, 22.6] | 31.2 [27.6, 31.9] | 1.38 times |
+| Its CPU time, s | 325 [308, 334] | 459 [428, 459] | 1.41 times |
+| `bench sync`, median in ms | 9.9 [9.7, 10.1] | 12.5 [11.0, 12.5] | 1.27 times |
+| Its 99th percentile, ms | 16.2 [15.9, 16.6] | 18.5 [16.2, 18.5] | 1.14 times |
+
 All ran on one host. Between hosts, [signing each frame](bugs/stranger-relays-the-handshake.md) about doubles the CPU time of a block that is sent without `--tls`.
 No job was timed on separate machines. The figures in docs/benchmarks.md and docs/scaling.md are from before the fixes.
 

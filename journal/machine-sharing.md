@@ -72,7 +72,7 @@ slowest machine that it asks. Since a machine's workers take turns along one lan
 
 ## The result
 
-[docs/scaling.md](../docs/scaling.md#eight-machines-at-60179fd) has the whole job, alternating with 973ad02. **It is no faster.** Ten workers
+[docs/scaling.md](../docs/scaling.md) has the whole job, alternating with 973ad02. **It is no faster.** Ten workers
 took 1.08, 0.96 and 1.06 times as long as before, although sharing saves 6 to 7% and they send a quarter fewer bytes. One worker took 1.01, 1.09
 and 0.98 times as long, and sharing plays no part there. So other changes since 973ad02 cost on these VMs what these gained, and we have not
 found out which. The sort takes 32 s and more, where it took 25 to 27. Steps are also cut into shorter phases, to bound what a failure costs. One run with

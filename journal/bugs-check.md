@@ -443,7 +443,7 @@ Each was judged by someone who did not make it. The scripts of the ten bugs that
 ## The last checks
 
 6 January 2027. Three independent checks hunted for an hour at 5b1c817, in the core, the clients and the operator's tools, and found 20 bugs. Others then attacked each fix, and found more.
-Three fixes that had made things worse were undone, wholly or in part. So expect that bugs remain. All runs shared 32 cores, at loads of 100 to 1,090.
+One fix that had made things worse was undone, and a part of another. So expect that bugs remain. All runs shared 32 cores, at loads of 100 to 1,090.
 
 | Commit | Jobs | Seed | How many | Faults | Commits | Reads | Jobs with a breach |
 |---|---|---|---|---|---|---|---|
@@ -467,9 +467,11 @@ At 113e6e5, 130 of the 131 scripts of ac2ff59's bugs hold. That of `one-digit-in
 | Run | Commit | Result |
 |---|---|---|
 | The whole outside check | 5b1c817 | 86 jobs and 834 faults. **One job failed:** [host-with-a-failing-disk-outlasts-its-job](bugs/host-with-a-failing-disk-outlasts-its-job.md). It passed with that fix. The 551 other cases passed. |
-| The inside check, from seeds 51000, 49000 and 53000 | 113e6e5 | No breach in any record, but **seven jobs failed.** Seed 51000 met [an open bug](../tests/known_bugs/host-without-the-jobs-wrapper-is-taken-for-another-job). Six stood still for 150 s in the same minutes, at a load near 1,000. In the two whose logs were read, the ledger took up to 6 s to answer, and a lease lasts 1 s. |
-| The workers' simulator, 260,000 seeds from 20,210,001 | 5b1c817 | **Seed 20425192 fails,** also at 113e6e5. Both copies of some blocks are lost, and the job waits for an absent worker, as it should. It says `DataUnavailable` 2.6 s after the simulator has given up. The simulator's limit was left as it is. |
+| The inside check, from seeds 51000, 49000 and 53000 | 113e6e5 | 412 faults, and no breach in any record, but **eight of the 14 jobs failed.** Seeds [51000](../tests/known_bugs/host-without-the-jobs-wrapper-is-taken-for-another-job) and [53001](../tests/known_bugs/rank-0-lost-after-the-last-barrier-needs-a-resume) met open bugs. Six stood still for 150 s in the same minutes, at a load near 1,000. In the two whose logs were read, the ledger took up to 6 s to answer, and a lease lasts 1 s. |
+| Those six again, unchanged, at a load near 200 | 113e6e5 | Five passed, with 56 faults each. In seed 51004 the driver found no worker to kill, as both had rightly stopped for damaged files. With e5297a5 it waits for one, and that job passed too. An independent check found that change as strict. |
+| The workers' simulator, 250,000 seeds from 20,210,001 | 5b1c817 | **Seed 20425192 fails,** also at 113e6e5. Both copies of some blocks are lost, and the job waits for an absent worker, as it should. It says `DataUnavailable` 2.6 s after the simulator has given up. The simulator's limit was left as it is. |
+| The same, 100,000 seeds from 21,000,001 | 113e6e5 | None failed. With the 210,000 at 46f49e0, that is not the million that was planned. |
 | The launchers' simulator, 100,000 seeds from 30,000,001 | 14b5df2 | **One fails:** [an open bug](../tests/known_bugs/launcher-gives-up-just-after-its-obstacle-has-gone). Before 14b5df2 three more had failed, as a simulated learner answered a read that a real one refuses. An independent check confirmed that on etcd 3.4.23, and that three planted bugs about damaged members are still caught. |
-| The soak with `--nbody`, two hours | 5b1c817 | 25,416 epochs. All 58 snapshots have the bytes of the run without faults. **Two figures missed the mark of 10%:** etcd's memory rose from 57 to 67 MiB, as [before](soak.md), and the store of `nbody` from 5.1 to 5.7 MiB. The cause of that was not looked for. |
+| The soak with `--nbody`, two hours | 5b1c817 | 25,416 epochs, and no breach. All 58 snapshots have the bytes of the run without faults. **Two figures missed the mark of 10%:** etcd's memory rose from 57 to 67 MiB, as [before](soak.md), and the store of `nbody` from 5.1 to 5.7 MiB. The cause of that was not looked for. |
 | The main job on 1,000 workers, 4 million points, with a failure timeout of 20 s | 5b1c817 | The clean run passed. Under faults it got to epoch 25 of 106, at a load near 400. Then **a host that was brought back gave up** waiting for the ledger, whose members were still being changed. The faults lasted ten times as long as usual, but `--start-timeout` had not been raised. So no digests were compared. |
 | The same | 58256ef | Stopped during the clean run, since it starved the other checks |

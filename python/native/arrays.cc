@@ -4,7 +4,7 @@
 namespace epocharray::python {
 namespace {
 
-using Starts = py::array_t<std::uint64_t, py::array::c_style | py::array::forcecast>;
+using Starts = std::vector<std::uint64_t>;
 
 /// The `base` of a view, and so alive for as long as any NumPy array can reach the cache's memory.
 struct Pin {
@@ -17,9 +17,9 @@ struct Pin {
 struct OpenWrite {
   std::shared_ptr<Job> job;
   Checkout<std::byte> checkout;
-  py::array view;
+  py::object view;
 
-  OpenWrite(std::shared_ptr<Job> job, Checkout<std::byte> checkout, py::array view)
+  OpenWrite(std::shared_ptr<Job> job, Checkout<std::byte> checkout, py::object view)
       : job(std::move(job)), checkout(std::move(checkout)), view(std::move(view)) {}
   OpenWrite(OpenWrite&&) = default;
   /// A write that the garbage collector finds unreleased was never finished.
@@ -28,38 +28,31 @@ struct OpenWrite {
   void cancel() { checkout.cancel(); }
   void release() {
     if (checkout.empty()) return;
-    const std::span<const std::byte> bytes = bytes_of(view);
+    const Buffer buffer(view);
+    const std::span bytes = buffer.bytes();
     if (bytes.size() != checkout.size()) throw py::value_error("the view has changed its size");
     std::ranges::copy(bytes, checkout.begin());
     checkout.release();
   }
 };
 
-py::array array_of(std::span<const std::byte> bytes, const py::dtype& dtype,
-                   const std::vector<py::ssize_t>& shape, const py::object& owner) {
-  py::array result(dtype, shape, bytes.data(), owner);
-  if (bytes_of(result).size() != bytes.size()) throw py::value_error("that is not its shape");
-  return result;
-}
-
-py::array read(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end,
-               const py::dtype& dtype, const std::vector<py::ssize_t>& shape) {
+py::object read(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end,
+                const py::object& dtype, const py::tuple& shape) {
   Pin pin{handle.session->job(), handle.call([&](const RawArray& array) {
             return array.read({begin, end});
           })};
-  const std::span<const std::byte> bytes = pin.checkout.span();
-  py::array result = array_of(bytes, dtype, shape, py::cast(std::move(pin)));
+  py::object result = array_over(py::cast(std::move(pin)), dtype, shape);
   result.attr("setflags")(/*write=*/false);
   return result;
 }
 
 OpenWrite write(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end, Intent intent,
-                const py::dtype& dtype, const std::vector<py::ssize_t>& shape) {
+                const py::object& dtype, const py::tuple& shape) {
   Checkout<std::byte> checkout = handle.call([&](const RawArray& array) {
     return intent == Intent::write ? array.write({begin, end}) : array.overwrite({begin, end});
   });
-  py::array_t<char> copy(std::ssize(checkout), reinterpret_cast<const char*>(checkout.data()));
-  return {handle.session->job(), std::move(checkout), array_of(bytes_of(copy), dtype, shape, copy)};
+  py::object view = array_over(copy_of(checkout.span()), dtype, shape);
+  return {handle.session->job(), std::move(checkout), std::move(view)};
 }
 
 /// Assigns to a variable of a running frame, as a debugger does. Before Python 3.13, `f_locals` is
@@ -73,34 +66,23 @@ void set_local(const py::object& frame, const py::object& name, const py::object
 #endif
 }
 
-/// Makes `view` show a copy of its base, which `read` has returned. It goes on holding the Pin,
-/// since a memoryview or another thread may still have the old address.
-void move_to_copy(const py::array& view) {
-  const auto root = view.base().cast<py::array>();
-  py::array copy = root.attr("copy")();
-  py::object owner = py::make_tuple(copy, root.base());
-  auto& fields = *py::detail::array_proxy(view.ptr());
-  fields.data = static_cast<char*>(copy.mutable_data()) +
-                (fields.data - static_cast<const char*>(root.data()));
-  Py_DECREF(std::exchange(fields.base, owner.release().ptr()));
-}
-
 std::vector<Range> runs_of(const RawArray& array, const Starts& starts, std::size_t bytes) {
   const std::uint64_t record_bytes = array.info().record_bytes, count = starts.size();
   if (count == 0 || bytes % (count * record_bytes) != 0) throw py::value_error("uneven runs");
   std::vector<Range> runs;
-  for (const std::uint64_t start : std::span(starts.data(), count)) {
+  for (const std::uint64_t start : starts) {
     runs.push_back({start, start + bytes / count / record_bytes});
   }
   return runs;
 }
 
 /// Fills `into` from equally long runs of records.
-void get(const ArrayHandle& handle, const Starts& starts, py::array& into) {
-  const std::span bytes(static_cast<std::byte*>(into.mutable_data()), bytes_of(into).size());
-  if (starts.size() > 1 && std::ssize(bytes) == starts.size() * handle.array.info().record_bytes) {
-    const std::span indices(starts.data(), starts.size());
-    return handle.call([&](const RawArray& array) { array.gather(indices, bytes); });
+void get(const ArrayHandle& handle, const py::object& first_records, const py::buffer& into) {
+  const Starts starts = numbers_of<std::uint64_t>(first_records);
+  const WritableBuffer buffer(into);
+  const std::span bytes = buffer.bytes();
+  if (starts.size() > 1 && bytes.size() == starts.size() * handle.array.info().record_bytes) {
+    return handle.call([&](const RawArray& array) { array.gather(starts, bytes); });
   }
   const std::vector<Range> runs = runs_of(handle.array, starts, bytes.size());
   const std::size_t run_bytes = bytes.size() / runs.size();
@@ -124,11 +106,12 @@ std::vector<std::uint64_t> indices_in(std::span<const Range> runs) {
 }
 
 /// Writes `from` to equally long runs of records. Runs within a block's length are claimed as one.
-void put(const ArrayHandle& handle, const Starts& starts, const py::array& from) {
-  const std::span<const std::byte> bytes = bytes_of(from);
-  const std::span<const std::uint64_t> firsts(starts.data(), starts.size());
-  if (bytes.size() == firsts.size() * handle.array.info().record_bytes) {
-    return handle.call([&](const RawArray& array) { array.scatter(firsts, bytes); });
+void put(const ArrayHandle& handle, const py::object& first_records, const py::buffer& from) {
+  const Starts starts = numbers_of<std::uint64_t>(first_records);
+  const Buffer buffer(from);
+  const std::span bytes = buffer.bytes();
+  if (bytes.size() == starts.size() * handle.array.info().record_bytes) {
+    return handle.call([&](const RawArray& array) { array.scatter(starts, bytes); });
   }
   const std::vector<Range> runs = runs_of(handle.array, starts, bytes.size());
   const std::size_t run_bytes = bytes.size() / runs.size();
@@ -154,7 +137,10 @@ void bind_arrays(py::module_& module) {
       .value("read", Intent::read)
       .value("write", Intent::write)
       .value("overwrite", Intent::overwrite);
-  const py::class_<Pin> pin(module, "Pin");
+  py::class_<Pin>(module, "Pin", py::buffer_protocol()).def_buffer([](const Pin& self) {
+    return py::buffer_info(reinterpret_cast<const std::uint8_t*>(self.checkout.data()),
+                           std::ssize(self.checkout));
+  });
   py::class_<OpenWrite>(module, "OpenWrite")
       .def_readonly("view", &OpenWrite::view)
       .def("release", &OpenWrite::release)

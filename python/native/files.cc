@@ -38,8 +38,9 @@ py::tuple read_hdf5(const std::string& path, const std::string& part) {
   auto table = open_hdf5_alone({{path}, part});
   if (!table->kind_tables.empty()) table = open_hdf5_alone({{path}, "all"});
   const std::uint64_t bytes = row_bytes(table->columns), step = kBytesPerRead / bytes + 1;
-  py::array_t<std::uint8_t> contents(static_cast<py::ssize_t>(table->rows * bytes));
-  const auto all = std::as_writable_bytes(std::span(contents.mutable_data(), contents.size()));
+  const py::object contents = empty_array<std::uint8_t>(table->rows * bytes);
+  const WritableBuffer buffer(contents);
+  const std::span all = buffer.bytes();
   for (std::uint64_t first = 0; first < table->rows; first += step) {
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
     table->read_all(first, all.subspan(first * bytes, std::min(step, table->rows - first) * bytes));

@@ -32,19 +32,14 @@ struct AccumulatorHandle {
   RawAccumulator accumulator;
 };
 
-template <class T>
-py::array_t<T> to_numpy(const std::vector<T>& values) {
-  return py::array_t<T>(std::ssize(values), values.data());
-}
-
 /// Results can't be asked for a value's type, so each accessor is tried until one does not throw.
 py::object value_of(const Results& results, const std::string& name) try {
   return py::bytes(results.gathered_bytes(name));
 } catch (const UsageError&) {
   try {
-    return to_numpy(results.integers(name));
+    return array_with<std::int64_t>(results.integers(name));
   } catch (const UsageError&) {
-    return to_numpy(results.reals(name));
+    return array_with<double>(results.reals(name));
   }
 }
 
@@ -83,9 +78,9 @@ void run_loop(Session& session, const std::string& name, const py::function& sav
 }
 
 template <class Handle, class T>
-void reduce(const Handle& handle, const std::string& name, Reduce how,
-            const py::array_t<T, py::array::c_style>& values) {
-  handle.job()->reduce(name, how, std::span(values.data(), values.size()));
+void reduce(const Handle& handle, const std::string& name, Reduce how, const py::buffer& values) {
+  const std::vector<T> numbers = numbers_of<T>(values);
+  handle.job()->reduce(name, how, std::span(numbers));
 }
 
 /// These keep the GIL, so a phase's attempt can't end between the check and the contribution.
@@ -136,13 +131,12 @@ void bind_phase(py::module_& module) {
 }
 
 void bind_accumulators(py::module_& module, py::class_<Session, SessionPtr>& job) {
-  using Indices = py::array_t<std::uint64_t, py::array::c_style | py::array::forcecast>;
   py::class_<AccumulatorHandle>(module, "Accumulator")
       .def("add",
-           [](const AccumulatorHandle& self, const Indices& indices, const py::array& values) {
-             const std::span where(indices.data(), indices.size());
-             const std::span<const std::byte> bytes = bytes_of(values);
-             self.session->call([&](Job&) { self.accumulator.add(where, bytes); });
+           [](const AccumulatorHandle& self, const py::buffer& indices, const py::buffer& values) {
+             const auto where = numbers_of<std::uint64_t>(indices);
+             const Buffer buffer(values);
+             self.session->call([&](Job&) { self.accumulator.add(where, buffer.bytes()); });
            });
   job.def("accumulate",
           [](const SessionPtr& self, const ArrayHandle& over, Reduce how, const std::string& type) {

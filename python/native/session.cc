@@ -69,9 +69,4 @@ void Session::raise_interruption() {
   throw raised;
 }
 
-std::span<const std::byte> bytes_of(const py::array& array) {
-  if ((array.flags() & py::array::c_style) == 0) throw py::value_error("it must be C-contiguous");
-  return {static_cast<const std::byte*>(array.data()), static_cast<std::size_t>(array.nbytes())};
-}
-
 }  // namespace epocharray::python

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
-#include <pybind11/numpy.h>
 #include <pybind11/stl.h>
 
+#include "buffers.h"
 #include "epocharray/job.hpp"
 #include "errors.h"
 
@@ -81,9 +81,6 @@ struct ArrayHandle {
     return session->call([&](Job&) { return action(existing()); });
   }
 };
-
-/// The bytes of a NumPy array, which must be C-contiguous.
-std::span<const std::byte> bytes_of(const py::array& array);
 
 void bind_arrays(py::module_& module);
 void bind_job(py::module_& module);

@@ -1,7 +1,8 @@
 # make         builds build/bin/epocharray and the libraries
 # make demo    runs the main job, small, on a local cluster, and ends with a report and a picture
 # make test    runs every test, and then those that suit them under the sanitizers and Clang
-# make lint    checks the format, and runs clang-tidy;  make format  mends the format
+# make check   takes five minutes, and is for each merge: unit tests, simulated and real jobs
+# make lint    checks the format and the types, and lints what is new;  make format  mends the format
 # make bench   runs our benchmarks beside other systems, and draws the comparison
 # make dist    makes dist/epocharray, which runs on a host with nothing installed
 #
@@ -11,10 +12,13 @@
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); \
                   print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
 DEMO = build/demo
+CHECKED_JOBS = tests/layers tests/cluster/test_reference.py tests/cluster/test_counts.py \
+  tests/cluster/test_api.py tests/promises \
+  tests/cluster/test_bench_job.py::test_killed_machines_change_no_bit_of_the_result
 SOURCES = $(shell find $(wildcard include src dataflow trees cli bench python examples tests) \
             -name '*.cc' -o -name '*.h' -o -name '*.hpp')
 
-.PHONY: all demo test bench lint format dist clean packages test-packages
+.PHONY: all demo test check bench lint format dist clean packages test-packages
 .NOTPARALLEL:
 
 all: packages build/build.ninja
@@ -33,6 +37,11 @@ demo: all
 test: test-packages
 	scripts/run-tests --jobs $(JOBS)
 
+check: test-packages build/build.ninja
+	cmake --build build -j $(JOBS)
+	ctest --test-dir build -j $(JOBS) --output-on-failure --label-exclude release_only
+	/usr/bin/python3 -m pytest -n $$((($(JOBS) + 4) / 5)) $(CHECKED_JOBS)
+
 # For a part of it: make bench BENCH="--rounds 1 --suites reads disk"
 bench: all
 	@scripts/install-packages scripts/bench-packages.txt
@@ -42,10 +51,10 @@ bench: all
 	bench/compare/measure.py build/bench/results.jsonl $(BENCH)
 	bench/compare/report.py build/bench/results.jsonl --chart build/bench/comparison.svg
 
+# To lint only a branch: make lint BASE=main
 lint: test-packages build/build.ninja
-	clang-format-16 --dry-run --Werror $(SOURCES)
-	cmake --build build -j $(JOBS) --target products # clang-tidy needs the generated headers.
-	run-clang-tidy-16 -quiet -j $(JOBS) -p build '^$(CURDIR)/(src|dataflow|trees|cli|bench)/'
+	cmake --build build -j $(JOBS) # The build tells which sources include a changed header.
+	scripts/lint --jobs $(JOBS) $(if $(BASE),--base $(BASE))
 
 format: test-packages
 	clang-format-16 -i $(SOURCES)

@@ -57,7 +57,7 @@ set(package ${CMAKE_INSTALL_LIBDIR}/cmake/epocharray)
 install(EXPORT targets NAMESPACE epocharray:: FILE epocharrayTargets.cmake DESTINATION ${package})
 configure_package_config_file(epocharrayConfig.cmake.in epocharrayConfig.cmake
                               INSTALL_DESTINATION ${package} PATH_VARS headers)
-write_basic_package_version_file(epocharrayConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(epocharrayConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/epocharrayConfig.cmake
               ${CMAKE_CURRENT_BINARY_DIR}/epocharrayConfigVersion.cmake DESTINATION ${package})
 

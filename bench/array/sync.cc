@@ -14,6 +14,7 @@ constexpr uint64_t kExtentsAhead = 64;
 
 constexpr std::array kSteps{"sync_drain_us", "sync_prepare_us", "sync_commit_us", "sync_ledger_us",
                             "sync_confirm_us"};
+constexpr std::array kCalls{"ledger_calls", "fsyncs"};
 
 /// Writes the first block of every extent, so that the whole map is in use.
 void own_every_extent(Job& job, const Words& array, uint64_t key) {
@@ -65,6 +66,7 @@ Figures sync(Job& job, const SyncOptions& options) {
 
   const Results results = job.phase("verify", [&](Phase& phase) {
     if (job.rank() == 0) all_syncs.contribute(phase, kSteps);
+    all_syncs.contribute(phase, kCalls);
     const Range own = share_of(job, options.changed);
     for (uint64_t index = own.begin; index < own.end; ++index) {
       const Range range = block_range(array, changed_block(options.syncs, index));
@@ -85,6 +87,8 @@ Figures sync(Job& job, const SyncOptions& options) {
           {"p50_ms", all.quantile_seconds(0.5) * 1e3},
           {"p99_ms", all.quantile_seconds(0.99) * 1e3},
           {"root_mean", root_mean},
+          {"ledger_calls_per_sync", double(results.integer("ledger_calls")) / options.syncs},
+          {"fsyncs_per_sync", double(results.integer("fsyncs")) / options.syncs},
           {"max_bytes_per_link", results.integer("link_bytes")},
           {"peak_rss_mib", static_cast<double>(results.integer("rss")) / (1 << 20)}};
 }

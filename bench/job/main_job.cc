@@ -152,7 +152,9 @@ class MainJob {
       trees::TreeNeighbours search(job_, tree_, {.k = kNeighbours});
       trees::gravity::TreeForces solver(job_, tree_, kGravity);
       const auto kick = [&](const trees::Batch& batch, std::span<trees::ActivePoint> active) {
+        const std::uint64_t before = solver.work().interactions();
         const auto forces = solver.of(batch);
+        batch.phase.sum("interactions", solver.work().interactions() - before);
         if (step == 1) add_neighbourhoods(search, batch, active);
         for (auto& [i, state] : active) {
           if (probes.contains(batch.points[i].id)) {
@@ -165,6 +167,7 @@ class MainJob {
       motion = kick_and_drift(job_, name, tree_, plan, kick);
     });
     if (drift_of(step)) migrant_shares_.push_back(motion.migrant_share);
+    interactions_ += motion.results.integer("interactions", Reduce::sum);
     search_seconds_ +=
         motion.results.real("search seconds", Reduce::sum) / stages_.first().integer("threads");
     stages_.check("check " + name,
@@ -220,6 +223,7 @@ class MainJob {
   /// The search's part of the job's wall time. Within a step it is the threads' mean time in the
   /// search.
   double search_seconds_ = 0;
+  double interactions_ = 0;
   std::optional<Census> census_;
   std::vector<Point> expected_;  // The last step's probes, where it should have put them.
   std::vector<trees::gravity::ForceErrors> force_errors_;
@@ -258,6 +262,9 @@ ordered_json MainJob::figures() const {
     details.push_back(details_of(stage));
   }
   const Stage total = stages_.total();
+  const auto per_point = [&](const char* name) {
+    return double(total.counters.at(name)) / points_;
+  };
   const auto array_bytes = static_cast<double>(points_ * sizeof(Point) + node_bytes_);
   return {
       {"ok", failures_.empty()},
@@ -279,6 +286,10 @@ ordered_json MainJob::figures() const {
       {"phases", phases},
       {"array_over_cache", array_bytes / at_start("cache_bytes")},
       {"checkouts_per_s", total.checkouts / total.seconds},
+      {"disk_written_bytes_per_point", per_point("disk_bytes_written")},
+      {"disk_read_bytes_per_point", per_point("disk_bytes_read")},
+      {"network_bytes_per_point", per_point("network_bytes_between_machines")},
+      {"interactions_per_point_and_step", interactions_ / points_ / std::max(options_.steps, 1)},
       {"knn_points_per_core_s", per_core_s(search_seconds_, 1)},
       {"gravity_points_per_core_s", per_core_s(gravity_seconds, options_.steps)},
       {"force_rms_error", worst(&trees::gravity::ForceErrors::rms)},

@@ -18,6 +18,7 @@ constexpr std::array kCounters{"disk_reads",
                                "disk_bytes_read",
                                "disk_bytes_written",
                                "bytes_fetched",
+                               "network_bytes_between_machines",
                                "part_bytes_fetched",
                                "neighbour_copies",
                                "neighbour_file_reads",
@@ -120,6 +121,7 @@ Stage Stages::total(std::string_view prefix) const {
     total.seconds += stage.seconds;
     total.cpu_seconds += stage.cpu_seconds;
     total.checkouts += stage.checkouts;
+    for (const auto& [name, rise] : stage.counters) total.counters[name] += rise;
     total.cores += stage.cores;
   }
   return total;

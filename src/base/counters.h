@@ -35,6 +35,7 @@ namespace epocharray {
   X(log_pages_read) X(log_runs_spilled) X(frames_borrowed) X(frames_recalled)                     \
   X(records_scattered) X(batches_withdrawn) X(claim_lists_asked) X(neighbourhood_lock_aheads)           \
   X(updates_sent) X(update_blocks_spilled) X(update_merges) X(network_bytes)                      \
+  X(network_bytes_between_machines)                                                               \
   /* The disk, and compression */                                                                 \
   X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                  \
   /* Scrubbing */                                                                                 \
@@ -43,7 +44,7 @@ namespace epocharray {
   X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)           \
   X(requests_late) X(sync_drain_us) X(sync_prepare_us) X(sync_commit_us) X(sync_ledger_us)        \
   X(sync_confirm_us) X(steals) X(waits_for_core) X(items_from_other_machines) X(checkpoints)                        \
-  X(reads_during_syncs) X(loads_held_for_commit)                                                  \
+  X(reads_during_syncs) X(loads_held_for_commit) X(ledger_calls) X(fsyncs)                        \
   /* Failure */                                                                                   \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
   X(old_lease_waits) X(snapshots_installed) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \

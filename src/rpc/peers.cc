@@ -173,12 +173,17 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
 
   Packet packet{request.SerializeAsString(), std::move(payload)};
   packet.is_idempotent = request.has_fetch_parts();
-  context_.counters.add(Counter::network_bytes, bytes_on_wire(packet));
+  const auto count = [&](uint64_t bytes) {
+    context_.counters.add(Counter::network_bytes, bytes);
+    if (roster_.same_machine(peer, self_)) return;
+    context_.counters.add(Counter::network_bytes_between_machines, bytes);
+  };
+  count(bytes_on_wire(packet));
   Future<Network::Outcome> future(context_.loop);
   const auto pending = network_.call(roster_.member(peer).address, traffic_class, std::move(packet),
                                      std::move(reply_space), future.callback());
   Network::Outcome outcome = co_await future.get();
-  context_.counters.add(Counter::network_bytes, bytes_on_wire(outcome.reply));
+  count(bytes_on_wire(outcome.reply));
   health.silent_ticks = 0;
   if (!is_heartbeat(request)) health.stalled_ticks[traffic_class_index] = 0;
   co_return outcome;

@@ -68,6 +68,10 @@ struct Work {
   std::uint64_t walked_points = 0;    ///< Left to the Reference, since no try was good enough.
   std::uint64_t mesh_points = 0;      ///< Solved with a mesh instead of multipoles.
   std::uint64_t overflow_bytes = 0;   ///< Of cells that had no room in the solver's memory.
+
+  std::uint64_t interactions() const {
+    return far_interactions + near_interactions + point_interactions + group_pairs;
+  }
 };
 
 }  // namespace epocharray::trees::gravity

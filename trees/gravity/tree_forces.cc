@@ -99,6 +99,11 @@ void TreeForces::finish() {
   if (std::exchange(mesh_, nullptr) && stores_mesh_) drop_mesh(job_, tree_);
 }
 
+Work TreeForces::work() const {
+  const std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
+  return mine ? mine->solver.work() : Work{};
+}
+
 /// The other threads wait for the first. If an abort stops that one, the next begins again.
 const Mesh* TreeForces::mesh() {
   const std::lock_guard lock(mesh_mutex_);

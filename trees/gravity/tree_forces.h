@@ -20,6 +20,8 @@ class TreeForces {
 
   /// The force on each of the batch's points, valid until this thread's next call.
   std::span<const Force> of(const Batch& batch);
+  /// What this thread's calls have done so far.
+  Work work() const;
   /// Collective, after the last sweep. Drops the mesh, if there is one.
   void finish();
 

@@ -48,6 +48,7 @@ Task<bool> LedgerClient::try_refresh() {
   Future<Ledger::Reading> future(context_.loop);
   const Ledger::Version known = version_;
   const Time asked = context_.loop.now();
+  context_.counters.add(Counter::ledger_calls);
   ledger_.read(known, future.callback());
   const Ledger::Reading reading = co_await future.get();
   trouble_ = reading.error;
@@ -87,6 +88,7 @@ Task<> LedgerClient::update(Change change) {
     if (!change(changed)) co_return;
     if (exists()) check_swap(record_, changed);
     Future<Ledger::Swap> future(context_.loop);
+    context_.counters.add(Counter::ledger_calls);
     ledger_.swap(version_, serialize(changed), future.callback());
     const Ledger::Swap swap = co_await future.get();
     if (swap.is_too_large) {
@@ -140,6 +142,7 @@ Task<> LedgerClient::note_blocked(Generation generation) {
 
 Task<bool> LedgerClient::try_post(const wire::Registration& registration) {
   Future<std::string> future(context_.loop);
+  context_.counters.add(Counter::ledger_calls);
   ledger_.post(registration.identity().name(), registration.SerializeAsString(), future.callback());
   write_trouble_ = co_await future.get();
   co_return write_trouble_.empty();
@@ -147,6 +150,7 @@ Task<bool> LedgerClient::try_post(const wire::Registration& registration) {
 
 Task<std::vector<wire::Registration>> LedgerClient::registrations(uint64_t generation) {
   Future<Ledger::Registrations> future(context_.loop);
+  context_.counters.add(Counter::ledger_calls);
   ledger_.registrations(future.callback());
   const Ledger::Registrations registry = co_await future.get();
   write_trouble_ = registry.error;

@@ -68,7 +68,7 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
       counters_(options.counters),
       watch_period_(options.watch_period),
       quota_{options.worker_name, options.quota_bytes},
-      disk_(loop, disk, options.worker_name, options.hang_timeout),
+      disk_(loop, disk, options.worker_name, options.hang_timeout, options.counters),
       slots_(loop, disk_, quota_, [this] { recorder_.record_outcome_now(); }),
       recorder_(loop, disk_, quota_, slots_, contents_, options.log_bytes),
       read_back_(loop, disk_, slots_, options.hang_timeout / kPausesPerHang) {

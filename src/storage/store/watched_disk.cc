@@ -20,8 +20,13 @@ std::string describe(const DiskRequest& request, std::error_code error) {
 
 }  // namespace
 
-WatchedDisk::WatchedDisk(Loop& loop, Disk& disk, std::string worker_name, Duration hang_timeout)
-    : loop_(loop), disk_(disk), worker_name_(std::move(worker_name)), hang_timeout_(hang_timeout) {}
+WatchedDisk::WatchedDisk(Loop& loop, Disk& disk, std::string worker_name, Duration hang_timeout,
+                         Counters* counters)
+    : loop_(loop),
+      disk_(disk),
+      worker_name_(std::move(worker_name)),
+      hang_timeout_(hang_timeout),
+      counters_(counters) {}
 
 Task<std::vector<uint64_t>> WatchedDisk::open() {
   auto [operation, done] = begin(nullptr);
@@ -40,6 +45,8 @@ Task<std::vector<uint64_t>> WatchedDisk::open() {
 
 Task<std::error_code> WatchedDisk::attempt(DiskRequest request, std::function<void()> ended) {
   throw_if_failed();
+  if (counters_ != nullptr && request.kind == DiskRequest::Kind::sync)
+    counters_->add(Counter::fsyncs);
   const bool changes_file =
       request.kind != DiskRequest::Kind::read && request.kind != DiskRequest::Kind::sync;
   auto [operation, done] = begin(std::move(ended), changes_file && request.file == kBlocksFile);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/counters.h"
 #include "io/disk.h"
 #include "io/task.h"
 #include "storage/store/files.h"
@@ -15,8 +16,9 @@ namespace epocharray::store {
 /// that succeeds proves nothing.
 class WatchedDisk {
  public:
-  /// A `hang_timeout` of zero waits for ever.
-  WatchedDisk(Loop& loop, Disk& disk, std::string worker_name, Duration hang_timeout);
+  /// A `hang_timeout` of zero waits for ever. `counters` may be null.
+  WatchedDisk(Loop& loop, Disk& disk, std::string worker_name, Duration hang_timeout,
+              Counters* counters);
 
   /// Returns the files' sizes.
   Task<std::vector<uint64_t>> open();
@@ -74,6 +76,7 @@ class WatchedDisk {
   Disk& disk_;
   std::string worker_name_;
   Duration hang_timeout_;
+  Counters* counters_;
   std::list<std::shared_ptr<Operation>> under_way_;
   std::shared_ptr<void> alive_ = std::make_shared<char>();
   /// A lower bound on each file's length. `examine` compares `truncations_` before and after, to

@@ -1,0 +1,25 @@
+"""A gate on what the main job and a sync cost, in counts that don't depend on the clock. A change
+that lowers a count lowers its bound here. One that raises it needs a reason in the journal."""
+import pytest
+
+# Leases are renewed by the clock, and a starved worker must not cause a second attempt.
+PATIENT = ("--failure-timeout", 60, "--json")
+
+
+def test_the_main_job_keeps_to_its_bytes_and_interactions(start):
+    figures = start("bench", "job", "--workers", 4, "--machines", 2, "--cache", "32MiB",
+                    *PATIENT).succeeds().result()
+    assert figures["ok"] and figures["recoveries"] == 0
+    assert 200 < figures["disk_written_bytes_per_point"] <= 450
+    assert 100 < figures["network_bytes_per_point"] <= 220
+    assert 1 < figures["interactions_per_point_and_step"] <= 8.2
+
+
+@pytest.mark.parametrize("machines", [3, 12])
+def test_a_sync_keeps_to_its_fsyncs_and_ledger_calls(start, machines):
+    figures = start("bench", "sync", "--workers", machines, "--machines", machines,
+                    "--blocks", 5000, "--syncs", 100, *PATIENT).succeeds().result()
+    assert figures["ok"]
+    assert 1 <= figures["ledger_calls_per_sync"] <= 1.5
+    # Each machine records the prepare once and the commit twice. Two store the changed block.
+    assert machines <= figures["fsyncs_per_sync"] <= 3 * machines + 3

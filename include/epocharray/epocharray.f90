@@ -217,6 +217,11 @@ module epocharray
       import
       type(c_ptr), value :: accumulator
     end subroutine
+    integer(c_int) function ea_parameter(job, name, value) bind(c)
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: name(*), value(*)
+    end function
     integer(c_int) function ea_set_attribute(job, name, value) bind(c)
       import
       type(c_ptr), value :: job

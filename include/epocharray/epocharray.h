@@ -51,6 +51,10 @@ int ea_threads(const ea_job* job);
 uint64_t ea_epoch(const ea_job* job);
 uint64_t ea_generation(const ea_job* job);
 
+/* Declares an outside input on which all workers, and any resume, must agree: see Job::parameter.
+ */
+ea_status ea_parameter(ea_job* job, const char* name, const char* value);
+
 /* ---- Phases, or explicit syncs */
 
 /* As soon as a call inside a body fails, the body must return that call's status. The checkouts

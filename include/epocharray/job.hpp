@@ -16,6 +16,7 @@
 // A *collective* call is one that every worker makes, in the same order, from one thread.
 #pragma once
 
+#include <charconv>
 #include <functional>
 #include <map>
 #include <optional>
@@ -206,6 +207,21 @@ class Job : public Accumulating {
   /// next sync, or before the next phase begins, and so outlasts a phase that fails. Throws
   /// UsageError if the job has a launcher, because such a job may have to replay.
   void make_interactive();
+
+  /// Declares something that the program has read from outside the store, such as a setting or a
+  /// list of files, and that must be the same for the whole run. Call it outside phases, before the
+  /// value is used. It costs no sync: the next one compares the workers' values, and saves them.
+  ///
+  /// If they differ, that sync fails. A resume with another value gets UsageError here. A worker
+  /// that comes with another value to a job under way ends its process, and its host's launcher
+  /// fails. The message has both values, and nothing is committed.
+  void parameter(std::string_view name, std::string_view value);
+  template <class Number>
+    requires std::is_arithmetic_v<Number>
+  void parameter(std::string_view name, Number value) {
+    char text[64];
+    parameter(name, std::string_view(text, std::to_chars(text, std::end(text), +value).ptr));
+  }
 
   // ---- The catalogue: the store's arrays and attributes
 

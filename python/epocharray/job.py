@@ -3,6 +3,7 @@ import _thread
 import atexit
 import contextlib
 import io
+import json
 import operator
 import os
 import pickle
@@ -21,6 +22,7 @@ from .errors import Error, UsageError, _describe
 from .phase import Phase, Reductions, Results
 
 State = TypeVar("State")
+Value = TypeVar("Value")
 
 # After an uncaught exception, the program's other threads get so long to end.
 _SECONDS_FOR_THREADS = 5
@@ -153,6 +155,15 @@ def _wait_for_calls(job: "Job") -> None:
         time.sleep(0.001)
 
 
+def _as_json(value: object) -> object:
+    if isinstance(value, (np.ndarray, np.generic)) and not isinstance(value, np.longdouble):
+        return value.tolist()
+    if isinstance(value, os.PathLike):
+        return os.fsdecode(value)
+    raise TypeError(f"a parameter can't hold a {type(value).__name__}: give text, numbers, paths, "
+                    "or lists, dicts or arrays of them")
+
+
 class Job(Reductions):
     """One worker's membership of a job.
 
@@ -163,6 +174,17 @@ class Job(Reductions):
 
     Every worker makes the calls marked collective in the same order, from one thread.
     """
+
+    def parameter(self, name: str, value: Value) -> Value:
+        """Declares an outside input that must be the same for the whole run, and returns it.
+
+        Call it outside phases, before the value is used. If another worker, or the run that this
+        one resumes, has another value, the error names both, and nothing is committed.
+
+            files = job.parameter("files", sorted(glob.glob("parts/*")))
+        """
+        self._job.parameter(name, json.dumps(value, sort_keys=True, default=_as_json))
+        return value
 
     def array(self, name: str, shape: Union[int, Sequence[int]], dtype: DTypeLike = "f8") -> Array:
         """Collective. Opens the array, which must match, or creates it full of zeros."""

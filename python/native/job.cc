@@ -165,6 +165,10 @@ void bind_catalogue(py::class_<Session, SessionPtr>& job) {
              for (const ArrayInfo& info : self.job()->arrays()) names.push_back(info.name);
              return names;
            })
+      .def("parameter",
+           [](const SessionPtr& self, const std::string& name, const std::string& text) {
+             self->call([&](Job& job) { job.parameter(name, text); });
+           })
       .def("attribute_names", ask(&Job::attribute_names))
       .def("attribute",
            [](const Session& self, const std::string& name) {

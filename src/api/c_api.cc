@@ -300,6 +300,10 @@ ea_status ea_gather(ea_job* job, const char* name, uint64_t key, const void* byt
   });
 }
 
+ea_status ea_parameter(ea_job* job, const char* name, const char* value) {
+  return guarded([&] { job->job.parameter(name, value); });
+}
+
 ea_status ea_set_attribute(ea_job* job, const char* name, const char* value) {
   return guarded([&] { job->job.set_attribute(name, value); });
 }

@@ -76,8 +76,11 @@ Epoch Client::epoch() const {
 }
 
 void Client::set_rank_info(Worker::RankInfo rank_info) {
-  const std::lock_guard lock(rank_info_mutex_);
-  rank_info_ = std::move(rank_info);
+  {
+    const std::lock_guard lock(rank_info_mutex_);
+    rank_info_ = std::move(rank_info);
+  }
+  check_parameters();
 }
 
 const Worker::RankInfo& Client::rank_info() {
@@ -230,6 +233,8 @@ wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribu
 wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
   wire::Outcome outcome;
   try {
+    check_parameters();
+    parameters_.add_unsaved_to(contribution);
     accumulators_.flush();
     outcome =
         runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution), reads); },
@@ -404,9 +409,11 @@ void Client::leave() {
       exit_to_start_again(
           "rank 0 was lost, so this worker starts again to end the program in its place");
     }
+    wire::Outcome farewell;
+    parameters_.add_unsaved_to(farewell);
     report_leaving();
     try {
-      runtime_.wait([](Worker& worker) { return worker.leave(); });
+      runtime_.wait([&](Worker& worker) { return worker.leave(farewell); });
       break;
     } catch (const Error& error) {
       if (!Cause{error.kind()}.worth_retrying()) throw;

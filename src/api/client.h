@@ -8,6 +8,7 @@
 #include "api/contribution.h"
 #include "api/kept_reads.h"
 #include "api/leftover_work.h"
+#include "api/parameters.h"
 #include "api/rules.h"
 #include "api/runtime.h"
 #include "epocharray/job.hpp"
@@ -79,6 +80,8 @@ class Client {
   wire::Outcome save_phase(std::string_view name, Reads reads);
   /// What the run has saved in the place of the program's next phase, if anything.
   std::optional<wire::Outcome> peek_at_saved_phase();
+  /// As Job::parameter.
+  void declare_parameter(std::string_view name, std::string_view value);
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
@@ -113,6 +116,8 @@ class Client {
 
   Epoch epoch() const;
   void set_rank_info(Worker::RankInfo rank_info);
+  /// Other workers may have saved a parameter while this one was away, so each recovery calls it.
+  void check_parameters();
   void begin_phases(std::string_view call);
   void end_phase();
   void save_interactive_epoch();
@@ -145,6 +150,7 @@ class Client {
   ArrayHandles handles_;
   Replay replay_;
   Setup setup_;
+  Parameters parameters_;
   Contribution contribution_;
   Accumulators accumulators_;
   Rules rules_;

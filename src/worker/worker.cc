@@ -503,10 +503,9 @@ Task<> Worker::wait_for_confirmation() {
   }
 }
 
-Task<> Worker::leave() {
+Task<> Worker::leave(wire::Outcome farewell) {
   try {
     co_await wait_for_lease();
-    wire::Outcome farewell;
     farewell.mutable_step()->set_kind(wire::Step::LEAVE);
     begin_sync(std::move(farewell), Reads::stop);
     co_await wait_for_abort_cause();

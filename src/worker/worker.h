@@ -186,7 +186,7 @@ class Worker {
   /// Collective. Adds up all workers' answers to a poll of the long loop called `loop`.
   Task<wire::SavePoll> poll(std::string loop, wire::SavePoll mine);
   /// Collective. The barrier that ends the job.
-  Task<> leave();
+  Task<> leave(wire::Outcome farewell = {});
   /// Aborts the epoch everywhere, and returns the abort cause: `cause`, unless another came first.
   Task<Cause> abort(Cause cause);
   /// Ends the job as failed, if this worker is still one of its members.

@@ -22,6 +22,14 @@ void reduce_each(wire::Reduction::Kind kind, Values& into, const Values& other) 
   }
 }
 
+using epocharray::combine;
+
+void combine(const wire::Parameter& one, const wire::Parameter& other) {
+  if (one.value() == other.value()) return;
+  throw UsageError(fmt::format("parameter '{}' is {} on one worker, but {} on another", one.name(),
+                               one.value(), other.value()));
+}
+
 /// Both lists are ordered by name, and so is the result.
 template <class List>
 void combine_by_name(List& into, List& other) {
@@ -86,8 +94,10 @@ void combine(wire::Attribute& into, const wire::Attribute& other) {
 }
 
 void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
-  check_same_step(into, other, roster);
   wire::Outcome& outcome = *into.mutable_outcome();
+  // A parameter that differs is the likely cause of any other difference, so it is named first.
+  combine_by_name(*outcome.mutable_parameters(), *other.mutable_outcome()->mutable_parameters());
+  check_same_step(into, other, roster);
   combine_by_name(*outcome.mutable_reductions(), *other.mutable_outcome()->mutable_reductions());
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
   outcome.set_setup_edits(std::min(outcome.setup_edits(), other.outcome().setup_edits()));

@@ -48,6 +48,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   phases_ = SavedPhases(std::move(*parsed.mutable_saved_phases()));
   setup_.assign(parsed.saved_setup().begin(), parsed.saved_setup().end());
   has_setup_ = parsed.has_setup();
+  for (const wire::Parameter& each : parsed.parameters()) parameters_[each.name()] = each.value();
   for (const wire::CatalogueBetweenPhases& each : parsed.catalogues_between_phases()) {
     between_phases_[each.ordinal()] = Catalogue(each.catalogue());
   }
@@ -63,6 +64,11 @@ std::string Metadata::snapshot() const {
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
   snapshot.mutable_saved_setup()->Assign(setup_.begin(), setup_.end());
   snapshot.set_has_setup(has_setup_);
+  for (const auto& [name, value] : parameters_) {
+    wire::Parameter& each = *snapshot.add_parameters();
+    each.set_name(name);
+    each.set_value(value);
+  }
   for (const auto& [ordinal, catalogue] : between_phases_) {
     wire::CatalogueBetweenPhases& each = *snapshot.add_catalogues_between_phases();
     each.set_ordinal(ordinal);
@@ -129,6 +135,10 @@ void Metadata::apply(const wire::Delta& delta) {
     has_setup_ = false;
     between_phases_.clear();
   }
+  if (delta.run() != run_.id()) parameters_.clear();
+  for (const wire::Parameter& each : delta.outcome().parameters()) {
+    parameters_.emplace(each.name(), each.value());
+  }
   if (delta.has_changed_run()) run_ = delta.changed_run();
   run_.set_id(delta.run());
   if (delta.has_same_blocks_as()) {
@@ -159,7 +169,13 @@ size_t Metadata::bytes_saved_by(uint64_t run) const {
   if (run != run_.id()) return 0;
   size_t bytes = phases_.encoded().size();
   for (const auto& [ordinal, catalogue] : between_phases_) bytes += catalogue.bytes();
+  for (const auto& [name, value] : parameters_) bytes += name.size() + value.size();
   return bytes;
+}
+
+const std::string* Metadata::parameter_of(uint64_t run, const std::string& name) const {
+  const auto found = parameters_.find(name);
+  return run == run_.id() && found != parameters_.end() ? &found->second : nullptr;
 }
 
 const Catalogue* Metadata::catalogue_changed_before(uint64_t ordinal) const {
@@ -170,6 +186,7 @@ const Catalogue* Metadata::catalogue_changed_before(uint64_t ordinal) const {
 /// A loop's earlier phases are forgotten, so a replay can't work out the catalogue from them. The
 /// catalogue is therefore saved with the loop's state.
 void Metadata::save_phase(wire::Outcome outcome) {
+  outcome.clear_parameters();
   if (!outcome.step().has_loop()) return phases_.append(std::move(outcome));
   *outcome.mutable_step()->mutable_loop()->mutable_catalogue() = catalogue_.encode();
   phases_.replace_loop(std::move(outcome));

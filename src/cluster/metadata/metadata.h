@@ -39,6 +39,8 @@ class Metadata {
   uint64_t phases_saved_by(uint64_t run) const { return run == run_.id() ? phases_.count() : 0; }
   size_t bytes_saved_by(uint64_t run) const;
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
+  /// The value that the run has saved (Job::parameter), or null.
+  const std::string* parameter_of(uint64_t run, const std::string& name) const;
   /// The edits with which a program that calls `sync` itself began the run.
   std::vector<wire::Edit> setup_saved_by(uint64_t run) const {
     return run == run_.id() ? setup_ : std::vector<wire::Edit>();
@@ -69,6 +71,7 @@ class Metadata {
   wire::Run run_;
   Catalogue catalogue_at_run_start_;
   SavedPhases phases_;
+  std::map<std::string, std::string> parameters_;
   std::vector<wire::Edit> setup_;
   bool has_setup_ = false;
   std::map<uint64_t, Catalogue> between_phases_;  // By the ordinal of the next phase.

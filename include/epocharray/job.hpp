@@ -373,6 +373,12 @@ class Job : public Accumulating {
   /// The name of the phase that a replay would skip next, if any. Call it between phases.
   std::optional<std::string> next_saved_phase() const;
 
+  /// For something outside the store that skipped phases have made, such as a file. In a job that
+  /// has committed nothing yet, `check` runs once the replay is over: before each attempt at the
+  /// next phase, or at the end. All workers then have ranks of one generation, and so can share the
+  /// work by them. If it throws, the job fails. It replaces an earlier check of that `name`.
+  void check_after_replay(std::string name, std::function<void(int rank, int size)> check);
+
   /// How many threads Phase::for_each uses.
   int threads() const;
   /// Until the result is destroyed, this worker's loops run on only the first `most` of those

@@ -184,10 +184,21 @@ std::optional<wire::Outcome> Client::peek_at_saved_phase() {
   return runtime_.enter([&](Worker& worker) { return replay_.next_saved(worker.metadata()); });
 }
 
+void Client::check_after_replay(std::string name, std::function<void(int, int)> check) {
+  if (!has_committed_) checks_after_replay_[std::move(name)] = std::move(check);
+}
+
+/// The job's first commit shows that all who took part in it have passed their checks.
+void Client::run_checks_after_replay() {
+  if (has_committed_ || rank_info_.was_under_way) checks_after_replay_.clear();
+  for (const auto& [name, check] : checks_after_replay_) check(rank_info_.rank, rank_info_.size);
+}
+
 /// Returns nothing if the attempt was aborted and should be retried.
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
   note_attempt(name);
   try {
+    run_checks_after_replay();
     for (const wire::Edit& edit : replay_.deferred()) edit_now(edit);
     return commit_phase(name, body());
   } catch (...) {
@@ -246,6 +257,7 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
   }
   forget_epoch();
   has_prefetched_parts_ = false;
+  has_committed_ = true;
   runtime_.record([&](Recorder& recorder) {
     finish_or_die("applying a commit", [&] { replay_.committed(outcome); });
     const std::lock_guard lock(rank_info_mutex_);
@@ -409,6 +421,7 @@ void Client::leave() {
       exit_to_start_again(
           "rank 0 was lost, so this worker starts again to end the program in its place");
     }
+    run_checks_after_replay();
     wire::Outcome farewell;
     parameters_.add_unsaved_to(farewell);
     report_leaving();

@@ -82,6 +82,8 @@ class Client {
   std::optional<wire::Outcome> peek_at_saved_phase();
   /// As Job::parameter.
   void declare_parameter(std::string_view name, std::string_view value);
+  /// As in Job.
+  void check_after_replay(std::string name, std::function<void(int, int)> check);
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
@@ -118,6 +120,7 @@ class Client {
   void set_rank_info(Worker::RankInfo rank_info);
   /// Other workers may have saved a parameter while this one was away, so each recovery calls it.
   void check_parameters();
+  void run_checks_after_replay();
   void begin_phases(std::string_view call);
   void end_phase();
   void save_interactive_epoch();
@@ -166,6 +169,8 @@ class Client {
   bool has_unsaved_edits_ = false;
   std::string unsaved_drop_;
   bool needs_sync_for_drops_ = false;
+  bool has_committed_ = false;
+  std::map<std::string, std::function<void(int, int)>> checks_after_replay_;
   std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };
 

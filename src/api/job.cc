@@ -123,6 +123,10 @@ std::optional<std::string> Job::next_saved_phase() const {
   return saved ? std::optional(saved->step().name()) : std::nullopt;
 }
 
+void Job::check_after_replay(std::string name, std::function<void(int, int)> check) {
+  client_->check_after_replay(std::move(name), std::move(check));
+}
+
 int Job::threads() const { return client_->runtime().settings().threads; }
 
 std::shared_ptr<void> Job::limit_threads(int most) {

@@ -68,6 +68,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [defaults.md](defaults.md) | What `knn` and `nbody` take of a host when nobody says |
 | [units-and-headers.md](units-and-headers.md) | Reading a file as its author meant it, or refusing it |
 | [long-runs.md](long-runs.md) | Steps without end: truncating the saved phases, snapshots, resuming, and quick small steps |
+| [small-kicks.md](small-kicks.md) | Velocities in float64, in a point that has room for float32 |
 | [comoving-steps.md](comoving-steps.md) | Choosing the step, drifting round a box, and following an expanding universe |
 | [snapshots.md](snapshots.md) | Snapshots in and out, and the columns that a run does not change |
 | [catalogues.md](catalogues.md) | Bad rows, masses in grams, and compressed files |

@@ -45,6 +45,13 @@ using Kick = std::function<void(const Batch& batch, std::span<ActivePoint> activ
 /// What will be done with a Motion.
 enum class Then { rebuild, settle };
 
+/// Whether the velocities have remainders (remainders.h), which the drift then uses too.
+enum class StepRemainders {
+  none,
+  fresh,  ///< The kick may be the first to fill them, so the disks need room for them.
+  kept
+};
+
 struct Step {
   double dt = 0;  ///< How long the points drift.
   Then then = Then::rebuild;
@@ -53,6 +60,7 @@ struct Step {
   std::optional<double> next_dt = std::nullopt;
   /// How many bytes of each point the kick fills for the first time. The disks need room for them.
   std::uint32_t filled_bytes = 0;
+  StepRemainders remainders = StepRemainders::none;
 };
 
 /// A pass in which every point gets a new velocity, and drifts with it, around the box if space is

@@ -144,7 +144,7 @@ Action define_nbody(CLI::App& app) {
       "periodic\n"
       "snapshot with a cosmology takes comoving steps. The output has the bodies in the input's\n"
       "order and all at the final time, so another run can go on from it. A run with --dir can be\n"
-      "resumed, also with more steps or a later end. Velocities and masses are float32.\n\n"
+      "resumed, also with more steps or a later end. Masses are float32.\n\n"
       "Example: epocharray generate plummer -n 100000 -o sphere.npy\n"
       "         epocharray nbody sphere.npy --until 3 --softening 0.02 -o end.npy\n"
       "         epocharray nbody ics.hdf5 --to-redshift 0 --softening 40 --snapshot-every 200 -o "

@@ -467,7 +467,8 @@ def test_a_snapshot_comes_out_as_it_went_in(run, folder, write):
             group = {name.replace("Dynamical", ""): dataset for name, dataset in file[f"PartType{kind}"].items()}
             assert set(group) == set(kinds[kind]) - {"Potential"}
             for name, dataset in group.items():
-                assert dataset.dtype == kinds[kind][name].dtype and name in dataset.attrs["Description"]
+                wanted = "f8" if name == "Velocities" else kinds[kind][name].dtype
+                assert dataset.dtype == wanted and name in dataset.attrs["Description"]
                 assert_array_equal(dataset, kinds[kind][name])
         if write is write_swift:
             assert file["DMParticles"] == file["PartType1"] and header["Time"].shape == (1,)

@@ -55,8 +55,12 @@ void BodyOutput::create_snapshot_file(TableHeader header) {
 
 void BodyOutput::abandon() const { table_ ? table_->abandon() : snapshot_->remove(); }
 
+std::size_t BodyOutput::body_offset() const {
+  return extras_.remainders ? 0 : offsetof(Body, position);
+}
+
 std::size_t BodyOutput::body_bytes() const {
-  return extras_.forces ? sizeof(Body) : offsetof(Body, acceleration);
+  return (extras_.forces ? sizeof(Body) : offsetof(Body, acceleration)) - body_offset();
 }
 
 PassResults BodyOutput::collect(const Tree& tree, const Complete& complete) {
@@ -65,11 +69,13 @@ PassResults BodyOutput::collect(const Tree& tree, const Complete& complete) {
   collected_ = sweep(job_, "collect the bodies", tree, [&](const Batch& batch) {
     std::vector<Body> bodies;
     for (const Point& point : batch.points)
-      bodies.push_back({point.position, point.velocity, point.mass});
+      bodies.push_back(
+          {.position = point.position, .velocity = point.velocity, .mass = point.mass});
     if (complete) complete(batch, bodies);
     const std::span packed = std::as_writable_bytes(std::span(bodies)).first(bodies.size() * bytes);
     for (std::size_t i = 0; i < bodies.size(); ++i)
-      std::memmove(&packed[i * bytes], &bodies[i], bytes);
+      std::memmove(&packed[i * bytes], reinterpret_cast<std::byte*>(&bodies[i]) + body_offset(),
+                   bytes);
     by_row_->add(batch, packed);
   });
   return collected_;
@@ -84,8 +90,9 @@ void BodyOutput::write() {
 void BodyOutput::read_bucket(const RowShuffle& by_row, std::uint64_t bucket,
                              const Take& take) const {
   const std::vector<std::byte> missing = missing_row({{"", "<f4", {sizeof(Body) / sizeof(float)}}});
-  const auto decode = [bytes = body_bytes()](const std::byte* record, std::byte* body) {
-    std::memcpy(body, record + sizeof(Point::id), bytes);
+  const auto decode = [offset = body_offset(), bytes = body_bytes()](const std::byte* record,
+                                                                     std::byte* body) {
+    std::memcpy(body + offset, record + sizeof(Point::id), bytes);
   };
   by_row.read(bucket, missing, decode, [&](std::uint64_t first_row, std::span<std::byte> bodies) {
     take(first_row, {reinterpret_cast<const Body*>(bodies.data()), bodies.size() / sizeof(Body)});

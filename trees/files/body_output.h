@@ -3,12 +3,15 @@
 
 #include "trees/files/output.h"
 #include "trees/files/point_decoder.h"
+#include "trees/remainders.h"
 
 namespace epocharray::trees {
 
 /// A body in the units of the input, and with the input's convention for velocities. Only the mass
 /// is still scaled as in a Point.
 struct Body {
+  Remainders remainders{};  ///< Of the velocity.
+  std::uint32_t padding = 0;
   Position position{};
   Velocity velocity{};
   float mass = 0;
@@ -21,6 +24,7 @@ struct Body {
 struct Extras {
   bool forces = false;
   std::vector<std::string> keep;  ///< As in ColumnChoice.
+  bool remainders = true;         ///< Without them, the velocities are written as float32.
 
   friend bool operator==(const Extras&, const Extras&) = default;
 };
@@ -69,6 +73,8 @@ class BodyOutput {
   void write_table(const RowShuffle& by_row) const;
   void write_snapshot(const RowShuffle& by_row) const;
   void read_bucket(const RowShuffle& by_row, std::uint64_t bucket, const Take& take) const;
+  /// The part of a Body that the output needs: where it starts, and its size.
+  std::size_t body_offset() const;
   std::size_t body_bytes() const;
 
   Job& job_;

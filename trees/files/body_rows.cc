@@ -81,7 +81,7 @@ BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const E
   } else {
     add(Value::row, {"id", "<u8"});
   }
-  add_motion(input, header, "position", "velocity");
+  add_motion(input, header, extras, "position", "velocity");
   add(Value::mass, {"mass", mass_scale_ == 1 ? "<f4" : "<f8", {}, input.units().mass});
   if (extras.forces) add_forces(input, header, "acceleration", "potential");
   copy_others(input, extras, "");
@@ -107,7 +107,7 @@ BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const E
   }
   const Columns& theirs = source_->columns;
   wanted_.resize(theirs.size());
-  add_motion(input, header, hdf5::kCoordinates, hdf5::kVelocities);
+  add_motion(input, header, extras, hdf5::kCoordinates, hdf5::kVelocities);
   if (!has_own_masses) add(Value::mass, {hdf5::kMasses, "<f8", {}, input.units().mass});
   for (std::size_t i = 0; i < theirs.size() && has_own_masses && common_mass_ == 0; ++i) {
     if (hdf5::usual_name(theirs[i].name) != hdf5::kMasses) continue;
@@ -125,10 +125,12 @@ void BodyRows::add(Value value, Column column) {
 }
 
 void BodyRows::add_motion(const PointDecoder& input, const TableHeader& header,
-                          const char* position, const char* velocity) {
+                          const Extras& extras, const char* position, const char* velocity) {
   add(Value::position, {position, "<f8", {3}, input.units().length});
-  add(Value::velocity,
-      {velocity, "<f4", {3}, header.has_root_of_a() ? "" : input.units().velocity});
+  add(Value::velocity, {velocity,
+                        extras.remainders ? "<f8" : "<f4",
+                        {3},
+                        header.has_root_of_a() ? "" : input.units().velocity});
 }
 
 void BodyRows::add_forces(const PointDecoder& input, const TableHeader& header,
@@ -193,7 +195,9 @@ void BodyRows::fill_column(std::size_t index, std::uint64_t first_row, std::span
     case Value::position:
       return fill([&](std::size_t i) { return bodies[i].position; });
     case Value::velocity:
-      return fill([&](std::size_t i) { return bodies[i].velocity; });
+      if (bytes == sizeof(Velocity)) return fill([&](std::size_t i) { return bodies[i].velocity; });
+      return fill(
+          [&](std::size_t i) { return with_remainders(bodies[i].velocity, bodies[i].remainders); });
     case Value::mass:
       if (bytes == sizeof(float)) return fill([&](std::size_t i) { return bodies[i].mass; });
       return fill([&](std::size_t i) { return bodies[i].mass * mass_scale_; });

@@ -34,8 +34,8 @@ class BodyRows {
   };
 
   void add(Value value, Column column);
-  void add_motion(const PointDecoder& input, const TableHeader& header, const char* position,
-                  const char* velocity);
+  void add_motion(const PointDecoder& input, const TableHeader& header, const Extras& extras,
+                  const char* position, const char* velocity);
   void add_forces(const PointDecoder& input, const TableHeader& header, const char* acceleration,
                   const char* potential);
   void copy(std::size_t index);

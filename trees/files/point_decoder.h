@@ -30,6 +30,8 @@ class PointDecoder {
   void set_space(const Space& space) { space_ = space; }
   /// From now on, velocities are multiplied by that, before they are rounded to float32.
   void scale_velocities(double factor);
+  /// From now on, the points get the remainders of their velocities (remainders.h), and no weights.
+  void keep_remainders() { keeps_remainders_ = true; }
   /// Collective. Chooses `mass_scale` from a sample of the rows.
   void fit_masses(Job& job);
   /// From now on, `load_points` leaves bad rows out instead of refusing them, and then calls this
@@ -126,6 +128,7 @@ class PointDecoder {
   std::optional<ClusterSize> first_cluster_;
   std::optional<double> common_weight_;
   Dynamics dynamics_;
+  bool keeps_remainders_ = false;
   Doubts doubts_;
   OnSkipped on_skipped_;
   Space space_;

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "trees/files/point_decoder.h"
+#include "trees/remainders.h"
 
 namespace epocharray::trees {
 namespace {
@@ -140,15 +141,17 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
     };
     point = {.id = first_row + i, .position = position_in(row)};
     point.mass = or_nan(mass, check_mass(mass));
+    Velocity64 velocity{};
     for (std::size_t axis = 0; axis < velocity_.size(); ++axis) {
-      const double velocity = velocity_[axis].in(row);
-      point.velocity[axis] = or_nan(velocity, check_velocity(velocity));
+      velocity[axis] = velocity_[axis].in(row);
+      point.velocity[axis] = or_nan(velocity[axis], check_velocity(velocity[axis]));
     }
     point.user = std::bit_cast<std::uint64_t>(common_weight_.value_or(0));
     for (const Field& field : weight_) {
       point.user = std::bit_cast<std::uint64_t>(field.in(row));
       is_good &= check_weight(field.in(row)) == nullptr;
     }
+    if (keeps_remainders_) set_velocity64(point, velocity);
     if (!is_good) point.position[0] = NAN;
   }
 }

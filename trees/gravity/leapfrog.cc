@@ -35,6 +35,10 @@ double softening_of(const Settings& settings, std::uint64_t id) {
   return after == settings.kinds.begin() ? settings.softening : std::prev(after)->limited();
 }
 
+double largest_part(const std::array<double, 3>& vector) {
+  return std::max({std::abs(vector[0]), std::abs(vector[1]), std::abs(vector[2])});
+}
+
 }  // namespace
 
 double Expansion::hubble_rate(double scale_factor) const {
@@ -134,11 +138,11 @@ Settings Leapfrog::settings() const {
 Measured Leapfrog::measure(const Point& point, const Force& force, const Settings& settings,
                            Sums& sums) const {
   const double constant = physics_->gravitational_constant * physics_->mass_scale;
-  Measured now{.potential = constant * force.potential};
+  Measured now{.velocity = velocity64_of(point), .potential = constant * force.potential};
   auto& [v, g, potential] = now;
   for (int axis = 0; axis < 3; ++axis) {
     g[axis] = constant * force.acceleration[axis];
-    v[axis] = point.velocity[axis] + g[axis] * state_.closing_kick;
+    v[axis] += g[axis] * state_.closing_kick;
   }
   for (int axis = 0; axis < 3; ++axis) {
     const int j = (axis + 1) % 3, k = (axis + 2) % 3;
@@ -155,13 +159,17 @@ Measured Leapfrog::measure(const Point& point, const Force& force, const Setting
   return now;
 }
 
-Velocity Leapfrog::kicked(const Measured& now, const Step& step) {
-  Velocity velocity;
-  for (int axis = 0; axis < 3; ++axis) {
-    velocity[axis] =
-        static_cast<float>(now.velocity[axis] + now.acceleration[axis] * step.opening_kick);
-  }
-  return velocity;
+Velocity64 Leapfrog::kicked(const Measured& now, const Step& step) const {
+  Velocity64 velocity = now.velocity;
+  for (int axis = 0; axis < 3; ++axis) velocity[axis] += now.acceleration[axis] * step.opening_kick;
+  return rounded_to_kick(
+      velocity, largest_part(now.acceleration) * (state_.closing_kick + step.opening_kick));
+}
+
+Velocity64 Leapfrog::velocity_for_output(const Measured& now, double factor) const {
+  Velocity64 velocity = now.velocity;
+  for (double& part : velocity) part *= factor;
+  return rounded_to_kick(velocity, largest_part(now.acceleration) * state_.closing_kick * factor);
 }
 
 // ---- The totals

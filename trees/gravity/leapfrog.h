@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "trees/gravity/settings.h"
-#include "trees/point.h"
+#include "trees/remainders.h"
 
 namespace epocharray::trees::gravity {
 
@@ -73,7 +73,7 @@ struct Totals {
 
 /// A point at the time of its position. The velocity is scaled as a Point's.
 struct Measured {
-  std::array<double, 3> velocity{};
+  Velocity64 velocity{};
   std::array<double, 3> acceleration{};  ///< These two include G, and are comoving if the run is.
   double potential = 0;
 };
@@ -129,7 +129,10 @@ class Leapfrog {
   /// Call it for each point in a pass over the forces. `settings` are those of that pass.
   Measured measure(const Point& point, const Force& force, const Settings& settings,
                    Sums& sums) const;
-  static Velocity kicked(const Measured& now, const Step& step);
+  /// The velocity for the step's drift. Give it to `set_velocity64`.
+  Velocity64 kicked(const Measured& now, const Step& step) const;
+  /// The measured velocity times `factor`, without the digits that mean nothing.
+  Velocity64 velocity_for_output(const Measured& now, double factor) const;
 
   /// Call it after each such pass. Returns whether `state().last` is new.
   bool note(const Sums& sums);

@@ -48,8 +48,9 @@ Sums step_in_memory(std::vector<Point>& points, const Tree& stored, const Leapfr
   Sums sums;
   for (std::size_t i = 0; i < points.size(); ++i) {
     Point& point = points[i] = tree.points()[i];
-    point.velocity = Leapfrog::kicked(leapfrog.measure(point, forces[i], settings, sums), step);
-    drift(point, step.drift, stored.space);
+    set_velocity64(point,
+                   leapfrog.kicked(leapfrog.measure(point, forces[i], settings, sums), step));
+    drift64(point, step.drift, stored.space);
   }
   check_finite(sums);
   return sums;
@@ -112,7 +113,9 @@ void Simulation::step(const Goal& goal, bool is_followed) {
   const Leapfrog::Step step = leapfrog_.next_step(goal);
   Leapfrog after = leapfrog_;
   after.pass(step);
-  Step plan{step.drift};
+  const bool is_first = leapfrog_.state().step == 0;
+  Step plan{.dt = step.drift,
+            .remainders = is_first ? StepRemainders::fresh : StepRemainders::kept};
   if (is_followed && !after.has_reached(goal)) plan.next_dt = after.next_step(goal).drift;
 
   const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
@@ -122,8 +125,8 @@ void Simulation::step(const Goal& goal, bool is_followed) {
       const std::span<const Force> forces = solvers.of(batch);
       Sums sums;
       for (auto& [i, state] : active) {
-        state.velocity =
-            Leapfrog::kicked(leapfrog_.measure(batch.points[i], forces[i], settings, sums), step);
+        const Measured now = leapfrog_.measure(batch.points[i], forces[i], settings, sums);
+        set_velocity64(state, leapfrog_.kicked(now, step));
       }
       contribute(batch.phase, sums);
     };

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "dataflow/passes/arrays.h"
 #include "trees/memory/local_tree.h"
+#include "trees/remainders.h"
 #include "trees/sort/tree_writer.h"
 #include "trees/stored/batch_pass.h"
 #include "trees/stored/unusable.h"
@@ -63,11 +64,15 @@ class Kicker {
 /// A point that would get an unusable coordinate is reported, and stays where it was: the pass must
 /// be able to sort it.
 [[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active,
-                                              const Space& space, double dt, Point& into) {
+                                              const Space& space, const Step& step, Point& into) {
   const Point& before = batch.points[active.place];
   const PointState& state = active.state;
   into = {before.id, before.position, state.velocity, before.mass, state.neighbourhood, state.user};
-  drift(into, dt, space);
+  if (step.remainders == StepRemainders::none) {
+    drift(into, step.dt, space);
+  } else {
+    drift64(into, step.dt, space);
+  }
   if (is_usable(into.position)) [[likely]]
     return;
   report_unusable(batch.phase, into.id, {&into, 1});
@@ -77,12 +82,12 @@ class Kicker {
 /// All of the batch's points must be `active`. Each is written at the index that it had in the
 /// tree.
 void write_moved(const Batch& batch, std::span<const ActivePoint> active, const Space& space,
-                 double dt, const Array<Point>& output) {
+                 const Step& step, const Array<Point>& output) {
   for (std::size_t i = 0; i < active.size();) {
     const std::uint64_t end =
         std::min(batch.first + active.size(), output.block_of(batch.first + i).end);
     for (Point& point : output.overwrite({batch.first + i, end})) {
-      move_point(batch, active[i++], space, dt, point);
+      move_point(batch, active[i++], space, step, point);
     }
   }
 }
@@ -94,6 +99,10 @@ std::vector<RawArray> consumed_by(const StepPasses& passes) {
   if (tree.neighbourhoods) arrays.push_back(*tree.neighbourhoods);
   if (!passes.kick) arrays.push_back(tree.points.sources());
   return arrays;
+}
+
+std::int64_t grown_bytes_of_states(const Step& step) {
+  return step.remainders == StepRemainders::fresh ? sizeof(Velocity64) : 0;
 }
 
 /// The last phase discards nothing, and leaves its input to be dropped later. Freeing that space
@@ -182,7 +191,7 @@ class BucketMover {
               std::span<std::uint64_t> workspace)
       : tree_(passes.saved.old),
         migration_(*tree_.migration),
-        dt_(passes.saved.step.dt),
+        step_(passes.saved.step),
         phase_(phase),
         bucket_(bucket),
         cell_(tree_.buckets, bucket),
@@ -267,13 +276,13 @@ class BucketMover {
   }
 
   void move(const Batch& batch, const ActivePoint& active, Point& into) {
-    move_point(batch, active, tree_.space, dt_, into);
+    move_point(batch, active, tree_.space, step_, into);
     strays_ += cell_.route(into) != bucket_;
   }
 
   const Tree& tree_;
   const Migration& migration_;
-  const double dt_;
+  const Step step_;
   Phase& phase_;
   const std::uint64_t bucket_;
   const Buckets::Cell cell_;
@@ -306,6 +315,7 @@ DiskBudget StepPasses::budget() const {
   if (kick) {
     rewrite.kept = {tree.points.sources()};
     rewrite.added_bytes = saved.step.filled_bytes;
+    rewrite.grown_bytes = grown_bytes_of_states(saved.step);
   }
   if (tree.migration) {
     rewrite.beside = {tree.migration->records()};
@@ -362,7 +372,7 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
     Kicker kicker(kick);
     batches.for_each_batch(phase, item, [&](const Batch& batch) {
       const std::span<const ActivePoint> active = kicker.run(batch);
-      Phase::repeatable([&] { write_moved(batch, active, old.space, saved.step.dt, output); });
+      Phase::repeatable([&] { write_moved(batch, active, old.space, saved.step, output); });
     });
     discard_input(*this, schedule, item, layout.item(item));
   };
@@ -376,6 +386,7 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
                           {.consumed = consumed_by(*this),
                            .beside = {tree.points.sources()},
                            .added_bytes = saved.step.filled_bytes + Migration::kUsualBytesPerPoint,
+                           .grown_bytes = grown_bytes_of_states(saved.step),
                            .is_guess = saved.step.then == Then::rebuild});
   MigrationPass migration(
       job, tree, saved.step.then == Then::rebuild ? std::optional(saved.step.dt) : std::nullopt);
@@ -388,7 +399,7 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
       kicked.clear();
       for (const ActivePoint& active : kicker.run(batch)) {
         Point moved;  // Only to refuse it now if it is unusable.
-        move_point(batch, active, tree.space, saved.step.dt, moved);
+        move_point(batch, active, tree.space, saved.step, moved);
         kicked.push_back(state_of(moved));
         const Point point = join(source_of(batch.points[active.place]), kicked.back());
         if (migrants) migrants->add({&point, 1});

@@ -44,13 +44,17 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.beside) phase.sum("beside", array.owned_disk_bytes());
+    // It is saved with the rest, since version 0.1 planned without it, and a pass that is resumed
+    // must keep its phases.
+    phase.max("grown", rewrite.grown_bytes);
   });
   const auto share = [&](const char* name) {
     return results.integer(name) / static_cast<double>((layout.points + 1) * sizeof(Point));
   };
   input_ = share("consumed");
   kept_ = share("kept") + share("beside");
-  output_ = std::clamp((input_ + share("kept")) * kGrowth, kSmallestPhase, 1.0) +
+  const double grown = std::max(input_, results.integer("grown") / double{sizeof(Point)});
+  output_ = std::clamp((grown + share("kept")) * kGrowth, kSmallestPhase, 1.0) +
             rewrite.added_bytes / sizeof(Point);
 }
 

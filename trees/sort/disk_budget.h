@@ -19,6 +19,8 @@ class DiskBudget {
     std::vector<RawArray> kept = {};    ///< Rewritten, but kept until the pass ends.
     std::vector<RawArray> beside = {};  ///< Not rewritten. They only take up space.
     double added_bytes = 0;             ///< What the output gains for each point.
+    /// What the `consumed` arrays may take for each point afterwards, however little they take now.
+    std::int64_t grown_bytes = 0;
     /// Whether the pass may add far more than `added_bytes`. It is then given at least two phases,
     /// so that after the first it can give up writing the additions (the migrants).
     bool is_guess = false;

@@ -25,6 +25,8 @@ constexpr char kSeparator[] = "\x1f";
 constexpr char kArrayMark[] = "\x1e";
 /// Between those names and the stamp of the last file. Older states have neither.
 constexpr char kStampMark = '\x1d';
+/// Follows the stamp, except in the states of version 0.1, which wrote velocities as float32.
+constexpr char kFloat64Mark[] = "\x1c";
 
 /// run.h5 gives run_000100.h5.
 Destination snapshot_of(const Destination& output, std::uint64_t step) {
@@ -161,7 +163,7 @@ class Run {
   void try_output() const {
     if (task_.output.name.empty()) return;
     BodyOutput(job_, task_.output, input_, setup_.header,
-               {task_.with_forces, task_.bodies.columns.keep})
+               {task_.with_forces, task_.bodies.columns.keep, writes_float64_})
         .abandon();
   }
 
@@ -243,13 +245,16 @@ class Run {
     const double to_file = !is_comoving() ? 1
                                           : std::pow(setup_.physics.start_time / now().time,
                                                      1 + header.cosmology->velocity_exponent);
-    BodyOutput output(job_, destination, input_, header, {state_.plan.with_forces, keep_});
+    BodyOutput output(job_, destination, input_, header,
+                      {state_.plan.with_forces, keep_, writes_float64_});
     if (output.is_given_up()) return false;
     const auto sweep_with = [&](const Simulation::Probe& probe) {
       return output.collect(simulation_->tree(), [&](const Batch& batch, std::span<Body> bodies) {
         for (auto body = bodies.begin(); const gravity::Measured& measured : probe(batch)) {
-          for (int axis = 0; axis < 3; ++axis)
-            body->velocity[axis] = static_cast<float>(measured.velocity[axis] * to_file);
+          const Velocity64 velocity =
+              simulation_->leapfrog().velocity_for_output(measured, to_file);
+          body->velocity = nearest_float32(velocity);
+          body->remainders = remainders_of(velocity);
           body->acceleration = measured.acceleration;
           body++->potential = measured.potential;
         }
@@ -279,12 +284,14 @@ class Run {
     const std::string state(reinterpret_cast<const char*>(&state_), sizeof state_);
     std::string names = output_.name + (output_.is_array ? kArrayMark : "");
     for (const std::string& column : keep_) names += kSeparator + column;
-    return state + names + kStampMark + stamp_ + '\0' + simulation_->save();
+    return state + names + kStampMark + stamp_ + kFloat64Mark + '\0' + simulation_->save();
   }
 
   void restore(const std::string& saved) {
     saved.copy(reinterpret_cast<char*>(&state_), sizeof state_);
-    const std::string names = &saved.at(sizeof state_);
+    const std::string marked = &saved.at(sizeof state_);
+    const std::string names(absl::StripSuffix(marked, kFloat64Mark));
+    writes_float64_ = names != marked;
     const std::size_t mark = std::min(names.rfind(kStampMark), names.size());
     stamp_ = names.substr(std::min(mark + 1, names.size()));
     keep_ = absl::StrSplit(names.substr(0, mark), kSeparator);
@@ -292,7 +299,7 @@ class Run {
     const bool is_marked = name != keep_.front();  // The states of older versions have no mark.
     output_ = name == task_.output.name ? task_.output : Destination{name, is_marked};
     keep_.erase(keep_.begin());
-    simulation_->restore(saved.substr(sizeof state_ + names.size() + 1));
+    simulation_->restore(saved.substr(sizeof state_ + marked.size() + 1));
   }
 
   Job& job_;
@@ -305,6 +312,8 @@ class Run {
   std::vector<std::string> keep_ = task_.bodies.columns.keep;
   std::string stamp_;  // Of the last file that was written.
   std::optional<Simulation> simulation_;
+  // False for one iteration after a state of version 0.1, which may have begun a file.
+  bool writes_float64_ = true;
   bool has_written_output_ = false;  // Not merely replayed.
 };
 
@@ -316,7 +325,8 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   }
   const OpenedInputs opened =
       open_inputs(job, task.bodies, {}, task.input, PointDecoder::Dynamics::read);
-  const PointDecoder& input = opened.points();
+  PointDecoder input = opened.points();
+  input.keep_remainders();
   if (input.is_on_sky()) {
     throw UsageError(input.table().origin + ": bodies need positions, and it has only directions");
   }

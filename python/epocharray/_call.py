@@ -9,13 +9,13 @@ from typing import Any, Callable, Iterator, Mapping, Optional
 
 import numpy as np
 
-from . import _command, _tables
+from . import _command, _tables, _units
 from .array import Array
 from .errors import UsageError
 from .job import Job, _is_at_prompt, join
 from .phase import Phase
 
-# The options that may be astropy Quantities: lengths, and others with their powers of length,
+# The options that may have units: lengths, and others with their powers of length,
 # velocity and mass.
 LENGTHS = ("box", "radius", "edges", "link", "softening")
 DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
@@ -93,14 +93,17 @@ class Call(contextlib.ExitStack):
 
     def _take_inputs(self) -> None:
         options = self.options
-        rows = {name: _tables.Rows(options[name], keeps_text=self.command == "nbody") for name in WORDS
+        _units.check_all_comoving_or_none(list(options.values()))
+        rows = {name: self._rows_of(name) for name in WORDS
                 if name in options and not isinstance(options[name], (str, os.PathLike, Array))}
         for name, value in options.items():
             if name in VALUES and _holds_values(value):
                 if VALUES[name] not in rows:
                     raise TypeError(f"for points in a file or a store, `{name}` names their columns")
                 value = rows[VALUES[name]].add_values(name, value)
-            options[name] = _plain(name, value)
+            if name not in (*WORDS, *LENGTHS, *DIMENSIONS, "units", "reference_units"):
+                _units.check_is_plain(value, f"`{name}`")
+            options[name] = _plain(name, _units.with_duration_as_quantity(value))
         if self.command == "nbody" and "input" in rows:
             self._kept_units = {name: unit for name, unit in rows["input"].given_units.items()
                                 if name not in _tables.COMPUTED and not isinstance(unit, str)}
@@ -110,11 +113,21 @@ class Call(contextlib.ExitStack):
                 self._check_may_be_turned(name, table)
         self._take_lengths()
         for name in DIMENSIONS:
-            if _has_units(options.get(name)):
+            if _units.has_unit(options.get(name)):
                 options[name] = self._in_units_of(rows.get("input"), name)
         for name in WORDS:
             if name in options:
                 options[name] = self._name_of(name, rows.get(name, options[name]))
+
+    def _rows_of(self, role: str) -> _tables.Rows:
+        prefix = "" if role == "input" else "reference_"
+        given = [name for name in (prefix + "position", prefix + "sky") if name in self.options]
+        named = [column for name in given for column in _plain(name, self.options[name])]
+        rows = _tables.Rows(self.options[role], keeps_text=self.command == "nbody", named=named)
+        for option, columns in rows.choice.items():
+            del self.options[given[0]]
+            self.options[prefix + option] = columns
+        return rows
 
     def _keep_apart(self, columns: Mapping[str, Any]) -> None:
         """Dates and the like don't go through the command. A result in memory gets them afterwards."""
@@ -131,8 +144,6 @@ class Call(contextlib.ExitStack):
     def _check_may_be_turned(self, role: str, rows: _tables.Rows) -> None:
         """The positions are in ICRS by now, but nothing tells the axes of velocities or of a box."""
         options = self.options
-        if options.get("position" if role == "input" else "reference_position", ["position"]) != ["position"]:
-            return
         has_box = "box" in options or ("box" in rows.annotations and not options.get("open"))
         if has_box or (self.command == "nbody" and rows.has_velocities(options)):
             raise UsageError(
@@ -144,14 +155,16 @@ class Call(contextlib.ExitStack):
         """Passes lengths with units as numbers and one `length_unit`. The library converts them,
         since only it can see the units of a file."""
         lengths = {name: self.options[name] for name in LENGTHS if name in self.options}
-        if not any(map(_has_units, lengths.values())):
+        if not any(map(_units.has_unit, lengths.values())):
             return
-        if not all(map(_has_units, lengths.values())):
+        if not all(map(_units.has_unit, lengths.values())):
             raise TypeError(f"give units to all of {', '.join(lengths)}, or to none")
-        lengths = {name: _quantity(value) for name, value in lengths.items()}
+        lengths = {name: _units.quantity(value, name) for name, value in lengths.items()}
         unit = next(iter(lengths.values())).unit
-        self.options.update({name: value.to_value(unit).tolist() for name, value in lengths.items()},
-                            length_unit=str(unit))
+        for name, value in lengths.items():
+            self.options[name] = value.to_value(unit).tolist()
+        if text := _units.text_of(unit):
+            self.options["length_unit"] = text
 
     def _in_units_of(self, rows: Optional[_tables.Rows], name: str) -> float:
         wanted = 1
@@ -164,7 +177,7 @@ class Call(contextlib.ExitStack):
         if name == "dt" and rows and self._is_comoving(rows):
             raise UsageError("this run is comoving, so `dt` is a step in ln a, and has no unit. "
                              "Give a number, or `static=True` for a system that does not expand")
-        return float(self.options[name].to_value(wanted))
+        return float(_units.quantity(self.options[name], name).to_value(wanted))
 
     def _is_comoving(self, rows: _tables.Rows) -> bool:
         header = rows.annotations
@@ -214,22 +227,16 @@ def _plain(name: str, value: Any) -> Any:
     if name in COLUMN_LISTS:
         return str(value).split(",") if isinstance(value, (str, int, float)) else list(value)
     if name in ("units", "reference_units"):
-        return [f"{column}={unit}" for column, unit in value.items()]
+        return [f"{column}={_units.text_of(unit)}" for column, unit in value.items()]
     if isinstance(value, np.generic):
         value = value.item()
     return str(value) if name in VALUES else value
 
 
 def _holds_values(option: Any) -> bool:
-    return _has_units(option) or (np.ndim(option) > 0 and np.asarray(option).dtype.kind in "iuf")
-
-
-def _quantity(value: Any) -> Any:
-    return sys.modules["astropy.units"].Quantity(value)
-
-
-def _has_units(value: Any) -> bool:
-    return any(map(_tables.is_from_astropy, value if isinstance(value, (list, tuple)) else [value]))
+    if _units.has_unit(option):
+        return True
+    return np.ndim(option) > 0 and np.asarray(option).dtype.kind in "iuf"
 
 
 def _is_file(output: str) -> bool:

@@ -8,6 +8,8 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
+from . import _units
+
 
 class Row(NamedTuple):
     """One item along an array's first axis."""
@@ -38,15 +40,23 @@ class Row(NamedTuple):
         return self.dtype.itemsize * math.prod(self.shape)
 
     def text(self) -> str:
-        return f"{self.shape or ''}{dtype_to_descr(self.dtype)}"  # type: ignore
+        return f"{self.shape or ''}{_plain(dtype_to_descr(self.dtype))}"  # type: ignore
 
     def record_bytes(self, block_bytes: int) -> int:
         """A row is one record. If that would not fit in a block, each element is a record."""
         return self.nbytes if self.nbytes <= block_bytes else self.dtype.itemsize
 
 
+def _plain(descr: Any) -> Any:
+    """A field's name may be a string of NumPy's, which NumPy 2 prints as np.str_('name')."""
+    if isinstance(descr, (list, tuple)):
+        return type(descr)(map(_plain, descr))
+    return descr.item() if isinstance(descr, np.generic) else descr
+
+
 def as_values(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """An array that NumPy can assign to one of `dtype`. It is not converted if it is one already."""
+    _units.check_is_plain(value, "an array of the store")
     value = _with_fields_in_order(value, dtype) if dtype.names else value
     return value if isinstance(value, np.ndarray) else np.asarray(value, dtype)
 

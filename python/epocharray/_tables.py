@@ -8,12 +8,14 @@ import importlib.util
 import json
 import re
 import struct
-from typing import Any, Mapping, NamedTuple, Optional
+from typing import Any, Mapping, NamedTuple, Optional, Sequence
 
 import numpy as np
 from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
+from . import _coordinates, _units
+from .errors import UsageError
 
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
 # When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So that
@@ -36,7 +38,7 @@ def is_from_astropy(value: Any) -> bool:
         return any(map(is_from_astropy, value.values()))
     if isinstance(value, (list, tuple)):
         return any(map(is_from_astropy, value[:3]))  # Later rows must be like these.
-    return any(kind.__module__.startswith("astropy.") for kind in type(value).__mro__)
+    return _units.comes_from("astropy", value)
 
 
 class Column(NamedTuple):
@@ -82,32 +84,38 @@ class Rows:
     """An array, a Table, a SkyCoord, a DataFrame or a dict of arrays, with its units and masks.
 
     Its columns are not copied. Those of Python objects are left out, and so is Unicode text unless
-    it `keeps_text`.
+    it `keeps_text`. `named` has the columns that the user has named as the points.
     """
 
-    def __init__(self, table: Any, keeps_text: bool = False) -> None:
+    def __init__(self, table: Any, keeps_text: bool = False, named: Sequence[str] = ()) -> None:
         self.columns: dict[str, Any] = {}
         self.annotations = _header_in(getattr(table, "meta", {}))
         self.given_units: dict[str, Any] = {}
         self._keeps_text = keeps_text
-        columns = dict(_columns_of(table))
-        places = [column for column in columns.values() if _is_coordinates(column)]
+        columns = {str(name): column for name, column in _columns_of(table).items()}
+        places = [name for name, column in columns.items() if _coordinates.are_coordinates(column)]
+        plain = {name: _as_column(column) for name, column in columns.items() if name not in places}
         # Whether the positions have other axes, or another origin, than the user's own.
         self.is_turned = False
-        if len(places) == 1 and not isinstance(table, Mapping):
-            self._add_coordinates(places[0], taken=columns)
-        plain = {name: _as_column(column) for name, column in columns.items() if not _is_coordinates(column)}
+        # If the user has named a column of coordinates: the option that stands for that.
+        self.choice: dict[str, list[str]] = {}
+        chosen = _coordinates.chosen_among(places, named)
+        if chosen is not None:
+            self._add_coordinates(chosen, columns[chosen], plain, named)
         for name, column in plain.items():
-            self._add(str(name), column)
+            self._add(name, column)
+        if chosen is None and not named:
+            self._check_points_were_not_left_out(plain)
         lengths = {len(values) for values in self.columns.values()}
         if len(lengths) != 1:
             raise ValueError("the points must be an array or a table of numbers, whose columns are "
                              f"equally long; this {type(table).__name__} is not")
         self.count = lengths.pop()
         # The user's own columns of dates, objects and the like.
-        self.left_out = {str(name): _to_give_back(columns[name], column)
-                         for name, column in plain.items()
-                         if str(name) not in self.columns and column.values.shape[:1] == (self.count,)}
+        self.left_out = {name: _to_give_back(columns[name], column) for name, column in plain.items()
+                         if name not in self.columns
+                         and column.values.shape[:1] == (self.count,)}
+        self.left_out.update({name: columns[name] for name in places if name != chosen})
         if not self._has_its_kinds_in_order():
             softening = [kind.get("softening", 0) for kind in self.annotations.pop("kinds")]
             self.annotations["lost_softening"] = [length for length in softening if length > 0]
@@ -145,7 +153,7 @@ class Rows:
             self._leave_out(name)
             return
         if unit is not None:
-            self.annotations.setdefault("units", {})[name] = str(unit)
+            self.annotations.setdefault("units", {})[name] = _units.text_of(unit)
             self.given_units[name] = unit
         self.columns[name] = values
         if not np.any(mask):
@@ -162,23 +170,37 @@ class Rows:
         """It may hold velocities or masses, so those then have no default."""
         self.annotations.setdefault("left_out", []).append(name)
 
-    def _add_coordinates(self, places: Any, taken: Mapping[Any, Any]) -> None:
-        """In ICRS, so that two catalogues in different frames can be matched."""
-        icrs = places.icrs.reshape(-1)
-        if not _has_distances(places):
-            columns = {"ra": icrs.spherical.lon.to("deg"), "dec": icrs.spherical.lat.to("deg")}
-        elif _has_distances(icrs):
-            columns = {"position": icrs.cartesian.xyz.T}
-            own = places.reshape(-1).cartesian.xyz.T
-            self.is_turned = "position" not in taken or _is_coordinates(taken["position"])
-            self.is_turned &= bool((abs(columns["position"] - own) > 1e-6 * abs(own).max(1)[:, None]).any())
-        else:
-            raise ValueError("these coordinates lose their distances in ICRS: give the distances a unit")
-        for name, column in columns.items():
-            if name not in taken or _is_coordinates(taken[name]):
-                self._add(name, _as_column(column))
-        if places.data.differentials:  # astropy takes any part of them that is missing for 0.
+    def _add_coordinates(self, name: str, places: Any, others: Mapping[str, Column],
+                         named: Sequence[str]) -> None:
+        converted = _coordinates.convert(places)
+        columns = converted.columns
+        if not named:
+            _coordinates.check_has_no_rival(
+                name, converted, {other: column.values for other, column in others.items()})
+        elif list(named) == [name]:
+            while columns.keys() & others.keys():
+                columns = {f"{name}_{part}": values for part, values in columns.items()}
+            self.choice = {converted.option: list(columns)}
+        if not columns.keys() & others.keys():
+            self.is_turned = converted.is_turned and list(named) in ([], [name], list(columns))
+            for part, values in columns.items():
+                self._add(part, _as_column(values))
+        if converted.has_motions:  # astropy takes any part of them that is missing for 0.
             self._leave_out("the motions of the coordinates")
+
+    def _check_points_were_not_left_out(self, plain: Mapping[str, Column]) -> None:
+        """The library would take other columns for them, such as the only vector that remains."""
+        if any(name.lower() in _coordinates.POSITION_NAMES for name in self.columns):
+            return
+        for name, column in plain.items():
+            if name in self.columns or column.values.dtype.kind not in "OV":
+                continue
+            is_text = isinstance(next(column.values.flat, ""), str)
+            has_their_name = name.lower() in _coordinates.POSITION_NAMES
+            if has_their_name or (len(self.columns) == 1 and not is_text):
+                raise UsageError(
+                    f"'{name}' may hold the points, but it has objects or records. Make it an "
+                    "array of N x 3 numbers, or name the points' columns with `position`")
 
     def __getitem__(self, rows: slice) -> NDArray[Any]:
         records = np.empty(len(range(self.count)[rows]), self.dtype)
@@ -214,14 +236,23 @@ class Rows:
 def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given
-    if isinstance(given, (list, tuple)) and _holds_arrays(given):
+    if isinstance(given, (list, tuple)) and (_holds_arrays(given) or _units.has_unit(given)):
         # np.ma.masked is a float, and would change the type of the whole column.
         sample = _as_column(next((item for item in given if item is not np.ma.masked), 0.0))
         hidden = Column(np.zeros_like(sample.values), sample.unit, True)
         return _stack([hidden if item is np.ma.masked else _as_column(item) for item in given])
+    given, unit = _units.split(given)
+    nullable = getattr(getattr(given, "dtype", None), "numpy_dtype", None)  # As pandas' Int64.
+    if nullable is not None and nullable.kind in "biuf":  # np.asarray would round it beside an NA.
+        filled = given.to_numpy(nullable, na_value=nullable.type(0))
+        return Column(filled, unit, np.asarray(given.isna()))
+    values = np.asarray(getattr(given, "unmasked", given))
+    if values.dtype.kind == "T":  # NumPy 2's text of any length, which no record can hold.
+        texts = values.astype(object)
+        values = texts.astype(str) if all(isinstance(text, str) for text in texts.flat) else texts
     mask = getattr(given, "mask", False)  # In pandas that is a method.
-    return Column(np.asarray(getattr(given, "unmasked", given)), getattr(given, "unit", None),
-                  mask if isinstance(mask, (np.ndarray, np.bool_, np.void)) else False)
+    is_mask = isinstance(mask, (np.ndarray, np.bool_, np.void))
+    return Column(values, unit, mask if is_mask else False)
 
 
 def _to_give_back(given: Any, column: Column) -> Any:
@@ -251,6 +282,8 @@ def _stack(rows: list[Column]) -> Column:
     unit = rows[0].unit
     if any((row.unit is None) != (unit is None) for row in rows):
         raise ValueError("some items of this list have a unit and others have none; give each one")
+    if any(isinstance(row.unit, str) and row.unit != unit for row in rows):
+        raise ValueError("the items of this list differ in their units; convert them to one")
     # [()] takes an object out of its array of no dimensions.
     values = np.array([row.values[()] if row.unit == unit else row.unit.to(unit, row.values) for row in rows])
     mask = np.ma.make_mask_none(values.shape, values.dtype)  # type: ignore
@@ -271,16 +304,12 @@ def _unused_null(values: NDArray[Any], mask: NDArray[Any]) -> Any:
     return None if np.equal(values, null, signature="dd->?")[~mask].any() else null
 
 
-def _is_coordinates(column: Any) -> bool:
-    return hasattr(type(column), "separation")
-
-
 def _columns_of(table: Any) -> Mapping[Any, Any]:
     if isinstance(table, Mapping):
         return table
     if hasattr(table, "colnames"):
         return {name: table[name] for name in table.colnames}
-    if _is_coordinates(table):
+    if _coordinates.are_coordinates(table):
         return {"position": table}
     if is_from_astropy(table) and hasattr(table, "columns"):
         return {column.name: _column_of_fits(table, column) for column in table.columns}
@@ -297,12 +326,6 @@ def _column_of_fits(records: Any, column: Any) -> Column:
     is_text = stored.dtype.kind == "S"  # As in an ASCII table.
     mask = np.char.strip(stored) == str(column.null).strip().encode() if is_text else stored == column.null
     return Column(values, column.unit or None, mask)
-
-
-def _has_distances(places: Any) -> bool:
-    """astropy gives a direction the distance 1, without a unit."""
-    distances = places.spherical.distance
-    return bool(distances.unit != "" or (abs(distances.value - 1) > 1e-6).any())
 
 
 def _header_in(meta: Any) -> dict[str, Any]:
@@ -348,7 +371,8 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
     for name in table.colnames:
         unit = astropy_unit(name, units) if name in units else None
         if name in units and name not in COMPUTED:
-            alike = {key: each for key, each in given_units.items() if str(each) == units[name]}
+            alike = {key: each for key, each in given_units.items()
+                     if _units.text_of(each) == units[name]}
             unit = alike.get(name, next(iter(alike.values()), unit))
         mask = masks.get(name)
         if unit is not None and records[name].dtype.kind in "iuf":

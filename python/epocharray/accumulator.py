@@ -2,7 +2,7 @@
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _native, _threads
+from . import _native, _threads, _units
 from ._selection import row_indices
 from .array import Array
 
@@ -26,6 +26,7 @@ class Accumulator:
             raise IndexError(f"only whole rows of {array!r} can be added to, and a tuple would index "
                              "several axes; for a mesh, use a flat array and np.ravel_multi_index")
         indices = row_indices(rows, len(array))
+        _units.check_is_plain(values, "an accumulator")
         given = np.asarray(values)
         if given.size > 0 and given.dtype.kind not in ("biuf" if array.dtype.kind == "f" else "biu"):
             raise TypeError(f"values of {given.dtype} can't be added to {array!r}")

@@ -1,5 +1,6 @@
 """Arrays with a shape, a dtype and slicing."""
 import math
+import operator
 import uuid
 from typing import Any, ContextManager, Iterator, Optional, Sequence, Union
 
@@ -150,7 +151,7 @@ class Array:
         if into.dtype != self.dtype or into.shape[1:] != self._row.shape:
             raise ValueError(f"it can't take the rows of {self!r}")
         if len(into) > 0:
-            self._get([self._records(start, start + len(into))[0]], into)
+            self._get([self._records(start, operator.index(start) + len(into))[0]], into)
 
     def blocks(self, rows: slice = slice(None)) -> Iterator[slice]:
         """Cuts `rows` where blocks end, into slices that can be checked out."""
@@ -203,7 +204,7 @@ class Array:
         if shape[1:] != self._row.shape or shape[0] < 0:
             raise ValueError(f"{self!r} can't take the shape {shape}")
         _views.release_leftovers()
-        self._native.resize(shape[0] * self._records_per_row)
+        self._native.resize(operator.index(shape[0]) * self._records_per_row)
 
     def drop(self) -> None:
         """Collective. Removes the array from the store."""
@@ -216,7 +217,8 @@ class Array:
             if rows.step != 1 or stop is not None:
                 raise ValueError("the rows must be one slice without a step, or a start and a stop")
             start, stop = rows.start, max(rows.start, rows.stop)
-        stop = start + 1 if stop is None else stop
+        start = operator.index(start)  # NumPy 2 would compute in the type of an int32, and wrap.
+        stop = start + 1 if stop is None else operator.index(stop)
         if not 0 <= start <= stop <= len(self):
             raise UsageError(f"rows [{start}, {stop}) are out of bounds for {self!r}")
         return start * self._records_per_row, stop * self._records_per_row

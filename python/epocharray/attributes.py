@@ -2,7 +2,7 @@
 import json
 from typing import Any, Iterator, MutableMapping
 
-from . import _native, _threads
+from . import _native, _threads, _units
 
 
 class Attributes(MutableMapping[str, Any]):
@@ -44,6 +44,7 @@ class Attributes(MutableMapping[str, Any]):
 
 
 def _from_numpy(value: Any) -> Any:
+    _units.check_is_plain(value, "an attribute")
     if not hasattr(value, "tolist"):
         raise TypeError(f"an attribute can't hold a {type(value).__name__}")
     return value.tolist()

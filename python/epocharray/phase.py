@@ -7,7 +7,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _native, _threads
+from . import _native, _threads, _units
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -82,6 +82,7 @@ class Reductions:
         return Accumulator(native, array)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
+        _units.check_is_plain(value, f"the reduction '{name}'")
         value = _with_masks(value)
         mask = np.ma.getmask(value)  # type: ignore
         if mask.dtype == bool and mask.any():
@@ -146,5 +147,5 @@ class Phase(Reductions):
         if rows is not None and rows < 1:
             raise ValueError("a slice must have at least one row")
         over, per_row, length = items._native, items._records_per_row, len(items)
-        step = rows or max(1, self._native.large_chunk_records(over) // per_row)
+        step = operator.index(rows or max(1, self._native.large_chunk_records(over) // per_row))
         return step * per_row, over, lambda i: slice(i * step, min((i + 1) * step, length))

@@ -24,7 +24,8 @@ workers, threads, cache, dir
             Only without a job: the shape of the cluster, and where its store is.
 
 For points in memory, `velocity`, `mass` and `weight` may be arrays instead of names. Lengths and angles
-may be astropy Quantities if the points have units, and so may times and G for points in memory.
+may have units of astropy, unyt or pint if the points have units, and so may times and G for points
+in memory.
 """
 from typing import Any, Callable, NamedTuple, Optional, Sequence
 

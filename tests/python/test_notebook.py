@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from astropy.constants import G
 from astropy.coordinates import SkyCoord
+from astropy.cosmology.units import littleh
 from astropy.io import fits
 from astropy.table import QTable, Table, vstack
 from numpy.testing import assert_allclose, assert_array_equal
@@ -412,7 +413,9 @@ def test_the_table_shows_whether_h_is_an_hour_or_else_it_stays_a_text(length, ex
     bodies = ea.nbody("in.fits", mass=1, velocity=0, G=1, steps=0, table=True, **SMALL).bodies
     for column, (text, unit) in zip(columns, expected.items()):
         found = bodies[column.name].unit
-        assert (str(found), isinstance(found, u.UnrecognizedUnit)) == (unit or text, unit is None)
+        assert isinstance(found, u.UnrecognizedUnit) == (unit is None)
+        with u.add_enabled_units(littleh):  # Versions of astropy differ in the factors' order.
+            assert str(found) == (text if unit is None else str(u.Unit(unit)))
 
 
 def test_velocities_per_hour_give_forces_per_hour():

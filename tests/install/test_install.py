@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 
 import numpy as np
@@ -28,7 +29,9 @@ def prefix():
 def shell(prefix):
     """Runs a script as a user who has installed to `prefix`, and returns what it printed."""
     libraries = next(prefix.rglob("pkgconfig")).parent
-    variables = {"PATH": f"{prefix}/bin:/usr/bin:/bin", "PYTHONPATH": str(BUILD / "python"),
+    python = pathlib.Path(sys.executable).parent  # scripts/run-tests tries a second one.
+    variables = {"PATH": f"{prefix}/bin:{python}:/usr/bin:/bin",
+                 "PYTHONPATH": str(BUILD / "python"),
                  "PKG_CONFIG_PATH": f"{libraries}/pkgconfig", "LD_LIBRARY_PATH": str(libraries),
                  "CMAKE_PREFIX_PATH": str(prefix), "OPENBLAS_NUM_THREADS": "1"}
 

@@ -112,7 +112,8 @@ class Rows:
                              f"equally long; this {type(table).__name__} is not")
         self.count = lengths.pop()
         # The user's own columns of dates, objects and the like.
-        self.left_out = {name: _to_give_back(columns[name], column) for name, column in plain.items()
+        self.left_out = {name: _to_give_back(columns[name], column)
+                         for name, column in plain.items()
                          if name not in self.columns
                          and column.values.shape[:1] == (self.count,)}
         self.left_out.update({name: columns[name] for name in places if name != chosen})

@@ -24,7 +24,7 @@ ea_numeric_library(formats
           formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc
           formats/hdf5_windows.cc formats/npy.cc formats/open_file.cc
           formats/partial_file.cc formats/snapshot.cc formats/snapshot_copies.cc
-          formats/snapshot_kinds.cc formats/snapshot_output.cc
+          formats/snapshot_forces.cc formats/snapshot_kinds.cc formats/snapshot_output.cc
   DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY})
 
 # What a user includes, and what those headers need.

@@ -88,8 +88,9 @@ void add_force_options(CLI::App& app, NbodyTask& task) {
          "The spline is Newtonian from 2.8 lengths; it is the default for a header's lengths")
       ->type_name("plummer|spline");
   app.add_option("--accuracy", task.accuracy,
-                 "The rms relative error that forces may have, from 1e-5 to 0.1")
-      ->capture_default_str();
+                 "The rms relative error that forces may have, from 1e-5 to 0.1; an output "
+                 "remembers it")
+      ->default_str(fmt::format("{}", gravity::Settings().accuracy));
 }
 
 void add_step_options(CLI::App& app, NbodyTask& task) {
@@ -103,7 +104,7 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
       "The length of a step, in ln a if comoving; by default the accelerations choose each");
   app.add_option("--step-accuracy", task.step_accuracy,
                  "A chosen step is the least sqrt(2 x this x softening / acceleration)")
-      ->capture_default_str();
+      ->default_str(fmt::format("{}", gravity::Physics().step_accuracy));
   // This gains plain Newtonian steps in a box with a cosmology (not measured). It is off since such
   // a header means an expanding universe. Use it if yours does not (journal/comoving-steps.md).
   app.add_flag("--static", task.is_static,
@@ -143,8 +144,10 @@ Action define_nbody(CLI::App& app) {
       "It says which columns and which G it uses, and prints the energy after each step. A "
       "periodic\n"
       "snapshot with a cosmology takes comoving steps. The output has the bodies in the input's\n"
-      "order and all at the final time, so another run can go on from it. A run with --dir can be\n"
-      "resumed, also with more steps or a later end. Masses are float32.\n\n"
+      "order and all at the final time, so another run can go on from it, by default with the "
+      "same\n"
+      "forces. A run with --dir can be resumed, also with more steps or a later end.\n"
+      "Masses are float32.\n\n"
       "Example: epocharray generate plummer -n 100000 -o sphere.npy\n"
       "         epocharray nbody sphere.npy --until 3 --softening 0.02 -o end.npy\n"
       "         epocharray nbody ics.hdf5 --to-redshift 0 --softening 40 --snapshot-every 200 -o "

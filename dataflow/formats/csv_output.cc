@@ -275,9 +275,13 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
 
   partial.fill("write the output", Schedule::even(chunks, 1, 1), [&](Phase&, std::uint64_t chunk) {
     std::string text = text_of_chunk(chunk);
-    // An older version may have measured it. Any other size would damage the rows beside it.
-    if (chunk == 0 && text.size() != sizes[0] && !annotations.empty())
-      text.replace(0, annotations.size(), without_bare_columns(annotations) + '\n');
+    // Version 0.1.0, which recorded no run, may have measured it. Any other size would damage the
+    // rows beside it.
+    if (chunk == 0 && text.size() != sizes[0]) {
+      TableHeader older = table.header;
+      older.run.reset();
+      text.replace(0, annotations.size(), comment_for(older, fields));
+    }
     if (text.size() != sizes[chunk]) refuse_other_columns(partial.path());
     if (chunk == 0) text.insert(0, comment);
     File file(partial.path(), O_WRONLY);

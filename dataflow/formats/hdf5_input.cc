@@ -227,6 +227,9 @@ ParticleKind kind_of(const std::string& part, const TableReader& table, const Sn
   const auto type = static_cast<int>(type_of(part));
   const auto recorded = std::ranges::find(table.header.kinds, type, &ParticleKind::type);
   ParticleKind kind = recorded != table.header.kinds.end() ? *recorded : snapshot.kind(type);
+  if (recorded == table.header.kinds.end() && !table.header.kinds.empty() && kind.softening == 0 &&
+      table.header.run)
+    kind.softening_doubt = "it was added after nbody had written the file";
   const Handle file = open_for_reading(table.snapshot_file);
   const std::vector<std::string> names =
       names_in(*Handle(H5Oopen(*file, group_of(type).c_str(), H5P_DEFAULT)));

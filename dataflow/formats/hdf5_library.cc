@@ -76,16 +76,6 @@ hssize_t elements_of(const Handle& attribute) {
   return H5Sget_simple_extent_npoints(*Handle(H5Aget_space(*attribute)));
 }
 
-std::vector<std::string> attribute_names(hid_t object) {
-  std::vector<std::string> names;
-  const auto add = [](hid_t, const char* name, const H5A_info_t*, void* list) {
-    static_cast<std::vector<std::string>*>(list)->emplace_back(name);
-    return herr_t{0};
-  };
-  H5Aiterate2(object, H5_INDEX_NAME, H5_ITER_INC, nullptr, add, &names);
-  return names;
-}
-
 /// If the library can't close a file, it keeps the id of what it has freed, and its own clean-up
 /// crashes when the process exits. The process then has to end before that clean-up.
 bool release(hid_t id) {
@@ -159,6 +149,16 @@ std::string member_name(hid_t compound, unsigned index) {
   const std::unique_ptr<char, decltype(&H5free_memory)> name(H5Tget_member_name(compound, index),
                                                              H5free_memory);
   return name ? name.get() : "";
+}
+
+std::vector<std::string> attribute_names(hid_t object) {
+  std::vector<std::string> names;
+  const auto add = [](hid_t, const char* name, const H5A_info_t*, void* list) {
+    static_cast<std::vector<std::string>*>(list)->emplace_back(name);
+    return herr_t{0};
+  };
+  H5Aiterate2(object, H5_INDEX_NAME, H5_ITER_INC, nullptr, add, &names);
+  return names;
 }
 
 std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute) {

@@ -53,6 +53,10 @@ inline std::string without_slashes(std::string name) {
   return name;
 }
 
+std::vector<std::string> attribute_names(hid_t object);
+inline bool has_attribute(hid_t place, const char* name, const char* attribute) {
+  return H5Aexists_by_name(place, name, attribute, H5P_DEFAULT) > 0;
+}
 /// An attribute of the object `name`, which is relative to `place`. The result is empty if the
 /// attribute is missing, or has another type.
 std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute);

@@ -9,6 +9,7 @@
 #include <numbers>
 
 #include "dataflow/formats/format.h"
+#include "dataflow/formats/snapshot_forces.h"
 #include "dataflow/tables/units.h"
 
 namespace epocharray::dataflow::hdf5 {
@@ -24,9 +25,6 @@ constexpr double kUnitRounding = 2e-4;
 /// Bounds on the fraction of all matter that `MassTable` accounts for. It may be below 1 because
 /// gas has masses of its own, and above 1 because the constants are rounded.
 constexpr double kLeastShareInMassTable = 0.75, kMostShareInMassTable = 1.02;
-constexpr int kGas = 0, kStars = 4, kBlackHoles = 5, kSwiftsNeutrinos = 6;
-constexpr char kSwiftsLength[] = "Unit length in cgs (U_L)",
-               kSwiftsMass[] = "Unit mass in cgs (U_M)", kSwiftsTime[] = "Unit time in cgs (U_t)";
 
 double value_at(const std::vector<double>& values, std::size_t index) {
   return index < values.size() ? values[index] : 0;
@@ -34,21 +32,6 @@ double value_at(const std::vector<double>& values, std::size_t index) {
 
 std::vector<double> header_numbers(hid_t file, const char* name) {
   return numbers_attribute(file, "Header", name);
-}
-
-/// The first number under any of these names, in any group in which one of the codes keeps them.
-std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names) {
-  for (const char* name : names) {
-    for (const char* group : {"Units", "Cosmology", "Parameters", "RuntimePars", "Header"}) {
-      if (const auto values = numbers_attribute(file, group, name); !values.empty())
-        return values[0];
-    }
-  }
-  return std::nullopt;
-}
-
-bool has_attribute(hid_t file, const char* group, const char* name) {
-  return H5Aexists_by_name(file, group, name, H5P_DEFAULT) > 0;
 }
 
 /// 0 if there is no such dataset.
@@ -152,15 +135,8 @@ bool is_said_to_be_open(hid_t file) {
 /// AREPO and GADGET-4 keep one length in `BoxSize`, and the box's shape among their options. It is
 /// NaN if such an option is no number.
 double stretch_of(hid_t file, char axis) {
-  const auto option = [&](const std::string& name, double otherwise) {
-    if (!has_attribute(file, "Config", name.c_str())) return otherwise;
-    const std::vector<double> values = numbers_attribute(file, "Config", name.c_str());
-    if (!values.empty()) return values[0];
-    double value = 0;
-    return absl::SimpleAtod(text_attribute(file, "Config", name.c_str()), &value) ? value : NAN;
-  };
-  return option(fmt::format("LONG_{}", axis), 1) /
-         std::exp2(option(fmt::format("LONG_{}_BITS", axis), 0));
+  return config_number(file, fmt::format("LONG_{}", axis), 1) /
+         std::exp2(config_number(file, fmt::format("LONG_{}_BITS", axis), 0));
 }
 
 /// A box of size 0 is how GADGET says that there is none.
@@ -246,23 +222,10 @@ void infer_units(const TableHeader& header, double total_mass, CodeUnits& units)
   }
 }
 
-/// In cgs. SWIFT writes the G that the run used only in its internal units, and nature's beside it.
-double swifts_gravitational_constant(hid_t file) {
-  const auto number = [&](const char* group, const char* name) {
-    return value_at(numbers_attribute(file, group, name), 0);
-  };
-  const char* units = number("InternalCodeUnits", kSwiftsTime) > 0 ? "InternalCodeUnits" : "Units";
-  const double used = number("PhysicalConstants/InternalUnits", "newton_G") *
-                      std::pow(number(units, kSwiftsLength), 3) / number(units, kSwiftsMass) /
-                      std::pow(number(units, kSwiftsTime), 2);
-  return used > 0 ? used : number("PhysicalConstants/CGS", "newton_G");
-}
-
 /// A run may have set its own G. Otherwise it follows from the units, in which h cancels.
 std::optional<double> gravitational_constant_of(hid_t file, const CodeUnits& units) {
-  const double own =
-      parameter(file, {"GravityConstantInternal", "Gravitational_Constant_In_Code_Inits"})
-          .value_or(0);
+  if (!unknown_gravitational_constant(file).empty()) return std::nullopt;
+  const double own = own_gravitational_constant(file);
   const double swifts = swifts_gravitational_constant(file);
   const double in_cgs = swifts > 0 ? swifts : kGravitationalConstant.in_cgs;
   const double constant =
@@ -292,41 +255,6 @@ std::string spell_unit(double in_cgs, std::initializer_list<const char*> usual,
   return fmt::format("{:.7g} {}{}", multiple, *std::rbegin(usual), suffix);
 }
 
-/// A comoving length, and the limit on the physical one.
-using Softening = std::pair<double, double>;
-
-Softening swifts_softening(hid_t file, int type) {
-  const char* matter = type == kGas || type == kStars || type == kBlackHoles ? "baryon" : "DM";
-  const auto unit_in = [&](const char* group) {
-    return value_at(numbers_attribute(file, group, kSwiftsLength), 0);
-  };
-  const double internal = unit_in("InternalCodeUnits"), stored = unit_in("Units");
-  const auto length = [&](const char* which) {
-    double found = 0;
-    for (const char* gap : {" ", "  "}) {
-      const std::string name = fmt::format(
-          "{} {} softening length (Plummer equivalent){}[internal units]", which, matter, gap);
-      found += value_at(numbers_attribute(file, "GravityScheme", name.c_str()), 0);
-    }
-    return internal > 0 && stored > 0 ? found * (internal / stored) : found;
-  };
-  return {length("Comoving"), length("Maximal physical")};
-}
-
-Softening gadgets_softening(hid_t file, int type) {
-  const auto named = [&](const std::string& name) { return parameter(file, {name.c_str()}); };
-  for (const char* word : {"Class", "Type"}) {  // GADGET-4's, and AREPO's.
-    if (const auto index = named(fmt::format("Softening{}OfPartType{}", word, type))) {
-      return {named(fmt::format("SofteningComoving{}{}", word, *index)).value_or(0),
-              named(fmt::format("SofteningMaxPhys{}{}", word, *index)).value_or(0)};
-    }
-  }
-  constexpr std::array kNames{"Gas", "Halo", "Disk", "Bulge", "Stars", "Bndry"};
-  if (type >= std::ssize(kNames)) return {};
-  return {named(fmt::format("Softening{}", kNames[type])).value_or(0),
-          named(fmt::format("Softening{}MaxPhys", kNames[type])).value_or(0)};
-}
-
 }  // namespace
 
 std::string group_of(int type) { return fmt::format("{}{}", kGroupPrefix, type); }
@@ -336,6 +264,28 @@ bool is_kind(const std::string& name) { return name == group_of(int(type_of(name
 std::string usual_name(const std::string& name) {
   if (name == "Velocity") return kVelocities;
   return name == "Mass" || name == "DynamicalMasses" ? kMasses : name;
+}
+
+bool is_softening_dataset(const std::string& name) {
+  return name == "Softenings" || name == "AGS-Softening";
+}
+
+std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    for (const char* group : {"Units", "Cosmology", "Parameters", "RuntimePars", "Header"}) {
+      if (const auto values = numbers_attribute(file, group, name); !values.empty())
+        return values[0];
+    }
+  }
+  return std::nullopt;
+}
+
+double config_number(hid_t file, const std::string& name, double otherwise) {
+  if (!has_attribute(file, "Config", name.c_str())) return otherwise;
+  const std::vector<double> values = numbers_attribute(file, "Config", name.c_str());
+  if (!values.empty()) return values[0];
+  double value = 0;
+  return absl::SimpleAtod(text_attribute(file, "Config", name.c_str()), &value) ? value : NAN;
 }
 
 std::size_t type_of(std::string_view part) {
@@ -372,6 +322,8 @@ Snapshot::Snapshot(hid_t file)
   }
   if (!has_units_) infer_units(header_, total_mass, units);
   header_.gravitational_constant = gravitational_constant_of(file, units);
+  header_.unknown_constant = unknown_gravitational_constant(file);
+  header_.foreign_kernel = foreign_kernel_of(file);
   std::optional<Cosmology>& cosmology = header_.cosmology;
   if (cosmology) cosmology->hubble_constant = hubble_constant_of(file, units, *cosmology);
   if (!cosmology && header_.is_snapshot) header_.time = parameter(file, {"Time"});
@@ -501,14 +453,8 @@ std::vector<std::string> Snapshot::collisionless_groups() const {
 }
 
 ParticleKind Snapshot::kind(int type) const {
-  const auto [comoving, physical] =
-      is_from_swift_ ? swifts_softening(file_, type) : gadgets_softening(file_, type);
-  ParticleKind kind{.type = type, .common_mass = value_at(masses_, type), .softening = comoving};
-  if (header_.cosmology) {
-    kind.max_physical_softening = physical;
-  } else if (is_from_swift_) {
-    kind.softening = physical;
-  }
+  ParticleKind kind{.type = type, .common_mass = value_at(masses_, type)};
+  read_softening(file_, is_from_swift_, header_.cosmology.has_value(), kind);
   return kind;
 }
 

@@ -10,6 +10,10 @@ namespace epocharray::dataflow::hdf5 {
 inline constexpr char kCoordinates[] = "Coordinates";
 inline constexpr char kVelocities[] = "Velocities";
 inline constexpr char kMasses[] = "Masses";
+inline constexpr char kSwiftsLength[] = "Unit length in cgs (U_L)",
+                      kSwiftsMass[] = "Unit mass in cgs (U_M)",
+                      kSwiftsTime[] = "Unit time in cgs (U_t)";
+inline constexpr int kGas = 0, kDarkMatter = 1, kSwiftsNeutrinos = 6;
 
 /// "PartTypeN".
 std::string group_of(int type);
@@ -19,6 +23,13 @@ std::size_t type_of(std::string_view part);
 bool is_kind(const std::string& name);
 /// kVelocities or kMasses for the other names that some codes give those datasets; else `name`.
 std::string usual_name(const std::string& name);
+/// Whether SWIFT or GIZMO has each particle's softening under that name.
+bool is_softening_dataset(const std::string& name);
+
+/// The first number under any of these names, in any group in which one of the codes keeps them.
+std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names);
+/// An option with which AREPO or GADGET-4 was built. NaN if it is no number.
+double config_number(hid_t file, const std::string& name, double otherwise);
 
 /// What a file's header says. A file without a header is a snapshot of no particles. Call it under
 /// `lock()`.

@@ -7,6 +7,7 @@
 #include "dataflow/formats/hdf5_library.h"
 #include "dataflow/formats/hdf5_output.h"
 #include "dataflow/formats/snapshot.h"
+#include "dataflow/formats/snapshot_forces.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/units.h"
 
@@ -15,7 +16,7 @@ namespace {
 
 using namespace hdf5;
 
-constexpr std::size_t kLeastTypes = 6;
+constexpr std::size_t kUsualTypes = 6;
 constexpr char kSwiftsPhysicalFactor[] =
     "Conversion factor to physical CGS (including cosmological corrections)";
 
@@ -51,6 +52,7 @@ class SnapshotMaker {
       complete_for_gadget();
     }
     if (!header_.cosmology) mark_as_static();
+    replace_stale_forces();
     std::vector<Placement> places;
     for (std::size_t kind = 0; kind < header_.kinds.size(); ++kind) add_kind(kind, places);
     for (const auto& [dataset, name] : shape_.joined) join(dataset, name);
@@ -113,9 +115,10 @@ class SnapshotMaker {
 
   void write_counts() const {
     const Attributes top = group("Header");
+    // GADGET-4 reads only lists of the length that it was built for.
+    const std::size_t copied = numbers_attribute(*file_, "Header", "NumPart_Total").size();
     const std::size_t types =
-        std::max({kLeastTypes, numbers_attribute(*file_, "Header", "NumPart_Total").size(),
-                  std::size_t(header_.kinds.back().type) + 1});
+        std::max(copied > 0 ? copied : kUsualTypes, std::size_t(header_.kinds.back().type) + 1);
     std::vector<double> counts(types), low(types), high(types), masses(types);
     for (const ParticleKind& kind : header_.kinds) {
       counts[kind.type] = double(kind.rows);
@@ -222,6 +225,23 @@ class SnapshotMaker {
         group(name).update(flag, 0);
     }
     if (!is_swift_) group("Header").add("ComovingIntegrationOn", 0, H5T_STD_I32LE);
+  }
+
+  /// The copied header must not tell of a G or a softening that the run did not use. No code's
+  /// header can hold every softening, so `record_the_rest` records one that is erased here.
+  void replace_stale_forces() const {
+    const Snapshot copied(*file_);
+    const std::optional<double>& constant = header_.gravitational_constant;
+    if (constant && constant != copied.header().gravitational_constant)
+      replace_gravitational_constant(*file_, *constant);
+    const auto is_as_copied = [&](const ParticleKind& kind) {
+      const ParticleKind old = copied.kind(kind.type);
+      return old.softening_doubt.empty() && old.softening == kind.softening &&
+             (!header_.cosmology || old.max_physical_softening == kind.max_physical_softening);
+    };
+    if (!std::ranges::all_of(header_.kinds, is_as_copied) ||
+        !copied.header().foreign_kernel.empty() || (header_.run && header_.run->kernel != "spline"))
+      erase_softening(*file_);
   }
 
   void add_kind(std::size_t index, std::vector<Placement>& places) const {

@@ -15,8 +15,24 @@ namespace epocharray::dataflow {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_parameter,
                                                 omega_matter, omega_lambda, velocity_exponent,
                                                 hubble_constant, dark_energy_w0, dark_energy_wa)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParticleKind, type, first_row, rows, common_mass, softening,
-                                   max_physical_softening)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, kernel, softening, accuracy, step_accuracy, dt)
+
+void to_json(nlohmann::json& json, const ParticleKind& kind) {
+  json = {{"type", kind.type},           {"first_row", kind.first_row},
+          {"rows", kind.rows},           {"common_mass", kind.common_mass},
+          {"softening", kind.softening}, {"max_physical_softening", kind.max_physical_softening}};
+  if (!kind.softening_doubt.empty()) json["softening_doubt"] = kind.softening_doubt;
+}
+
+void from_json(const nlohmann::json& json, ParticleKind& kind) {
+  kind = {json.at("type"),
+          json.at("first_row"),
+          json.at("rows"),
+          json.at("common_mass"),
+          json.at("softening"),
+          json.at("max_physical_softening"),
+          json.value("softening_doubt", "")};
+}
 
 namespace {
 
@@ -91,11 +107,14 @@ Json json_of(const TableHeader& header, const Columns& columns) {
   put(json, "box", header.box);
   if (!header.box_doubt.empty()) json["box_doubt"] = header.box_doubt;
   put(json, "G", header.gravitational_constant);
+  if (!header.unknown_constant.empty()) json["unknown_G"] = header.unknown_constant;
   put(json, "G_units", header.units_of_constant);
   put(json, "cosmology", header.cosmology);
   put(json, "time", header.time);
   if (!header.kinds.empty()) json["kinds"] = header.kinds;
   if (!header.lost_softening.empty()) json["lost_softening"] = header.lost_softening;
+  if (!header.foreign_kernel.empty()) json["foreign_kernel"] = header.foreign_kernel;
+  put(json, "run", header.run);
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
   if (!header.left_out.empty()) json["left_out"] = header.left_out;
   const bool has_units = header.units_of_constant.value_or(std::array<std::string, 3>()) !=
@@ -146,11 +165,14 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   get(json, "box", header.box);
   header.box_doubt = json.value("box_doubt", header.box_doubt);
   get(json, "G", header.gravitational_constant);
+  header.unknown_constant = json.value("unknown_G", header.unknown_constant);
   get(json, "G_units", header.units_of_constant);
   get(json, "cosmology", header.cosmology);
   get(json, "time", header.time);
   header.kinds = json.value("kinds", header.kinds);
   header.lost_softening = json.value("lost_softening", header.lost_softening);
+  header.foreign_kernel = json.value("foreign_kernel", header.foreign_kernel);
+  get(json, "run", header.run);
   header.other_particles = json.value("other_particles", header.other_particles);
   add_new_names(json.value("left_out", std::vector<std::string>()), header.left_out);
   const Json units = json.value("units", Json::object()),
@@ -182,12 +204,6 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
   return std::string(kCommentStart) + encode_annotations(header, columns);
 }
 
-std::string without_bare_columns(std::string_view comment) {
-  Json json = Json::parse(comment.substr(kCommentStart.size()));
-  json.erase("bare");
-  return std::string(kCommentStart) + text_of(json);
-}
-
 void decode_annotation_comment(std::string_view text, TableReader& table) {
   const std::size_t start = text.find(kCommentStart);
   if (start == std::string_view::npos) return;
@@ -195,7 +211,7 @@ void decode_annotation_comment(std::string_view text, TableReader& table) {
   const std::string_view first = text.substr(0, text.find('\n'));
   decode_annotations(std::string(first), table);
   // A stack of tables may have the comment of each.
-  if (table.header.kinds.size() != 1) return;
+  if (table.header.kinds.size() > 1) return;
   std::vector<std::string> marks = softening_marks(table.header);
   for (const std::string& line : lines_after(kCommentStart, text)) {
     NoRows other;
@@ -212,6 +228,7 @@ std::vector<std::string> softening_marks(const TableHeader& header) {
     add_new_names({fmt::format("{}{}/{}", kMarkStart, length, most)}, marks);
   };
   for (const ParticleKind& kind : header.kinds) add(kind.softening, kind.max_physical_softening);
+  if (header.run && header.kinds.empty()) add(header.run->softening, 0);
   for (const double length : header.lost_softening) add(length, 0);
   return marks;
 }
@@ -225,8 +242,9 @@ void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& 
     if (slash != end) std::from_chars(slash + 1, end, most);
     marks.emplace(length, most);
   }
-  if (header.kinds.size() != 1 || marks.size() < 2) return;
+  if (header.kinds.size() > 1 || marks.size() < 2) return;
   header.kinds.clear();
+  header.lost_softening.clear();
   for (const auto& [length, most] : marks) {
     if (length > 0) header.lost_softening.push_back(length);
   }

@@ -24,8 +24,6 @@ inline std::string annotations_attribute(const std::string& array) { return arra
 /// in a format that can't leave a field empty.
 std::string annotation_comment(const TableHeader& header, const Columns& columns,
                                bool has_empty_fields);
-/// Such a comment as older versions wrote it, which did not list the columns that have no unit.
-std::string without_bare_columns(std::string_view comment);
 /// Decodes such a comment, if `text` has one.
 void decode_annotation_comment(std::string_view text, TableReader& table);
 
@@ -33,7 +31,8 @@ void decode_annotation_comment(std::string_view text, TableReader& table);
 /// that gets these lines, one for each softening of the header. python/epocharray/_tables.py has
 /// them too.
 std::vector<std::string> softening_marks(const TableHeader& header);
-/// Forgets the header's only kind if the texts hold marks that differ.
+/// If the texts hold marks that differ, a single softening no longer holds for all rows. It is then
+/// lost, and so is the header's only kind.
 void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& header);
 
 /// The annotations among the `meta` of astropy's description of a table, or an empty string.

@@ -138,9 +138,32 @@ void RowRanges::read(std::uint64_t first_row, std::uint64_t row_bytes, std::span
   }
 }
 
+namespace {
+
+/// The outputs of several runs may be joined, but then no single softening may be taken for all.
+void merge_runs(const std::optional<RunRecord>& part, TableHeader& whole) {
+  if (part == whole.run) return;
+  const RunRecord a = part.value_or(RunRecord()), b = whole.run.value_or(RunRecord());
+  if (a.softening != b.softening || a.kernel != b.kernel) {
+    std::set<double> lengths(whole.lost_softening.begin(), whole.lost_softening.end());
+    lengths.insert({a.softening, b.softening});
+    for (const ParticleKind& kind : whole.kinds) lengths.insert(kind.softening);
+    lengths.erase(0);
+    whole.lost_softening.assign(lengths.begin(), lengths.end());
+  }
+  if (!part || !whole.run) return whole.run.reset();
+  whole.run->accuracy = std::min(a.accuracy, b.accuracy);
+  whole.run->step_accuracy = std::min(a.step_accuracy, b.step_accuracy);
+}
+
+}  // namespace
+
 void merge_annotations(const TableReader& file, TableReader& whole) {
   add_new_names(file.header.left_out, whole.header.left_out);
+  merge_runs(file.header.run, whole.header);
   TableHeader header = file.header;
+  header.run = whole.header.run;
+  if (header.lost_softening.empty()) header.lost_softening = whole.header.lost_softening;
   header.left_out = whole.header.left_out;
   if (header != whole.header) {
     throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",

@@ -70,13 +70,15 @@ std::string describe_other_particles(const TableReader& table) {
 
 void TableHeader::forget_kinds() {
   for (const ParticleKind& kind : std::exchange(kinds, {})) {
-    if (kind.softening > 0) lost_softening.push_back(kind.softening);
+    if (kind.softening > 0 || !kind.softening_doubt.empty())
+      lost_softening.push_back(kind.softening);
   }
 }
 
 void drop_stale_kinds(TableReader& table, std::size_t files) {
   std::vector<ParticleKind>& kinds = table.header.kinds;
-  if (kinds.size() == 1 && (table.rows <= kinds[0].rows * files || kinds[0].softening == 0)) {
+  if (kinds.size() == 1 && (table.rows <= kinds[0].rows * files ||
+                            (kinds[0].softening == 0 && kinds[0].softening_doubt.empty()))) {
     kinds[0].first_row = 0;
     kinds[0].rows = table.rows;
   }

@@ -74,8 +74,22 @@ struct ParticleKind {
   double softening = 0;
   /// A limit on the softening times the scale factor. 0 if there is none.
   double max_physical_softening = 0;
+  /// If it is not empty, these lengths are not what the code used, and this says why.
+  std::string softening_doubt;
 
   friend bool operator==(const ParticleKind&, const ParticleKind&) = default;
+};
+
+/// The options of the `nbody` run that wrote the rows, as far as the header has no other place for
+/// them. A run that starts from those rows takes them as its defaults, except for `dt`.
+struct RunRecord {
+  std::string kernel;    ///< "plummer" or "spline".
+  double softening = 0;  ///< Of all rows. 0 if the kinds of particle have the lengths.
+  double accuracy = 0;
+  double step_accuracy = 0;
+  double dt = 0;  ///< 0 if the accelerations chose the steps.
+
+  friend bool operator==(const RunRecord&, const RunRecord&) = default;
 };
 
 /// What a file says of all of its rows, as far as that changes an answer. The header stays with the
@@ -87,6 +101,8 @@ struct TableHeader {
   /// Why the lengths are not known, if the file has a box. It means nothing beside a `box`.
   std::string box_doubt;
   std::optional<double> gravitational_constant;
+  /// Where the header seems to have a G that is not understood. It means nothing beside a G.
+  std::string unknown_constant;
   /// The units of length, velocity and mass that G and the header's other numbers are in. Each is
   /// empty if it is not known. Older outputs have no such record.
   std::optional<std::array<std::string, 3>> units_of_constant;
@@ -100,6 +116,9 @@ struct TableHeader {
   std::vector<ParticleKind> kinds;
   /// The softening lengths of kinds that were forgotten, since they no longer fitted the rows.
   std::vector<double> lost_softening;
+  /// The softening kernel of the code that wrote the rows, if `nbody` has no such kernel.
+  std::string foreign_kernel;
+  std::optional<RunRecord> run;
   /// The snapshot's kinds of particle that are not among these rows.
   std::vector<std::string> other_particles;
   /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.

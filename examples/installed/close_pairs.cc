@@ -13,15 +13,15 @@ using namespace epocharray::trees;
 
 struct ClosePairs {
   const Batch& batch;
+  Space space;
   double squared_radius;
   std::int64_t count = 0;
 
   Verdict score(std::uint32_t query, const Source& source) {
     const Node &a = batch.nodes[query], &b = source.node;
-    if (squared_gap(a.box, b.box) > squared_radius) return Verdict::done;  // No pair is close.
-    Box both = a.box;
-    both.include(b.box);
-    if (both.squared_diagonal() <= squared_radius) {  // Every pair is.
+    if (space.squared_gap(a.box, b.box) > squared_radius)
+      return Verdict::done;                                    // No pair is close.
+    if (space.squared_span(a.box, b.box) <= squared_radius) {  // Every pair is.
       count += static_cast<std::int64_t>(a.points.size() * b.points.size());
       return Verdict::done;
     }
@@ -33,7 +33,7 @@ struct ClosePairs {
     const Range range = batch.nodes[query].points;
     for (const Point& point : batch.points.subspan(range.begin, range.size())) {
       for (const Point& source : sources) {
-        count += squared_distance(point.position, source.position) <= squared_radius;
+        count += space.squared_distance(point.position, source.position) <= squared_radius;
       }
     }
   }
@@ -51,7 +51,7 @@ int main(int argc, char** argv) {
   const Tree tree = build_tree(job, load_points(job, "pairs", catalogue), {.leaf_points = 64});
   const PassResults results = sweep(job, "count pairs", tree, [&](const Batch& batch) {
     StoredTreeReader sources(tree);
-    ClosePairs rule{batch, radius * radius};
+    ClosePairs rule{batch, tree.space, radius * radius};
     Traversal().run(batch.nodes, sources, rule);
     batch.phase.sum("pairs", rule.count);
   });

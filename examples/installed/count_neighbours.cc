@@ -13,13 +13,14 @@ using namespace epocharray::trees;
 
 struct CountNeighbours {
   const Batch& batch;
+  Space space;
   double squared_radius;
   // Each count starts at -1, because every point will also meet itself.
   std::vector<std::int64_t> counts = std::vector<std::int64_t>(batch.points.size(), -1);
 
   Verdict score(std::uint32_t query, const Source& source) const {
     const Node &a = batch.nodes[query], &b = source.node;
-    if (squared_gap(a.box, b.box) > squared_radius) return Verdict::done;
+    if (space.squared_gap(a.box, b.box) > squared_radius) return Verdict::done;
     return a.is_leaf() ? Verdict::open_source : Verdict::open_query;
   }
 
@@ -27,7 +28,8 @@ struct CountNeighbours {
     const Range range = batch.nodes[query].points;
     for (std::uint64_t i = range.begin; i < range.end; ++i) {
       for (const auto& source : sources) {
-        counts[i] += squared_distance(batch.points[i].position, source.position) <= squared_radius;
+        counts[i] +=
+            space.squared_distance(batch.points[i].position, source.position) <= squared_radius;
       }
     }
   }
@@ -46,7 +48,7 @@ int main(int argc, char** argv) {
   PointResults<std::int64_t> counts(job, tree, {argv[3]});
   counts.write(sweep(job, "count neighbours", tree, [&](const Batch& batch) {
     StoredTreeReader sources(tree);
-    CountNeighbours rule{batch, radius * radius};
+    CountNeighbours rule{batch, tree.space, radius * radius};
     Traversal().run(batch.nodes, sources, rule);
     counts.set(batch, rule.counts);
   }));

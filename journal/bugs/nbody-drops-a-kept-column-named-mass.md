@@ -12,4 +12,4 @@
 
 **Found by** an independent check of the clients' calls.
 
-**Independent check.** The test fails without the change. But a message is no fix: P125 promises the other columns, and even `--keep Mass` exits with 0 without it. So this is [still an open bug](../../tests/known_bugs/nbody-leaves-out-an-unused-column-named-mass).
+**Independent check.** The test fails without the change. But a message is no fix: P125 promises the other columns, and even `--keep Mass` exits with 0 without it. So it stayed open [until such columns were renamed](nbody-leaves-out-an-unused-column-named-mass.md).

@@ -118,8 +118,9 @@ class Rows:
                          and column.values.shape[:1] == (self.count,)}
         self.left_out.update({name: columns[name] for name in places if name != chosen})
         if not self._has_its_kinds_in_order():
-            softening = [kind.get("softening", 0) for kind in self.annotations.pop("kinds")]
-            self.annotations["lost_softening"] = [length for length in softening if length > 0]
+            self.annotations["lost_softening"] = [
+                kind.get("softening", 0) for kind in self.annotations.pop("kinds")
+                if kind.get("softening", 0) > 0 or "softening_doubt" in kind]
 
     def _has_its_kinds_in_order(self) -> bool:
         """A snapshot's kinds are ranges of rows, and the user may have sorted or cut the table."""
@@ -338,8 +339,8 @@ def _header_in(meta: Any) -> dict[str, Any]:
     number = r"([-+.e\d]+)"
     marks = {(float(length), float(most)) for length, most in
              re.findall(SOFTENING_MARK.format(number, number), str(meta.get("HISTORY")))}
-    if len(header.get("kinds", ())) == 1 and len(marks) > 1:
-        del header["kinds"]
+    if len(header.get("kinds", ())) <= 1 and len(marks) > 1:
+        header.pop("kinds", None)
         header["lost_softening"] = sorted(length for length, _ in marks if length > 0)
     return header
 
@@ -387,6 +388,8 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
     if annotations:
         table.meta[HEADER_KEY] = json.dumps(annotations)
     marks = {(kind["softening"], kind["max_physical_softening"]) for kind in annotations.get("kinds", ())}
+    if "run" in annotations and not marks:
+        marks.add((annotations["run"]["softening"], 0))
     marks |= {(length, 0) for length in annotations.get("lost_softening", ())}
     if marks:
         table.meta["HISTORY"] = [SOFTENING_MARK.format(*mark) for mark in sorted(marks)]

@@ -62,7 +62,7 @@ def test_an_output_that_was_begun_with_other_columns_is_written_anew(make_store,
 @pytest.mark.parametrize("missing", [0, 1])
 def test_text_has_the_size_that_an_older_version_measured_or_is_refused(make_store, folder, missing):
     store = make_store(workers=1, machines=1)
-    older = '# epocharray: {"G_units":["pc","",""]}\na\n7\n7\n'
+    older = '# epocharray: {"G_units":["pc","",""],"bare":["a"]}\na\n7\n7\n'
     program, size = "Driven.WritesTextThatAnOlderVersionHasMeasured", len(older) - missing
     assert store.run(program, bytes=size).wait() != 0
     resumed = store.run(program, "--resume", bytes=size)

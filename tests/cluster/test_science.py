@@ -569,17 +569,26 @@ def test_lists_of_missing_values_and_older_packing_are_heeded(refused, folder, a
     refused(message, "knn", "in.h5", "-o", "out.npy")
 
 
-def test_nbody_names_the_unused_columns_that_its_output_cannot_keep(run, folder):
-    Table([POSITION, MASS, MASS, MASS, MASS], names=["position", "m200", "Mass", "Velocity", "age"]).write(folder / "in.fits")
-    command = run("nbody", "in.fits", "--mass", "m200", "--velocity", 0, "--keep", "Mass,age", "--steps", 0, "-o", "out.npy")
-    assert "will lack the input's Mass, since" in command.stdout + command.stderr
+@pytest.mark.parametrize("output", ["out.npy", "out.fits"])
+def test_nbody_renames_the_unused_columns_that_a_later_run_would_mistake(run, folder, output):
+    Table([POSITION, MASS, MASS + 1, MASS, MASS + 2],
+          names=["position", "m200", "Mass", "Velocity", "input_mass"]).write(folder / "in.fits")
+    command = run("nbody", "in.fits", "--mass", "m200", "--velocity", 0,
+                  "--keep", "Mass,input_mass", "--steps", 0, "-o", output)
+    assert "has the input's Mass with 'input_' before" in command.stdout + command.stderr
+    run("nbody", output, "--steps", 0, "-o", "later.npy")
+    later = np.load(folder / "later.npy")
+    assert later.dtype.names[3:] == ("mass", "input_input_Mass", "input_mass")
+    for more, name in enumerate(later.dtype.names[3:]):
+        np.testing.assert_allclose(later[name], MASS + more, rtol=1e-6)
 
 
 def test_the_mask_of_a_column_that_nbody_replaces_goes_with_it(run, folder):
     table = Table([POSITION, np.ma.masked_greater(MASS, 1.5), MASS], names=["position", "mass", "total"])
     table.write(folder / "in.fits", serialize_method="data_mask")
     run("nbody", "in.fits", "--mass", "total", "--velocity", 0, "--steps", 0, "-o", "out.npy")
-    assert np.load(folder / "out.npy").dtype.names == ("id", "position", "velocity", "mass")
+    assert np.load(folder / "out.npy").dtype.names == (
+        "id", "position", "velocity", "mass", "input_mass", "input_mass.mask")
 
 
 def test_only_other_units_for_the_bodies_overrule_the_headers_G(run, folder):

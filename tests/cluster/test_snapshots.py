@@ -1,6 +1,7 @@
 """Snapshots of GADGET and SWIFT go through `nbody` with their kinds, ids, header and other columns."""
 import contextlib
 import functools
+import json
 import os
 import shutil
 import signal
@@ -391,7 +392,8 @@ def test_a_copy_in_place_of_a_file_of_haloes_is_refused(start, run, folder, part
 def test_an_output_of_all_kinds_needs_only_the_codes_own_header(run, folder, write):
     run("nbody", write(folder, particles(), a=0.25) + ":all", "--dt", 0.01, "-o", "end.hdf5")
     with h5py.File(folder / "end.hdf5") as file:
-        assert not file.attrs
+        assert list(file.attrs) == ["epocharray"]
+        assert list(json.loads(file.attrs["epocharray"])) == ["run"]
 
 
 @pytest.mark.parametrize("count", [{}, {"NumFilesPerSnapshot": 1}])
@@ -522,8 +524,11 @@ def test_a_run_goes_on_from_its_snapshot_and_yt_opens_that(run, folder, write, a
         assert_allclose(in_file(folder / "end.hdf5", dataset), expected, atol=1e-4 * expected.std())
     with h5py.File(folder / "end.hdf5") as file:
         assert_array_equal(file["acceleration"], in_file(folder / "end.hdf5", "Acceleration"))
-        ours = {"epocharray": '{"other_particles":["PartType0"]}'}
-        assert store or dict(file.attrs) == ours, "the code's own header says all else"
+        ours = {"other_particles": ["PartType0"],
+                "run": {"accuracy": 1e-5, "dt": 0.1 if a else 0.003, "kernel": "spline",
+                        "softening": 0, "step_accuracy": 0.025}}
+        assert store or json.loads(file.attrs["epocharray"]) == ours, \
+            "the code's own header says all else"
 
     import yt
     snapshot = yt.load(folder / "end.hdf5")

@@ -224,6 +224,13 @@ def test_a_program_that_uses_only_the_array_loads_only_the_core(folder, shell, p
     assert "libcfitsio" in loaded_by(shell, programs / "close_pairs")
 
 
+def test_a_rule_of_ones_own_counts_pairs_in_the_headers_box(start, folder, programs):
+    with open(folder / "box.csv", "w") as file:
+        file.write('# epocharray: {"box":[100,100,100]}\nx,y,z\n1,5,5\n99,5,5\n50,50,50\n')
+    job = start("run", *CLUSTER, "--", programs / "close_pairs", "box.csv", 3).succeeds()
+    assert "1 close pairs" in job.stdout
+
+
 def test_a_shuffle_needs_neither_trees_nor_file_formats(start, shell, programs):
     assert loaded_by(shell, programs / "histogram") == CORE_LIBRARIES | {"libepocharray_dataflow"}
     job = start("run", *CLUSTER, "--", programs / "histogram").succeeds()

@@ -271,6 +271,17 @@ def test_a_snapshot_whose_rows_were_sorted_or_cut_gets_no_other_softening(folder
     ea.nbody("with_units.fits", steps=0, **SMALL)
 
 
+@pytest.mark.parametrize("table", [False, True])
+def test_returned_bodies_keep_their_softening(table):
+    first = ea.nbody(np.eye(3), softening=2, kernel="spline", dt=1e-6, table=table, **SMALL)
+    second = ea.nbody(first.bodies, steps=0, **SMALL)
+    assert second.first.potential == pytest.approx(first.last.potential, rel=1e-3)
+    if table:
+        other = ea.nbody(np.eye(3) + 5, softening=1, dt=1e-6, table=True, **SMALL).bodies
+        with pytest.raises(ea.UsageError, match="which softening"):
+            ea.nbody(vstack([first.bodies, other], metadata_conflicts="silent"), steps=0, **SMALL)
+
+
 def test_kept_columns_with_units_come_back_as_they_were():
     table = Table({"position": np.eye(3), "time": [2**60 + 1] * 3, "where": ["1:2:3"] * 3, "speed": [1.0] * 3},
                   units={"time": "ns", "where": "deg", "speed": "km/h"})

@@ -40,6 +40,7 @@ ea_test(remainders_test SOURCES trees/remainders_test.cc DEPENDS ea_pairs)
 ea_test(tiles_test COMPUTES SOURCES trees/tiles_test.cc DEPENDS ea_fof ea_pairs)
 ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc trees/halo_readers_test.cc
         DEPENDS ea_tree_sort)
+ea_test(point_decoder_test SOURCES trees/point_decoder_test.cc DEPENDS ea_tree_files)
 ea_test(units_test SOURCES dataflow/tables/units_test.cc DEPENDS ea_tables)
 ea_test(launch_test SOURCES launcher/link/command_test.cc launcher/link/host_resources_test.cc
         launcher/link/starts_test.cc launcher/lost_ledger_test.cc DEPENDS ea_launch)

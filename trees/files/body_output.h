@@ -29,10 +29,11 @@ struct Extras {
   friend bool operator==(const Extras&, const Extras&) = default;
 };
 
-/// The columns that the run does not use and that `keep` asks for, but that no output can have,
-/// since a later run would take them for its positions, velocities or masses.
-std::vector<std::string> columns_lost_for_their_names(const PointDecoder& input,
-                                                      const std::vector<std::string>& keep);
+/// The columns that the run does not use and that `keep` asks for, but that a later run would take
+/// for its positions, velocities or masses. An output has them with kInputPrefix before the name.
+inline constexpr char kInputPrefix[] = "input_";
+std::vector<std::string> renamed_columns(const PointDecoder& input,
+                                         const std::vector<std::string>& keep);
 
 class BodyRows;
 

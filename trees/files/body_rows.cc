@@ -35,20 +35,30 @@ bool has_a_bodys_name(const std::string& name) {
   return is_among({"position", "coordinates", "velocity", "velocities"}, {"mass", "masses"}, name);
 }
 
-/// Such a column is not copied to the output, and nor is one of forces from another time.
-bool is_superseded(const std::string& name) {
-  return has_a_bodys_name(name) ||
-         is_among({"acceleration", "accelerations"}, {"potential", "potentials"}, name);
+/// Forces from another time are not copied to the output, and nor is another code's softening.
+bool is_stale(const PointDecoder& input, const std::string& name) {
+  return is_among({"acceleration", "accelerations"}, {"potential", "potentials"}, name) ||
+         (input.table().header.is_snapshot && hdf5::is_softening_dataset(name));
 }
 
-bool was_read(const PointDecoder& input, const std::string& name) {
+/// `name` is among `columns`, which may be those of a kind that has its own name for a dataset.
+bool was_read(const PointDecoder& input, const Columns& columns, const std::string& name) {
   for (const Role role : {Role::position, Role::velocity, Role::mass}) {
     for (const std::size_t index : input.columns_of(role)) {
       const std::string& read = input.table().columns[index].name;
       if (name == read || name == read + ".mask") return true;
+      if (!find_column(columns, read) && hdf5::usual_name(name) == read) return true;
     }
   }
   return false;
+}
+
+std::string name_in_output(const Columns& columns, std::string name) {
+  if (!has_a_bodys_name(name)) return name;
+  do {
+    name.insert(0, kInputPrefix);
+  } while (find_column(columns, name));
+  return name;
 }
 
 bool is_kept(const std::vector<std::string>& kept, const std::string& name) {
@@ -60,11 +70,11 @@ bool is_kept(const std::vector<std::string>& kept, const std::string& name) {
 
 }  // namespace
 
-std::vector<std::string> columns_lost_for_their_names(const PointDecoder& input,
-                                                      const std::vector<std::string>& keep) {
+std::vector<std::string> renamed_columns(const PointDecoder& input,
+                                         const std::vector<std::string>& keep) {
   std::vector<std::string> names;
   for (const Column& column : input.table().columns) {
-    if (has_a_bodys_name(column.name) && !was_read(input, column.name) &&
+    if (has_a_bodys_name(column.name) && !was_read(input, input.table().columns, column.name) &&
         is_kept(keep, column.name))
       names.push_back(column.name);
   }
@@ -158,7 +168,11 @@ void BodyRows::copy_others(const PointDecoder& input, const Extras& extras,
   for (std::size_t index = 0; index < wanted_.size(); ++index) {
     const std::string& name = source_->columns[index].name;
     if (wanted_[index] || name.empty() || name == except) continue;
-    if (!is_superseded(name) && !was_read(input, name) && is_kept(extras.keep, name)) copy(index);
+    if (is_stale(input, name) || was_read(input, source_->columns, name) ||
+        !is_kept(extras.keep, name))
+      continue;
+    copy(index);
+    columns_.back().name = name_in_output(source_->columns, name);
   }
 }
 

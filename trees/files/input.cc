@@ -103,7 +103,8 @@ RawArray import_table(Job& job, const std::string& name,
                       const std::shared_ptr<const TableReader>& table, bool check) {
   if (job.exists(name)) throw UsageError(fmt::format("the store has an array '{}' already", name));
   std::optional<PointDecoder> decoder;
-  if (check && PointDecoder::holds_points(table->columns)) decoder.emplace(table);
+  if (check && PointDecoder::holds_points(table->columns))
+    decoder.emplace(table, ColumnChoice(), PointDecoder::Dynamics::ignored);
   const ArrayInfo info = array_for(job, name, table->rows, table->columns);
   declare_task(job, fmt::format("an import of {} as {}", table->origin, info.type));
 

@@ -88,7 +88,7 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
   }
   if (!chosen.weight.empty()) take_weight(chosen.weight);
   if (dynamics == Dynamics::ignored || (dynamics == Dynamics::read && is_on_sky())) return;
-  doubts_ = choose_dynamics(*table_, chosen, /*may_doubt=*/dynamics == Dynamics::if_clear);
+  doubts_ = choose_dynamics(*table_, chosen, /*may_doubt=*/dynamics != Dynamics::read);
   take_dynamics(chosen);
 }
 
@@ -336,6 +336,21 @@ std::optional<Position> PointDecoder::box() const {
   return box;
 }
 
+std::optional<Position> PointDecoder::sure_box() const {
+  const TableHeader& header = table_->header;
+  if (!header.box && !header.box_doubt.empty() && !is_on_sky()) {
+    throw UsageError(fmt::format("{}: {}. Give the box with --box, or give --open", table_->origin,
+                                 header.box_doubt));
+  }
+  return box();
+}
+
+Space PointDecoder::space() const {
+  if (space_) return *space_;
+  const std::optional<Position> lengths = sure_box();
+  return lengths ? Space(*lengths) : Space();
+}
+
 TableHeader PointDecoder::converted_header() const {
   TableHeader header = table_->header;
   if (position_.empty()) return header;
@@ -352,6 +367,7 @@ TableHeader PointDecoder::converted_header() const {
     convert(kind.softening, 1, 0);
     convert(kind.max_physical_softening, 1, 0);
   }
+  if (header.run) convert(header.run->softening, 1, 0);
   return header;
 }
 

@@ -12,8 +12,9 @@ class PointDecoder {
  public:
   /// Whether to read velocities and masses too. If they are ignored, they are 0 and 1. `read`
   /// throws if it is unclear which columns hold them. `if_clear` then ignores the unclear ones
-  /// instead, and records that in `doubts`.
-  enum class Dynamics { ignored, read, if_clear };
+  /// instead, and records that in `doubts`. With `or_nan`, unclear and bad ones are NaN: they spoil
+  /// only the results of a program that uses them.
+  enum class Dynamics { ignored, read, if_clear, or_nan };
   /// The units of the decoded numbers. Each is empty if the table doesn't say.
   struct Units {
     std::string length, velocity, mass;
@@ -23,10 +24,11 @@ class PointDecoder {
   static bool holds_points(const Columns& columns);
   /// Throws UsageError, which says what is missing or in doubt.
   explicit PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoice chosen = {},
-                        Dynamics dynamics = Dynamics::ignored);
+                        Dynamics dynamics = Dynamics::or_nan);
   /// From now on, lengths are converted to that unit. Throws UsageError if they can't be.
   void convert_lengths_to(const std::string& unit);
-  /// `load_points` gives the points that space, and wraps them into it.
+  /// `load_points` gives the points that space, and wraps them into it. By default it is the
+  /// header's periodic box, if there is one. `Space()` is open.
   void set_space(const Space& space) { space_ = space; }
   /// From now on, velocities are multiplied by that, before they are rounded to float32.
   void scale_velocities(double factor);
@@ -48,7 +50,8 @@ class PointDecoder {
   bool has_corrected_units() const;
   const Doubts& doubts() const { return doubts_; }
   bool has_weights() const { return !weight_.empty() || common_weight_; }
-  const Space& space() const { return space_; }
+  /// Unless a space was set, this throws like `sure_box`.
+  Space space() const;
   /// The table's header, with its box, softening lengths, time and H0 in the units of the columns
   /// that are read. Those may have been converted since. Throws UsageError if the units don't
   /// convert.
@@ -64,6 +67,8 @@ class PointDecoder {
   /// The header's box, in the unit of the decoded positions. Sky coordinates have none. Throws like
   /// `converted_header`.
   std::optional<Position> box() const;
+  /// Also throws if the header has a box whose lengths are not known.
+  std::optional<Position> sure_box() const;
   const Units& units() const { return units_; }
   /// For the user: which columns it reads, and in which units.
   const std::string& description() const { return description_; }
@@ -131,7 +136,7 @@ class PointDecoder {
   bool keeps_remainders_ = false;
   Doubts doubts_;
   OnSkipped on_skipped_;
-  Space space_;
+  std::optional<Space> space_;
   Units units_;
   std::string description_;
 };

@@ -128,7 +128,9 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
                           std::span<Point> points) const {
   const std::uint64_t bytes = row_bytes(table_->columns);
   const double per_mass = 1 / mass_scale_;
-  const bool needs_dynamics = dynamics_ != Dynamics::if_clear || !on_skipped_;
+  const bool needs_dynamics =
+      dynamics_ == Dynamics::if_clear ? !on_skipped_ : dynamics_ != Dynamics::or_nan;
+  const Doubts unknown = dynamics_ == Dynamics::or_nan ? doubts_ : Doubts();
   for (std::size_t i = 0; i < points.size(); ++i) {
     const std::byte* row = &rows[i * bytes];
     if (!kind_.empty()) check_kind(first_row + i, row);
@@ -146,6 +148,8 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
       velocity[axis] = velocity_[axis].in(row);
       point.velocity[axis] = or_nan(velocity[axis], check_velocity(velocity[axis]));
     }
+    if (unknown.mass) point.mass = NAN;
+    if (unknown.velocity) point.velocity.fill(NAN);
     point.user = std::bit_cast<std::uint64_t>(common_weight_.value_or(0));
     for (const Field& field : weight_) {
       point.user = std::bit_cast<std::uint64_t>(field.in(row));

@@ -99,6 +99,11 @@ GravitationalConstant infer_constant(const PointDecoder& input, bool is_comoving
         header.gravitational_constant ? fmt::format(" {:.6g}", *header.gravitational_constant)
                                       : ""));
   }
+  if (!header.gravitational_constant && !header.unknown_constant.empty()) {
+    throw UsageError(fmt::format(
+        "{}: its header has {}, which may be G, but in units that are not known. Give G with --G",
+        origin, header.unknown_constant));
+  }
   const Units& units = input.units();
   if (header.gravitational_constant && !input.has_corrected_units()) {
     return {constant_in_header(input), false, {"from the header"}};
@@ -158,9 +163,12 @@ void take_saved_space(const TreeRecipe& recipe, const ColumnChoice& chosen, cons
   // correct.
   const ColumnChoice corrected{
       .position = recipe.columns.position, .sky = recipe.columns.sky, .units = chosen.units};
-  const std::string unit = recipe.options_unit.empty()
-                               ? PointDecoder(set.shared_table(), corrected).units().length
-                               : recipe.length_unit;
+  const std::string unit =
+      recipe.options_unit.empty()
+          ? PointDecoder(set.shared_table(), corrected, PointDecoder::Dynamics::ignored)
+                .units()
+                .length
+          : recipe.length_unit;
   const double factor = conversion_factor(unit, set.units().length).value_or(1);
   for (const double length : recipe.box) options.box.push_back(length * factor);
 }
@@ -177,13 +185,7 @@ void make_comparable(const PointDecoder& points, PointDecoder& references) {
 
 /// The box that the headers agree on, if any has one.
 std::optional<Position> box_in_headers(const std::vector<PointDecoder>& sets) {
-  for (const PointDecoder& set : sets) {
-    const TableHeader& header = set.table().header;
-    if (header.box || header.box_doubt.empty() || set.is_on_sky()) continue;
-    throw UsageError(fmt::format("{}: {}. Give the box with --box, or give --open",
-                                 set.table().origin, header.box_doubt));
-  }
-  const std::optional<Position> first = sets.front().box(), second = sets.back().box();
+  const std::optional<Position> first = sets.front().sure_box(), second = sets.back().sure_box();
   for (int axis = 0; first && second && axis < 3; ++axis) {
     if (std::abs((*first)[axis] / (*second)[axis] - 1) <= kBoxRounding) continue;
     throw UsageError(fmt::format(
@@ -217,11 +219,11 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
   } else if (const std::optional<Position> box = box_in_headers(inputs.sets)) {
     inputs.space = Space(*box);
   }
+  for (PointDecoder& set : inputs.sets) set.set_space(inputs.space);
   if (!inputs.space.periodic()) return;
   inputs.explanation.push_back(
       fmt::format("space is a periodic box of {:.9g}, {}", fmt::join(inputs.space.lengths(), " x "),
                   options.box.empty() ? "from the header (--open turns that off)" : "as given"));
-  for (PointDecoder& set : inputs.sets) set.set_space(inputs.space);
 }
 
 /// The --length-unit that the saved trees among the inputs were given, if any.

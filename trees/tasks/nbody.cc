@@ -336,12 +336,12 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   NbodySetup setup(task, opened);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);
-  if (const auto lost = columns_lost_for_their_names(input, task.bodies.columns.keep);
-      !lost.empty() && !task.output.name.empty() && task.input.explain) {
+  if (const auto renamed = renamed_columns(input, task.bodies.columns.keep);
+      !renamed.empty() && !task.output.name.empty() && task.input.explain) {
     task.input.explain(
-        fmt::format("the output will lack the input's {}, since a later run would take that for "
-                    "the bodies' own. To keep such a column, rename it",
-                    fmt::join(lost, ", ")));
+        fmt::format("the output has the input's {} with '{}' before the name, since a later run "
+                    "would take that for the bodies' own",
+                    fmt::join(renamed, ", "), kInputPrefix));
   }
   NbodyOutcome outcome = Run(job, task, input, setup).run();
   outcome.skipped_rows = *opened.skipped_rows;

@@ -26,46 +26,130 @@ gravity::Kernel kernel_named(const std::string& name) {
   throw UsageError(fmt::format("--kernel is plummer or spline, not '{}'", name));
 }
 
-/// Returns a line for the user if the lengths come from the header.
-std::optional<std::string> choose_softening(const NbodyTask& task, const TableHeader& header,
-                                            double length_factor, Physics& physics) {
-  std::vector<double> given = task.softening;
-  for (double& length : given) length *= length_factor;
-  const std::vector<ParticleKind>& kinds = header.kinds;
+const char* name_of(gravity::Kernel kernel) {
+  return kernel == gravity::Kernel::spline ? "spline" : "plummer";
+}
+
+/// Throws unless the header tells which row has which length, and which kernel goes with those.
+void check_header_tells_softening(const NbodyTask& task, const TableHeader& header) {
+  if (!header.lost_softening.empty()) {
+    throw UsageError(fmt::format(
+        "the input's rows were sorted, cut or joined, or have lost their PartType, so its header "
+        "no longer tells which has which softening ({:g}, of a {}): give --softening and --kernel",
+        fmt::join(header.lost_softening, ", "),
+        header.run && header.run->kernel == "plummer" ? "Plummer kernel" : "spline"));
+  }
+  for (const ParticleKind& kind : header.kinds) {
+    if (kind.softening_doubt.empty()) continue;
+    throw UsageError(
+        fmt::format("the softening of PartType{} does not follow from the input's header: {}. Give "
+                    "--softening, with one length or one for each kind, and --kernel",
+                    kind.type, kind.softening_doubt));
+  }
+  if (!header.foreign_kernel.empty() && task.kernel.empty()) {
+    throw UsageError(fmt::format(
+        "the input was softened with {}, a kernel that nbody lacks. To use the header's "
+        "Plummer-equivalent lengths all the same, give --kernel spline",
+        header.foreign_kernel));
+  }
+}
+
+/// Puts the lengths that the user gave in place of the header's.
+void replace_softening(const std::vector<double>& given, double length_factor,
+                       TableHeader& header) {
+  std::vector<ParticleKind>& kinds = header.kinds;
   if (given.size() > 1 && given.size() != kinds.size()) {
     throw UsageError(
         fmt::format("--softening has {} lengths, but the input has {} kinds of particle: give one, "
                     "or one for each",
                     given.size(), std::max<std::size_t>(1, kinds.size())));
   }
-  if (given.empty() && !header.lost_softening.empty()) {
-    throw UsageError(fmt::format(
-        "the input's rows were sorted, cut or joined, or have lost their PartType, so its header "
-        "no longer tells which has which softening ({:g}, of a spline): give --softening and "
-        "--kernel",
-        fmt::join(header.lost_softening, ", ")));
-  }
-  const bool is_from_header = given.empty() && std::ranges::any_of(kinds, [](const auto& kind) {
-                                return kind.softening > 0;
-                              });
-  physics.settings.kernel = kernel_named(!task.kernel.empty() ? task.kernel
-                                         : is_from_header     ? "spline"
-                                                              : "plummer");
-  if (given.size() == 1) physics.settings.softening = given[0];
-  if (given.size() <= 1 && !is_from_header) return std::nullopt;
-
-  std::vector<std::string> said;
   for (std::size_t i = 0; i < kinds.size(); ++i) {
-    const double most = is_from_header && physics.expansion ? kinds[i].max_physical_softening : 0;
-    physics.settings.kinds.push_back(
-        {kinds[i].first_row, is_from_header ? kinds[i].softening : given[i]});
+    kinds[i].softening = given[given.size() > 1 ? i : 0] * length_factor;
+    kinds[i].max_physical_softening = 0;
+    kinds[i].softening_doubt.clear();
+  }
+  header.lost_softening.clear();
+}
+
+/// Returns the lengths in words.
+std::string soften_each_kind(const std::vector<ParticleKind>& kinds, Physics& physics) {
+  std::vector<std::string> said;
+  for (const ParticleKind& kind : kinds) {
+    const double most = physics.expansion ? kind.max_physical_softening : 0;
+    physics.settings.kinds.push_back({kind.first_row, kind.softening});
     physics.max_physical_softening.push_back(most);
-    said.push_back(fmt::format("{:g} for PartType{}{}", kinds[i].softening, kinds[i].type,
+    said.push_back(fmt::format("{:g} for PartType{}{}", kind.softening, kind.type,
                                most > 0 ? fmt::format(" (physically at most {:g})", most) : ""));
   }
-  if (!is_from_header) return std::nullopt;
-  return fmt::format("{} softening, from the header: {}",
-                     task.kernel.empty() ? "spline" : task.kernel, fmt::join(said, ", "));
+  return fmt::format("{}", fmt::join(said, ", "));
+}
+
+/// Leaves the lengths that are used in the header's kinds. Returns a line for the user if the
+/// lengths or the kernel come from the header.
+std::optional<std::string> choose_softening(const NbodyTask& task, double length_factor,
+                                            TableHeader& header, Physics& physics) {
+  const std::vector<double>& given = task.softening;
+  if (given.empty()) {
+    check_header_tells_softening(task, header);
+  } else {
+    replace_softening(given, length_factor, header);
+  }
+  header.foreign_kernel.clear();
+  const bool is_by_kind =
+      given.size() > 1 || (given.empty() && std::ranges::any_of(header.kinds, [](const auto& kind) {
+                             return kind.softening > 0;
+                           }));
+  gravity::Settings& settings = physics.settings;
+  if (!is_by_kind) {
+    settings.softening = !given.empty() ? given[0] * length_factor
+                         : header.run   ? header.run->softening
+                                        : 0;
+  }
+  const std::string lengths = is_by_kind ? soften_each_kind(header.kinds, physics)
+                                         : fmt::format("{:g}", settings.softening);
+  const bool is_from_header = given.empty() && (is_by_kind || settings.softening > 0);
+  const std::string kernel = !task.kernel.empty() ? task.kernel
+                             : header.run         ? header.run->kernel
+                             : is_from_header     ? "spline"
+                                                  : "plummer";
+  settings.kernel = kernel_named(kernel);
+  if (is_from_header) return fmt::format("{} softening, from the header: {}", kernel, lengths);
+  if (given.empty() || !task.kernel.empty() || kernel == "plummer") return std::nullopt;
+  return fmt::format("the kernel is {}, from the header", kernel);
+}
+
+/// Returns a line for the user if an accuracy comes from the header, and is not the default.
+std::optional<std::string> choose_accuracies(const NbodyTask& task, const TableHeader& header,
+                                             Physics& physics) {
+  std::vector<std::string> said;
+  const auto choose = [&](const char* option, std::optional<double> given,
+                          double RunRecord::*recorded, double& value) {
+    const double usual = value;
+    value = given.value_or(header.run ? *header.run.*recorded : usual);
+    if (!given && value != usual) said.push_back(fmt::format("{} {:g}", option, value));
+  };
+  choose("--accuracy", task.accuracy, &RunRecord::accuracy, physics.settings.accuracy);
+  choose("--step-accuracy", task.step_accuracy, &RunRecord::step_accuracy, physics.step_accuracy);
+  if (!(std::isnormal(physics.step_accuracy) && physics.step_accuracy > 0)) {
+    throw UsageError("--step-accuracy must be above 0");
+  }
+  if (said.empty()) return std::nullopt;
+  return fmt::format("{}, from the header", fmt::join(said, " and "));
+}
+
+/// A run that takes no step and has only the defaults needs no record, and so a .csv file of it
+/// needs no comment.
+std::optional<RunRecord> record_of(const Physics& physics, const TableHeader& header,
+                                   bool takes_steps) {
+  const gravity::Settings& settings = physics.settings;
+  if (!takes_steps && settings.softening == 0 && settings.kinds.empty() &&
+      settings.accuracy == gravity::Settings().accuracy &&
+      physics.step_accuracy == Physics().step_accuracy)
+    return std::nullopt;
+  return RunRecord{name_of(settings.kernel), header.kinds.empty() ? settings.softening : 0,
+                   settings.accuracy, physics.step_accuracy,
+                   physics.runs_backward ? -physics.dt : physics.dt};
 }
 
 bool is_softened(const gravity::Settings& settings) {
@@ -153,13 +237,9 @@ Goal choose_steps(const NbodyTask& task, Physics& physics) {
     throw UsageError(fmt::format(
         "steps of --dt {:g} lead away from the end: the run starts at {:g}", *task.dt, start));
   }
-  if (!(std::isnormal(task.step_accuracy) && task.step_accuracy > 0)) {
-    throw UsageError("--step-accuracy must be above 0");
-  }
   const double dt = end && task.steps ? span / *task.steps : task.dt.value_or(0);
   physics.dt = std::abs(dt);
   physics.runs_backward = dt < 0 || span < 0;
-  physics.step_accuracy = task.step_accuracy;
   return goal;
 }
 
@@ -185,6 +265,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   // Record G and the box, so that a run which starts from the output uses the same.
   if (!constant.is_default) {
     header.gravitational_constant = constant.value;
+    header.unknown_constant.clear();
     header.units_of_constant = {input.units().length, input.units().velocity, input.units().mass};
   }
   is_periodic = opened.space.periodic();
@@ -196,9 +277,10 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   if (header.kinds.size() > 1 && task.softening.size() <= 1 &&
       !find_column(input.table().columns, hdf5::kTypeColumn))
     header.forget_kinds();
-  if (const auto line = choose_softening(task, header, opened.length_factor, physics))
+  if (const auto line = choose_softening(task, opened.length_factor, header, physics))
     explanation.push_back(*line);
-  physics.settings.accuracy = task.accuracy;
+  if (const auto line = choose_accuracies(task, header, physics)) explanation.push_back(*line);
+  header.run = record_of(physics, header, takes_steps);
   gravity::validate(physics.settings, opened.space);
   if (takes_steps && physics.dt == 0 && !is_softened(physics.settings)) {
     throw UsageError(
@@ -240,13 +322,13 @@ std::string describe(const Physics& physics) {
   std::vector<double> lengths{physics.settings.softening};
   if (!physics.settings.kinds.empty()) lengths.clear();
   for (const gravity::KindSoftening& kind : physics.settings.kinds) lengths.push_back(kind.length);
-  return fmt::format(
-      "{} steps {} {}, {} softening {}, accuracy {}, G {}",
-      physics.expansion ? "comoving" : "static", physics.runs_backward ? "backward" : "forward",
-      physics.dt != 0 ? fmt::format("of {}", physics.dt)
-                      : fmt::format("of accuracy {}", physics.step_accuracy),
-      physics.settings.kernel == gravity::Kernel::spline ? "spline" : "plummer",
-      fmt::join(lengths, ","), physics.settings.accuracy, physics.gravitational_constant);
+  return fmt::format("{} steps {} {}, {} softening {}, accuracy {}, G {}",
+                     physics.expansion ? "comoving" : "static",
+                     physics.runs_backward ? "backward" : "forward",
+                     physics.dt != 0 ? fmt::format("of {}", physics.dt)
+                                     : fmt::format("of accuracy {}", physics.step_accuracy),
+                     name_of(physics.settings.kernel), fmt::join(lengths, ","),
+                     physics.settings.accuracy, physics.gravitational_constant);
 }
 
 }  // namespace epocharray::trees

@@ -35,9 +35,11 @@ struct NbodyTask {
   std::optional<double> gravitational_constant;
   /// One length, or one for each kind of particle. By default the header's, or else 0.
   std::vector<double> softening;
-  /// "plummer" or "spline". By default the spline if the lengths come from the header.
+  /// "plummer" or "spline". By default that of the run that wrote the input, or else the spline if
+  /// the lengths come from the header.
   std::string kernel;
-  double accuracy = gravity::Settings().accuracy;
+  /// By default that of the run that wrote the input, if any. So is `step_accuracy`.
+  std::optional<double> accuracy;
   /// Space does not expand, although the header has a cosmology.
   bool is_static = false;
   /// Omega_m and h, for a header that has a redshift but no Omega_m.
@@ -49,7 +51,7 @@ struct NbodyTask {
   std::optional<double> to_redshift;
   /// In a comoving run, a step in ln a. By default the accelerations choose each step.
   std::optional<double> dt;
-  double step_accuracy = gravity::Physics().step_accuracy;
+  std::optional<double> step_accuracy;
 
   /// If it has a name, it gets the final bodies, in the order of the input.
   Destination output;

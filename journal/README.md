@@ -45,6 +45,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [saving-by-time.md](saving-by-time.md) | Keeping little work at stake, without paying for barriers |
 | [overlapping-saves.md](overlapping-saves.md) | Computing on through saves and failures, and one rule for when to save |
 | [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |
+| [attempts.md](attempts.md) | Keeping an aborted attempt's work out of the retry |
 | [partial-cuts.md](partial-cuts.md) | Whom to leave out when only some links fail |
 
 | The trees | The question |

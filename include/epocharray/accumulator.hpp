@@ -20,6 +20,7 @@ inline constexpr Reduce min = Reduce::min;
 inline constexpr Reduce max = Reduce::max;
 
 /// What `accumulate` returns. It is a cheap handle that any thread may use until the epoch ends.
+/// Like a handle from `on`, it names its attempt.
 ///
 /// The sync combines each record, element by element, with all values that any worker has added to
 /// it. Before the sync no read sees the added values, and an abort drops them. The record's
@@ -71,9 +72,33 @@ struct Element<std::array<T, N>> : Element<T> {};
 
 }  // namespace detail
 
-/// The call `accumulate`, which Job and Phase have in common.
+/// The calls `on`, `reductions` and `accumulate`, which Job and Phase have in common.
 class Accumulating : public Reductions {
  public:
+  /// A handle of the array that names the running attempt, for threads that the program starts
+  /// itself: those of a pool, of OpenMP, or of std::async. Give each thread a copy.
+  ///
+  ///     std::async([mine = phase.on(heat)] { mine.set(0, 1.0); }).get();
+  ///
+  /// An abort may leave work with such threads, which must not count in the retry. So a change
+  /// through the handle throws EpochAborted once its attempt is aborted, and UsageError once the
+  /// body has returned or `sync` was called. Reads need no handle, and work through any.
+  ///
+  /// These threads need none: the one that runs the body, or calls `sync` and `recover`; those of
+  /// `for_each`; and one that has called Share::next, for the rest of that attempt. On any other
+  /// thread a change without a handle throws UsageError. So does the phase or the next `sync`, even
+  /// if the thread's exception was caught, since they would commit without that change.
+  ///
+  /// Call it in the body, in an item of `for_each`, or on the thread that calls `sync`. Elsewhere
+  /// it throws UsageError. In an item of Job::for_each, the handle lasts through the loop's saves.
+  RawArray on(const RawArray& array) const;
+  template <class T>
+  Array<T> on(const Array<T>& array) const {
+    return Array<T>(on(static_cast<const RawArray&>(array)));
+  }
+  /// The same for reductions and attributes.
+  Reductions reductions() const;
+
   /// Collective, and a barrier. For the rest of this epoch every worker may add to any record of
   /// the array, while plain writes, `discard`, `resize` and `drop` of the array throw UsageError.
   /// Each array that accumulates takes an eighth of the cache, up to 64 MiB, and 4 MiB outside the

@@ -43,8 +43,10 @@ struct Home {
 /// *claims* its bytes, so that no other worker may write them until the next sync. Other workers
 /// see the new bytes only after that sync.
 ///
-/// A RawArray is a cheap handle that may be copied. Any thread may use it, except for the calls
-/// marked collective, which every worker makes in the same order, from one thread.
+/// A RawArray is a cheap handle that may be copied. Any thread may read through it. A thread that
+/// the program has started itself writes through a handle from `phase.on(array)`: see
+/// Accumulating::on. Every worker makes the calls marked collective in the same order, from one
+/// thread.
 class RawArray {
  public:
   RawArray() = default;
@@ -161,6 +163,7 @@ class RawArray {
  private:
   friend class Accumulating;
   std::shared_ptr<detail::ArrayState> state_;
+  detail::AttemptId attempt_{};  // Set by Accumulating::on.
 };
 
 /// Consecutive ranges of `records` each that cover an array. The last may be shorter.

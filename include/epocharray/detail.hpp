@@ -17,6 +17,9 @@ struct ArrayState;
 struct HeldWrite;
 struct ResultsState;
 
+/// Names an attempt. 0 names none, and a later attempt has a higher number.
+enum class AttemptId : std::uint64_t {};
+
 /// A *pin* keeps a frame of the cache in place. It is a word in memory that is not 0. The word
 /// either counts several pins, or has this value and stands for a single pin, which can then be
 /// released without a locked instruction.

@@ -99,6 +99,11 @@ module epocharray
       character(kind=c_char), intent(in) :: name(*)
       type(c_ptr), intent(out) :: array
     end function
+    integer(c_int) function ea_on(job, array, handle) bind(c)
+      import
+      type(c_ptr), value :: job, array
+      type(c_ptr), intent(out) :: handle
+    end function
     subroutine ea_close(array) bind(c)
       import
       type(c_ptr), value :: array
@@ -227,6 +232,44 @@ module epocharray
       type(c_ptr), value :: job
       character(kind=c_char), intent(in) :: name(*), value(*)
     end function
+    integer(c_int) function ea_open_reductions(job, handle) bind(c)
+      import
+      type(c_ptr), value :: job
+      type(c_ptr), intent(out) :: handle
+    end function
+    integer(c_int) function ea_reduce_integers_on(handle, name, how, values, count) bind(c)
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: how
+      integer(c_int64_t), intent(in) :: values(*)
+      integer(c_size_t), value :: count
+    end function
+    integer(c_int) function ea_reduce_reals_on(handle, name, how, values, count) bind(c)
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: how
+      real(c_double), intent(in) :: values(*)
+      integer(c_size_t), value :: count
+    end function
+    integer(c_int) function ea_gather_on(handle, name, key, bytes, count) bind(c)
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int64_t), value :: key
+      type(*), intent(in) :: bytes(*)
+      integer(c_size_t), value :: count
+    end function
+    integer(c_int) function ea_set_attribute_on(handle, name, value) bind(c)
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: name(*), value(*)
+    end function
+    subroutine ea_close_reductions(handle) bind(c)
+      import
+      type(c_ptr), value :: handle
+    end subroutine
     integer(c_int) function ea_integers(job, name, values, room, count) bind(c)
       import
       type(c_ptr), value :: job

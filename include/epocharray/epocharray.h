@@ -37,6 +37,7 @@ typedef struct ea_array ea_array;
 typedef struct ea_phase ea_phase;
 typedef struct ea_checkout ea_checkout;
 typedef struct ea_accumulator ea_accumulator;
+typedef struct ea_reductions ea_reductions;
 
 /* ---- The job */
 
@@ -67,7 +68,7 @@ ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* 
 ea_status ea_share_items(ea_phase* phase, uint64_t count);
 ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t records);
 /* Gives this worker's next item or chunk, or an empty range if none is left. Any thread may call
- * it. */
+ * it, and may then write and contribute without a handle for the rest of the attempt. */
 ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end);
 
 ea_status ea_sync(ea_job* job);
@@ -80,6 +81,10 @@ ea_status ea_recover(ea_job* job);
 ea_status ea_create(ea_job* job, const char* name, uint64_t records, uint32_t record_bytes,
                     const char* type, ea_array** array);
 ea_status ea_open(ea_job* job, const char* name, ea_array** array);
+/* A handle through which the program's own threads write in the running attempt: see `on` in
+ * accumulator.hpp. Call it in the body, or on the thread that calls ea_sync. Close the handle once
+ * those threads are done with it. */
+ea_status ea_on(ea_job* job, const ea_array* array, ea_array** handle);
 /* Frees the handle only. */
 void ea_close(ea_array* array);
 
@@ -120,6 +125,17 @@ ea_status ea_reduce_reals(ea_job* job, const char* name, ea_reduce how, const do
                           size_t count);
 ea_status ea_gather(ea_job* job, const char* name, uint64_t key, const void* bytes, size_t count);
 ea_status ea_set_attribute(ea_job* job, const char* name, const char* value);
+
+/* The same for the program's own threads. Get the handle as with ea_on. */
+ea_status ea_open_reductions(ea_job* job, ea_reductions** handle);
+ea_status ea_reduce_integers_on(const ea_reductions* handle, const char* name, ea_reduce how,
+                                const int64_t* values, size_t count);
+ea_status ea_reduce_reals_on(const ea_reductions* handle, const char* name, ea_reduce how,
+                             const double* values, size_t count);
+ea_status ea_gather_on(const ea_reductions* handle, const char* name, uint64_t key,
+                       const void* bytes, size_t count);
+ea_status ea_set_attribute_on(const ea_reductions* handle, const char* name, const char* value);
+void ea_close_reductions(ea_reductions* handle);
 
 /* These read the results of the latest phase or sync. Each fills in up to `room` elements. Unless
  * `count` is null, it sets `*count` to the number of elements that the result has. */

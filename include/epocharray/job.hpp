@@ -60,14 +60,19 @@ class Share {
   /// Returns the next item to run, or nothing once there is no more to do. Keep asking until then,
   /// or some items may never be run. Throws UsageError if the phase has begun another loop since
   /// this one: loops don't nest.
+  ///
+  /// From this call on, the thread works for this attempt, and may write and contribute without a
+  /// handle (see Accumulating::on). So don't give it work that another attempt has left.
   std::optional<std::uint64_t> next() const;
 
  private:
   friend class Phase;
-  Share(detail::Client* client, std::uint64_t loop, std::function<void(std::uint64_t)> ahead)
-      : client_(client), loop_(loop), ahead_(std::move(ahead)) {}
+  Share(detail::Client* client, detail::AttemptId attempt, std::uint64_t loop,
+        std::function<void(std::uint64_t)> ahead)
+      : client_(client), attempt_(attempt), loop_(loop), ahead_(std::move(ahead)) {}
 
   detail::Client* client_;
+  detail::AttemptId attempt_;
   std::uint64_t loop_;
   std::function<void(std::uint64_t)> ahead_;
 };
@@ -127,9 +132,10 @@ class Phase : public Accumulating {
   /// threads, one save may be rolled back, and the loop's later saves wait for `work`.
   ///
   /// Two kinds of call inside `work` do wait for a save that is under way: writes, and queries
-  /// about ranks, homes or the catalogue. After such a call the next save waits for the item's next
-  /// safepoint, or for the item's end if its safepoints no longer have any effect. Threads that the
-  /// item has started itself must not make such queries during `work`.
+  /// about ranks, homes or the catalogue, among which `on` and `reductions` count. After such a
+  /// call the next save waits for the item's next safepoint, or for the item's end if its
+  /// safepoints no longer have any effect. Threads that the item has started itself must not make
+  /// such queries during `work`.
   ///
   /// If a machine fails, `work` waits for the recovery and then goes on where it was. But it may
   /// get the abort's exception instead, so that the item runs again from its start, if:
@@ -262,9 +268,8 @@ class Job : public Accumulating {
   /// Collective. Runs `body` and then syncs. After an abort it recovers, and runs `body` again. So
   /// `body` must carry nothing from one attempt to the next, and must pass on its results only
   /// through arrays and reductions. Work that it gives to other threads must have ended when it
-  /// returns. If an abort ends `body` first, such work may still write in the retry. So where the
-  /// program's own threads write or contribute, that retry is rolled back too, and the next attempt
-  /// counts. Work that the retry would not wait for must have ended also when `body` throws.
+  /// returns. Those threads write through handles from `phase.on`, so work that an abort leaves
+  /// with them changes nothing.
   ///
   /// If `body` throws on one worker, the epoch is rolled back. That worker gets its own exception,
   /// and the others get JobFailed with the exception's message. An abort that is not due to a
@@ -337,9 +342,8 @@ class Job : public Accumulating {
   /// commit. That commit may be later than the last one that this worker saw. Returns at once if
   /// nothing is wrong.
   ///
-  /// If the abort came before the program's `sync`, its other threads may still hold work. So if
-  /// they write or contribute before the next `sync`, that throws EpochAborted too, as in `phase`.
-  /// Work that the program would not wait for before that sync must have ended before `recover`.
+  /// Handles from `on` end with the epoch, so take new ones afterwards. The program may have caught
+  /// the EpochAborted of an old handle. So if one has thrown in this epoch, this rolls it back too.
   ///
   /// Also call it once after setting up the arrays, before the first step. Without that, a resume
   /// can't tell the setup's drops and resizes from a step's, and throws UsageError if it meets one.

@@ -18,9 +18,10 @@ namespace epocharray {
 enum class Reduce { sum, min, max };
 
 /// The calls by which Job and Phase contribute to the next sync. The sync combines all workers'
-/// contributions, and returns them as its Results. Any thread may contribute any number of times,
-/// or never. While another thread is in the sync, it gets UsageError. All of one sync's results
-/// together may take 4 MiB; larger things belong in an array.
+/// contributions, and returns them as its Results. A worker may contribute any number of times, or
+/// never. A thread that the program has started itself uses a handle from `phase.reductions()`: see
+/// Accumulating::on. All of one sync's results together may take 4 MiB; larger things belong in an
+/// array.
 class Reductions {
  public:
   /// Combines all contributions of this name, element by element. Integer sums wrap around. The
@@ -55,6 +56,9 @@ class Reductions {
   detail::Client* client_;
 
  private:
+  friend class Accumulating;
+  detail::AttemptId attempt_{};  // Set by Accumulating::reductions.
+
   template <class T>
   void scalar(std::string_view name, Reduce how, T value) const {
     const std::conditional_t<std::integral<T>, std::int64_t, double> wide = value;

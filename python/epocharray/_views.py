@@ -19,12 +19,12 @@ import sys
 import traceback
 import weakref
 from types import FrameType
-from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, Union, cast
+from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _native, _threads
+from . import _native
 from ._selection import Axis
 from .errors import UsageError
 
@@ -71,29 +71,24 @@ class Read:
 
 
 class Write:
-    """Gives a private array to a `with` statement, and writes it unless the block raises. A task
-    whose writes are dropped gets `stand_in()`, which then goes to `put`."""
+    """Gives a private array to a `with` statement, and writes it unless the block raises."""
 
-    def __init__(self, place: Place, take: Callable[[], _native.OpenWrite],
-                 stand_in: Callable[[], NDArray[Any]], put: Callable[[NDArray[Any]], None]) -> None:
-        self._place, self._take, self._stand_in, self._put = place, take, stand_in, put
-        self._writes: list[Union[_native.OpenWrite, NDArray[Any]]] = []
+    def __init__(self, place: Place, take: Callable[[], _native.OpenWrite]) -> None:
+        self._place, self._take = place, take
+        self._writes: list[_native.OpenWrite] = []
 
     def __enter__(self) -> NDArray[Any]:
-        write = _threads.change(self._take)
-        view = self._stand_in() if write is None else write.view
-        self._writes.append(view if write is None else write)
-        return view
+        write = self._take()
+        self._writes.append(write)
+        return write.view
 
     def __exit__(self, error_type: Optional[type[BaseException]], *_: object) -> None:
         write = self._writes.pop()
-        if isinstance(write, np.ndarray):
-            return self._put(write) if error_type is None else None
         write.view.setflags(write=False)
         try:
             if error_type is None:
                 release_for_write(self._place)
-                _threads.change(write.release)
+                write.release()
         finally:
             write.cancel()  # It does nothing after a release.
 

@@ -2,7 +2,7 @@
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _native, _threads, _units
+from . import _native, _units
 from ._selection import row_indices
 from .array import Array
 
@@ -34,5 +34,4 @@ class Accumulator:
         per_row = array._records_per_row
         if per_row > 1:
             indices = np.add.outer(indices * per_row, np.arange(per_row))
-        _threads.change(self._native.add, indices.ravel(),
-                        np.ascontiguousarray(records, array.dtype))
+        self._native.add(indices.ravel(), np.ascontiguousarray(records, array.dtype))

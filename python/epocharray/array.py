@@ -7,7 +7,7 @@ from typing import Any, ContextManager, Iterator, Optional, Sequence, Union
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import _native, _threads, _views
+from . import _native, _views
 from ._records import Row, as_values
 from ._selection import (Axis, Selection, are_whole, is_run, numpy_index, pieces, run_starts,
                          select)
@@ -27,7 +27,9 @@ _PLAIN_INDICES = (int, np.int64)
 
 
 class Array:
-    """A named array in the store, from Job.array or Job.open. Any thread may use it.
+    """A named array in the store, from Job.array or Job.open.
+
+    Any thread may read it. A thread that the program has started writes through `phase.on(array)`.
 
     Indexing copies, and works as in h5py. Workers claim whole rows, so two of them can't write the
     same row in one epoch, not even different columns or fields of it. Only where a row is larger
@@ -101,13 +103,13 @@ class Array:
     def __getitem__(self, key: Any) -> Any:
         if self._is_one_number(key):
             number = np.empty(1, self.dtype)
-            self._get([key], number)
+            self._native.get([key], number)
             return number[0]
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         result = np.empty(chosen.lengths, dtype)
         if result.size > 0 and self._is_one_run(chosen):
-            self._get([chosen.axes[0][0] * self._records_per_row], result)
+            self._native.get([chosen.axes[0][0] * self._records_per_row], result)
         elif result.size > 0:
             for place, axes in self._pieces(chosen):
                 records = _fields_of(self._get_records(axes), chosen.fields)
@@ -125,7 +127,7 @@ class Array:
         """
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             _views.release_for_write(self._place(range(key, key + 1)))
-            return self._put([key], np.asarray(value, self.dtype).reshape(1))
+            return self._native.put([key], np.asarray(value, self.dtype).reshape(1))
         chosen = select(key.copy() if _views.is_view_or_slice(key) else key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         place = self._place(chosen.axes[0])
@@ -136,22 +138,22 @@ class Array:
             return
         _views.release_for_write(place, (key, value))
         if self._is_one_run(chosen) and values.dtype == dtype and values.flags.c_contiguous:
-            return self._put([chosen.axes[0][0] * self._records_per_row], values)
+            return self._native.put([chosen.axes[0][0] * self._records_per_row], values)
         outer = self._record_axes
         replaces_records = not chosen.fields and are_whole(chosen.axes[outer:], self.shape[outer:])
         if replaces_records and outer == 1 and values.dtype == dtype and values.flags.c_contiguous:
-            return self._put(run_starts(chosen.axes[:1], self.shape), values)
+            return self._native.put(run_starts(chosen.axes[:1], self.shape), values)
         for part, axes in self._pieces(chosen):
             records = self._blank_records(axes) if replaces_records else self._get_records(axes)
             _fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
-            self._put(run_starts(axes, self.shape), records)
+            self._native.put(run_starts(axes, self.shape), records)
 
     def read_direct(self, into: NDArray[Any], start: int = 0) -> None:
         """Fills a C-contiguous array from row `start` on, and so saves allocating one."""
         if into.dtype != self.dtype or into.shape[1:] != self._row.shape:
             raise ValueError(f"it can't take the rows of {self!r}")
         if len(into) > 0:
-            self._get([self._records(start, operator.index(start) + len(into))[0]], into)
+            self._native.get([self._records(start, operator.index(start) + len(into))[0]], into)
 
     def blocks(self, rows: slice = slice(None)) -> Iterator[slice]:
         """Cuts `rows` where blocks end, into slices that can be checked out."""
@@ -169,14 +171,8 @@ class Array:
         """
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
-
-        def take() -> NDArray[Any]:
-            if not _threads.kept_writes():
-                return self._native.read(begin, end, self.dtype, shape)
-            values = self._copy_of(begin, end)
-            values.setflags(write=False)
-            return values
-        return _views.Read(self._place_of_records(begin, end), take)
+        return _views.Read(self._place_of_records(begin, end),
+                           lambda: self._native.read(begin, end, self.dtype, shape))
 
     def write(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
         """As `read`, but the view is private, and is written when the `with` block ends. If the
@@ -196,7 +192,7 @@ class Array:
         """Writes zeros, and frees the rows' disk at the commit."""
         begin, end = self._records(start, stop)
         _views.release_for_write(self._place_of_records(begin, end))
-        _threads.change(self._native.discard, begin, end)
+        self._native.discard(begin, end)
 
     def resize(self, rows: Union[int, Sequence[int]]) -> None:
         """Collective. Only the first axis can change. New rows are zeros."""
@@ -223,31 +219,11 @@ class Array:
             raise UsageError(f"rows [{start}, {stop}) are out of bounds for {self!r}")
         return start * self._records_per_row, stop * self._records_per_row
 
-    def _get(self, starts: Any, into: NDArray[Any]) -> None:
-        self._native.get(starts, into)
-        if kept := _threads.kept_writes():
-            kept.lay_over(self._native, starts, into)
-
-    def _put(self, starts: Any, values: NDArray[Any]) -> None:
-        _threads.change(self._native.put, starts, values)
-        if kept := _threads.kept_writes():
-            kept.put(self._native, starts, values)
-
-    def _copy_of(self, begin: int, end: int) -> NDArray[Any]:
-        values = np.empty(self._shape_of(end - begin), self.dtype)
-        self.read_direct(values, begin // self._records_per_row)
-        return values
-
     def _write(self, start: Rows, stop: Optional[int], intent: _native.Intent) -> _views.Write:
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
-
-        def stand_in() -> NDArray[Any]:
-            is_read = intent == _native.Intent.write
-            return self._copy_of(begin, end) if is_read else np.zeros(shape, self.dtype)
         return _views.Write(self._place_of_records(begin, end),
-                            lambda: self._native.write(begin, end, intent, self.dtype, shape),
-                            stand_in, lambda values: self._put([begin], values))
+                            lambda: self._native.write(begin, end, intent, self.dtype, shape))
 
     def _place(self, rows: Axis) -> _views.Place:
         return _views.Place(self.name, rows)
@@ -291,7 +267,7 @@ class Array:
             skip = (*[slice(None)] * len(leading), slice(None, None, last.step))
             return np.ascontiguousarray(self._get_records([*leading, cover])[skip])
         records = self._blank_records(axes)
-        self._get(run_starts(axes, self.shape), records)
+        self._native.get(run_starts(axes, self.shape), records)
         return records
 
 

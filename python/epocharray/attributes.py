@@ -2,7 +2,7 @@
 import json
 from typing import Any, Iterator, MutableMapping
 
-from . import _native, _threads, _units
+from . import _native, _units
 
 
 class Attributes(MutableMapping[str, Any]):
@@ -11,8 +11,8 @@ class Attributes(MutableMapping[str, Any]):
     Workers that set the same attribute in one epoch must agree.
     """
 
-    def __init__(self, native: _native.Job) -> None:
-        self._native = native
+    def __init__(self, native: _native.Job, receiver: _native.Reductions) -> None:
+        self._native, self._receiver = native, receiver
 
     def __getitem__(self, name: str) -> Any:
         text = self._native.attribute(name)
@@ -40,7 +40,7 @@ class Attributes(MutableMapping[str, Any]):
             del self[name]
 
     def _set(self, name: str, text: str) -> None:
-        _threads.change(self._native.set_attribute, name, text)
+        self._receiver.set_attribute(name, text)
 
 
 def _from_numpy(value: Any) -> Any:

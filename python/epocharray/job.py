@@ -15,7 +15,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _deadlock, _native, _threads, _views
+from . import _deadlock, _native, _views
 from ._records import Row
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -42,7 +42,6 @@ def join() -> "Job":
         if _has_launcher() and isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
-        _threads.wrap_pools()
         if _has_launcher():
             _end_after_uncaught_errors(_joined)
             _end_after_deadlock_at_exit(_joined)
@@ -230,14 +229,12 @@ class Job(Reductions):
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
         def attempt(native: _native.Phase) -> None:
-            if _threads.run_attempt(lambda: body(Phase(self._job, native))):
-                native.repeat()
+            body(Phase(self._job, native))
             _views.release_for_sync()
 
         if _is_at_prompt():  # A sync may come before the phase.
             _views.release_for_sync()
-        with _threads.phase():
-            return Results(self._job.phase(name, attempt))
+        return Results(self._job.phase(name, attempt))
 
     def loop(self, name: str, state: State, goes_on: Callable[[State], object],
              step: Callable[[State], State]) -> State:

@@ -7,7 +7,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _native, _threads, _units
+from . import _native, _units
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -43,17 +43,31 @@ class Results(Mapping[str, Any]):
 
 
 class Reductions:
-    """Contributions to the next sync, 4 MiB in all. Any thread may contribute, many times.
+    """Contributions to the next sync, 4 MiB in all. A worker may contribute many times.
 
     Arrays combine element by element. Under one name, all must give integers or all floats.
     Integers are reduced as int64: a sum wraps, and min and max refuse a larger uint64.
     A masked value contributes nothing, and an array that is masked in part is refused.
     """
 
-    def __init__(self, native: _native.Job) -> None:
+    def __init__(self, native: _native.Job, *, names_attempt: bool = False) -> None:
         self._job = native
-        self._receiver: Union[_native.Job, _native.Phase] = native
-        self.attrs = Attributes(native)
+        self._receiver = native.reductions(names_attempt)
+        self.attrs = Attributes(native, self._receiver)
+
+    def on(self, array: Array) -> Array:
+        """A handle of the array that names the running attempt. Threads that the program starts
+        itself, such as a pool's or Dask's, write through it. Reads need none.
+
+        A write through it raises EpochAborted once the attempt is aborted, so that old work can't
+        count in the retry. A write without it raises UsageError, and so does the phase or the next
+        sync. Call it in the body, in an item of `for_each`, or on the thread that calls `sync`.
+        """
+        return Array(self._job.on(array._native), array._row)
+
+    def reductions(self) -> "Reductions":
+        """As `on`, for reductions and `attrs`. A Phase is such a handle already."""
+        return Reductions(self._job, names_attempt=True)
 
     def sum(self, name: str, value: ArrayLike) -> None:
         self._reduce(name, _native.Reduce.sum, value)
@@ -67,7 +81,7 @@ class Reductions:
     def gather(self, name: str, key: int, value: object) -> None:
         """Collects whatever can be pickled, in the order of the keys."""
         pickled = pickle.dumps(value)
-        _threads.change(self._receiver.gather, name, key, pickled)
+        self._receiver.gather(name, key, pickled)
 
     def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
         """Collective, and a barrier. Until the sync, every worker may add to any row of the array,
@@ -92,12 +106,12 @@ class Reductions:
                              "what they count as")
         values = np.ravel(value)
         if values.dtype.kind == "f":
-            _threads.change(self._receiver.reduce_reals, name, how, values.astype(np.float64))
+            self._receiver.reduce_reals(name, how, values.astype(np.float64))
         elif values.dtype.kind in "biu":
             if how != _native.Reduce.sum and values.size > 0 and int(values.max()) >= 2**63:
                 raise UsageError(f"'{name}' was given {values.max()}, but min and max take only "
                                  "what fits in an int64")
-            _threads.change(self._receiver.reduce_integers, name, how, values.astype(np.int64))
+            self._receiver.reduce_integers(name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
 
@@ -111,12 +125,11 @@ def _with_masks(value: Any) -> Any:
 
 
 class Phase(Reductions):
-    """One attempt at a phase. Valid inside its body only."""
+    """One attempt at a phase. Valid inside its body only, where any thread may contribute."""
 
     def __init__(self, job: _native.Job, native: _native.Phase) -> None:
-        super().__init__(job)
+        super().__init__(job, names_attempt=True)
         self._native = native
-        self._receiver = native  # It refuses a thread that has outlived this attempt.
 
     @overload
     def share(self, items: int) -> Iterator[int]: ...
@@ -137,8 +150,7 @@ class Phase(Reductions):
                  rows: Optional[int] = None) -> None:
         """Collective. As `share`, but calls `body` from all of this worker's threads."""
         count, over, item_at = self._plan(items, rows)
-        run_item = _threads.in_callers_attempt(lambda index: body(item_at(index)))
-        self._native.for_each(count, over, run_item)
+        self._native.for_each(count, over, lambda index: body(item_at(index)))
 
     def _plan(self, items: Union[int, Array], rows: Optional[int]
               ) -> tuple[int, Optional[_native.Array], Callable[[Any], Any]]:

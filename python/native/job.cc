@@ -1,6 +1,5 @@
 #include <absl/cleanup/cleanup.h>
 
-#include "api/leftover_work.h"
 #include "session.h"
 
 namespace epocharray::python {
@@ -11,19 +10,26 @@ struct PhaseHandle {
   SessionPtr session;
   Phase* phase = nullptr;
 
-  std::shared_ptr<Job> job() const {
-    if (phase == nullptr) throw UsageError("a phase was used after its body had returned");
-    return session->job();
-  }
   auto call(auto action) const {
-    job();
+    if (phase == nullptr) throw UsageError("a phase was used after its body had returned");
     return session->call([&, &attempt = *phase](Job&) { return action(attempt); });
   }
 };
 using PhasePtr = std::shared_ptr<PhaseHandle>;
 
+struct ReductionsHandle {
+  SessionPtr session;
+  Reductions reductions;
+
+  /// Throws UsageError once the job is left.
+  const Reductions& open() const {
+    session->job();
+    return reductions;
+  }
+};
+
 struct ShareHandle {
-  PhasePtr phase;
+  SessionPtr session;
   Share share;
 };
 
@@ -77,21 +83,29 @@ void run_loop(Session& session, const std::string& name, const py::function& sav
   session.call([&](Job& job) { job.loop(name, loop); });
 }
 
-template <class Handle, class T>
-void reduce(const Handle& handle, const std::string& name, Reduce how, const py::buffer& values) {
+template <class T>
+void reduce(const ReductionsHandle& handle, const std::string& name, Reduce how,
+            const py::buffer& values) {
   const std::vector<T> numbers = numbers_of<T>(values);
-  handle.job()->reduce(name, how, std::span(numbers));
+  handle.open().reduce(name, how, std::span(numbers));
 }
 
-/// These keep the GIL, so a phase's attempt can't end between the check and the contribution.
-template <class Handle>
-void bind_reductions(py::class_<Handle, std::shared_ptr<Handle>>& handle) {
-  handle.def("reduce_integers", reduce<Handle, std::int64_t>)
-      .def("reduce_reals", reduce<Handle, double>)
-      .def("gather", [](const Handle& self, const std::string& name, std::uint64_t key,
-                        const std::string& bytes) {
-        self.job()->gather_bytes(name, key, std::as_bytes(std::span(bytes)));
+void bind_reductions(py::module_& module, py::class_<Session, SessionPtr>& job) {
+  using Handle = const ReductionsHandle&;
+  py::class_<ReductionsHandle>(module, "Reductions")
+      .def("reduce_integers", reduce<std::int64_t>)
+      .def("reduce_reals", reduce<double>)
+      .def("gather",
+           [](Handle self, const std::string& name, std::uint64_t key, const std::string& bytes) {
+             self.open().gather_bytes(name, key, std::as_bytes(std::span(bytes)));
+           })
+      .def("set_attribute", [](Handle self, const std::string& name, const std::string& text) {
+        self.open().set_attribute(name, text);
       });
+  job.def("reductions", [](const SessionPtr& self, bool names_attempt) {
+    const std::shared_ptr<Job> open = self->job();
+    return ReductionsHandle{self, names_attempt ? open->reductions() : Reductions(*open)};
+  });
 }
 
 /// For a method that does not wait.
@@ -102,20 +116,16 @@ auto ask(auto method) {
 /// A loop is over `count` items, or over an array's chunks of `count` records.
 void bind_phase(py::module_& module) {
   py::class_<ShareHandle>(module, "Share").def("next", [](const ShareHandle& self) {
-    return self.phase->call([&](Phase&) { return self.share.next(); });
+    return self.session->call([&](Job&) { return self.share.next(); });
   });
-  py::class_<PhaseHandle, PhasePtr> phase_class(module, "Phase");
-  bind_reductions(phase_class);
-  phase_class
-      .def("repeat",
-           [](const PhaseHandle& self) { self.call([](Phase&) { detail::repeat_attempt(); }); })
+  py::class_<PhaseHandle, PhasePtr>(module, "Phase")
       .def("large_chunk_records",
            [](const PhaseHandle& self, const ArrayHandle& over) {
              return self.call([&](Phase& phase) { return phase.large_chunks(over.array).records; });
            })
       .def("share",
            [](const PhasePtr& self, std::uint64_t count, const ArrayHandle* over) {
-             return ShareHandle{self, self->call([&](Phase& phase) {
+             return ShareHandle{self->session, self->call([&](Phase& phase) {
                                   return over ? phase.share(over->array.chunks(count))
                                               : phase.share(Items{count});
                                 })};
@@ -174,8 +184,9 @@ void bind_catalogue(py::class_<Session, SessionPtr>& job) {
            [](const Session& self, const std::string& name) {
              return py::bytes(self.job()->attribute(name).value_or(""));
            })
-      .def("set_attribute", [](const Session& self, const std::string& name,
-                               const std::string& text) { self.job()->set_attribute(name, text); });
+      .def("on", [](const SessionPtr& self, const ArrayHandle& of) {
+        return ArrayHandle{self, self->job()->on(of.array)};
+      });
 }
 
 }  // namespace
@@ -189,7 +200,7 @@ void bind_job(py::module_& module) {
   py::class_<Session, SessionPtr> job(module, "Job");
   bind_catalogue(job);
   bind_accumulators(module, job);
-  bind_reductions(job);
+  bind_reductions(module, job);
   job.def_static("join", Session::join)
       .def("is_open", &Session::is_open)
       .def("calls", [](const Session& self) { return is_forked() ? 0 : self.calls(); })

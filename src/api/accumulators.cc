@@ -21,7 +21,8 @@ struct detail::AccumulatorState {
   Client* client = nullptr;
   ArrayId array{};
   ArrayInfo info;
-  uint64_t attempt = 0;
+  AttemptId id{};
+  uint64_t attempt = 0;  // The worker's, which also ends at a long loop's saves.
   std::deque<Shard> shards;
 
   /// The caller must hold the shard's mutex.
@@ -47,8 +48,9 @@ struct detail::AccumulatorState {
   }
 };
 
-RawAccumulator detail::Accumulators::begin(const ArrayState& array, Reduce how,
+RawAccumulator detail::Accumulators::begin(Target target, Reduce how,
                                            std::string_view element_type) {
+  const ArrayState& array = target.array;
   Client& client = *array.client;
   const Settings& settings = client.runtime().settings();
   const Combiner combiner(how, element_type.empty() ? array.info.type : element_type,
@@ -60,14 +62,15 @@ RawAccumulator detail::Accumulators::begin(const ArrayState& array, Reduce how,
       client, earlier == open_.end() ? 4 * Accumulations::cache_share_bytes(settings) : 0);
 
   uint64_t attempt_number = 0;
-  client.runtime().in_attempt<void>(monitoring::Use::sync, [&](Attempt& attempt) {
+  const auto accumulate = [&](Attempt& attempt) {
     attempt_number = attempt.number();
     return attempt.accumulate(array.id, combiner);
-  });
+  };
+  client.runtime().change<void>(target.attempt, accumulate, monitoring::Use::sync);
   if (earlier != open_.end()) return RawAccumulator(earlier->state);
 
   const std::shared_ptr<AccumulatorState> state(
-      new AccumulatorState{&client, array.id, array.info, attempt_number});
+      new AccumulatorState{&client, array.id, array.info, target.attempt, attempt_number});
   for (int thread = 0; thread < settings.threads; ++thread) {
     state->shards.emplace_back(combiner, buffer_bytes / settings.threads);
   }
@@ -96,7 +99,8 @@ void detail::Accumulators::clear() {
 RawAccumulator Accumulating::accumulate(const RawArray& array, Reduce how,
                                         std::string_view element_type) const {
   detail::check_not_in_loop("accumulate");
-  return client_->accumulators().begin(detail::for_writing(array.state_), how, element_type);
+  return client_->accumulators().begin(detail::for_writing(array.state_, array.attempt_), how,
+                                       element_type);
 }
 
 void RawAccumulator::add(std::span<const uint64_t> indices,
@@ -104,7 +108,7 @@ void RawAccumulator::add(std::span<const uint64_t> indices,
   if (!state_) throw UsageError("this accumulator is empty: it did not come from accumulate");
   detail::AccumulatorState& state = *state_;
   detail::check_indices(state.info, indices, values.size());
-  state.client->leftover_work().note_change();
+  state.client->runtime().attempts().check_not_aborted(state.id);
   state.client->runtime().save_gate().before_write();
   auto& shard = state.shards[Phase::thread_index() % state.shards.size()];
   const std::lock_guard lock(shard.mutex);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "api/array_state.h"
 #include "epocharray/job.hpp"
 
 namespace epocharray::detail {
@@ -14,7 +15,7 @@ class Accumulators {
   ~Accumulators() { clear(); }
 
   /// As Accumulating::accumulate.
-  RawAccumulator begin(const ArrayState& array, Reduce how, std::string_view element_type);
+  RawAccumulator begin(Target target, Reduce how, std::string_view element_type);
 
   /// Before a sync: sends what is buffered, and refuses further values.
   void flush();

@@ -66,12 +66,19 @@ void RawArray::resize(uint64_t records) const {
   wire::Edit edit =
       edit_of(array, records > array.info.size ? wire::Edit::GROW : wire::Edit::SHRINK);
   edit.mutable_array()->set_size(records);
-  array.client->edit(edit);
+  array.client->edit(edit, attempt_);
 }
 
 void RawArray::drop() const {
   const ArrayState& array = existing(state_);
-  array.client->edit(edit_of(array, wire::Edit::DROP));
+  array.client->edit(edit_of(array, wire::Edit::DROP), attempt_);
+}
+
+RawArray Accumulating::on(const RawArray& array) const {
+  detail::existing(array.state_);
+  RawArray handle = array;
+  handle.attempt_ = client_->attempt_for_handle("on");
+  return handle;
 }
 
 }  // namespace epocharray

@@ -37,10 +37,12 @@ const ArrayState& for_access(const std::shared_ptr<ArrayState>& state) {
   return existing(state);  // The program may have caught up with a commit that lacks the array.
 }
 
-const ArrayState& for_writing(const std::shared_ptr<ArrayState>& state) {
+Target for_writing(const std::shared_ptr<ArrayState>& state, AttemptId handle) {
+  Client& client = *existing(state).client;
+  const AttemptId attempt = client.runtime().attempts().of_change(handle, state->info.name);
   const ArrayState& array = for_access(state);
-  array.client->begin_change();
-  return array;
+  client.begin_change();
+  return {array, attempt};
 }
 
 }  // namespace epocharray::detail

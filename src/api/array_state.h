@@ -33,7 +33,14 @@ void check_indices(const ArrayInfo& array, std::span<const uint64_t> indices, si
 const ArrayState& existing(const std::shared_ptr<ArrayState>& state);
 /// The same, but it also throws if the program may not use an array's contents now (see Rules).
 const ArrayState& for_access(const std::shared_ptr<ArrayState>& state);
-/// As `for_access`, for a call that changes what the epoch commits.
-const ArrayState& for_writing(const std::shared_ptr<ArrayState>& state);
+
+/// An array that may be changed, and the attempt to pass to Runtime::change.
+struct Target {
+  const ArrayState& array;
+  AttemptId attempt;
+};
+/// As `for_access`, for a call that changes what the epoch commits. `handle` is the attempt that
+/// the RawArray names, if any.
+Target for_writing(const std::shared_ptr<ArrayState>& state, AttemptId handle);
 
 }  // namespace epocharray::detail

@@ -27,6 +27,10 @@ struct ea_checkout {
   std::list<ea_checkout>::iterator place;  // In OpenCheckouts.
 };
 
+struct ea_reductions {
+  Reductions raw;
+};
+
 struct ea_accumulator {
   RawAccumulator raw;
   size_t record_bytes = 0;
@@ -206,6 +210,10 @@ ea_status ea_open(ea_job* job, const char* name, ea_array** array) {
   return guarded([&] { *array = new ea_array{job->job.open(name)}; });
 }
 
+ea_status ea_on(ea_job* job, const ea_array* array, ea_array** handle) {
+  return guarded([&] { *handle = new ea_array{job->job.on(array->raw)}; });
+}
+
 void ea_close(ea_array* array) { delete array; }
 
 uint64_t ea_records(const ea_array* array) { return array->raw.size(); }
@@ -284,20 +292,48 @@ ea_status ea_drop(const ea_array* array) {
   return guarded([&] { array->raw.drop(); });
 }
 
+ea_status ea_open_reductions(ea_job* job, ea_reductions** handle) {
+  return guarded([&] { *handle = new ea_reductions{job->job.reductions()}; });
+}
+
+ea_status ea_reduce_integers_on(const ea_reductions* handle, const char* name, ea_reduce how,
+                                const int64_t* values, size_t count) {
+  return guarded([&] { handle->raw.reduce(name, operator_of(how), std::span(values, count)); });
+}
+
+ea_status ea_reduce_reals_on(const ea_reductions* handle, const char* name, ea_reduce how,
+                             const double* values, size_t count) {
+  return guarded([&] { handle->raw.reduce(name, operator_of(how), std::span(values, count)); });
+}
+
+ea_status ea_gather_on(const ea_reductions* handle, const char* name, uint64_t key,
+                       const void* bytes, size_t count) {
+  return guarded([&] {
+    handle->raw.gather_bytes(name, key, {static_cast<const std::byte*>(bytes), count});
+  });
+}
+
+ea_status ea_set_attribute_on(const ea_reductions* handle, const char* name, const char* value) {
+  return guarded([&] { handle->raw.set_attribute(name, value); });
+}
+
+void ea_close_reductions(ea_reductions* handle) { delete handle; }
+
 ea_status ea_reduce_integers(ea_job* job, const char* name, ea_reduce how, const int64_t* values,
                              size_t count) {
-  return guarded([&] { job->job.reduce(name, operator_of(how), std::span(values, count)); });
+  const ea_reductions own{job->job};
+  return ea_reduce_integers_on(&own, name, how, values, count);
 }
 
 ea_status ea_reduce_reals(ea_job* job, const char* name, ea_reduce how, const double* values,
                           size_t count) {
-  return guarded([&] { job->job.reduce(name, operator_of(how), std::span(values, count)); });
+  const ea_reductions own{job->job};
+  return ea_reduce_reals_on(&own, name, how, values, count);
 }
 
 ea_status ea_gather(ea_job* job, const char* name, uint64_t key, const void* bytes, size_t count) {
-  return guarded([&] {
-    job->job.gather_bytes(name, key, {static_cast<const std::byte*>(bytes), count});
-  });
+  const ea_reductions own{job->job};
+  return ea_gather_on(&own, name, key, bytes, count);
 }
 
 ea_status ea_parameter(ea_job* job, const char* name, const char* value) {
@@ -305,7 +341,8 @@ ea_status ea_parameter(ea_job* job, const char* name, const char* value) {
 }
 
 ea_status ea_set_attribute(ea_job* job, const char* name, const char* value) {
-  return guarded([&] { job->job.set_attribute(name, value); });
+  const ea_reductions own{job->job};
+  return ea_set_attribute_on(&own, name, value);
 }
 
 ea_status ea_integers(const ea_job* job, const char* name, int64_t* values, size_t room,

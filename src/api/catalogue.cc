@@ -150,15 +150,16 @@ RawArray detail::Client::handle(const wire::Array& array) {
   });
 }
 
-void detail::Client::edit(const wire::Edit& edit) {
+void detail::Client::edit(const wire::Edit& edit, AttemptId handle) {
   if (rules_.has_left()) throw UsageError(fmt::format("'{}' came after leave", name_of(edit)));
+  if (handle != AttemptId{}) runtime_.attempts().check(handle);
   rules_.note_try_to_change();
-  if (rules_.is_in_phase()) return edit_now(edit);
+  if (rules_.is_in_phase()) return edit_now(edit, handle);
   if (rules_.style() == Style::phases) return edit_in_small_phase(edit);
   if (!rules_.is_in_setup()) {
     runtime_.enter([&](Worker&) { setup_.check_is_not_repeated(edit); });
     make_setup();
-    edit_now(edit);
+    edit_now(edit, handle);
   } else if (!add_to_setup(edit)) {
     return;
   }
@@ -171,11 +172,13 @@ void detail::Client::defer(const wire::Edit& creation) {
   runtime_.enter([&](Worker&) { replay_.defer(creation); });
 }
 
-void detail::Client::edit_now(const wire::Edit& edit) {
-  runtime_.in_attempt<void>(monitoring::Use::others, [&](Attempt& attempt) -> Task<> {
+void detail::Client::edit_now(const wire::Edit& edit, AttemptId handle) {
+  const auto make = [&](Attempt& attempt) -> Task<> {
     attempt.edit(edit);
     co_return replay_.edit(edit);
-  });
+  };
+  runtime_.change<void>(runtime_.attempts().of_change(handle, edit.array().name()), make,
+                        monitoring::Use::others);
 }
 
 void detail::Client::edit_in_small_phase(const wire::Edit& edit) {
@@ -239,7 +242,6 @@ void detail::Client::before_telling_size(ArrayId id) {
 void detail::Client::begin_change() {
   if (kept_reads_.is_serving()) kept_reads_.miss();
   rules_.note_try_to_change();
-  leftover_work_.note_change();
   if (rules_.has_changes()) return;
   if (rules_.is_in_setup()) {
     runtime_.enter([&](Worker& worker) { setup_.end(worker.metadata(), epoch()); });

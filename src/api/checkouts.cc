@@ -19,6 +19,7 @@ namespace {
 
 using detail::ArrayState;
 using detail::Hold;
+using detail::Target;
 using monitoring::Use;
 
 /// If the range lies within one block, and that block is cached, asks the cache to keep the block
@@ -72,7 +73,8 @@ Checkout<Byte> only(std::vector<Checkout<Byte>> checkouts) {
 }
 
 /// Most small writes find their block in the cache and need no message, and so need no task either.
-Checkout<std::byte> open_write(const ArrayState& array, Range range, Intent intent) {
+Checkout<std::byte> open_write(Target target, Range range, Intent intent) {
+  const ArrayState& array = target.array;
   check_in_one_block(array, range);
   const detail::SmallCall timed(array, range.size(), monitoring::SmallCalls::writes);
   const std::optional<BlockPart> part = as_block_part(array, range);
@@ -83,24 +85,26 @@ Checkout<std::byte> open_write(const ArrayState& array, Range range, Intent inte
     write = attempt.access().try_write(*part, intent);
     return write.has_value();
   };
-  if (part && array.client->runtime().try_in_attempt(try_write)) {
+  if (part && array.client->runtime().try_change(target.attempt, try_write)) {
     return hold(array, attempt_number, std::move(*write));
   }
-  return only(open_writes(array, {&range, 1}, intent));
+  return only(open_writes(target, {&range, 1}, intent));
 }
 
-void place_copy(const ArrayState& array, Copy copy, std::span<const Home> homes) {
-  array.client->runtime().in_attempt<void>(
-      Use::writes, [&](Attempt& attempt) { return attempt.access().place(array.id, copy, homes); });
+void place_copy(Target target, Copy copy, std::span<const Home> homes) {
+  target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
+    return attempt.access().place(target.array.id, copy, homes);
+  });
 }
 
 }  // namespace
 
-std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
-                                                     std::span<const Range> ranges, Intent intent) {
+std::vector<Checkout<std::byte>> detail::open_writes(Target target, std::span<const Range> ranges,
+                                                     Intent intent) {
+  const ArrayState& array = target.array;
   uint64_t attempt_number = 0;
-  std::vector<OpenWrite> writes = array.client->runtime().in_attempt<std::vector<OpenWrite>>(
-      Use::writes, [&](Attempt& attempt) {
+  std::vector<OpenWrite> writes =
+      array.client->runtime().change<std::vector<OpenWrite>>(target.attempt, [&](Attempt& attempt) {
         attempt_number = attempt.number();
         return attempt.access().write(array.id, {ranges.begin(), ranges.end()}, intent);
       });
@@ -184,11 +188,12 @@ Checkout<const std::byte> RawArray::read(Range range) const {
 }
 
 Checkout<std::byte> RawArray::write(Range range) const {
-  return open_write(for_writing(state_), range, Intent::write);
+  return open_write(for_writing(state_, attempt_), range, Intent::write);
 }
 
 Checkout<std::byte> RawArray::overwrite(Range range) const {
-  Checkout<std::byte> checkout = open_write(for_writing(state_), range, Intent::overwrite);
+  Checkout<std::byte> checkout =
+      open_write(for_writing(state_, attempt_), range, Intent::overwrite);
   fill_with_zeros(checkout);
   return checkout;
 }
@@ -207,11 +212,11 @@ std::vector<Checkout<const std::byte>> RawArray::read_batch(std::span<const Rang
 }
 
 std::vector<Checkout<std::byte>> RawArray::write_batch(std::span<const Range> ranges) const {
-  return open_writes(for_writing(state_), ranges, Intent::write);
+  return open_writes(for_writing(state_, attempt_), ranges, Intent::write);
 }
 
 std::vector<Checkout<std::byte>> RawArray::overwrite_batch(std::span<const Range> ranges) const {
-  auto checkouts = open_writes(for_writing(state_), ranges, Intent::overwrite);
+  auto checkouts = open_writes(for_writing(state_, attempt_), ranges, Intent::overwrite);
   std::ranges::for_each(checkouts, fill_with_zeros);
   return checkouts;
 }
@@ -231,11 +236,11 @@ void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
 }
 
 void RawArray::place(std::span<const Home> homes) const {
-  place_copy(for_writing(state_), Copy::owner, homes);
+  place_copy(for_writing(state_, attempt_), Copy::owner, homes);
 }
 
 void RawArray::place_backups(std::span<const Home> homes) const {
-  place_copy(for_writing(state_), Copy::backup, homes);
+  place_copy(for_writing(state_, attempt_), Copy::backup, homes);
 }
 
 bool RawArray::cached(uint64_t record) const {
@@ -254,9 +259,10 @@ bool RawArray::cached(uint64_t record) const {
 }
 
 void RawArray::discard(Range range) const {
-  const ArrayState& array = for_writing(state_);
-  array.client->runtime().in_attempt<void>(
-      Use::writes, [&](Attempt& attempt) { return attempt.access().discard(array.id, range); });
+  const Target target = for_writing(state_, attempt_);
+  target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
+    return attempt.access().discard(target.array.id, range);
+  });
 }
 
 }  // namespace epocharray

@@ -27,7 +27,7 @@ inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range ran
 
 /// As RawArray::write_batch or `overwrite_batch`, except that the latter's memory is not zeroed.
 /// The caller must fill all of it.
-std::vector<Checkout<std::byte>> open_writes(const ArrayState& array, std::span<const Range> ranges,
+std::vector<Checkout<std::byte>> open_writes(Target target, std::span<const Range> ranges,
                                              Intent intent);
 
 /// As KeptReads::wants_single_reads. If it does, this returns the size of the ranges.

@@ -24,8 +24,15 @@ void report_end_of(Runtime& runtime) {
   report_job_end(raw(ending.generation), ending.rank_zero_machine);
 }
 
+/// The attempt ends in the same turn of the loop in which the worker accepts writes again.
+Task<Worker::RankInfo> recover_on_loop(Worker& worker, Attempts& attempts) {
+  Worker::RankInfo rank_info = co_await worker.recover();
+  attempts.enter_generation(rank_info.stamp.generation);
+  co_return rank_info;
+}
+
 Worker::RankInfo wait_until_running(Runtime& runtime) {
-  return runtime.wait([](Worker& worker) { return worker.recover(); });
+  return runtime.wait([&](Worker& worker) { return recover_on_loop(worker, runtime.attempts()); });
 }
 
 /// A worker that was cut off, or came late, may find that the others have finished the program.
@@ -94,11 +101,26 @@ int Client::tell_rank() {
   return rank;
 }
 
-Contribution& Client::contribution() {
+AttemptId Client::attempt_for_handle(std::string_view call) {
+  if (rules_.is_between_phases()) {
+    throw UsageError(fmt::format("`{}` was called between phases. Call it in the body", call));
+  }
+  // An item that has handed out its attempt must not outlast that attempt.
+  runtime_.save_gate().before_looking_at_job();
+  return runtime_.attempts().for_handle(call);
+}
+
+void Client::contribute(AttemptId handle, const std::function<void(Contribution&)>& give) {
+  if (t_held_contribution != nullptr && handle == AttemptId{}) {
+    begin_change();
+    return give(*t_held_contribution);
+  }
+  const AttemptId attempt = runtime_.attempts().of_change(handle, {});
   rules_.check_contribution();
   begin_change();
   runtime_.save_gate().before_contribution();
-  return t_held_contribution != nullptr ? *t_held_contribution : contribution_;
+  const auto held = runtime_.attempts().hold(attempt);
+  give(t_held_contribution != nullptr ? *t_held_contribution : contribution_);
 }
 
 void Client::hold_contributions_in(Contribution* held) { t_held_contribution = held; }
@@ -122,7 +144,7 @@ void Client::save_interactive_epoch() {
   if (!rules_.is_interactive() || !(rules_.has_changes() || has_unsaved_edits_)) return;
   wire::Outcome attributes = contribution_.close(), reductions;
   reductions.mutable_reductions()->Swap(attributes.mutable_reductions());
-  commit(std::move(attributes));
+  commit_last_of_attempt(std::move(attributes), Reads::stop);
   contribution_.clear();
   contribution_.add(std::move(reductions));
 }
@@ -132,28 +154,26 @@ wire::Outcome Client::phase(std::string_view name, const std::function<void(Phas
   save_interactive_epoch();
   const Finally exit_phase([this] { end_phase(); });
   const wire::Outcome given_before = contribution_.close();  // Only in an interactive job.
-  // A long loop saves in the middle of its body, so it has no attempt that could be repeated whole.
-  if (!SaveGate::is_saver()) leftover_work_.begin_phase();
   return run_phase(name, [&] {
     contribution_.clear();
     contribution_.add(given_before);
     rules_.enter_phase();
     Phase phase(this);
-    const bool must_be_repeated = leftover_work_.run([&] { body(phase); });
+    body(phase);
+    runtime_.attempts().close();
+    runtime_.attempts().check_all_were_named();
     rules_.check_no_items_skipped();
-    wire::Outcome mine = contribution_.close();
-    mine.set_must_be_repeated(must_be_repeated);
-    return mine;
+    return contribution_.close();
   });
 }
 
 void Client::end_phase() {
   rules_.exit_phase();
-  leftover_work_.end_phase();
   contribution_.clear();
 }
 
 wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
+  runtime_.attempts().check_all_were_named();
   runtime_.record([](Recorder& recorder) { recorder.works_through_sync(); });
   wire::Outcome outcome = commit_phase(name, contribution_.close(), reads);
   contribution_.clear();
@@ -163,6 +183,7 @@ wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
 /// Before each attempt this checks whether the phase is saved already. An attempt that was aborted
 /// on this worker may have been committed all the same.
 wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
+  runtime_.attempts().lead();
   for (;;) {
     replay_.count_failure_of([&] { set_rank_info(recover_or_retire(runtime_)); });
     failure_.reset();
@@ -197,11 +218,15 @@ void Client::run_checks_after_replay() {
 /// Returns nothing if the attempt was aborted and should be retried.
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
   note_attempt(name);
+  runtime_.attempts().begin_next();
   try {
     run_checks_after_replay();
     for (const wire::Edit& edit : replay_.deferred()) edit_now(edit);
-    return commit_phase(name, body());
+    wire::Outcome outcome = commit_phase(name, body());
+    runtime_.attempts().begin_next();
+    return outcome;
   } catch (...) {
+    runtime_.attempts().abort();
     runtime_.enter([&](Worker&) { replay_.roll_back(); });
     forget_epoch();
     if (!abort_for_current_exception(name)) throw;
@@ -229,7 +254,6 @@ bool Client::abort_for_current_exception(std::string_view phase) {
   const Cause abort_cause = runtime_.wait([&](Worker& worker) { return worker.abort(cause); });
   if (abort_cause.worth_retrying()) return true;
   failure_ = abort_cause;
-  leftover_work_.note_failure();
   // An interactive program may use its arrays next, and the error is not about that use.
   if (rules_.is_interactive()) roll_back(wait_until_running);
   if (was_interruption) throw_error(abort_cause.kind, abort_cause.message);
@@ -264,6 +288,16 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
     rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
     recorder.committed(rank_info_.stamp.epoch);
   });
+  return outcome;
+}
+
+/// For a commit outside phases. If it is refused, the attempt goes on.
+wire::Outcome Client::commit_last_of_attempt(wire::Outcome contribution, Reads reads) {
+  Attempts& attempts = runtime_.attempts();
+  attempts.close();
+  const Finally reopen([&] { attempts.reopen(); });
+  wire::Outcome outcome = commit(std::move(contribution), reads);
+  attempts.begin_next();
   return outcome;
 }
 
@@ -350,6 +384,8 @@ Results Client::sync() {
 Results Client::commit_own_epoch(Reads reads) {
   if (rules_.is_in_setup()) begin_change();
   rules_.choose(Style::own_loop, "sync");
+  runtime_.attempts().lead();
+  runtime_.attempts().check_all_were_named();
   make_setup();
   wire::Outcome mine = contribution_.close();
   mine.set_setup_edits(replay_.deferred().size());
@@ -357,11 +393,7 @@ Results Client::commit_own_epoch(Reads reads) {
     mine.mutable_own_sync()->set_doubt(
         runtime_.enter([&](Worker& worker) { return setup_.doubt(worker.metadata(), epoch()); }));
   }
-  wire::Outcome outcome;
-  leftover_work_.sync([&](bool must_be_repeated) {
-    mine.set_must_be_repeated(must_be_repeated);
-    outcome = commit(std::move(mine), reads);
-  });
+  wire::Outcome outcome = commit_last_of_attempt(std::move(mine), reads);
   contribution_.clear();
   return results_of(std::move(outcome));
 }
@@ -375,12 +407,19 @@ void Client::recover() {
       setup_.catch_up(worker.metadata(), epoch());
     });
   }
-  leftover_work_.recover([this] {
-    const Generation before = rank_info_.stamp.generation;
-    const bool has_failed = runtime_.enter([](Worker& worker) { return worker.has_failure(); });
-    roll_back(wait_until_running);
-    return rank_info_.stamp.generation != before && !has_failed;
-  });
+  runtime_.attempts().lead();
+  abort_if_a_handle_said_so();
+  roll_back(wait_until_running);
+}
+
+/// The program may have caught an old handle's EpochAborted in an epoch that is going on. Without a
+/// rollback, it would do that epoch's work a second time.
+void Client::abort_if_a_handle_said_so() {
+  const auto goes_on = [](Worker& worker) { return worker.attempt() != nullptr; };
+  if (!runtime_.attempts().has_thrown_abort() || !runtime_.enter(goes_on)) return;
+  const Cause mine{ErrorKind::epoch_aborted, "a handle of an aborted attempt was used again"};
+  const Cause cause = runtime_.wait([&](Worker& worker) { return worker.abort(mine); });
+  if (!cause.worth_retrying()) throw_error(cause.kind, cause.message);
 }
 
 /// Waits until the job runs. If there was an abort, this takes the program back to the last commit.

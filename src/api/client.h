@@ -7,7 +7,6 @@
 #include "api/array_handles.h"
 #include "api/contribution.h"
 #include "api/kept_reads.h"
-#include "api/leftover_work.h"
 #include "api/parameters.h"
 #include "api/rules.h"
 #include "api/runtime.h"
@@ -26,7 +25,6 @@ class Client {
   Runtime& runtime() { return runtime_; }
   Rules& rules() { return rules_; }
   KeptReads& kept_reads() { return kept_reads_; }
-  LeftoverWork& leftover_work() { return leftover_work_; }
   /// For collective calls. Other threads use `ask`.
   const Worker::RankInfo& rank_info();
   /// As Job::rank.
@@ -49,8 +47,11 @@ class Client {
   /// Call it before a write too.
   void begin_change();
   void before_telling_size(ArrayId id);
-  /// Throws UsageError between phases.
-  Contribution& contribution();
+  /// As Attempts::for_handle. Throws UsageError between phases.
+  AttemptId attempt_for_handle(std::string_view call);
+  /// Calls `give` unless the contribution's attempt has ended. `handle` is as for
+  /// Attempts::of_change. Throws UsageError between phases.
+  void contribute(AttemptId handle, const std::function<void(Contribution&)>& give);
   /// Sends the calling thread's contributions to `held` instead, until this is called with null.
   static void hold_contributions_in(Contribution* held);
 
@@ -102,7 +103,7 @@ class Client {
   RawArray handle(const wire::Array& array);
   RawArray open_or_create(const ArrayInfo& info);
   /// Makes the edit in the running epoch, in the setup, or as a small phase of its own.
-  void edit(const wire::Edit& edit);
+  void edit(const wire::Edit& edit, AttemptId handle = {});
   /// Like `edit`, but between phases it leaves the creation to the next phase.
   void defer(const wire::Edit& creation);
   /// See Job::leave.
@@ -134,11 +135,13 @@ class Client {
                              Reads reads = Reads::stop);
   wire::Outcome commit(wire::Outcome contribution, Reads reads = Reads::stop);
   Results commit_own_epoch(Reads reads);
+  wire::Outcome commit_last_of_attempt(wire::Outcome contribution, Reads reads);
   void forget_epoch();
   void roll_back(Worker::RankInfo (*wait)(Runtime&));
   void roll_back_or_retire();
+  void abort_if_a_handle_said_so();
 
-  void edit_now(const wire::Edit& edit);
+  void edit_now(const wire::Edit& edit, AttemptId handle = {});
   void edit_in_small_phase(const wire::Edit& edit);
   bool add_to_setup(const wire::Edit& edit);
   void make_setup();
@@ -158,7 +161,6 @@ class Client {
   Accumulators accumulators_;
   Rules rules_;
   KeptReads kept_reads_;
-  LeftoverWork leftover_work_;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;
   /// The last rank that the program was told outside a phase, and so may have acted on for good.

@@ -12,6 +12,7 @@ namespace epocharray {
 namespace {
 
 using detail::ArrayState;
+using detail::Target;
 using monitoring::Use;
 
 /// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
@@ -39,25 +40,26 @@ uint64_t window_blocks(const ArrayState& array, uint64_t wanted, uint64_t frames
 }
 
 /// Most small writes find their block in the cache and need no message, and so need no task either.
-void put_in_block(const ArrayState& array, uint64_t first, const BlockPart& part,
+void put_in_block(Target target, uint64_t first, const BlockPart& part,
                   std::span<const std::byte> from) {
+  const ArrayState& array = target.array;
   Runtime& runtime = array.client->runtime();
-  const bool is_done = runtime.try_in_attempt(
-      [&](Attempt& attempt) { return attempt.access().try_put(part, from); });
+  const bool is_done = runtime.try_change(
+      target.attempt, [&](Attempt& attempt) { return attempt.access().try_put(part, from); });
   if (is_done) return;
   const detail::SmallCall timed(array, from.size() / array.info.record_bytes,
                                 monitoring::SmallCalls::writes);
-  runtime.in_attempt<void>(Use::writes, [&](Attempt& attempt) {
+  runtime.change<void>(target.attempt, [&](Attempt& attempt) {
     return attempt.access().put_in_block(array.id, first, from);
   });
 }
 
 /// Takes a frame for each block at once.
-void put_records(const ArrayState& array, Range range, std::span<const std::byte> from) {
-  if (const auto part = as_block_part(array, range)) {
-    return put_in_block(array, range.begin, *part, from);
+void put_records(Target target, Range range, std::span<const std::byte> from) {
+  if (const auto part = as_block_part(target.array, range)) {
+    return put_in_block(target, range.begin, *part, from);
   }
-  for (const auto& bytes : open_writes(array, {&range, 1}, Intent::overwrite)) {
+  for (const auto& bytes : open_writes(target, {&range, 1}, Intent::overwrite)) {
     std::memcpy(bytes.data(), from.data(), bytes.size());
     from = from.subspan(bytes.size());
   }
@@ -186,7 +188,8 @@ void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte>
 
 void RawArray::scatter(std::span<const uint64_t> indices,
                        std::span<const std::byte> records) const {
-  const ArrayState& array = for_writing(state_);
+  const Target target = for_writing(state_, attempt_);
+  const ArrayState& array = target.array;
   detail::check_indices(array.info, indices, records.size());
   if (indices.empty()) return;
   if (are_consecutive(indices)) return put(indices.front(), records);
@@ -194,20 +197,22 @@ void RawArray::scatter(std::span<const uint64_t> indices,
   std::vector<std::byte> copied_records;
   ScatterOrder order(outside_cache(array, indices, copied_indices));
   records = outside_cache(array, records, copied_records);
-  array.client->runtime().in_attempt<void>(Use::writes, [&](Attempt& attempt) {
+  array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
     return attempt.access().scatter(array.id, order, records);
   });
 }
 
 void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
-  const ArrayState& array = for_writing(state_);
+  const Target target = for_writing(state_, attempt_);
+  const ArrayState& array = target.array;
   const Range range = records_of(array, first, from.size());
   if (range.empty()) return;
-  if (array.end_of_blocks(first, 1, range.end) == range.end) return put_records(array, range, from);
+  if (array.end_of_blocks(first, 1, range.end) == range.end)
+    return put_records(target, range, from);
   // A put of several blocks claims all its bytes first, so that a refusal changes nothing.
   Runtime& runtime = array.client->runtime();
-  runtime.in_attempt<void>(
-      Use::writes, [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
+  runtime.change<void>(target.attempt,
+                       [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
   std::vector<std::byte> copied;
   from = outside_cache(array, from, copied);
   const size_t scratch =
@@ -217,7 +222,7 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
     const Range part{record, array.end_of_blocks(record, window, range.end)};
     const size_t record_bytes = array.info.record_bytes;
     try {
-      put_records(array, part,
+      put_records(target, part,
                   from.subspan((record - first) * record_bytes, part.size() * record_bytes));
       record = part.end;
     } catch (const CacheExhausted&) {

@@ -107,32 +107,38 @@ uint64_t detail::open_loop(Client& client, Assignment assignment) {
   return client.runtime().in_attempt<uint64_t>(monitoring::Use::others, open);
 }
 
-std::optional<uint64_t> detail::take_item(Client& client, uint64_t loop,
+std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t loop,
                                           const std::function<void(uint64_t)>& ahead) {
-  const auto taken = client.runtime().in_attempt<std::optional<WorkQueue::Taken>>(
-      monitoring::Use::others, [loop](Attempt& attempt) {
-        if (attempt.work().loop() != loop) {
-          throw UsageError(
-              "a share was used after the next loop had begun: loops can't be nested or "
-              "interleaved");
-        }
-        return attempt.work().take();
-      });
+  const auto take = [loop](Attempt& attempt) {
+    if (attempt.work().loop() != loop) {
+      throw UsageError(
+          "a share was used after the next loop had begun: loops can't be nested or "
+          "interleaved");
+    }
+    return attempt.work().take();
+  };
+  const auto taken =
+      client.runtime().change<std::optional<WorkQueue::Taken>>(id, take, monitoring::Use::others);
   if (!taken) return std::nullopt;
   if (ahead && taken->following)
     losing_items_if_it_throws(client, [&] { ahead(*taken->following); });
   return taken->item;
 }
 
-std::optional<uint64_t> Share::next() const { return detail::take_item(*client_, loop_, ahead_); }
+std::optional<uint64_t> Share::next() const {
+  client_->runtime().attempts().check(attempt_);
+  detail::Attempts::carry(attempt_);
+  return detail::take_item(*client_, attempt_, loop_, ahead_);
+}
 
 Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->begin_access();
+  const detail::AttemptId attempt = client_->runtime().attempts().for_handle("share or for_each");
   const Worker::RankInfo& rank_info = client_->rank_info();
   Assignment assignment = losing_items_if_it_throws(
       *client_, [&] { return assignment_for(items, rank_info.rank, rank_info.machine_starts); });
-  return {client_, detail::open_loop(*client_, std::move(assignment)), items.ahead};
+  return {client_, attempt, detail::open_loop(*client_, std::move(assignment)), items.ahead};
 }
 
 Share Phase::share(const Chunks& chunks) {

@@ -12,7 +12,7 @@ bool is_in_loop();
 uint64_t open_loop(Client& client, Assignment assignment);
 
 /// As Share::next.
-std::optional<uint64_t> take_item(Client& client, uint64_t loop,
+std::optional<uint64_t> take_item(Client& client, AttemptId id, uint64_t loop,
                                   const std::function<void(uint64_t)>& ahead);
 
 /// Runs `work` on each of the worker's threads, and waits for all. The calling thread is the first

@@ -37,6 +37,9 @@ LongLoop::LongLoop(Client& client, std::string_view name, const std::function<It
 /// thread has the program's malloc arena, and may be the one that handles its signals.
 std::vector<Results> LongLoop::run() {
   if (client_.rules().is_in_phase()) throw UsageError("Job::for_each was called inside a phase");
+  Attempts& attempts = client_.runtime().attempts();
+  attempts.lead();
+  const Finally lead_again([&] { attempts.lead(); });  // The saver leads meanwhile.
   check_saved_count();
   gate_.begin_loop(client_.loop_threads());
   const Finally end_loop([this] { gate_.end_loop(); });
@@ -236,14 +239,19 @@ bool LongLoop::save() {
 
 void LongLoop::work() {
   gate_.enter(Phase::thread_index());
-  const Finally leave_loop([] { SaveGate::leave(); });
+  Attempts::carry(Attempts::kWhicheverRuns);
+  const Finally leave_loop([] {
+    SaveGate::leave();
+    Attempts::carry({});
+  });
   while (gate_.wait_for_turn()) {
     try {
       if (items_.is_cpu_bound && !wait_for_core()) {
         gate_.note_no_item();
         continue;
       }
-      const std::optional<uint64_t> item = take_item(client_, loop_, items_.ahead);
+      const std::optional<uint64_t> item =
+          take_item(client_, Attempts::kWhicheverRuns, loop_, items_.ahead);
       item ? run_item(*item) : gate_.note_ran_out();
     } catch (...) {
       gate_.fail(std::current_exception());
@@ -266,7 +274,7 @@ void LongLoop::run_item(uint64_t item) {
   body_(*phase_, item);
   gate_.finish_item();
   Client::hold_contributions_in(nullptr);
-  client_.contribution().add(held.outcome());
+  client_.contribute({}, [&](Contribution& to) { to.add(held.outcome()); });
 }
 
 }  // namespace epocharray::detail

@@ -44,13 +44,13 @@ void check_holds_only(const wire::Reduction& reduction, int count, const char* w
 void Reductions::reduce(std::string_view name, Reduce how, std::span<const int64_t> values) const {
   wire::Reduction reduction = named(name, how);
   reduction.mutable_integers()->Assign(values.begin(), values.end());
-  client_->contribution().add(std::move(reduction));
+  client_->contribute(attempt_, [&](Contribution& to) { to.add(std::move(reduction)); });
 }
 
 void Reductions::reduce(std::string_view name, Reduce how, std::span<const double> values) const {
   wire::Reduction reduction = named(name, how);
   reduction.mutable_reals()->Assign(values.begin(), values.end());
-  client_->contribution().add(std::move(reduction));
+  client_->contribute(attempt_, [&](Contribution& to) { to.add(std::move(reduction)); });
 }
 
 void Reductions::gather_bytes(std::string_view name, uint64_t key,
@@ -59,14 +59,20 @@ void Reductions::gather_bytes(std::string_view name, uint64_t key,
   wire::Reduction::Part& part = *reduction.add_parts();
   part.set_key(key);
   if (!bytes.empty()) part.set_bytes(bytes.data(), bytes.size());
-  client_->contribution().add(std::move(reduction));
+  client_->contribute(attempt_, [&](Contribution& to) { to.add(std::move(reduction)); });
 }
 
 void Reductions::set_attribute(std::string_view name, std::string_view value) const {
   wire::Attribute attribute;
   attribute.set_name(std::string(name));
   attribute.set_value(std::string(value));
-  client_->contribution().set(std::move(attribute));
+  client_->contribute(attempt_, [&](Contribution& to) { to.set(std::move(attribute)); });
+}
+
+Reductions Accumulating::reductions() const {
+  Reductions handle(client_);
+  handle.attempt_ = client_->attempt_for_handle("reductions");
+  return handle;
 }
 
 Results results_of(wire::Outcome outcome) {

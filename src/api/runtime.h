@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "api/attempts.h"
 #include "api/process_end.h"
 #include "api/save_gate.h"
 #include "io/loop.h"
@@ -73,6 +74,7 @@ class Runtime {
   const Settings& settings() const { return context_.settings; }
   const HitGate& gate() const { return gate_; }
   SaveGate& save_gate() { return save_gate_; }
+  detail::Attempts& attempts() { return attempts_; }
 
   /// Runs `action(worker)` on the loop.
   template <class Action>
@@ -98,16 +100,32 @@ class Runtime {
     return wait_for_task(worker_->in_attempt<T>(std::move(operation)), use);
   }
 
+  /// As `in_attempt`, for a change that belongs to `id`. That is checked on the loop, where no
+  /// recovery can come between the check and the change.
+  template <class T, class Operation>
+  T change(detail::AttemptId id, const Operation& operation,
+           monitoring::Use use = monitoring::Use::writes) try {
+    return in_attempt<T>(use, [&](Attempt& attempt) {
+      // An EpochAborted that is thrown on the loop would abort the running attempt.
+      if (!attempts_.is_running(id)) throw UsageError("the change's attempt has ended");
+      return operation(attempt);
+    });
+  } catch (const UsageError&) {
+    attempts_.check(id);
+    throw;
+  }
+
   /// For a write that may need no wait. Runs `action(attempt)` on the loop, and returns whether
-  /// it succeeded. Returns false at once unless there is an attempt and a valid lease.
+  /// it succeeded. Returns false at once unless `id` is running under a valid lease.
   template <class Action>
-  bool try_in_attempt(Action&& action) {
+  bool try_change(detail::AttemptId id, Action&& action) {
     detail::check_not_forked();
     if (interrupted_) heed_interruption();
     save_gate_.before_write();
     return loop_.enter([&] {
       Attempt* const attempt = worker_->attempt();
-      const bool has_succeeded = attempt != nullptr && gate_.is_open() && action(*attempt);
+      const bool has_succeeded =
+          attempt != nullptr && attempts_.is_running(id) && gate_.is_open() && action(*attempt);
       if (has_succeeded) recorder_->checkouts().add_prompt();
       return has_succeeded;
     });
@@ -196,6 +214,7 @@ class Runtime {
   HitGate gate_;
   const std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>(context_);
   SaveGate save_gate_;
+  detail::Attempts attempts_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<SharedMemory> shared_memory_;
   std::unique_ptr<Network> network_;

@@ -139,7 +139,8 @@ class Attempt {
   }
 
   // Every kind of call and of prefetch, on ranges of every size.
-  void Mix(const ea::RawArray& array, ea::Range window) {
+  void Mix(const ea::RawArray& opened, ea::Range window) {
+    const ea::RawArray array = job_.on(opened);
     ForEach(plan_.Size(128), [&](uint64_t, Dice& dice) {
       for (int turn = 0; turn < 6; ++turn) {
         const auto call = static_cast<Call>(dice.Below(dice.OneIn(2) ? kCalls : kWrite));
@@ -205,7 +206,8 @@ class Attempt {
 
   // Each item writes single records of a stretch of its own, in any order. Now and then one strays
   // into another's stretch, where it is refused only if that very record is taken.
-  void FillStretches(const ea::RawArray& array, ea::Range window) {
+  void FillStretches(const ea::RawArray& opened, ea::Range window) {
+    const ea::RawArray array = job_.on(opened);
     const uint64_t items = job_.size() * plan_.Size(job_.threads()), writes = plan_.Size(200);
     const uint64_t length = std::min(window.size() / items, plan_.Size(100'000));
     if (length == 0) return;
@@ -388,7 +390,8 @@ class Attempt {
   }
 
   // Whole extents, which move to their writers, or are freed.
-  void Rewrite(const ea::RawArray& array, uint64_t extents) {
+  void Rewrite(const ea::RawArray& opened, uint64_t extents) {
+    const ea::RawArray array = job_.on(opened);
     const ea::Chunks chunks = array.chunks(array.records_per_extent());
     const uint64_t first = plan_.Below(chunks.count());
     ForEach(std::min(extents, chunks.count()), [&](uint64_t item, Dice& dice) {

@@ -96,8 +96,9 @@ class Passes {
     if (fs::remove(settings_.folder / "throw")) throw std::runtime_error("the client's own error");
 
     const bool by_helper = HasHelpers() && dice.OneIn(8);
+    const ea::Reductions sums = by_helper ? phase.reductions() : ea::Reductions(phase);
     std::async(by_helper ? std::launch::async : std::launch::deferred, [&] {
-      phase.sum("early", token);
+      sums.sum("early", token);
     }).get();
     job_.gather("runs", item, std::array{item, token});
     if (early) ea::Phase::repeatable([&] { to_.put(item * item_bytes_, bytes); });
@@ -202,7 +203,8 @@ class Passes {
     const uint64_t total = totals_.get(item) + token;
     const ea::Range range{item, item + 1};
     if (HasHelpers() && dice.OneIn(4))
-      return std::async(std::launch::async, [&] { totals_.set(item, total); }).get();
+      return std::async(std::launch::async, [&, mine = job_.on(totals_)] { mine.set(item, total); })
+          .get();
     switch (dice.Below(6)) {
       case 0:
         return void(totals_.write(range)[0] += token);

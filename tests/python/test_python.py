@@ -57,8 +57,9 @@ def test_threads_that_an_aborted_attempt_has_started_may_serve_the_next(run):
     run("threads_that_serve_the_next_attempt").succeeds()
 
 
-def test_work_that_an_aborted_attempt_has_left_in_a_queue_counts_once(run):
-    run("work_left_in_a_queue").succeeds()
+@pytest.mark.parametrize("rank_in_retry", [1, 2])
+def test_work_that_an_aborted_attempt_has_left_in_a_queue_counts_once(run, rank_in_retry):
+    run("work_left_in_a_queue", rank_in_retry).succeeds()
 
 
 def test_so_it_does_in_a_program_that_calls_recover(run):
@@ -66,13 +67,17 @@ def test_so_it_does_in_a_program_that_calls_recover(run):
     assert "killed by signal 9" in job.succeeds().stderr
 
 
-def test_a_task_of_an_aborted_attempt_that_serves_later_ones_fails_the_job(run):
-    job = run("task_that_serves_later_attempts")
-    assert job.wait(60) == 1 and "must be submitted outside any phase" in job.cause
+def test_a_task_of_an_aborted_attempt_may_serve_later_ones(run):
+    run("task_that_serves_later_attempts").succeeds()
 
 
-def test_a_late_task_that_never_stops_writing_is_ended_and_named(run):
-    assert "may change nothing more" in run("task_that_writes_for_as_long_as_it_can").succeeds().stderr
+def test_a_late_task_that_never_stops_writing_is_ended(run):
+    run("task_that_writes_for_as_long_as_it_can").succeeds()
+
+
+def test_a_write_that_names_no_attempt_fails_the_job_and_shows_the_remedy(run):
+    job = run("task_that_names_no_attempt")
+    assert job.wait(60) == 1 and "array 'x'" in job.cause and "phase.on(array)" in job.cause
 
 
 def test_a_late_task_that_waits_to_see_its_own_writes_ends(run):

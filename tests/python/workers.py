@@ -476,9 +476,9 @@ def task_that_outlives_its_attempt(job):
         if job.rank == 0 and len(attempts) == 1:
             raise ea.EpochAborted("a machine was lost")
         for earlier in attempts[:-1]:
-            with raises(ea.UsageError, match="after its body"):
+            with raises(ea.EpochAborted):
                 earlier.sum("n", 1)
-            with raises(ea.UsageError, match="after its body"):
+            with raises(ea.EpochAborted):
                 earlier.gather("ranks", job.rank, job.rank)
         phase.sum("n", 1)
     assert dict(job.phase("count", count)) == {"n": job.size}
@@ -487,41 +487,37 @@ def task_that_outlives_its_attempt(job):
 def tasks_that_outlive_their_attempt(job):
     """The first attempt leaves a running task and two queued ones, which wake in the second."""
     x = job.array("x", 3 * job.size, "i8")
-    pool, is_retried, leftovers, refusals = ThreadPoolExecutor(1), threading.Event(), [], []
+    pool, is_retried, leftovers = ThreadPoolExecutor(1), threading.Event(), []
 
-    def add_one(row):
-        x[row] += 1
-        job.sum("n", 1)
+    def add_one(phase, mine, row):
+        mine[row] += 1
+        phase.sum("n", 1)
 
-    def check_out(row):
-        with x.write(row) as view:
-            view += 1
-
-    def too_late(row):
+    def too_late(phase, mine, sums, row):
         is_retried.wait()
-        for change in (add_one, check_out, x.discard, lambda _: job.sum("n", 1),
-                       lambda _: job.attrs.update(late=True)):
-            try:
-                change(row)
-            except ea.UsageError:
-                refusals.append(row)
+        for change in (lambda: add_one(phase, mine, row), lambda: mine.write(row).__enter__(),
+                       lambda: mine.discard(row), lambda: mine.__setitem__([row, 0], 7),
+                       lambda: sums.sum("n", 1), lambda: phase.attrs.update(late=True)):
+            with raises(ea.EpochAborted):
+                change()
 
     def body(phase):
-        first = 3 * job.rank
+        first, mine = 3 * job.rank, phase.on(x)
         if not leftovers:
-            leftovers.extend(pool.submit(too_late, first + row) for row in range(3))
+            leftovers.extend(pool.submit(too_late, phase, mine, job.reductions(), first + row)
+                             for row in range(3))
             raise ea.EpochAborted("a machine was lost")
-        thread = threading.Thread(target=add_one, args=[first])
+        thread = threading.Thread(target=add_one, args=[phase, mine, first])
         thread.start()
-        task = pool.submit(add_one, first + 1)
-        task.add_done_callback(lambda _: add_one(first + 2))
+        task = pool.submit(add_one, phase, mine, first + 1)
+        task.add_done_callback(lambda _: add_one(phase, mine, first + 2))
         is_retried.set()
         pool.submit(int).result()
         thread.join()
 
     assert job.phase("add", body)["n"] == 3 * job.size
     job.phase("check", lambda _: pool.submit(lambda: assert_array_equal(x[:], 1)).result())
-    assert not refusals and "late" not in job.attrs
+    assert "late" not in job.attrs
     assert all(leftover.done() and not leftover.exception() for leftover in leftovers)
 
 
@@ -529,14 +525,14 @@ def threads_that_serve_the_next_attempt(job):
     """The first attempt starts them, and waits for their work."""
     x, pools = job.array("x", job.size, "i8"), []
 
-    def add_one(row):
-        x[row] += 1
+    def add_one(mine, row):
+        mine[row] += 1
 
     def body(phase):
         is_first = not pools
         if is_first:
             pools.append(ThreadPool(2))
-        pools[0].apply_async(add_one, [job.rank]).wait()
+        pools[0].apply_async(add_one, [phase.on(x), job.rank]).wait()
         if is_first:
             raise ea.EpochAborted("a machine was lost")
 
@@ -544,33 +540,35 @@ def threads_that_serve_the_next_attempt(job):
     job.phase("check", lambda _: assert_array_equal(x[:], 1))
 
 
-def work_left_in_a_queue(job):
-    """The first attempt of rank 1 leaves an item with a thread that is older than the phase."""
-    x, items = job.array("x", job.size, "i8"), queue.Queue()
-    attempts, is_retried = [], threading.Event()
+def add_ones_from(items, is_retried):
+    for mine, sums, row in iter(items.get, None):
+        is_retried.wait()
+        with contextlib.suppress(ea.EpochAborted, ea.Fenced):  # The sync raises a real one too.
+            mine[row] += 1
+            sums.sum("n", 1)
+        items.task_done()
 
-    def serve():
-        while True:
-            row = items.get()
-            try:
-                is_retried.wait()
-                x[row] += 1
-                job.sum("n", 1)
-            finally:
-                items.task_done()
+
+def work_left_in_a_queue(job):
+    """Rank 1 leaves an item with a thread that is older than the phase. The retry gives that item
+    to the rank that is named."""
+    x, items = job.array("x", job.size, "i8"), queue.Queue()
+    attempts, is_retried, first = [], threading.Event(), job.generation
 
     def body(phase):
         attempts.append(phase)
-        if job.rank != 1:
+        if job.generation == first:
+            if job.rank == 1:
+                items.put((phase.on(x), phase, 1))
+                raise ea.EpochAborted("a machine was lost")
             return
-        items.put(1)
-        if len(attempts) == 1:
-            raise ea.EpochAborted("a machine was lost")
+        if job.rank == int(sys.argv[2]):
+            items.put((phase.on(x), phase, 1))
         is_retried.set()
         items.join()
 
-    threading.Thread(target=serve, daemon=True).start()
-    assert job.phase("add", body)["n"] == 1 and len(attempts) <= 3
+    threading.Thread(target=add_ones_from, args=[items, is_retried], daemon=True).start()
+    assert job.phase("add", body)["n"] == 1 and len(attempts) <= 2
     job.phase("check", lambda _: assert_array_equal(x[:], [0, 1, 0]))
 
 
@@ -579,17 +577,9 @@ def work_left_in_a_queue_before_recover(job):
     x, items, is_retried = job.array("x", 2, "i8"), queue.Queue(), threading.Event()
     queued, killed = pathlib.Path("queued"), pathlib.Path("killed")
 
-    def serve():
-        while True:
-            row = items.get()
-            is_retried.wait()
-            with contextlib.suppress(ea.EpochAborted, ea.Fenced):  # The sync raises it too.
-                x[row] += 1
-            items.task_done()
-
     def step():
         if job.rank == 0:
-            items.put(0)
+            items.put((job.on(x), job.reductions(), 0))
             if not queued.exists():
                 queued.touch()
                 while True:
@@ -603,9 +593,9 @@ def work_left_in_a_queue_before_recover(job):
             killed.touch()
             os.kill(os.getpid(), signal.SIGKILL)
         job.attrs["done"] = True
-        job.sync()
+        assert job.sync()["n"] == 1
 
-    threading.Thread(target=serve, daemon=True).start()
+    threading.Thread(target=add_ones_from, args=[items, is_retried], daemon=True).start()
     while True:
         with contextlib.suppress(ea.EpochAborted, ea.Fenced):
             job.recover()
@@ -616,75 +606,68 @@ def work_left_in_a_queue_before_recover(job):
 
 def task_that_serves_later_attempts(job):
     x, items = job.array("x", 1, "i8"), queue.Queue()
-    pool, servers = ThreadPoolExecutor(1), []
+    pool, servers, is_retried = ThreadPoolExecutor(1), [], threading.Event()
 
-    def serve():
-        for row in iter(items.get, None):
-            try:
-                x[row] += 1
-            finally:
-                items.task_done()
-
-    def body(_):
+    def body(phase):
         if job.rank != 1:
             return
         if not servers:
-            servers.append(pool.submit(serve))
+            servers.append(pool.submit(add_ones_from, items, is_retried))
             raise ea.EpochAborted("a machine was lost")
-        items.put(0)
+        items.put((phase.on(x), phase, 0))
+        is_retried.set()
         items.join()
 
     job.phase("add", body)
     items.put(None)
+    job.phase("check", lambda _: assert_array_equal(x[:], 1))
 
 
 def task_that_writes_for_as_long_as_it_can(job):
-    """It is late with the first attempt's work, and the retries are short."""
+    """It is writing when the first attempt ends, and the retry does not wait for it."""
     x, pool = job.array("x", job.size, "i8"), ThreadPoolExecutor(1)
-    tasks, is_retried, has_written = [], threading.Event(), threading.Event()
+    tasks, has_written = [], threading.Event()
 
-    def write_on():
-        is_retried.wait()
+    def write_on(mine):
         while True:
-            x[1] = 1  # It reads nothing, since a read during the sync would end it before a write does.
+            mine[1] = 1
             has_written.set()
 
-    def body(_):
-        if job.rank != 1:
-            return
-        if not tasks:
-            tasks.append(pool.submit(write_on))
+    def body(phase):
+        if job.rank == 1 and not tasks:
+            tasks.append(pool.submit(write_on, phase.on(x)))
+            has_written.wait()
             raise ea.EpochAborted("a machine was lost")
-        is_retried.set()
-        has_written.wait()
 
     job.phase("add", body)
-    assert all(isinstance(task.exception(), ea.UsageError) for task in tasks)
+    assert all(isinstance(task.exception(), ea.EpochAborted) for task in tasks)
     job.phase("check", lambda _: assert_array_equal(x[:], 0))
 
 
 def late_tasks_that_read_their_writes(job):
-    """Each rewrites rows until they have converged, in its own way. Together they fill the pool."""
-    x = job.array("x", (4 * job.size, 700))  # Its rows straddle the pages of kept writes.
+    """Each writes a first guess, and rewrites rows until they have converged, in its own way.
+    Together they fill the pool."""
+    x = job.array("x", (4 * job.size, 700))
     first, pool, is_retried, tasks = 4 * job.rank, ThreadPoolExecutor(1), threading.Event(), []
 
-    def by_index(rows):
-        x[rows] += 1
-        return x[rows]
+    def by_index(mine, rows):
+        mine[rows] += 1
+        return mine[rows]
 
-    def by_view(row):
-        with x.write(row) as view:
+    def by_view(mine, row):
+        with mine.write(row) as view:
             view += 1
-        with x.read(row) as view:
+        with mine.read(row) as view:
             return view.copy()
 
-    def relax(step, rows):
+    def relax(mine, step, rows):
         is_retried.wait()
-        assert any((step(rows) == 10).all() for _ in range(1000))  # The limit stands in for a hang.
+        mine[rows] = 0.5
+        assert any((step(mine, rows) == 10.5).all() for _ in range(1000))  # Or it hangs.
 
-    def body(_):
+    def body(phase):
         is_first = not tasks
-        tasks.extend(pool.submit(relax, *each) for each in
+        tasks.extend(pool.submit(relax, phase.on(x), *each) for each in
                      [(by_index, first), (by_index, [first + 3, first + 1]), (by_view, first + 2)])
         if is_first:
             raise ea.EpochAborted("a machine was lost")
@@ -693,8 +676,18 @@ def late_tasks_that_read_their_writes(job):
             task.result()
 
     job.phase("relax", body)
-    assert not any(isinstance(task.exception(), AssertionError) for task in tasks)
-    job.phase("check", lambda _: assert_array_equal(x[:], 10))
+    assert all(isinstance(task.exception(), ea.EpochAborted) for task in tasks[:3])
+    job.phase("check", lambda _: assert_array_equal(x[:], 10.5))
+
+
+def task_that_names_no_attempt(job):
+    """Nobody looks at its future."""
+    x = job.array("x", job.size, "i8")
+
+    def body(_):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(x.__setitem__, job.rank, 1)
+    job.phase("set", body)
 
 
 def dask(job):
@@ -702,7 +695,7 @@ def dask(job):
     x = job.array("x", (300_000, 3))
     values = np.random.default_rng(1).random(x.shape)
     if job.rank == 0:
-        dask.array.from_array(values, chunks=(7001, 3)).store(x, lock=False)
+        dask.array.from_array(values, chunks=(7001, 3)).store(job.on(x), lock=False)
     job.sync()
     assert_allclose(dask.array.from_array(x).mean(axis=0).compute(), values.mean(axis=0))
     assert_array_equal(dask.array.from_array(x, chunks=(9999, 2))[::-5, 1], values[::-5, 1])

@@ -102,7 +102,6 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
   outcome.set_setup_edits(std::min(outcome.setup_edits(), other.outcome().setup_edits()));
   if (outcome.has_own_sync()) combine(*outcome.mutable_own_sync(), other.outcome().own_sync());
-  if (other.outcome().must_be_repeated()) outcome.set_must_be_repeated(true);
   check_size(outcome);
   into.set_writer(std::max(into.writer(), other.writer()));
   if (other.skips_repairs()) into.set_skips_repairs(true);
@@ -122,12 +121,6 @@ void limit_lists(wire::Changes& changes) {
 }
 
 void finish(wire::Outcome& outcome) {
-  if (outcome.must_be_repeated()) {
-    throw EpochAborted(fmt::format(
-        "{} is run once more, since the program's threads may have done work in it that an aborted "
-        "attempt had left them",
-        describe(outcome.step())));
-  }
   if (!outcome.own_sync().doubt().empty()) throw UsageError(outcome.own_sync().doubt());
   check_size(outcome);
   for (wire::Reduction& reduction : *outcome.mutable_reductions()) {

@@ -34,9 +34,9 @@ TEST(Counters, ASoleWriterMakesAtMostOneClaimRoundTripForEachExtent) {
   for (const int shift : {0, 1}) {
     const Range mine = part_of(array, job.rank() + shift, job.size());
     const Growth growth(job);
-    const auto write_every_other = [&](uint64_t first) {
+    const auto write_every_other = [&, handle = job.on(array)](uint64_t first) {
       for (uint64_t index = first; index < mine.end; index += 200) {
-        fill(array, {index, index + 1}, 1);
+        fill(handle, {index, index + 1}, 1);
       }
     };
     std::thread other(write_every_other, mine.begin + 100);

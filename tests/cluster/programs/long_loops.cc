@@ -210,7 +210,9 @@ TEST(Driven, AnItemIsNotSuspendedAfterItsHelperHadAnEffect) {
   const Words array = job.array<uint64_t>("helped", kItems);
   for (const bool writes : {true, false}) {
     const auto body = [&](Phase& phase, uint64_t item) {
-      const auto help = [&] { writes ? array.set(item, 1) : phase.sum("helped", 1); };
+      const auto help = [&, mine = phase.on(array), sums = phase.reductions()] {
+        writes ? mine.set(item, 1) : sums.sum("helped", 1);
+      };
       std::async(std::launch::async, help).get();
       const uint64_t epoch = job.epoch();
       for (uint64_t step = 0; step < kSteps; ++step) {
@@ -245,7 +247,7 @@ TEST(Driven, TheHelperOfAnItemThatMustEndCountsNothing) {
     if (is_first_time(fmt::format("item {}", item))) {
       EXPECT_THROW(Phase::overlap_saves(read_until_the_abort), EpochAborted);
     }
-    std::async(std::launch::async, [&] { phase.sum("items", 1); }).get();
+    std::async(std::launch::async, [sums = phase.reductions()] { sums.sum("items", 1); }).get();
   };
   int64_t items = 0;
   for (const Results& save : job.for_each("count", describe, body)) items += save.integer("items");
@@ -369,9 +371,9 @@ TEST(Driven, BeforeSyncWritesOnAnotherThreadWhileAnItemOverlaps) {
   };
   const auto before_sync = [&](Phase& phase) {
     has_save_begun = true;
-    const auto flush = [&] {
-      phase.sum("n", done.size());
-      for (const uint64_t item : std::exchange(done, {})) counts.write({item, item + 1})[0] += 1;
+    const auto flush = [&, mine = phase.on(counts), sums = phase.reductions()] {
+      sums.sum("n", done.size());
+      for (const uint64_t item : std::exchange(done, {})) mine.write({item, item + 1})[0] += 1;
     };
     std::async(std::launch::async, flush).get();
   };

@@ -331,43 +331,22 @@ TEST(Phases, WorkersThatCutAnArrayDifferentlyAreRefused) {
 TEST(Phases, WhatAThreadContributesDuringASyncCountsOrIsRefused) {
   Job job = Job::join();
   int64_t given = 0, counted = 0;
-  {
-    const std::jthread thread([&](const std::stop_token& token) {
+  for (int step = 0; step < 20; ++step) {
+    const std::jthread thread([&, mine = job.reductions()](const std::stop_token& token) {
       while (!token.stop_requested()) {
         try {
-          job.sum("n", 1);
+          mine.sum("n", 1);
           ++given;
         } catch (const UsageError&) {
         }
         std::this_thread::sleep_for(std::chrono::microseconds(200));
       }
     });
-    for (int step = 0; step < 20; ++step) counted += job.sync().integer("n");
+    counted += job.sync().integer("n");
   }
   job.sum("given", given);
   const Results last = job.sync();
   EXPECT_EQ(counted + last.integer("n"), last.integer("given"));
-}
-
-TEST(Phases, WorkThatAnAbortedAttemptHasLeftWithAThreadCountsOnce) {
-  Job job = Job::join();
-  const auto sums = job.array<uint64_t>("sums", 1);
-  int queued = 0, attempts = 0;
-  const Results results = job.phase("add", [&](Phase&) {
-    ++attempts;
-    if (job.rank() != 1) return;
-    ++queued;
-    if (attempts == 1) throw EpochAborted("once more");
-    std::jthread([&] {
-      for (; queued > 0; --queued) {
-        sums.write({0, 1})[0] += 1;
-        job.sum("n", 1);
-      }
-    }).join();
-  });
-  EXPECT_EQ(results.integer("n"), 1);
-  EXPECT_LE(attempts, 3);
-  job.phase("check", [&](Phase&) { EXPECT_EQ(sums.get(0), 1); });
 }
 
 TEST(Phases, OneRetryIsEnoughWithTheLibrarysOwnThreads) {

@@ -52,7 +52,7 @@ class RandomCalls::Turn {
 
 RandomCalls::RandomCalls(Job& job, Model committed)
     : rank_(job.rank()), model_(std::move(committed)) {
-  for (const ModelArray& array : model_) arrays_.push_back(job.array(array.info()));
+  for (const ModelArray& array : model_) arrays_.push_back(job.on(job.array(array.info())));
 }
 
 bool RandomCalls::can_pin(size_t array, std::span<const Range> ranges) const {

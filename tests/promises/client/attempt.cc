@@ -29,9 +29,8 @@ ea::Range extent_of(const Cells& cells, std::uint64_t cell) {
 
 }  // namespace
 
-Attempt::Attempt(ea::Job& job, const ea::Reductions& reductions, const Record& record,
-                 const Load& load)
-    : job_(job), reductions_(reductions), record_(record), load_(load) {
+Attempt::Attempt(ea::Job& job, const ea::Accumulating& sync, const Record& record, const Load& load)
+    : job_(job), reductions_(sync.reductions()), record_(record), load_(load) {
   record_.note(now_ms(), "begin {} {} {} {} {}", epoch_, generation_, job_.rank(), job_.size(),
                job_.threads());
 }
@@ -75,7 +74,7 @@ std::uint32_t digest_of(const ea::Results& results) {
 Cells Attempt::open_array(char letter, const std::string& name, std::uint64_t size,
                           std::uint32_t bytes) {
   if (!job_.exists(name)) record_.note(now_ms(), "resize {} {}", letter, size);
-  return {letter, job_.array({name, size, bytes, ""}), bytes};
+  return {letter, job_.on(job_.array({name, size, bytes, ""})), bytes};
 }
 
 void Attempt::change_passing_array() {
@@ -84,7 +83,7 @@ void Attempt::change_passing_array() {
     if (turn == 1) passing_ = open_array('p', "passing", kPassingCells, load_.cell_bytes);
     return;
   }
-  passing_ = Cells{'p', job_.open("passing"), load_.cell_bytes};
+  passing_ = Cells{'p', job_.on(job_.open("passing")), load_.cell_bytes};
   if (turn == 3 || turn == 5) {
     const std::uint64_t size = turn == 3 ? 1 + scramble(epoch_) % kPassingCells : kPassingCells;
     passing_->array.resize(size);

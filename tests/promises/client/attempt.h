@@ -30,7 +30,7 @@ struct Passed {
 /// Make one after each recovery or sync. Then run each item once, on any worker and thread.
 class Attempt {
  public:
-  Attempt(ea::Job& job, const ea::Reductions& reductions, const Record& record, const Load& load);
+  Attempt(ea::Job& job, const ea::Accumulating& sync, const Record& record, const Load& load);
 
   /// Opens, creates, resizes or drops the arrays, and contributes to the reductions.
   void open(const Passed& passed, bool time_is_up);
@@ -58,7 +58,7 @@ class Attempt {
   void write_somehow(Random& random, const Cells& cells, std::uint64_t cell);
 
   ea::Job& job_;
-  const ea::Reductions& reductions_;
+  const ea::Reductions reductions_;
   const Record& record_;
   const Load& load_;
   const std::uint64_t epoch_ = job_.epoch();

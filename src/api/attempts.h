@@ -1,0 +1,86 @@
+// Which attempt a change belongs to.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "epocharray/detail.hpp"
+
+namespace epocharray::detail {
+
+/// An abort may leave work with the program's threads, and that work must not count in the retry.
+/// So every change names its attempt, and only the running attempt's changes are accepted.
+///
+/// The *leader* is the thread that runs the phase's body, or that calls `sync` and `recover`. It
+/// always works for the running attempt. Another thread either *carries* an attempt, because it has
+/// asked for an item of a loop, or uses a handle that names one.
+///
+/// The time between two phases counts as an attempt too. Thread-safe.
+class Attempts {
+ public:
+  /// What a long loop's threads carry. Their items may outlast an abort, and the SaveGate ends
+  /// those that must not.
+  static constexpr AttemptId kWhicheverRuns{UINT64_MAX};
+
+  /// The calling thread becomes the leader.
+  Attempts();
+
+  // ---- For the leader
+
+  /// Makes the calling thread the leader, in place of any other.
+  void lead();
+  /// Ends the running attempt, and begins the next.
+  void begin_next();
+  /// The same for an attempt that is rolled back.
+  void abort();
+  /// Aborts the running attempt, unless the worker is still in the same generation.
+  void enter_generation(Generation generation);
+  /// Refuses all changes until `reopen`, `begin_next` or `abort`.
+  void close();
+  void reopen();
+  /// Throws UsageError, once, if a change has named no attempt while this one ran. Nobody may have
+  /// seen that thread's exception, and the attempt must not commit without the change.
+  void check_all_were_named();
+  /// Whether a thread has got EpochAborted from `check` while this attempt ran.
+  bool has_thrown_abort() const { return has_thrown_abort_; }
+
+  // ---- For any thread
+
+  /// From now on the calling thread's changes belong to `attempt`.
+  static void carry(AttemptId attempt);
+
+  /// The attempt of a change through `handle`, or else the calling thread's. Throws unless that
+  /// attempt is running. `array` is for the message, and is empty for a contribution.
+  AttemptId of_change(AttemptId handle, std::string_view array);
+  /// The attempt for a new handle. Only the leader and the threads of for_each may ask, since
+  /// another thread may be late with an aborted attempt's work.
+  AttemptId for_handle(std::string_view call);
+
+  bool is_running(AttemptId attempt) const {
+    return attempt == running_ || attempt == kWhicheverRuns;
+  }
+  /// Throws EpochAborted if the attempt was aborted, and UsageError if it has ended otherwise.
+  void check(AttemptId attempt);
+  void check_not_aborted(AttemptId attempt);
+  /// Checks the attempt, which then can't end until the result is destroyed.
+  [[nodiscard]] std::unique_lock<std::mutex> hold(AttemptId attempt);
+
+ private:
+  bool is_leader() const;
+  void begin_next_locked();
+  [[noreturn]] void refuse_unnamed(std::string_view array);
+
+  std::atomic<uint64_t> leader_ = 0;
+  std::atomic<AttemptId> running_{};  // None while the latest is closed.
+  std::atomic<AttemptId> last_aborted_{};
+  std::atomic<bool> has_thrown_abort_ = false;
+  Generation generation_{};  // Used on the loop.
+  std::mutex mutex_;         // For changing `running_`, and for the members below.
+  AttemptId latest_{};
+  std::string unnamed_change_;  // The message of the first.
+};
+
+}  // namespace epocharray::detail

@@ -1,0 +1,232 @@
+// What the program's own threads may change: a write names its attempt.
+#include <future>
+#include <thread>
+
+#include "epocharray/epocharray.h"
+#include "program.h"
+
+namespace epocharray::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using Change = std::function<void()>;
+
+auto on_own_thread(const auto& work) { return std::async(std::launch::async, work).get(); }
+
+std::vector<Change> every_change(const Words& array, const Reductions& sums, uint64_t index) {
+  const Range one{index, index + 1};
+  const Home home{one, 0};
+  return {[=] { array.write(one)[0] += 1; },
+          [=] { array.overwrite(one)[0] = 7; },
+          [=] {
+            array.write_batch({&one, 1})[0][0] = 7;
+          },
+          [=] {
+            array.overwrite_batch({&one, 1})[0][0] = 7;
+          },
+          [=] { array.set(index, 7); },
+          [=] {
+            array.scatter(std::array{index + 2, index}, std::array<uint64_t, 2>{7, 7});
+          },
+          [=] { array.discard(one); },
+          [=] {
+            array.place({&home, 1});
+          },
+          [=] {
+            array.place_backups({&home, 1});
+          },
+          [=] { array.resize(array.size() + 1); },
+          [=] { array.drop(); },
+          [=] { sums.sum("n", 1); },
+          [=] { sums.max("most", 1.5); },
+          [=] { sums.gather("all", index, index); },
+          [=] { sums.set_attribute("changed", "yes"); }};
+}
+
+void expect_ones(Job& job, const Words& array) {
+  job.phase("check", [&](Phase&) {
+    for (int rank = 0; rank < job.size(); ++rank) EXPECT_EQ(array.get(4 * rank), 1);
+  });
+  EXPECT_FALSE(job.attribute("changed"));
+}
+
+TEST(Attempts, AnAbortedAttemptsWorkChangesNothingInTheRetryOrLater) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 4 * job.size());
+  std::vector<Change> old_work;
+  const auto expect_refused = [&] {
+    for (const Change& change : old_work) EXPECT_THROW(on_own_thread(change), EpochAborted);
+  };
+  int attempts = 0;
+  const Results results = job.phase("add", [&](Phase& phase) {
+    const auto changes = every_change(phase.on(array), phase.reductions(), 4 * job.rank());
+    if (++attempts == 1) {
+      old_work = changes;
+      phase.accumulate(array, sum);  // A barrier, so that all workers lose the same attempt.
+      throw EpochAborted("once more");
+    }
+    on_own_thread(changes.front());
+    on_own_thread([sums = phase.reductions()] { sums.sum("n", 1); });
+    expect_refused();
+  });
+  EXPECT_EQ(attempts, 2);
+  EXPECT_THAT(results.names(), testing::ElementsAre("n"));
+  EXPECT_EQ(results.integer("n"), job.size());
+  expect_refused();
+  job.phase("later", [&](Phase&) { expect_refused(); });
+  expect_ones(job, array);
+}
+
+TEST(Attempts, AChangeThatNamesNoneIsRefusedAndSoIsTheSync) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 4 * job.size());
+  job.recover();
+  const auto refused = ThrowsMessage<UsageError>(HasSubstr("`mine = phase."));
+  for (const Change& change : every_change(array, job, 4 * job.rank())) {
+    EXPECT_THAT([&] { on_own_thread(change); }, refused);
+    EXPECT_THAT([&] { job.sync(); }, refused);
+  }
+  EXPECT_THROW(on_own_thread([&] { job.on(array); }), UsageError);
+  EXPECT_THROW(on_own_thread([&] { job.reductions(); }), UsageError);
+  EXPECT_TRUE(job.sync().names().empty());
+  EXPECT_EQ(on_own_thread([&] { return array.get(4 * job.rank()); }), 0);
+}
+
+TEST(Attempts, AHandleEndsWithItsEpochButStillReads) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 4 * job.size());
+  job.recover();
+  const Words mine = job.on(array);
+  const auto changes = every_change(mine, job.reductions(), 4 * job.rank());
+  job.recover();  // Nothing is wrong, so the attempt goes on.
+  on_own_thread(changes.front());
+  job.sync();
+  for (const Change& change : changes) EXPECT_THROW(change(), UsageError);
+  EXPECT_TRUE(job.sync().names().empty());
+  EXPECT_EQ(mine.get(4 * job.rank()), 1);
+}
+
+/// The thread outlives the attempt in which it has asked for an item.
+TEST(Attempts, AThreadThatTakesItemsWorksForTheirAttempt) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 4 * job.size());
+  std::promise<void> has_asked, is_retried;
+  std::future<void> old_thread;
+  job.phase("add", [&](Phase& phase) {
+    const Share share = phase.share(Items{uint64_t(job.size())});
+    if (!old_thread.valid()) {
+      old_thread = std::async(std::launch::async, [&, share] {
+        try {
+          share.next();
+        } catch (const EpochAborted&) {  // Another worker has thrown first.
+        }
+        has_asked.set_value();
+        is_retried.get_future().wait();
+        EXPECT_THROW(array.set(0, 7), EpochAborted);
+        EXPECT_THROW(job.sum("n", 1), EpochAborted);
+        EXPECT_THROW(share.next(), EpochAborted);
+      });
+      has_asked.get_future().wait();
+      phase.accumulate(array, sum);  // A barrier, as above.
+      throw EpochAborted("once more");
+    }
+    on_own_thread([&] {
+      while (const auto item = share.next()) array.write({4 * *item, 4 * *item + 1})[0] += 1;
+    });
+    is_retried.set_value();
+    old_thread.wait();
+  });
+  expect_ones(job, array);
+}
+
+TEST(Attempts, AnItemOfALongLoopLeavesNoWorkToItsRetry) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 4 * job.size());
+  std::optional<Words> old;
+  const auto body = [&](Phase& phase, uint64_t item) {
+    const Range one{4 * item, 4 * item + 1};
+    if (item == 0 && is_first_time("item 0")) {
+      old = phase.on(array);
+      throw EpochAborted("once more");
+    }
+    on_own_thread([&, mine = phase.on(array)] { mine.write(one)[0] += 1; });
+  };
+  const auto before_sync = [&](Phase&) {
+    if (old) EXPECT_THROW(on_own_thread([&] { old->set(0, 7); }), EpochAborted);
+  };
+  job.for_each(
+      "add", [&] { return Items{uint64_t(job.size())}; }, body, before_sync);
+  expect_ones(job, array);
+}
+
+/// Rank 0 gets an old handle's EpochAborted after a write, while nothing else is wrong.
+TEST(Attempts, RecoverRollsBackAfterAnOldHandlesAbort) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 1);
+  const bool is_first = job.rank() == 0;
+  job.recover();
+  job.sync();
+  const Words old = job.on(array);
+  // Workers that disagree on an attribute roll the epoch back.
+  job.set_attribute("rank", std::to_string(job.rank()));
+  EXPECT_THROW(job.sync(), Error);
+  for (bool has_tried = false;;) {
+    try {
+      job.recover();
+      if (is_first) array.write({0, 1})[0] += 1;
+      if (is_first && !std::exchange(has_tried, true)) old.set(0, 7);
+      job.sync();
+      break;
+    } catch (const EpochAborted&) {
+    }
+  }
+  EXPECT_EQ(array.get(0), 1);
+}
+
+TEST(Attempts, HandlesInC) {
+  struct State {
+    ea_job* job = nullptr;
+    ea_array *array = nullptr, *old = nullptr;
+    ea_reductions* old_sums = nullptr;
+  } state;
+  static constexpr int64_t kOne = 1;
+  const ea_phase_body body = [](ea_phase*, void* context) {
+    State& state = *static_cast<State*>(context);
+    ea_array* mine = nullptr;
+    ea_reductions* sums = nullptr;
+    EXPECT_EQ(ea_on(state.job, state.array, &mine), EA_OK);
+    EXPECT_EQ(ea_open_reductions(state.job, &sums), EA_OK);
+    if (state.old == nullptr) {
+      state.old = mine;
+      state.old_sums = sums;
+      ea_accumulator* barrier = nullptr;
+      ea_accumulate(state.job, state.array, EA_SUM, &barrier);
+      ea_close_accumulator(barrier);
+      return EA_EPOCH_ABORTED;
+    }
+    const uint64_t rank = ea_rank(state.job);
+    on_own_thread([&] {
+      EXPECT_EQ(ea_put(state.old, rank, rank + 1, &kOne), EA_EPOCH_ABORTED);
+      EXPECT_EQ(ea_reduce_integers_on(state.old_sums, "n", EA_SUM, &kOne, 1), EA_EPOCH_ABORTED);
+      EXPECT_EQ(ea_put(mine, rank, rank + 1, &kOne), EA_OK);
+      EXPECT_EQ(ea_reduce_integers_on(sums, "n", EA_SUM, &kOne, 1), EA_OK);
+    });
+    ea_close(mine);
+    ea_close_reductions(sums);
+    return EA_OK;
+  };
+  ASSERT_EQ(ea_join(&state.job), EA_OK);
+  ASSERT_EQ(ea_create(state.job, "a", ea_size(state.job), 8, "<i8", &state.array), EA_OK);
+  EXPECT_EQ(ea_run_phase(state.job, "add", body, &state), EA_OK);
+  int64_t count = 0;
+  EXPECT_EQ(ea_integers(state.job, "n", &count, 1, nullptr), EA_OK);
+  EXPECT_EQ(count, ea_size(state.job));
+  ea_close(state.array);
+  ea_close(state.old);
+  ea_close_reductions(state.old_sums);
+  EXPECT_EQ(ea_leave(state.job), EA_OK);
+}
+
+}  // namespace
+}  // namespace epocharray::test

@@ -1,5 +1,4 @@
 """Joining a job, its arrays and phases, and how it ends with the interpreter."""
-import _thread
 import atexit
 import contextlib
 import io
@@ -15,7 +14,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _deadlock, _native, _views
+from . import _native, _views
 from ._records import Row
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -23,9 +22,6 @@ from .phase import Phase, Reductions, Results
 
 State = TypeVar("State")
 Value = TypeVar("Value")
-
-# After an uncaught exception, the program's other threads get so long to end.
-_SECONDS_FOR_THREADS = 5
 
 _joined: Optional["Job"] = None
 
@@ -43,8 +39,7 @@ def join() -> "Job":
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
         if _has_launcher():
-            _end_after_uncaught_errors(_joined)
-            _end_after_deadlock_at_exit(_joined)
+            _fail_at_uncaught_errors(_joined)
         if _is_at_prompt():
             _joined._job.make_interactive()
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
@@ -75,59 +70,18 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
         os._exit(1)
 
 
-def _awaited_threads() -> str:
-    return ", ".join(thread.name for thread in threading.enumerate()
-                     if not thread.daemon and thread is not threading.main_thread())
+def _fail_at_uncaught_errors(job: "Job") -> None:
+    """Python waits for all threads that are no daemons before it runs `atexit`, perhaps for ever.
+    Once the launcher has heard of the failure, it ends a worker that stays."""
+    report, main = sys.excepthook, threading.main_thread()
 
-
-def _end_without_threads(job: "Job", error: BaseException) -> None:
-    try:
-        job._fail_for(error)
-        os.write(2, f"ending without waiting for the threads {_awaited_threads()}\n".encode())
-        sys.stdout.flush()
-    finally:
-        os._exit(1)
-
-
-def _end_after_uncaught_errors(job: "Job") -> None:
-    """Python waits for all threads that are no daemons before it runs `atexit`. One that waits for
-    work from the main thread would keep every host of the job for ever."""
-    report, process = sys.excepthook, os.getpid()
-
-    def end_if_threads_remain(error: BaseException) -> None:
-        if _awaited_threads():
-            _end_without_threads(job, error)
-
-    def report_and_end(kind: type[BaseException], error: BaseException, trace: Any) -> None:
-        is_uncaught = error is getattr(sys, "last_value", None)  # A program may call the hook too.
-        if is_uncaught and os.getpid() == process and threading.active_count() > 1:
-            timer = threading.Timer(_SECONDS_FOR_THREADS, end_if_threads_remain, [error])
-            timer.daemon = True
-            timer.start()
+    def report_and_fail(kind: type[BaseException], error: BaseException, trace: Any) -> None:
         report(kind, error, trace)
-    sys.excepthook = report_and_end
-
-
-def _end_after_deadlock_at_exit(job: "Job") -> None:
-    """After any other end of the main thread, the rest may work for as long as they like. They are
-    given up only when none of them can ever run again."""
-    process = os.getpid()
-
-    def watch() -> None:
-        _deadlock.await_deadlock(lambda: job._job.calls() > 0)
-        if names := _awaited_threads():
-            _end_without_threads(job, UsageError(
-                f"the main thread has ended, and the threads {names} wait for ever. End them in a "
-                "`finally`, or make them daemons"))
-
-    def start_watching() -> None:
-        if os.getpid() == process and _awaited_threads():
-            with contextlib.suppress(RuntimeError):
-                _thread.start_new_thread(watch, ())  # The program must not count it as one of its own.
-
-    # No public hook runs before Python waits for the threads.
-    with contextlib.suppress(AttributeError, RuntimeError):
-        getattr(threading, "_register_atexit")(start_watching)
+        is_uncaught = error is getattr(sys, "last_value", None)  # A program may call the hook too.
+        others = (each for each in threading.enumerate() if each is not main)
+        if is_uncaught and any(not each.daemon for each in others):
+            job._fail_for(error)
+    sys.excepthook = report_and_fail
 
 
 def _let_daemons_end_quietly() -> None:

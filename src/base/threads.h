@@ -9,9 +9,7 @@
 
 namespace epocharray {
 
-/// Throws a std::system_error that tells the user which limits to look at. A thread that runs
-/// none of the program's code must take a name that begins with "ea-"
-/// (python/epocharray/_deadlock.py).
+/// Throws a std::system_error that tells the user which limits to look at.
 template <class Body>
 std::jthread start_thread(Body body) {
   try {

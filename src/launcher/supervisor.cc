@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 
 /// After one worker's failure, the others normally learn of it and exit well within this.
 constexpr Duration kTimeToNotice = 2s;
+/// For a program that has reported a failure to end by itself, before all workers are stopped.
+constexpr Duration kTimeToExit = 5s;
 /// From SIGTERM to SIGKILL.
 constexpr Duration kTimeToStop = 3s;
 constexpr Duration kFolderCheckPeriod = 250ms;
@@ -209,6 +211,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       break;
     case Report::Kind::failure:
       note_failure(std::move(report->text));
+      timers_.spawn(fail_if_it_stays(worker));
       break;
     case Report::Kind::result:
       result_ = std::move(report->text);
@@ -450,6 +453,16 @@ void Supervisor::dismiss(Worker& worker, int signal) {
   if (!worker.process) return;
   worker.process->signal(signal);
   worker.process->signal(SIGCONT);
+}
+
+/// A program may hang on its way out, as Python does while one of its threads waits for work.
+Task<> Supervisor::fail_if_it_stays(Worker& worker) {
+  const auto pid = worker.pid;
+  co_await sleep(loop_, kTimeToExit);
+  const Heard& heard = worker.heard;
+  const bool stays = worker.process && worker.pid == pid && !worker.dismissed && !heard.exit_code;
+  const bool is_straggler = job_left_ && !heard.left;
+  if (stays && !is_straggler && !heard.failure.empty()) fail(failure_of(worker, Exit{.code = 1}));
 }
 
 Task<> Supervisor::stop_all_after(Duration delay) {

@@ -147,6 +147,7 @@ class Supervisor {
   Failure failure_of(const Worker& worker, const Exit& exit) const;
   void fail(Failure failure);
   void dismiss(Worker& worker, int signal);
+  Task<> fail_if_it_stays(Worker& worker);
   Task<> stop_all_after(Duration delay);
   /// For when a worker has left the job.
   Task<> see_workers_out();

@@ -817,7 +817,7 @@ def error_while_a_thread_waits_for_work(job):
 def exit_while_a_thread_writes(job):
     def write():
         threading.main_thread().join()
-        time.sleep(6)  # Longer than threads get after an uncaught exception.
+        time.sleep(6)
         print("the output is whole")
 
     job.phase("first", lambda _: None)
@@ -826,21 +826,21 @@ def exit_while_a_thread_writes(job):
         sys.exit(2)
 
 
-def exit_while_a_thread_of_a_namesake_writes(job):
-    pathlib.Path("/proc/self/comm").write_text("ea-reduce.py")  # As for a script of that name.
-    exit_while_a_thread_writes(job)
-
-
 def exit_while_a_thread_waits_for_work(job):
-    threading.Thread(target=queue.Queue().get, name="server").start()
+    def poll():
+        while True:
+            time.sleep(0.1)
+
+    for wait in (queue.Queue().get, poll):
+        threading.Thread(target=wait).start()
     job.phase("first", lambda _: None)
     if sys.argv[2] == "fail":
         job.fail("bad input")
-    sys.exit(3)
+    with job:
+        sys.exit(3)
 
 
 def exit_while_a_thread_waits_for_news(job):
-    """The news comes later than a deadlock would be noticed."""
     has_come = threading.Event()
     job.phase("first", lambda _: None)
     if job.rank == 0:

@@ -36,12 +36,14 @@ host with a load of 50 on 32 cores, so the wall times say little. The peak is th
 |---|---|---|---|---|
 | A Plummer sphere, `--dt 0.01`: old | 33.5, 37.0, 26.1 | 37.7, 40.0, 35.5 | 744 to 749 | 2.78 to 2.82 |
 | new | 33.8, 33.8, 21.2 | 39.7, 37.9, 35.8 | 793 to 798 | 2.85 to 2.90 |
-| The worst case, with random masses and velocities and all 90 bits: old | 14.0 | 33.1 | 779 | 2.94 |
-| new | 36.8 | 38.7 | 987 | 3.37 |
+| The worst case, with random masses and velocities and all 90 bits: old | 14.0, 18.0, 13.6, 16.6 | 33.1, 33.7, 30.6, 30.9 | 779 to 781 | 2.91 to 2.95 |
+| new | 36.8, 20.9, 18.1, 12.9 | 38.7, 36.3, 33.6, 33.8 | 984 to 987 | 3.37 to 3.41 |
+| The sphere, one step and `--forces`: old | 4.9 | 10.4 | 346 | 2.95 |
+| new | 3.9 | 10.4 | 363 | 3.27 |
 
-The worst case ran once. The disks' budget cut its steps into more phases (40 syncs against 12, with those that came by the clock).
+In the worst case, the disks' budget cuts the steps into more phases (31 to 40 syncs against 12 to 17, with those that came by the clock).
 Its peak is during the output, when the tree and the rows on their way to the file both hold the remainders. Without an output it is 3.13.
-So the documented bound now counts 12 bytes of results for `nbody`, which makes it 3.56.
+So the documented bound now counts 12 bytes of results for `nbody`, which makes it 3.56, and 32 more for `--forces`.
 
 The main job has no remainders. It pays one predictable branch for each point and step.
 

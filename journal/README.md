@@ -37,6 +37,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [old-disks.md](old-disks.md) | A member of etcd whose disk was put back |
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
+| [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
 | [scrubbing.md](scrubbing.md) | Finding damage before the other copy is needed |
 | [launcher.md](launcher.md) | Starting, restarting and ending workers |

@@ -24,10 +24,12 @@ if ! grep -q 'errors: 0' <<<"$report" || grep -qE 'not completed|too small' <<<"
 fi
 echo "holds in all $(awk '/states, stored/ {print $1}' <<<"$report") states"
 
-# The sizes are the names that the model goes on to define. Every other one is a bug.
+# The sizes are the names that the model goes on to define. Every other one is a bug. A comment
+# beside a bug may name the sizes that it needs.
 for bug in $(awk '/^#ifn?def/ {print $2}' "$model" | sort -u); do
   grep -q "^#define $bug " "$model" && continue
-  report=$(search -O0 "$@" "-D$bug")
+  read -ra sizes <<<"$(sed -n "s|^#ifdef $bug /\* needs \(.*\) \*/|\1|p" "$model")"
+  report=$(search "-O$((${#sizes[@]} > 0))" "$@" "${sizes[@]}" "-D$bug")
   if ! grep -q 'assertion violated' <<<"$report"; then
     echo "$bug was not found"
     exit 1

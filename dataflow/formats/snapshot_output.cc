@@ -154,6 +154,18 @@ class SnapshotMaker {
       group("Parameters").update("BoxSize", x);
       group("Parameters").update("PeriodicBoundariesOn", is_periodic);
     }
+    if (exists("Config")) replace_box_options(is_periodic);
+  }
+
+  /// AREPO and GADGET-4 say among their options whether space is periodic, and the box's shape.
+  void replace_box_options(bool is_periodic) const {
+    const Attributes options = group("Config");
+    for (const char axis : {'X', 'Y', 'Z'}) {
+      for (const char* suffix : {"", "_BITS"})
+        options.remove(fmt::format("LONG_{}{}", axis, suffix).c_str());
+    }
+    options.remove(is_periodic ? "GRAVITY_NOT_PERIODIC" : "PERIODIC");
+    if (is_periodic && !options.has("PERIODIC")) options.set_text("PERIODIC", "1");
   }
 
   void write_time(const TableHeader& copied) const {

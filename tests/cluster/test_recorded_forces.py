@@ -183,6 +183,25 @@ def test_a_g_under_an_unknown_name_is_asked_for(run, refusal, pulls, snapshot):
     assert_allclose(pulls("out.hdf5"), 2 * spline(0.1), rtol=1e-3)
 
 
+@pytest.mark.parametrize("config, space, expected", [
+    ({"PERIODIC": b"", "LONG_X_BITS": 1.0}, ("--open",), []),
+    ({"GRAVITY_NOT_PERIODIC": b""}, ("--box", 200), ["PERIODIC"])])
+def test_a_snapshots_options_tell_of_the_space_that_was_used(run, snapshot, folder, config, space,
+                                                             expected):
+    run(snapshot(**GADGET | dict(Config=config)), *space, "--dt", 1e-9, "-o", "out.hdf5")
+    with h5py.File(folder / "out.hdf5") as file:
+        assert list(file["Config"].attrs) == expected
+    assert ("periodic box of 200 x 200" in run("out.hdf5", "--steps", 0).stdout) == bool(expected)
+
+
+def test_a_run_says_so_if_an_output_has_lost_its_record(run, folder):
+    np.save(folder / "in.npy", pair())
+    run("in.npy", "--softening", 0.1, "--dt", 1e-9, "-o", "out.npy")
+    assert "no softening" not in run("out.npy", "--steps", 0).stdout
+    np.save(folder / "saved.npy", np.load(folder / "out.npy"))
+    assert "no softening" in run("saved.npy", "--steps", 0).stdout
+
+
 def test_the_headers_lists_keep_their_length(run, snapshot, folder):
     """GADGET-4 reads no others."""
     run(snapshot(types=2, **GADGET), "--dt", 1e-9, "-o", "out.hdf5")

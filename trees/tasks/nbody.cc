@@ -336,6 +336,10 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   NbodySetup setup(task, opened);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);
+  // The input may be an output whose record of its run another program has dropped.
+  const gravity::Settings& forces = setup.physics.settings;
+  if (task.softening.empty() && forces.softening == 0 && forces.kinds.empty() && task.input.explain)
+    task.input.explain("no softening, since neither the input nor --softening gives one");
   if (const auto renamed = renamed_columns(input, task.bodies.columns.keep);
       !renamed.empty() && !task.output.name.empty() && task.input.explain) {
     task.input.explain(

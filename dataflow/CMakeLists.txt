@@ -19,6 +19,7 @@ ea_numeric_library(tables
 
 ea_numeric_library(formats
   SOURCES formats/csv_head.cc formats/csv_input.cc formats/csv_output.cc formats/csv_text.cc
+          formats/file_checksum.cc formats/finished_file.cc
           formats/file_writer.cc formats/fits_compressed.cc formats/fits_input.cc
           formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
           formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc
@@ -34,4 +35,4 @@ ea_install_headers(
   shuffle/components.h shuffle/disjoint_sets.h shuffle/sample.h shuffle/shuffle.h
   shuffle/sorted_records.h
   tables/combine.h tables/dtype.h tables/table.h
-  formats/open_file.h formats/partial_file.h)
+  formats/file_checksum.h formats/open_file.h formats/partial_file.h)

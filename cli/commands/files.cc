@@ -89,8 +89,7 @@ class OfflineTable : public TableReader {
 int to_file(Job& job, const TableReader& table, const std::string& path) {
   declare_task(job, fmt::format("a copy of {} as {} into '{}'", table.origin,
                                 record_type_of(table.columns), path));
-  OutputTable(job, {.name = path, .is_left_alone = true}, table.rows, table.columns, table.header)
-      .copy_from(table);
+  OutputTable(job, {path}, table.rows, table.columns, table.header).copy_from(table);
   std::string result = fmt::format("wrote {} rows to {}", table.rows, path);
   if (const std::vector<std::string> lost = annotations_lost_in(path, table); !lost.empty()) {
     result +=
@@ -98,6 +97,7 @@ int to_file(Job& job, const TableReader& table, const std::string& path) {
                     fmt::join(lost, ", "));
   }
   report_result(result);
+  job.leave();
   return 0;
 }
 

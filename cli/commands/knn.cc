@@ -16,14 +16,11 @@ int run(KnnTask task, bool json) {
   Job job = Job::join();
   task.input.explain = [&](const std::string& line) { print_once(job, line); };
   const KnnOutcome outcome = run_knn(job, task);
-  if (json) {
-    report_result(
-        fmt::format(R"({{"points":{},"skipped_rows":{}}})", outcome.rows, outcome.skipped_rows));
-    return 0;
-  }
-  report_result(fmt::format("wrote the neighbours of {} points to {}{}", outcome.rows,
-                            task.output.name,
-                            outcome.in_degrees ? ", with angles in degrees" : ""));
+  report_result(
+      json ? fmt::format(R"({{"points":{},"skipped_rows":{}}})", outcome.rows, outcome.skipped_rows)
+           : fmt::format("wrote the neighbours of {} points to {}{}", outcome.rows,
+                         task.output.name, outcome.in_degrees ? ", with angles in degrees" : ""));
+  job.leave();
   return 0;
 }
 
@@ -35,7 +32,6 @@ Action define_knn(CLI::App& app) {
   app.add_option("-k", task->k, "How many neighbours")
       ->check(CLI::Range(1, kMaxNeighbours))
       ->capture_default_str();
-  task->output.is_left_alone = true;
   app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
   add_reference_options(app, task->references, "Search among these points: a cross-match");
   // This gains a smaller output, of one number for each point. It is off since most uses need the

@@ -71,6 +71,7 @@ int run(const Options& options) {
                     : fmt::format("{} points took {} steps; the energy was off by {:.1e} "
                                   "at most",
                                   outcome.rows, outcome.last.step, outcome.worst_energy_change));
+  job.leave();
   return 0;
 }
 
@@ -125,7 +126,6 @@ Action define_nbody(CLI::App& app) {
   add_dynamics_options(app, task.bodies.columns);
   add_force_options(app, task);
   add_step_options(app, task);
-  task.output.is_left_alone = true;
   app.add_option("-o,--output", task.output.name,
                  "A .h5, .npy, .fits or .csv file for the final points");
   app.add_option("--snapshot-every", task.snapshot_every,

@@ -66,6 +66,7 @@ Action task_program(CLI::App& app, std::shared_ptr<Task> task, Report (*run)(Job
     task->input.explain = [&](const std::string& line) { print_once(job, line); };
     const Report report = run(job, *task);
     report_result(*json ? report.figures.dump() : report.text);
+    job.leave();
     return 0;
   });
 }
@@ -133,7 +134,6 @@ Action define_fof(CLI::App& app) {
                  "The linking length, in the points' unit; on the sky, degrees")
       ->required();
   add_positive_option(app, "--min-members", task->min_members, "Leave out smaller groups");
-  task->output.is_left_alone = true;
   app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
   add_dynamics_options(app, task->points.columns);
   app.footer(kFofHelp);
@@ -153,7 +153,6 @@ Action define_pairs(CLI::App& app) {
   app.add_option("--reference-weight", task->references.columns.weight,
                  "The references' weights; by default the column that --weight names, or 1 "
                  "if they lack it");
-  task->output.is_left_alone = true;
   app.add_option("-o,--output", task->output.name, "Also write the bins to this file");
   app.footer(kPairsHelp);
   return task_program(app, task, pairs);
@@ -164,7 +163,6 @@ Action define_match(CLI::App& app) {
   add_point_options(app, task->points, task->input);
   add_reference_options(app, task->references, "Match each point with these");
   app.add_option("--radius", task->radius, "In the points' unit; on the sky, degrees")->required();
-  task->output.is_left_alone = true;
   app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
   app.footer(kMatchHelp);
   return task_program(app, task, match);

@@ -273,7 +273,7 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
   offsets.at(0) += comment.size();
   std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::uint64_t{0});
 
-  partial.fill("write the output", Schedule::even(chunks, 1, 1), [&](Phase&, std::uint64_t chunk) {
+  const auto write = [&](Phase&, std::uint64_t chunk, FileChecksum& written) {
     std::string text = text_of_chunk(chunk);
     // Version 0.1.0, which recorded no run, may have measured it. Any other size would damage the
     // rows beside it.
@@ -287,7 +287,9 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
     File file(partial.path(), O_WRONLY);
     file.write(offsets[chunk], std::as_bytes(std::span(text)));
     file.close();
-  });
+    written.add(offsets[chunk], std::as_bytes(std::span(text)));
+  };
+  partial.fill("write the output", Schedule::even(chunks, 1, 1), write);
 }
 
 }  // namespace epocharray::dataflow

@@ -1,9 +1,6 @@
 #include "dataflow/formats/file_writer.h"
 
 #include <fcntl.h>
-#include <unistd.h>
-
-#include <system_error>
 
 #include "base/check.h"
 #include "dataflow/passes/integers.h"
@@ -29,9 +26,10 @@ std::uint64_t FileWriter::rows_per_write(std::uint64_t row_bytes) {
   return std::max(kAlignment, rows / kAlignment * kAlignment);
 }
 
-FileWriter::FileWriter(const PartialFile& partial, const Columns& columns, bool is_direct,
-                       std::size_t first_place)
+FileWriter::FileWriter(const PartialFile& partial, FileChecksum& written, const Columns& columns,
+                       bool is_direct, std::size_t first_place)
     : places_(std::span(partial.places()).subspan(first_place)),
+      written_(written),
       columns_(columns),
       buffered_(partial.path(), O_WRONLY),
       direct_(is_direct ? open_direct(partial.path()) : nullptr) {}
@@ -72,9 +70,7 @@ std::span<std::byte> FileWriter::aligned_room(std::uint64_t bytes) {
 // A write of whole pages uses direct I/O, and any other write uses the page cache. Writes don't
 // overlap, so no page is written in both ways.
 void FileWriter::write_at(std::uint64_t offset, std::span<const std::byte> aligned_bytes) const {
-  // If this worker was paused, the others may have finished the file, which has another name then.
-  if (::access(buffered_.path().c_str(), F_OK) != 0 && errno == ENOENT)
-    throw UsageError(buffered_.path() + ": " + std::generic_category().message(ENOENT));
+  written_.add(offset, aligned_bytes);
   const bool is_aligned = offset % kAlignment == 0 && aligned_bytes.size() % kAlignment == 0;
   if (direct_ && is_aligned && direct_->try_write(offset, aligned_bytes)) return;
   buffered_.write(offset, aligned_bytes);

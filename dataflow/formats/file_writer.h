@@ -19,9 +19,9 @@ class FileWriter {
   /// With `is_direct`, aligned writes bypass the page cache, if the file system allows that. Writes
   /// through the page cache hold the file's lock, so many threads are no faster than one, and the
   /// disk idles until the kernel starts to write them back. The places of `columns` start at
-  /// `first_place` among those of the file.
-  FileWriter(const PartialFile& partial, const Columns& columns, bool is_direct,
-             std::size_t first_place = 0);
+  /// `first_place` among those of the file. All that is written is added to `written`.
+  FileWriter(const PartialFile& partial, FileChecksum& written, const Columns& columns,
+             bool is_direct, std::size_t first_place = 0);
 
   /// `rows` are in the file's representation already.
   void write(std::uint64_t first_row, std::span<const std::byte> rows);
@@ -33,6 +33,7 @@ class FileWriter {
   void write_at(std::uint64_t offset, std::span<const std::byte> aligned_bytes) const;
 
   std::span<const Placement> places_;
+  FileChecksum& written_;
   const Columns& columns_;
   File buffered_;
   std::unique_ptr<File> direct_;

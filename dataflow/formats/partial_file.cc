@@ -2,18 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <charconv>
 #include <filesystem>
 #include <mutex>
 #include <random>
 #include <utility>
 
+#include "dataflow/formats/finished_file.h"
 #include "dataflow/formats/format.h"
+#include "dataflow/passes/integers.h"
 #include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow {
@@ -24,6 +24,8 @@ namespace fs = std::filesystem;
 using Tag = std::uint64_t;
 constexpr std::size_t kTagDigits = 16;
 constexpr char kGivenUp[] = "output.given_up";
+constexpr char kChecksum[] = "output.checksum";
+constexpr char kRemedy[] = "start again without --resume";
 
 std::string path_with(const std::string& name, Tag tag) {
   return fmt::format("{}.partial-{:0{}x}", name, tag, kTagDigits);
@@ -62,18 +64,19 @@ void take_permissions(const std::string& path, const std::string& of, mode_t mor
   ::chmod(path.c_str(), (old.st_mode & ACCESSPERMS) | more);
 }
 
-std::vector<Placement> create_durably(const std::string& path, const std::string& name,
-                                      const PartialFile::Create& create) {
+EmptyFile create_durably(const std::string& path, const std::string& name,
+                         const PartialFile::Create& create, FileChecksum& written) {
   std::error_code ignored;
   if (fs::is_directory(name, ignored)) throw UsageError(name + ": it is a folder");
   try {
-    std::vector<Placement> places = create(path);
+    EmptyFile made = create(path);
+    written.add_file_except(path, made.room);
     take_permissions(path, name, S_IRUSR | S_IWUSR);
     const File file(path, O_WRONLY);
     if (file.size() >= kLargeFileBytes) file.allocate();
     file.sync();
     File(folder_of(name), O_RDONLY).sync();
-    return places;
+    return made;
   } catch (const UsageError&) {
     fs::remove(path, ignored);
     throw;
@@ -86,15 +89,6 @@ struct Identity {
   std::uint64_t bytes = 0;
   std::uint64_t inode = 0;
   std::array<std::int64_t, 2> born{}, changed{};  ///< In s and ns. `born` is 0 if it is not known.
-
-  std::string stamp() const { return fmt::format("{} {}.{}", bytes, changed[0], changed[1]); }
-
-  /// Some file systems and archives keep only whole seconds.
-  bool has(const std::string& other) const {
-    const std::string seconds = fmt::format("{} {}.", bytes, changed[0]);
-    return other == stamp() || other == seconds + "0" ||
-           (changed[1] == 0 && other.starts_with(seconds));
-  }
 
   /// The time of birth is preferred, since the late write of a paused worker does not change it.
   /// But a file server may know it while its clients don't.
@@ -117,30 +111,24 @@ std::optional<Identity> identity_of(const std::string& path) {
                   {file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec}};
 }
 
-/// An extended attribute that names the run that wrote a file. An edit or a move keeps it. Not
-/// every file system has such attributes, so a file without one may be anybody's.
-constexpr char kRunAttribute[] = "user.epocharray.run";
-
-std::string mark_of(const Job& job) { return fmt::format("{:016x}", job.run_id()); }
-
-void mark_as_ours(const Job& job, const std::string& path) {
-  const std::string mark = mark_of(job);
-  ::setxattr(path.c_str(), kRunAttribute, mark.data(), mark.size(), 0);
+/// The copies of the file `original` have the tags that follow its own, in the order of their
+/// making.
+void remove_copies_before(const std::string& name, Tag original, Tag latest) {
+  std::error_code ignored;
+  for (const Tag tag : tags_in_use(name)) {
+    if (tag != original && tag - original < latest - original)
+      fs::remove(path_with(name, tag), ignored);
+  }
 }
 
-bool is_another_runs(const Job& job, const std::string& path) {
-  const std::string ours = mark_of(job);
-  std::string mark = ours;
-  return ::getxattr(path.c_str(), kRunAttribute, mark.data(), mark.size()) > 0 && mark != ours;
-}
-
-/// The copy must leave room, since the store may be on the same disk.
-bool needs_and_fits_a_copy(const std::string& path, std::uint64_t bytes) try {
+/// The store may be on the same disk, which a copy that can't be finished must not fill. Other
+/// workers may have begun the copy already.
+bool lacks_room(const std::string& folder, const std::string& copy, std::uint64_t bytes) {
   std::error_code error;
-  return File(path, O_RDONLY).has_announced_writer() &&
-         fs::space(path, error).available / 2 >= bytes && !error;
-} catch (const UsageError&) {
-  return false;
+  const fs::space_info disk = fs::space(folder, error);
+  struct stat begun {};
+  ::stat(copy.c_str(), &begun);
+  return !error && disk.capacity > 0 && disk.available + begun.st_blocks * S_BLKSIZE < bytes;
 }
 
 void copy_durably(const std::string& from, const std::string& to, Range range) {
@@ -167,6 +155,26 @@ Results on_one_worker(Job& job, const std::string& name, const std::function<voi
 
 }  // namespace
 
+void EmptyFile::add_table(std::span<const Placement> table, std::uint64_t rows) {
+  places.insert(places.end(), table.begin(), table.end());
+  for (const auto [offset, stride] : table) {
+    if (rows * stride == 0) continue;  // Its offset means nothing.
+    // In a file of whole rows, the first column's range holds the others.
+    if (room.empty() || offset < room.back().begin || offset >= room.back().end)
+      room.push_back({offset, offset + rows * stride});
+  }
+}
+
+void PartialFile::Crew::contribute(const Job& job, const Phase& phase) {
+  static const Tag this_process = unused_tag();
+  phase.max("generation", static_cast<std::int64_t>(job.generation()));
+  phase.sum("processes", static_cast<std::int64_t>(this_process));
+}
+
+PartialFile::Crew PartialFile::Crew::of(const Results& results) {
+  return {results.integer("generation"), results.integer("processes")};
+}
+
 PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need need)
     : job_(job), name_(std::move(name)), need_(need) {
   std::vector<Tag> created_here;
@@ -175,9 +183,11 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
     phase.for_each(need_ == Need::unwanted ? 0 : 1, [&](std::uint64_t) {
       const std::vector<Tag> leftovers = tags_in_use(name_);
       const Tag tag = created_here.emplace_back(unused_tag());
-      const std::vector<Placement> places = create_durably(path_with(name_, tag), name_, create);
+      FileChecksum written;
+      const EmptyFile made = create_durably(path_with(name_, tag), name_, create, written);
+      phase.reduce(kChecksum, Reduce::sum, written.sums());
       phase.gather("tag", 0, tag);
-      phase.gather_bytes("places", 0, std::as_bytes(std::span(places)));
+      phase.gather_bytes("places", 0, std::as_bytes(std::span(made.places)));
       phase.gather_bytes("leftovers", 0, std::as_bytes(std::span(leftovers)));
     });
   });
@@ -187,6 +197,10 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
   tag_ = chosen;
   path_ = path_with(name_, chosen);
   places_ = results.gathered<Placement>("places");
+  if (const auto sums = results.integers(kChecksum); !sums.empty()) {
+    writing_ = std::make_shared<Writing>();
+    writing_->checksum.add(sums);
+  }
 
   // The list of leftovers has to come from a commit. If a worker that had been paused listed the
   // folder itself, it would find the file that the others are filling, and remove it.
@@ -214,67 +228,89 @@ bool PartialFile::should_give_up() const {
 }
 
 PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
-                              const std::function<void(Phase&, std::uint64_t)>& write) const {
+                              const Write& write) const {
+  if (writing_ && !writing_->first_crew) {
+    writing_->first_crew = Crew::of(
+        job_.phase("begin the output", [&](Phase& phase) { Crew::contribute(job_, phase); }));
+  }
   // This is open from before the worker's first write. The kernel could forget an error in writing
   // back a file that nobody has open.
   std::optional<File> held;
   std::mutex holding;
-  bool is_announced = false;
-  std::atomic<int> running_items = 0;
   const auto body = [&](Phase& phase, std::uint64_t item) {
     if (should_give_up()) return phase.max(kGivenUp, 1);
-    ++running_items;
-    const std::shared_ptr<void> at_end(nullptr, [&](void*) { --running_items; });
-    if (const std::lock_guard lock(holding); !is_announced) {
-      if (!held) held.emplace(path_, O_WRONLY);
-      held->announce_writer(true);
-      is_announced = true;
-    }
-    write(phase, item);
+    if (const std::lock_guard lock(holding); !held) held.emplace(path_, O_WRONLY);
+    FileChecksum written;
+    write(phase, item, written);
+    phase.reduce(kChecksum, Reduce::sum, written.sums());
   };
   // A saved item is not run again, so its rows must be durable before the sync, even if this host
-  // then fails. After the last sync, only a worker that was left behind is still announced.
+  // then fails.
   const auto sync = [&](Phase&) {
-    const std::lock_guard lock(holding);
-    if (held) held->sync();
-    if (running_items == 0 && std::exchange(is_announced, false)) held->announce_writer(false);
+    if (const std::lock_guard lock(holding); held) held->sync();
   };
   PassResults results =
       run_pass(job_, {.name = pass, .schedule = schedule, .body = body, .before_sync = sync});
   is_given_up_ |= results.integer(kGivenUp, Reduce::max) != 0;
+  if (writing_) writing_->checksum.add(results.integers(kChecksum, Reduce::sum));
   return results;
 }
 
-void PartialFile::publish(bool is_left_alone) const {
-  const std::uint64_t epoch_before = job_.epoch();
-  is_given_up_ = is_given_up_ || !take_the_name();
-  if (is_given_up_) return remove();
-  const bool was_replayed = job_.epoch() == epoch_before;
-  if (was_replayed && need_ == Need::required)
-    check_still_exists(job_, name_, is_left_alone ? stamp_ : "", "start again without --resume");
+/// An attempt at the rename may be aborted when it has done its work. So the file's identity is
+/// saved before: a file that merely has the name may be an older output.
+Results PartialFile::look_at_file() const {
+  return job_.phase(kFinishPhase, [&](Phase& phase) {
+    Crew::contribute(job_, phase);
+    phase.for_each(1, [&](std::uint64_t) {
+      if (should_give_up()) return;
+      const std::optional<Identity> identity = identity_of(path_);
+      if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
+      if (!writing_) phase.max("has_unknown_writers", 1);
+      take_permissions(path_, name_);
+      phase.gather("identity", 0, *identity);
+    });
+  });
 }
 
-/// False if the file is given up. An attempt that was aborted may have renamed it already, so its
-/// identity is saved first: a file that merely has the name may be an older output.
-bool PartialFile::take_the_name() const {
-  const auto look = [&](Phase& phase) {
-    if (should_give_up()) return;
-    const std::optional<Identity> identity = identity_of(path_);
-    if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
-    if (needs_and_fits_a_copy(path_, identity->bytes)) phase.gather("to_copy", 0, identity->bytes);
-    mark_as_ours(job_, path_);
-    take_permissions(path_, name_);
-    phase.gather("identity", 0, *identity);
-  };
-  Results found = on_one_worker(job_, "finish the output", look);
-  if (const auto bytes = found.gathered<std::uint64_t>("to_copy"); !bytes.empty()) {
-    change_to_a_copy(bytes[0]);
-    found = on_one_worker(job_, "finish the output", look);
+void PartialFile::finish() const {
+  if (is_given_up_ || finished_) return;
+  is_replaying_ = job_.next_saved_phase().has_value();
+  finished_ = look_at_file();
+  const auto found = finished_->gathered<Identity>("identity");
+  const Crew crew = Crew::of(*finished_);
+  // A worker that is still in the job has ended all of its items. Of any other, nothing is known.
+  const bool may_have_late_writer = writing_ ? writing_->first_crew.value_or(crew) != crew
+                                             : finished_->integer("has_unknown_writers") != 0 ||
+                                                   !finished_->gathered_bytes("to_copy").empty();
+  if (!found.empty() && may_have_late_writer) {
+    change_to_a_copy(found[0].bytes, crew.generation);
+    finished_ = look_at_file();
   }
-  const auto ours = found.gathered<Identity>("identity");
-  if (ours.empty()) return false;
-  stamp_ = ours[0].stamp();
+  is_given_up_ = finished_->gathered<Identity>("identity").empty();
+  if (is_given_up_) return;
+  contents_.bytes = found[0].bytes;
+  if (!writing_) return;
+  const auto sums = writing_->checksum.sums();
+  const std::uint64_t stripes = ceil_div(contents_.bytes, FileChecksum::kStripeBytes);
+  contents_.sums.assign(sums.begin(), sums.begin() + std::min(stripes, sums.size()));
+}
 
+void PartialFile::publish() const {
+  finish();
+  const bool is_checked = is_replaying_ && need_ == Need::required;
+  if (!is_given_up_) {
+    is_checked ? expect_contents(job_, name_, contents_, kRemedy, path_)
+               : expect_any_contents(job_, name_);
+  }
+  const bool was_named = is_checked && job_.next_saved_phase().has_value();
+  is_given_up_ = is_given_up_ || !take_the_name();
+  if (is_given_up_) return remove();
+  if (was_named) check_still_exists(job_, name_, kRemedy);
+}
+
+/// False if the file is given up.
+bool PartialFile::take_the_name() const {
+  const Identity ours = finished_->gathered<Identity>("identity").at(0);
   const auto rename = [&](Phase& phase) {
     if (need_ == Need::unwanted) return;
     std::error_code error;
@@ -282,7 +318,7 @@ bool PartialFile::take_the_name() const {
     fs::rename(path_, name_, error);
     const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
     const bool was_gone = error == std::errc::no_such_file_or_directory;
-    if (error && !(was_gone && ours[0].is_same(identity_of(name_)))) {
+    if (error && !(was_gone && ours.is_same(identity_of(name_)))) {
       if (was_gone && need_ == Need::replaceable) return;
       throw UsageError(path_ + ": " + error.message());
     }
@@ -293,33 +329,50 @@ bool PartialFile::take_the_name() const {
 }
 
 /// The copy is made in one phase, and each attempt has a file of its own. So all who wrote to the
-/// one that commits have ended. If it can't be written, the file stays as it is.
-void PartialFile::change_to_a_copy(std::uint64_t bytes) const {
+/// one that commits have ended. Faults may come too often for such a phase ever to commit. After a
+/// few, rank 0 therefore copies alone, which the loss of other workers does not undo.
+void PartialFile::change_to_a_copy(std::uint64_t bytes, std::uint64_t first_generation) const {
   constexpr std::uint64_t kBytesPerItem = 64 << 20;
+  constexpr std::uint64_t kGenerationsTogether = 4;
   std::error_code ignored;
   Tag tried = tag_;
-  const Results results = job_.phase("copy the output", [&](Phase& phase) {
-    tried = tag_ + 1 + job_.generation();
+  bool has_whole_copy = false;
+  const auto copy = [&](Phase& phase, Range range) {
+    if (should_give_up()) return phase.max("has_failed", 1);
+    try {
+      if (job_.rank() == 0 && lacks_room(folder_of(name_), path_with(name_, tried), bytes))
+        throw UsageError(std::generic_category().message(ENOSPC));
+      copy_durably(path_, path_with(name_, tried), range);
+    } catch (const UsageError& error) {
+      std::error_code also_ignored;  // The store may be on the same disk, and need the room.
+      fs::remove(path_with(name_, tried), also_ignored);
+      throw UsageError(fmt::format(
+          "{} is written, but a worker that was lost meanwhile may still write to it. So it must "
+          "be copied, which takes {} more bytes. Make that possible, and resume ({})",
+          name_, bytes, error.what()));
+    }
+  };
+  const auto attempt = [&](Phase& phase) {
+    has_whole_copy &= job_.rank() == 0 && identity_of(path_with(name_, tried));
+    if (!has_whole_copy) tried = tag_ + 1 + job_.generation();
     if (job_.rank() == 0) {
       phase.gather("tag", 0, tried);
-      for (const Tag tag : tags_in_use(name_)) {
-        const bool is_earlier_attempt = tag != tag_ && tag - tag_ < tried - tag_;
-        if (is_earlier_attempt) fs::remove(path_with(name_, tag), ignored);
-      }
+      remove_copies_before(name_, tag_, tried);
     }
-    phase.for_each(bytes / kBytesPerItem + 1, [&](std::uint64_t item) {
-      try {
-        copy_durably(path_, path_with(name_, tried),
-                     {item * kBytesPerItem, std::min((item + 1) * kBytesPerItem, bytes)});
-      } catch (const UsageError&) {
-        phase.max("has_failed", 1);
-      }
-    });
-  });
+    if (job_.generation() - first_generation < kGenerationsTogether) {
+      return phase.for_each(bytes / kBytesPerItem + 1, [&](std::uint64_t item) {
+        copy(phase, {item * kBytesPerItem, std::min((item + 1) * kBytesPerItem, bytes)});
+      });
+    }
+    if (job_.rank() == 0 && !has_whole_copy) copy(phase, {0, bytes});
+    has_whole_copy = job_.rank() == 0;
+  };
+  const Results results = job_.phase("copy the output", attempt);
   const Tag chosen = results.gathered<Tag>("tag").at(0);
   if (tried != tag_ && tried != chosen) fs::remove(path_with(name_, tried), ignored);
   spare_path_ = path_with(name_, chosen);
-  if (results.integer("has_failed") == 0) std::swap(path_, spare_path_);
+  if (results.integer("has_failed") == 0) return std::swap(path_, spare_path_);
+  is_given_up_ = need_ != Need::required;
 }
 
 void PartialFile::remove() const {
@@ -334,20 +387,6 @@ void refuse_other_columns(const std::string& name) {
   throw UsageError(name +
                    ": the run that this one continues began it with other columns: finish it with "
                    "the version that began it, or start again without --resume");
-}
-
-void check_still_exists(const Job& job, const std::string& name, const std::string& stamp,
-                        const std::string& remedy) {
-  if (job.was_under_way()) return;
-  const File folder(folder_of(name), O_RDONLY);  // NFS then forgets that the name was missing.
-  const std::optional<Identity> found = identity_of(name);
-  if (found && (stamp.empty() ? !is_another_runs(job, name) : found->has(stamp))) return;
-  const char* const finding = !found          ? "it is gone"
-                              : stamp.empty() ? "another run has written the file of that name"
-                                              : "the file of that name has another size or time";
-  throw UsageError(
-      fmt::format("{}: the run that this one continues wrote it, but {}: put it back, or {}", name,
-                  finding, remedy));
 }
 
 }  // namespace epocharray::dataflow

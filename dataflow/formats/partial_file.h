@@ -7,10 +7,12 @@
 // harmless:
 // - a creation makes a file that nobody reads;
 // - a write repeats bytes that the others wrote there, as both come from the same commit.
-//   It would still undo a later edit, so if such a writer is left, a copy gets the name instead;
+//   It would still undo a later edit. Nothing proves that a worker which has left the job is dead,
+//   so if the job's workers have changed since the first write, a fresh copy gets the name instead;
 // - a rename or a removal was decided by a commit, and either does that or finds the name gone.
 #pragma once
 
+#include "dataflow/formats/file_checksum.h"
 #include "dataflow/passes/pass.h"
 #include "dataflow/tables/table.h"
 
@@ -25,10 +27,22 @@ enum class Need {
   unwanted,     ///< It is given up, unless it has its name already.
 };
 
+/// A file as its format has made it, with room for the rows.
+struct EmptyFile {
+  std::vector<Placement> places;  ///< Of each column.
+  std::vector<Range> room;        ///< The bytes that will be written.
+
+  /// For a table of so many rows, whose columns have those places.
+  void add_table(std::span<const Placement> table, std::uint64_t rows);
+};
+
 class PartialFile {
  public:
-  /// Makes the file at that path, and returns the place of each column.
-  using Create = std::function<std::vector<Placement>(const std::string& path)>;
+  static constexpr std::string_view kFinishPhase = "finish the output";
+
+  using Create = std::function<EmptyFile(const std::string& path)>;
+  /// Writes an item's bytes, and adds each of them to `written`.
+  using Write = std::function<void(Phase&, std::uint64_t item, FileChecksum& written)>;
 
   /// Collective. Creates NAME.partial-TAG, and removes those that earlier attempts and jobs left.
   PartialFile(Job& job, std::string name, const Create& create, Need need = Need::required);
@@ -50,44 +64,57 @@ class PartialFile {
 
   /// Collective. A pass whose items write to the file. Each must close what it opens, and check
   /// that. The rows of every saved item are then durable.
-  PassResults fill(const std::string& pass, const Schedule& schedule,
-                   const std::function<void(Phase&, std::uint64_t item)>& write) const;
+  PassResults fill(const std::string& pass, const Schedule& schedule, const Write& write) const;
+  /// Collective. Does all that publishing needs, except the rename. Throws UsageError if the file
+  /// must be copied, and can't be. `publish` calls it, unless the caller has.
+  void finish() const;
   /// Collective. Gives the filled file its name, and the permissions of any file that it replaces.
-  /// Throws UsageError in a job that resumes after this, if a required file has been removed since,
-  /// or if another run's output has its name. If it `is_left_alone` by its run, any other file
-  /// counts.
-  void publish(bool is_left_alone = false) const;
-  /// Once it is published: its size and time, which a move or a faithful copy keeps.
-  const std::string& stamp() const { return stamp_; }
+  /// A job that resumes after this fails if a required file has been removed or changed since.
+  void publish() const;
+  /// Once it is finished.
+  const FileContents& contents() const { return contents_; }
   /// Collective.
   void remove() const;
 
  private:
+  /// Tells whether two phases ran on the same processes, with no abort between them. A generation
+  /// alone can't, since those repeat after a ledger is rebuilt.
+  struct Crew {
+    std::int64_t generation = 0, processes = 0;
+
+    static void contribute(const Job& job, const Phase& phase);
+    static Crew of(const Results& results);
+    friend bool operator==(const Crew&, const Crew&) = default;
+  };
+  /// It follows from the saved phases, and is shared by the tables of one file.
+  struct Writing {
+    FileChecksum checksum;
+    std::optional<Crew> first_crew;
+  };
+
   /// This worker's own view, for use inside a phase.
   bool should_give_up() const;
+  Results look_at_file() const;
   bool take_the_name() const;
-  void change_to_a_copy(std::uint64_t bytes) const;
+  void change_to_a_copy(std::uint64_t bytes, std::uint64_t first_generation) const;
 
   Job& job_;
   std::string name_;
   Need need_;
   std::uint64_t tag_ = 0;
   mutable std::string path_;
-  mutable std::string spare_path_;  // Of a file that was copied, or of a copy that failed.
+  mutable std::string spare_path_;  // Of a file that was copied, or of a copy that was given up.
   std::vector<Placement> places_;
-  bool has_seen_creation_ = false;  // Otherwise this worker has replayed it.
-  mutable std::string stamp_;
+  std::shared_ptr<Writing> writing_;  // Null if the saved creation is that of version 0.1.
+  bool has_seen_creation_ = false;    // Otherwise this worker has replayed it.
+  mutable std::optional<Results> finished_;
+  mutable FileContents contents_;
+  mutable bool is_replaying_ = false;  // As of `finish`.
   mutable bool is_given_up_ = false;
   mutable bool has_other_columns_ = false;
 };
 
 /// For an output that the saved phases began for other columns, and that can't be given up.
 [[noreturn]] void refuse_other_columns(const std::string& name);
-
-/// For an output whose writing was replayed. Throws UsageError, which ends in `remedy`, if it has
-/// been removed before this job began, or has not that `stamp`, or, if that is empty, is marked as
-/// another run's. Within a job, a finished output may be moved away.
-void check_still_exists(const Job& job, const std::string& name, const std::string& stamp,
-                        const std::string& remedy);
 
 }  // namespace epocharray::dataflow

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <map>
-#include <random>
 #include <system_error>
 #include <utility>
 
@@ -14,22 +13,6 @@
 #include "epocharray/errors.hpp"
 
 namespace epocharray::dataflow {
-namespace {
-
-/// Each writer locks a byte of its own from here on, far beyond the end of any file.
-constexpr off_t kFirstLockedByte = off_t{1} << 62;
-
-/// A length of 0 stands for all the rest.
-struct flock lock_on(short type, off_t start = kFirstLockedByte, off_t length = 0) {
-  struct flock lock {};
-  lock.l_type = type;
-  lock.l_start = start;
-  lock.l_len = length;
-  return lock;
-}
-
-}  // namespace
-
 File::File(std::string path, int flags)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0666)) {
   check(descriptor_ >= 0);
@@ -94,17 +77,6 @@ void File::allocate() const {
 }
 
 void File::sync() const { check(::fsync(descriptor_) == 0); }
-
-void File::announce_writer(bool is_writing) const {
-  struct flock lock = is_writing ? lock_on(F_WRLCK, kFirstLockedByte + std::random_device()(), 1)
-                                 : lock_on(F_UNLCK);
-  ::fcntl(descriptor_, F_OFD_SETLK, &lock);
-}
-
-bool File::has_announced_writer() const {
-  struct flock lock = lock_on(F_RDLCK);
-  return ::fcntl(descriptor_, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
 
 void File::forget_cached(std::uint64_t offset, std::uint64_t bytes) const {
   ::posix_fadvise(descriptor_, offset, bytes, POSIX_FADV_DONTNEED);

@@ -32,10 +32,6 @@ class File {
   /// small.
   void allocate() const;
   void sync() const;
-  /// Takes or ends a lock that hinders nobody, and tells others that this descriptor may still
-  /// write. It ends with the process too. Where the file system has no locks, it does nothing.
-  void announce_writer(bool is_writing) const;
-  bool has_announced_writer() const;
   /// So that a read does not get what this host saw before other hosts wrote there.
   void forget_cached(std::uint64_t offset, std::uint64_t bytes) const;
   /// Call it after writing. A network file system may report a failed write only now, and only to

@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
   const double radius = std::stod(argv[2]);
 
   Job job = Job::join();
+  job.parameter("radius", radius);
   const PointDecoder catalogue(open_table(job, argv[1]));
   const Tree tree = build_tree(job, load_points(job, "pairs", catalogue), {.leaf_points = 64});
   const PassResults results = sweep(job, "count pairs", tree, [&](const Batch& batch) {

@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
   const double radius = std::stod(argv[2]);
 
   Job job = Job::join();
+  job.parameter("radius", radius);
   const PointDecoder catalogue(open_table(job, argv[1]));
   const Tree tree = build_tree(job, load_points(job, "counts", catalogue), {.leaf_points = 64});
   PointResults<std::int64_t> counts(job, tree, {argv[3]});

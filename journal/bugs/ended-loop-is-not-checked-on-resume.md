@@ -20,4 +20,4 @@ too if the count has changed under a running job. Reads in `describe` take the s
 **Independent check.** `knn`, `fof`, `match` and `nbody` were each stopped and resumed about 20 times, with more workers and other
 threads and caches. No count was refused. A count that comes both from arrays and from outside the store is still not checked. The
 contents that `describe` read are gone by then, and on later ones a right program may get another count. That case, and Python's, are now
-tests/known_bugs/saved-loop-is-skipped-with-another-count. Small reads have since been kept: [loop-described-by-an-array-is-not-checked.md](loop-described-by-an-array-is-not-checked.md).
+[saved-loop-is-skipped-with-another-count](saved-loop-is-skipped-with-another-count.md). Small reads have since been kept: [loop-described-by-an-array-is-not-checked.md](loop-described-by-an-array-is-not-checked.md).

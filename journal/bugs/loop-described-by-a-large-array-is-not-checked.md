@@ -6,7 +6,7 @@
 often still has the same bytes.
 
 **Fix.** Of up to 1024 further reads the loop keeps a checksum each (src/api/kept_reads.h). A replay reads those records from the store, and hands them to `describe` only if the checksum holds. So `describe` never sees
-later contents. If they have changed or are gone, the read throws and the count is ignored, as before. That case is still open: tests/known_bugs/saved-loop-is-skipped-with-another-count.
+later contents. If they have changed or are gone, the read throws and the count is ignored, as before. That case is still open: [saved-loop-is-skipped-with-another-count](saved-loop-is-skipped-with-another-count.md).
 
 **Test.** `test_nor_is_one_that_reads_a_large_array_unless_that_has_changed` in tests/cluster/test_long_loops.py. Also, two jobs of 40 such loops, over arrays that changed now and then, went through 14 kills each,
 and one through a resume. No count was refused, and the sums were exact.

@@ -6,7 +6,7 @@
 
 **Fix.** The loop's first save keeps what `describe` has read on rank 0, up to 16 KiB (src/api/kept_reads.h). A replay calls `describe`, serves its reads from that, and refuses another count. That works even if the
 array has been dropped since. If `describe` asks for other records, the read throws and the count is ignored, so no right program is refused for it. That case, larger reads and loops inside a phase are still
-open: tests/known_bugs/saved-loop-is-skipped-with-another-count.
+open: [saved-loop-is-skipped-with-another-count](saved-loop-is-skipped-with-another-count.md).
 
 **Test.** `test_nor_is_one_whose_count_depends_on_an_array_too` in tests/cluster/test_long_loops.py, with every kind of read.
 

@@ -6,7 +6,7 @@
 
 **Fix.** While a worker has items that write, it holds a lock on one byte far beyond the file's end. A crash ends the lock, and a pause does not. If a lock is left when the file is whole, all workers copy the file in one phase, and the copy gets the name.
 Each attempt at that phase has its own file, so a loss during the copy only repeats it. If the disk has not room for two more such files, or a write of the copy fails, the file itself is named, as before.
-That, and a file system without locks, is [an open bug](../../tests/known_bugs/paused-write-reaches-a-finished-output).
+That, and a file system without locks, is [an open bug](paused-write-without-locks-or-room.md).
 
 **Test.** `test_the_write_at_which_a_worker_was_paused_does_not_reach_the_finished_file` and the test after it in tests/cluster/test_stale_output.py. A second pause, and a kill, during the copy were tried by hand. Nothing ran on NFS or Lustre.
 

@@ -14,4 +14,4 @@ A program's calls are not checked so, since a program may write one name twice, 
 **Found by** an independent check of the operator's tools.
 
 **Independent check.** The test fails without the fix. Finished runs of `nbody` with snapshots, `fof`, `match` and `knn`, over all four formats, were resumed, also those of the version before. With another time on the file each was refused, but for that version's `nbody`.
-`nbody` then still went on to a later end. The loss of a disk, and a repair, did not hide another file. A `fof` that fails [may leave new groups beside an old output](../../tests/known_bugs/failed-fof-leaves-new-groups-beside-an-old-output).
+`nbody` then still went on to a later end. The loss of a disk, and a repair, did not hide another file. A `fof` that fails [may leave new groups beside an old output](failed-fof-leaves-new-groups-beside-an-old-output.md).

@@ -5,7 +5,7 @@
 **Cause.** A program's replay checked only that the name exists. It can't compare [size and time](resume-claims-another-runs-output.md), since the program may have rewritten or edited the file.
 
 **Fix.** An output gets the extended attribute `user.epocharray.run`, with `Job::run_id`. A resume refuses a file that has another run's. Whatever the program does to its own output leaves its own mark or none, and both pass.
-So a foreign file without a mark passes too, which is [an open bug](../../tests/known_bugs/resumed-program-claims-another-runs-output).
+So a foreign file without a mark passes too, which is [an open bug](resume-trusts-an-unmarked-output.md).
 
 **Test.** `test_a_resumed_program_knows_its_edited_output_from_another_runs` in tests/cluster/test_resumed_outputs.py.
 

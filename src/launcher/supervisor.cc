@@ -90,6 +90,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   }
   timers_.clear();
 
+  if (failure_ && !job_left_) result_.clear();  // It would claim what the job has not done.
   if (!result_.empty() && options_.prints_result) pass_on(STDOUT_FILENO, "", result_);
   Outcome outcome{.result = result_, .workers = status()};
   if (const std::optional<Failure> failure = verdict()) {

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from harness import BUILD
+from test_snapshots import particles, write_gadget
 
 SEARCHES = """
 import time
@@ -84,21 +85,54 @@ def test_a_match_that_an_older_version_counted_otherwise_says_what_to_do(make_st
 
 
 @pytest.mark.parametrize("command, name", [
-    (("export", "x", "out.csv"), "out.csv"), (("knn", "x", "-k", 1, "-o", "out.h5"), "out.h5"),
+    (("knn", "x", "-k", 1, "-o", "out.csv"), "out.csv"), (("knn", "x", "-k", 1, "-o", "out.h5"), "out.h5"),
+    (("knn", "x", "-k", 3, "-o", "out.fits"), "out.fits"), (("fof", "x", "--link", 0.1, "-o", "out.h5"), "out.h5"),
     (("fof", "x", "--link", 0.1, "-o", "out.npy"), "out.groups.npy"), (("nbody", "x", "--steps", 0, "-o", "out.npy"), "out.npy")],
-    ids=["export", "knn", "fof", "nbody"])
+    ids=["csv", "hdf5", "fits", "two tables", "two files", "nbody"])
 def test_a_resumed_command_claims_only_the_output_that_it_wrote(start, folder, command, name):
     options = "--dir", "store", "--workers", 1, "--threads", 1, "--cache", "16MiB"
     start("generate", "uniform", "-n", 300, "--array", "x", *options).succeeds()
     start(*command, *options).succeeds()
     output, copy = folder / name, folder / "copy"
     shutil.copy2(output, copy)
-    output.write_bytes(bytes(output.stat().st_size))
-    os.utime(output, (0, copy.stat().st_mtime + 1))  # Even where times are coarse.
-    refused = start(*command, *options, "--resume")
-    assert refused.wait() == 2 and "another size or time" in refused.cause
-    copy.rename(output)
+    for offset in 20, output.stat().st_size - 1:
+        flip_a_bit(output, offset)
+        refused = start(*command, *options, "--resume")
+        assert refused.wait() == 2 and "has other contents" in refused.cause and "wrote the" not in refused.stdout
+        shutil.copyfile(copy, output)
     start(*command, *options, "--resume").succeeds()
+
+
+def flip_a_bit(path, offset):
+    """The file keeps its size and its time."""
+    before = path.stat()
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0x80]), offset)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def test_a_resume_checks_a_snapshot_of_several_kinds(start, folder):
+    command = ("nbody", write_gadget(folder, particles()) + ":all", "--steps", 0, "--forces", "-o", "out.hdf5",
+               "--dir", "store", "--workers", 2, "--threads", 1, "--cache", "16MiB")
+    start(*command).succeeds()
+    start(*command, "--resume").succeeds()
+    with h5py.File(folder / "out.hdf5") as file:
+        offset = file["PartType4/Coordinates"].id.get_offset()
+    flip_a_bit(folder / "out.hdf5", offset)
+    refused = start(*command, "--resume")
+    assert refused.wait() == 2 and "has other contents" in refused.cause
+
+
+def test_the_workers_of_a_resume_check_all_of_a_large_output_between_them(start, folder):
+    np.save(folder / "in.npy", np.random.default_rng(1).random((100_000, 3)))
+    command = "knn", "in.npy", "-k", 16, "-o", "out.npy", "--dir", "store", "--workers", 3, "--threads", 2, "--cache", "16MiB"
+    start(*command).succeeds()
+    for offset in range(5 << 20, 24 << 20, 8 << 20):  # Of a stripe of each worker.
+        flip_a_bit(folder / "out.npy", offset)
+        refused = start(*command, "--resume")
+        assert refused.wait() != 0 and "has other contents" in refused.cause
+        flip_a_bit(folder / "out.npy", offset)
+    start(*command, "--resume").succeeds()
 
 
 @pytest.mark.parametrize("seeds", [(0, 1, 2), (0, 1, 0)], ids=["sound", "repacked copy"])
@@ -117,37 +151,45 @@ def test_the_pieces_of_a_snapshot_are_compared_in_a_run_that_an_older_version_be
     assert (resumed.wait() == 0) == (seeds[2] != 0) == ("have the same rows" not in resumed.stderr)
 
 
-WRITES_AND_EDITS = """
-import os, shutil, sys
+WRITES_TWICE = """
+import sys
 import epocharray as ea
 
 job = ea.join()
 for k in 1, 2:
-    ea.knn(job, "in.npy", k=k, output="near.npy", quiet=True)
+    ea.knn(job, sys.argv[1] + ".npy", k=k, output="near.npy", quiet=True)
 def edit(phase):
     with open("near.npy", "ab") as file:
         file.write(b"a note")
-    if sys.argv[1] == "replaces":
-        os.replace(shutil.copyfile("near.npy", "edited"), "near.npy")
-job.phase("edit", edit)
+if sys.argv[1] == "edits":
+    job.phase("edit", edit)
 """
 
 
-@pytest.mark.parametrize("edit", ["appends", "replaces"])
-def test_a_resumed_program_knows_its_edited_output_from_another_runs(start, folder, edit):
-    def run(store, how, *options):
-        return start("run", "--dir", store, "--workers", 1, "--threads", 1, "--cache", "16MiB", *options,
-                     "--", "/usr/bin/python3", "-c", WRITES_AND_EDITS, how, env={"PYTHONPATH": str(BUILD / "python")})
+@pytest.fixture
+def write_twice(start, folder):
+    def run(name, *options, **variables):
+        if not options:
+            np.save(folder / f"{name}.npy", np.random.default_rng(len(name)).random((100, 3)))
+        return start("run", "--dir", name, "--workers", 1, "--threads", 1, "--cache", "16MiB", *options,
+                     "--", "/usr/bin/python3", "-c", WRITES_TWICE, name, env={"PYTHONPATH": str(BUILD / "python"), **variables})
+    return run
 
-    np.save(folder / "in.npy", np.random.default_rng(1).random((100, 3)))
-    try:
-        os.setxattr(folder, "user.test", b"")
-    except OSError:
-        pytest.skip("this file system has no extended attributes")
-    run("a", edit).succeeds()
-    (folder / "near.npy").rename(folder / "kept")
-    run("b", "appends").succeeds()
-    refused = run("a", edit, "--resume")
-    assert refused.wait() != 0 and "another run has written" in refused.stderr
-    (folder / "kept").rename(folder / "near.npy")
-    run("a", edit, "--resume").succeeds()
+
+def test_a_resumed_program_knows_its_last_output_from_another_runs(write_twice, folder):
+    write_twice("first").succeeds()
+    ours = (folder / "near.npy").read_bytes()
+    write_twice("second").succeeds()
+    os.replace(shutil.copyfile(folder / "near.npy", folder / "copy"), folder / "near.npy")
+    assert (folder / "near.npy").stat().st_size == len(ours)
+    refused = write_twice("first", "--resume")
+    assert refused.wait() != 0 and "has other contents" in refused.cause
+    (folder / "near.npy").write_bytes(ours)
+    write_twice("first", "--resume").succeeds()
+
+
+def test_a_program_that_edits_its_output_is_resumed_once_that_is_declared(write_twice):
+    write_twice("edits").succeeds()
+    refused = write_twice("edits", "--resume", EPOCHARRAY_CHANGED_OUTPUTS="far*")
+    assert refused.wait() != 0 and "EPOCHARRAY_CHANGED_OUTPUTS=near.npy" in refused.cause
+    write_twice("edits", "--resume", EPOCHARRAY_CHANGED_OUTPUTS="far*:near*").succeeds()

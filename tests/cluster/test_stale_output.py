@@ -91,11 +91,11 @@ def times_open(pid, status):
     return count
 
 
-def edit_before_a_writer_wakes(start, folder, has_locks=False):
+def edit_before_a_writer_wakes(start, folder):
     """The writer is paused at the write of its first column. Gives the edited file's columns, all -1 if it did no harm."""
     fill_store(start, folder, "store", 1)
     write, renamed = Hold(folder, "write"), Hold(folder, "renamed")
-    job = start("export", "x", "out.h5", *CLUSTER, "--threads", 1, "--dir", "store", env=HOLDING if has_locks else NO_LOCKS)
+    job = start("export", "x", "out.h5", *CLUSTER, "--threads", 1, "--dir", "store", env=NO_LOCKS)
     sleeper = write.wait_for_pid()
     partial = next(folder.glob("out.h5.partial-*")).stat()
     os.kill(sleeper, signal.SIGSTOP)
@@ -112,32 +112,73 @@ def edit_before_a_writer_wakes(start, folder, has_locks=False):
         return file["a"][:], file["b"][:]
 
 
-def test_a_writer_that_wakes_when_the_file_has_its_name_begins_no_more_writes(start, folder):
-    _, second = edit_before_a_writer_wakes(start, folder)
-    assert (second == -1).all()
-
-
 def test_the_write_at_which_a_worker_was_paused_does_not_reach_the_finished_file(start, folder):
-    first, second = edit_before_a_writer_wakes(start, folder, has_locks=True)
+    first, second = edit_before_a_writer_wakes(start, folder)
     assert (first == -1).all() and (second == -1).all()
     assert [file.name for file in folder.glob("out.*")] == ["out.h5"]
 
 
-@pytest.mark.parametrize("name", ["out.csv", "out.h5"])
-def test_a_job_that_is_killed_while_it_copies_its_output_away_from_a_paused_writer(start, folder, name):
-    np.save(folder / "in.npy", np.arange(600_000))
-    options = *CLUSTER, "--threads", 1, "--dir", "store"
-    start("import", "in.npy", "x", *options).succeeds()
+def test_an_output_whose_writers_have_all_stayed_is_not_copied(start, folder):
     write = Hold(folder, "write")
-    job = start("export", "x", name, *options, env=HOLDING)
+    job = start("generate", "uniform", "-n", 1000, "-o", "out.npy", "--workers", 3, "--cache", "16MiB", env=HOLDING)
+    write.wait_for_pid()
+    os.link(next(folder.glob("out.npy.partial-*")), folder / "link")
+    write.release()
+    job.succeeds()
+    assert (folder / "out.npy").samefile(folder / "link")
+
+
+def pause_a_writer_and_hold_the_copy(start, folder, name):
+    """Gives the job and its command."""
+    np.save(folder / "in.npy", np.random.default_rng(1).random((100_000, 3)))
+    start("knn", "in.npy", "-o", "clean." + name, *CLUSTER).succeeds()
+    command = "knn", "in.npy", "-o", name, *CLUSTER, "--threads", 1, "--dir", "store"
+    write = Hold(folder, "write")
+    job = start(*command, env=HOLDING)
     sleeper = write.wait_for_pid()
     create = Hold(folder, "create")
     os.kill(sleeper, signal.SIGSTOP)
     create.wait_for_pid()
+    return job, command
+
+
+@pytest.mark.parametrize("name", ["out.csv", "out.npy"])
+def test_a_job_that_is_killed_while_it_copies_its_output_away_from_a_paused_writer(start, folder, name):
+    job, command = pause_a_writer_and_hold_the_copy(start, folder, name)
     job.kill()
-    start("export", "x", name, *options, "--resume").succeeds()
+    start(*command, "--resume").succeeds()
     assert [file.name for file in folder.glob("out.*")] == [name]
-    assert read_back(start, folder, name).tobytes() == np.arange(600_000).tobytes()
+    assert (folder / name).read_bytes() == (folder / f"clean.{name}").read_bytes()
+    start(*command, "--resume").succeeds()  # The checksum holds, though three attempts wrote the file.
+
+
+def test_an_output_that_must_be_copied_and_cannot_be_is_not_named(start, folder):
+    job, command = pause_a_writer_and_hold_the_copy(start, folder, "out.npy")
+    job.kill()
+    over_quota = {"LD_PRELOAD": str(TEST_PROGRAMS / "liblate_errors.so"), "LOST_BYTE": "50000"}
+    refused = start(*command, "--resume", env=over_quota)
+    assert refused.wait() != 0 and "must be copied" in refused.cause and not (folder / "out.npy").exists()
+    start(*command, "--resume").succeeds()
+    assert [file.name for file in folder.glob("out.*")] == ["out.npy"]
+    assert (folder / "out.npy").read_bytes() == (folder / "clean.out.npy").read_bytes()
+
+
+def test_a_copy_that_faults_keep_undoing_is_finished_by_one_worker(start, folder):
+    job, command = pause_a_writer_and_hold_the_copy(start, folder, "out.npy")
+    for _ in range(4):
+        job.kill()
+        (folder / "held.create").unlink()
+        create = Hold(folder, "create")
+        job = start(*command, "--resume", env=HOLDING)
+        copier = create.wait_for_pid()
+    other = next(pid for pid in job.workers().values() if pid != copier)
+    os.kill(other, signal.SIGKILL)
+    job.wait_for_output("restarting it")
+    create.release()
+    Hold(folder, "create")  # A second copy would stop here for good.
+    job.succeeds()
+    assert [file.name for file in folder.glob("out.*")] == ["out.npy"]
+    assert (folder / "out.npy").read_bytes() == (folder / "clean.out.npy").read_bytes()
 
 
 def test_a_worker_that_is_lost_while_it_writes_neighbours_changes_no_byte(start, folder):

@@ -191,3 +191,18 @@ def test_a_program_that_is_stopped_while_it_writes_a_file_is_resumed_with_an_arr
     start("export", "result", "back.npy", *STORE).succeeds()
     assert_array_equal(np.load(folder / "back.npy"), np.load(folder / "clean.npy"))
     assert outputs_in(folder) == []
+
+
+def test_a_fof_that_fails_leaves_both_older_files(start, folder, bodies):
+    def fof(link, *options, env=None):
+        return start("fof", "in.npy", "--link", link, "--min-members", 20, "-o", "out.npy", *STORE, *options, env=env)
+
+    def contents():
+        return [(folder / name).read_bytes() for name in ("out.npy", "out.groups.npy")]
+
+    fof(0.2).succeeds()
+    older = contents()
+    assert len(older[1]) < 10_000 < len(older[0])
+    assert fof(0.25, env=losing(10_000)).wait() == 2 and contents() == older
+    fof(0.25, "--resume").succeeds()
+    assert all(new != old for new, old in zip(contents(), older))

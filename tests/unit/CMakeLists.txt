@@ -35,6 +35,7 @@ ea_test(tcp_test SOURCES platform/tcp/calls_test.cc platform/tcp/connections_tes
         platform/tcp/unproven_sockets_test.cc DEPENDS ea_platform)
 ea_test(trees_test COMPUTES SHARDS 4 SOURCES trees/local_tree_test.cc trees/space_test.cc
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
+ea_test(file_checksum_test SOURCES dataflow/formats/file_checksum_test.cc DEPENDS ea_formats)
 ea_test(exact_sum_test SOURCES dataflow/passes/exact_sum_test.cc DEPENDS ea_passes)
 ea_test(remainders_test SOURCES trees/remainders_test.cc DEPENDS ea_pairs)
 ea_test(tiles_test COMPUTES SOURCES trees/tiles_test.cc DEPENDS ea_fof ea_pairs)

@@ -49,7 +49,15 @@ void BodyOutput::create_snapshot_file(TableHeader header) {
     shape.header.kinds[kind].common_mass = part.common_mass();
   }
   if (extras_.forces) shape.joined = {{"Acceleration", "acceleration"}, {"Potential", "potential"}};
-  const auto create = [&](const std::string& path) { return create_snapshot(path, shape); };
+  const auto create = [&](const std::string& path) {
+    EmptyFile file;
+    const std::vector<Placement> places = create_snapshot(path, shape);
+    for (const BodyRows& part : parts_) {
+      file.add_table(std::span(places).subspan(file.places.size(), part.columns().size()),
+                     part.rows().end - part.rows().begin);
+    }
+    return file;
+  };
   snapshot_.emplace(job_, destination_.name, create, destination_.need);
 }
 
@@ -110,13 +118,14 @@ void BodyOutput::write_table(const RowShuffle& by_row) const {
 
 void BodyOutput::write_snapshot(const RowShuffle& by_row) const {
   const bool is_direct = input_.table().rows * body_bytes() >= kLargeFileBytes;
-  const auto take = [&](std::uint64_t first_row, std::span<const Body> bodies) {
+  const auto take = [&](FileChecksum& written, std::uint64_t first_row,
+                        std::span<const Body> bodies) {
     std::size_t first_place = 0;
     for (const BodyRows& part : parts_) {
       const std::uint64_t begin = std::max(first_row, part.rows().begin);
       const std::uint64_t end = std::min(first_row + bodies.size(), part.rows().end);
       if (begin < end) {
-        FileWriter writer(*snapshot_, part.columns(), is_direct, first_place);
+        FileWriter writer(*snapshot_, written, part.columns(), is_direct, first_place);
         part.make(begin, bodies.subspan(begin - first_row, end - begin),
                   std::bind_front(&FileWriter::write, &writer));
         writer.close();
@@ -125,7 +134,9 @@ void BodyOutput::write_snapshot(const RowShuffle& by_row) const {
     }
   };
   snapshot_->fill("write the snapshot", by_row.schedule(),
-                  [&](Phase&, std::uint64_t bucket) { read_bucket(by_row, bucket, take); });
+                  [&](Phase&, std::uint64_t bucket, FileChecksum& written) {
+                    read_bucket(by_row, bucket, std::bind_front(take, std::ref(written)));
+                  });
   snapshot_->publish();
 }
 

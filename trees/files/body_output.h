@@ -55,7 +55,7 @@ class BodyOutput {
 
   /// As for a PartialFile.
   bool is_given_up() const { return table_ ? table_->is_given_up() : snapshot_->is_given_up(); }
-  std::string stamp() const { return table_ ? table_->stamp() : snapshot_->stamp(); }
+  FileContents contents() const { return table_ ? table_->contents() : snapshot_->contents(); }
 
   /// Collective. Takes the bodies by a sweep, which leaves the tree as it is, and returns its
   /// results. `complete` may convert the velocities, and add the forces.

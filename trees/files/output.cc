@@ -50,8 +50,7 @@ std::vector<std::string> annotations_lost_in(const std::string& path, const Tabl
 Destination companion_of(const Destination& output, const std::string& name) {
   if (output.is_array) return {output.name + "." + name, true};
   std::filesystem::path path = output.name;
-  return {.name = path.replace_extension(name + path.extension().string()),
-          .is_left_alone = output.is_left_alone};
+  return {path.replace_extension(name + path.extension().string())};
 }
 
 void check_writable(Job& job, const Destination& output) {
@@ -83,28 +82,29 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
                          const std::optional<Companion>& companion)
     : job_(job),
       name_(destination.name),
-      is_left_alone_(destination.is_left_alone),
       format_(destination.is_array ? nullptr : &format_of(name_)),
       rows_(rows),
       columns_(std::move(columns)),
       header_(std::move(header)) {
   const bool is_within = companion && format_ != nullptr && format_->add_table != nullptr;
   if (companion && !is_within) {
-    companion_ = std::make_shared<OutputTable>(job, companion_of(destination, companion->name),
-                                               companion->rows, companion->columns, header_);
+    OutputTable beside(job, companion_of(destination, companion->name), companion->rows,
+                       companion->columns, header_);
+    beside.is_companion_ = true;
+    companion_ = std::make_shared<OutputTable>(std::move(beside));
   }
   if (format_ != nullptr) create_file(is_within ? &*companion : nullptr, destination.need);
 }
 
 void OutputTable::create_file(const Companion* within, Need need) {
   const auto create = [&](const std::string& path) {
-    std::vector<Placement> places = format_->create(path, rows_, columns_, header_);
+    EmptyFile file;
+    file.add_table(format_->create(path, rows_, columns_, header_), rows_);
     if (within != nullptr) {
-      const std::vector<Placement> more =
-          format_->add_table(path, within->name, within->rows, within->columns, header_);
-      places.insert(places.end(), more.begin(), more.end());
+      file.add_table(format_->add_table(path, within->name, within->rows, within->columns, header_),
+                     within->rows);
     }
-    return places;
+    return file;
   };
   partial_.emplace(job_, name_, create, need);
   if (format_->write == nullptr && !is_given_up() && partial_->places().size() < columns_.size())
@@ -115,13 +115,14 @@ void OutputTable::create_file(const Companion* within, Need need) {
   part.columns_ = within->columns;
   part.partial_.emplace(partial_->without_columns(columns_.size()));
   part.is_companion_ = true;
+  part.has_own_file_ = false;
   companion_ = std::make_shared<OutputTable>(std::move(part));
 }
 
 PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& produce,
                                    bool is_direct) const {
-  const auto body = [&](Phase& phase, std::uint64_t item) {
-    FileWriter writer(*partial_, columns_, is_direct);
+  const auto body = [&](Phase& phase, std::uint64_t item, FileChecksum& written) {
+    FileWriter writer(*partial_, written, columns_, is_direct);
     produce(phase, item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
       if (const std::uint64_t end = first_row + rows.size() / row_bytes(columns_); end > rows_) {
         throw UsageError(fmt::format("{}: it has {} rows, and no row {}", name_, rows_, end - 1));
@@ -132,8 +133,21 @@ PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& prod
     writer.close();
   };
   PassResults results = partial_->fill(kPassName, schedule, body);
-  if (!is_companion_) partial_->publish(is_left_alone_);
+  publish();
   return results;
+}
+
+/// Two files that belong together get their names only when nothing but that is left to do.
+void OutputTable::publish() const {
+  if (is_companion_) {
+    // Version 0.1 named it at once, and a run that it began may have saved that.
+    is_published_ = !has_own_file_ || job_.next_saved_phase() == PartialFile::kFinishPhase;
+    if (has_own_file_ && is_published_) partial_->publish();
+    return;
+  }
+  partial_->finish();
+  if (companion_ && !companion_->is_published_) companion_->partial_->publish();
+  partial_->publish();
 }
 
 PassResults OutputTable::fill_scratch(const Schedule& schedule, const Produce& produce) const {
@@ -176,7 +190,7 @@ void OutputTable::copy_from(const TableReader& table) const {
   if (format_ == nullptr) return replace_array(job_, name_, table);
   if (format_->write != nullptr) {
     format_->write(job_, table, *partial_);
-    return partial_->publish(is_left_alone_);
+    return publish();
   }
   const std::uint64_t bytes = row_bytes(columns_), step = FileWriter::rows_per_write(bytes);
   const auto produce = [&](Phase&, std::uint64_t item, const Sink& sink) {

@@ -17,10 +17,6 @@ struct Destination {
   /// Whether it is an array of the store. That replaces any of the same name, once it is whole.
   bool is_array = false;
   Need need = Need::required;  ///< Of a file. An array is never given up.
-  /// Whether a resume refuses another file under that name. The commands set it. It is off since a
-  /// program may change its output, or write it again; set it if yours does neither
-  /// (journal/bugs/resume-claims-another-runs-output.md).
-  bool is_left_alone = false;
 };
 
 /// Throws UsageError if writing to `output` would replace a file of `input`.
@@ -64,9 +60,9 @@ class OutputTable {
 
   /// As for a PartialFile.
   bool is_given_up() const { return partial_ && partial_->is_given_up(); }
-  std::string stamp() const { return partial_ ? partial_->stamp() : ""; }
+  FileContents contents() const { return partial_ ? partial_->contents() : FileContents(); }
 
-  /// The companion must be written before this table is.
+  /// The companion must be written before this table is. Its file gets its name with this one's.
   const OutputTable& companion() const { return *companion_; }
 
   /// Collective. Each of these writes all rows, and then gives the file its name.
@@ -82,6 +78,7 @@ class OutputTable {
 
  private:
   void create_file(const Companion* within, Need need);
+  void publish() const;
   /// `is_direct` as for FileWriter.
   PassResults fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
   PassResults fill_file(const Schedule& schedule, const Produce& produce, bool is_direct) const;
@@ -90,14 +87,15 @@ class OutputTable {
 
   Job& job_;
   std::string name_;
-  bool is_left_alone_;
   const Format* format_;  // Null for an array.
   std::uint64_t rows_;
   Columns columns_;
   TableHeader header_;
   std::optional<PartialFile> partial_;  // None for an array.
   std::shared_ptr<const OutputTable> companion_;
-  bool is_companion_ = false;  // It shares the main table's file, and only that table publishes it.
+  bool is_companion_ = false;  // The main table publishes it.
+  bool has_own_file_ = true;
+  mutable bool is_published_ = false;
 };
 
 /// id, position, velocity and mass: the start of a Point. So a PointSet is written in the order of

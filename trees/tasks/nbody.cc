@@ -10,6 +10,7 @@
 #include <cmath>
 #include <filesystem>
 
+#include "dataflow/formats/finished_file.h"
 #include "trees/files/body_output.h"
 #include "trees/tasks/nbody_setup.h"
 
@@ -23,9 +24,9 @@ using gravity::Simulation;
 constexpr char kSeparator[] = "\x1f";
 /// Follows the saved name of an output that is an array.
 constexpr char kArrayMark[] = "\x1e";
-/// Between those names and the stamp of the last file. Older states have neither.
-constexpr char kStampMark = '\x1d';
-/// Follows the stamp, except in the states of version 0.1, which wrote velocities as float32.
+/// Between those names and the FileContents of the last file. Older states have neither.
+constexpr char kContentsMark = '\x1d';
+/// Follows those, except in the states of version 0.1, which wrote velocities as float32.
 constexpr char kFloat64Mark[] = "\x1c";
 
 /// run.h5 gives run_000100.h5.
@@ -124,9 +125,12 @@ class Run {
     job_.loop("nbody",
               {[this] { return save(); }, [this](const std::string& saved) { restore(saved); },
                [this] { return goes_on(); }, [this] { iterate(); }});
-    if (!has_written_output_ && !output_.name.empty() && !output_.is_array)
-      check_still_exists(job_, output_.name, task_.output.is_left_alone ? stamp_ : "",
-                         "resume with another output");
+    if (!has_written_output_ && !output_.name.empty() && !output_.is_array) {
+      constexpr char kRemedy[] = "resume with another output";
+      check_still_exists(job_, output_.name, kRemedy);
+      if (!contents_.empty())
+        expect_contents(job_, output_.name, FileContents::decode(contents_), kRemedy);
+    }
     if (!task_.keeps_bodies)
       job_.phase("drop the bodies", [&](Phase&) { simulation_->tree().drop(); });
     return {input_.table().rows, setup_.physics.gravitational_constant,
@@ -262,7 +266,7 @@ class Run {
     };
     simulation_->measure(sweep_with);
     output.write();
-    stamp_ = output.stamp();
+    contents_ = output.contents().encode();
     return !output.is_given_up();
   }
 
@@ -284,7 +288,7 @@ class Run {
     const std::string state(reinterpret_cast<const char*>(&state_), sizeof state_);
     std::string names = output_.name + (output_.is_array ? kArrayMark : "");
     for (const std::string& column : keep_) names += kSeparator + column;
-    return state + names + kStampMark + stamp_ + kFloat64Mark + '\0' + simulation_->save();
+    return state + names + kContentsMark + contents_ + kFloat64Mark + '\0' + simulation_->save();
   }
 
   void restore(const std::string& saved) {
@@ -292,8 +296,8 @@ class Run {
     const std::string marked = &saved.at(sizeof state_);
     const std::string names(absl::StripSuffix(marked, kFloat64Mark));
     writes_float64_ = names != marked;
-    const std::size_t mark = std::min(names.rfind(kStampMark), names.size());
-    stamp_ = names.substr(std::min(mark + 1, names.size()));
+    const std::size_t mark = std::min(names.rfind(kContentsMark), names.size());
+    contents_ = names.substr(std::min(mark + 1, names.size()));
     keep_ = absl::StrSplit(names.substr(0, mark), kSeparator);
     const std::string name(absl::StripSuffix(keep_.front(), kArrayMark));
     const bool is_marked = name != keep_.front();  // The states of older versions have no mark.
@@ -310,7 +314,7 @@ class Run {
   State state_{wanted_};
   Destination output_ = task_.output;
   std::vector<std::string> keep_ = task_.bodies.columns.keep;
-  std::string stamp_;  // Of the last file that was written.
+  std::string contents_;  // Of the last file that was written.
   std::optional<Simulation> simulation_;
   // False for one iteration after a state of version 0.1, which may have begun a file.
   bool writes_float64_ = true;

@@ -1,12 +1,22 @@
-# A saved loop is skipped on a resume, though it would now have more items
+# A saved loop was skipped on a resume, though it would now have more items
 
-Class W (P140). A loop over the 20 files of a folder is saved, and the job stops later. Resumed with 30 files in the folder, it skips the loop and exits with 0. This holds for every loop
-inside a phase, such as Python's `phase.share(n)`. It also holds for a `Job::for_each` that has ended, if its `describe` changes anything, reads other records than at first, or reads more than a replay
-can show it. A replay can show 16 KiB (journal/bugs/loop-described-by-an-array-is-not-checked.md), and 1024 more reads of records that are still the same (journal/bugs/loop-described-by-a-large-array-is-not-checked.md).
+**How it showed.** A loop over the 20 files of a folder was saved, and the job stopped later. Resumed with 30 files in the folder, it skipped the loop and exited with 0.
 
-Cause: only the phase's body, or that `describe`, knows the count, and a replay can call neither.
+**Cause.** Only the phase's body knew the count, and a replay can't call it. The program had no way to say what its inputs were, but for a phase's name.
 
-## Why no fix exists for a body
+**Fix.** `Job::parameter` declares a value. It rides on the next sync, which compares it among the workers and saves it with the run. A worker compares its unsaved values with the run's when it declares them, after each recovery, and before each sync.
+An input that nobody declares is still not seen, for the reason below, and docs/guarantees.md lists that as an assumption.
+
+A small phase for each value was the other design. It needs no new record, but programs that call `sync` could not use it, a loop would forget it, and adding a declaration would make a stopped run unresumable.
+`declare_task` and the stamps of input files stay phases: a program may run many tasks, hosts' own copies of a file differ in their times, and stopped runs have saved those phases.
+
+**Test.** tests/python/test_parameters.py.
+
+**Cost.** No sync. Of a value above 256 bytes, its start, its length and a CRC-64 are kept.
+
+**Found by** an independent check.
+
+## Why the library can't find it out by itself
 
 Take one program. Its first phase lists a folder, and shares out the files. Its second phase starts a converter, which puts ten more files there. Now compare two histories:
 
@@ -27,5 +37,3 @@ What is left is to refuse both, until the operator says which it is. But any bod
 
 On later contents a right program may get another count (journal/bugs/ended-loop-is-not-checked-on-resume.md). So the store would have to keep all that `describe` has read, which may be every array,
 to the end of the run, for each loop. It keeps only the last commit. The limit of 1024 reads could be raised, but not lifted: each takes 36 bytes of the saved results.
-
-Way out: put the count into the phase's name, which a replay compares.

@@ -67,7 +67,8 @@ void add_job(Page& page, const Status& status, const Summary& summary) {
               double(job.generation));
   page.single("members", "The workers of the whole job.", job.members);
   page.single("machines", "The machines of the whole job.", job.machines);
-  page.single("copies", "The fewest copies that any block has.", job.copies);
+  page.single("copies", "The fewest copies of a block that are known to be within reach.",
+              job.copies);
   page.single("repairing", "1 while this host rebuilds lost copies.", summary.repairing);
   page.single("recovering", "1 while no generation is running.", job.stage <= Stage::recovering);
   page.family("phase_done_ratio", "How much of the present phase is done.");

@@ -122,7 +122,8 @@ std::string status_text(const Status& status) {
                     summary.workers_seen < job.members
                         ? fmt::format("; the figures are those of {}", summary.workers_seen)
                         : ""));
-    add("copies", job.copies == 0 ? "none of some blocks"
+    add("copies", !summary.are_copies_known ? "unknown, until all members have reported"
+                  : job.copies == 0         ? "none of some blocks"
                   : summary.repairing
                       ? "1 of some blocks, until those are rebuilt"
                       : fmt::format("{} of each block{}", job.copies,

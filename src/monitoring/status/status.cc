@@ -61,6 +61,17 @@ std::vector<size_t> laggards(const std::vector<WorkerState>& workers, const Work
   return result;
 }
 
+/// A count of copies holds only while all members of its generation are there.
+bool are_members_in_reach(const Status& status, const WorkerState& foremost, int workers_seen) {
+  // A job that has failed may have lost members, but a shortage that it knew of still stands.
+  if (status.exit_code) return *status.exit_code == 0 || foremost.copies < 2;
+  if (!status.silent_hosts.empty() && workers_seen < foremost.members) return false;
+  return std::ranges::none_of(status.workers, [&](const WorkerState& worker) {
+    return worker.generation == foremost.generation && worker.stage != Stage::left &&
+           (worker.stage == Stage::stopped || is_silent(worker));
+  });
+}
+
 std::string state_of(const Status& status, const WorkerState& foremost) {
   if (status.exit_code) return *status.exit_code == 0 ? "succeeded" : "failed";
   if (foremost.stage <= Stage::recovering) return name_of(foremost.stage);
@@ -133,7 +144,8 @@ Summary::Summary(const Status& status) {
     if (!counts) continue;
     ++workers_seen;
     repairing = repairing || worker.repairing;
-    if (worker.repairing) foremost.copies = worker.copies;
+    if (worker.repairing) foremost.copies = std::min(foremost.copies, worker.copies);
+    if (worker.copies == kUnknownCopies) are_copies_known = false;
     disk_bytes += worker.disk_bytes();
     disk_quota_bytes += worker.disk_quota_bytes;
     if (worker.epoch != foremost.epoch) continue;
@@ -145,6 +157,9 @@ Summary::Summary(const Status& status) {
   if (foremost.awaits_repairs && workers_seen < foremost.members) {
     foremost.copies = std::min(foremost.copies, 1);
   }
+  are_copies_known &=
+      foremost.copies != kUnknownCopies && are_members_in_reach(status, foremost, workers_seen);
+  if (!are_copies_known) foremost.copies = 0;
   if (status.exit_code || foremost.stage < Stage::computing) return;
   waiting_for = laggards(status.workers, foremost);
 
@@ -276,6 +291,7 @@ std::string to_line(const Status& status) {
               {"members", job.members},
               {"machines", job.machines},
               {"copies", job.copies},
+              {"copies_known", summary.are_copies_known},
               {"shared_disk", status.shared_disk},
               {"repairing", summary.repairing},
               {"trouble", job.trouble},

@@ -32,6 +32,9 @@ struct RunProgress {
   double seconds_left = -1;  ///< Negative until there is an estimate.
 };
 
+/// While the members of a generation have yet to say what their disks hold.
+constexpr int kUnknownCopies = -1;
+
 struct WorkerState {
   std::string name;
   Stage stage = Stage::starting;
@@ -107,6 +110,8 @@ struct Summary {
   WorkerState foremost;
   int workers_seen = 0;  ///< How many members the totals below cover.
   bool repairing = false;
+  /// If not, `foremost.copies` is 0: no copy is known to be within reach.
+  bool are_copies_known = true;
   /// Of the phase with all its parts, if it has a parallel loop.
   std::optional<double> fraction_done;
   std::optional<double> seconds_left;

@@ -168,6 +168,25 @@ TEST(Summary, HasOneCopyUnlessAllRepairsAreKnownToBeOver) {
   EXPECT_EQ(Summary(status).foremost.copies, 1);
 }
 
+TEST(Summary, ClaimsNoCopyOnceAMemberIsOutOfReach) {
+  Status sound = status_of({Stage::computing, Stage::computing});
+  for (WorkerState& worker : sound.workers) worker.members = worker.copies = 2;
+  const auto copies_after = [&](auto change) {
+    Status status = sound;
+    change(status);
+    const Summary summary(status);
+    EXPECT_EQ(summary.are_copies_known, summary.foremost.copies != 0);
+    return summary.foremost.copies;
+  };
+  EXPECT_EQ(copies_after([](Status& status) { status.workers[1].copies = kUnknownCopies; }), 0);
+  EXPECT_EQ(copies_after([](Status& status) { status.workers[1].stage = Stage::stopped; }), 0);
+  EXPECT_EQ(copies_after([](Status& status) { status.workers[1].silent_s = 100; }), 0);
+  EXPECT_EQ(copies_after([](Status& status) { status.exit_code = 137; }), 0);
+  sound.silent_hosts = {"b"};  // It is no member.
+  EXPECT_EQ(copies_after([](Status&) {}), 2);
+  EXPECT_EQ(copies_after([](Status& status) { status.workers.pop_back(); }), 0);
+}
+
 TEST(Summary, WorkersThatHaveLeftAreNotSyncing) {
   EXPECT_EQ(Summary(status_of({Stage::left, Stage::left})).state, "finishing");
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "inspection/lost_records.h"
 #include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
 #include "options.h"
@@ -20,7 +21,12 @@ constexpr const char* kExamples =
     R"(The arrays are dropped in one commit: all of them, or none. The store's last run can still be
 resumed afterwards, provided that it no longer uses these arrays.
 
+With --lost the arrays stay, and only the records that `verify` finds without a sound copy are
+given up, for good. They then read as zeros, and the last run can't be resumed. Name every array
+that has such records, or drop the others first.
+
 Examples:
+  epocharray drop --lost stars --dir store
   epocharray drop old_stars --dir store
   epocharray drop '_knn.*' --dir store
   epocharray run --hosts a,b,c --dir store --secret-file key -- epocharray drop old_stars)";
@@ -78,14 +84,48 @@ int drop(const Names& patterns) {
   return 0;
 }
 
+/// Only the arrays that the operator has named may lose records.
+void approve_loss(const Names& patterns, const Job& job, const std::vector<LostRange>& lost) {
+  const std::set<std::string> named = arrays_named_by(patterns, job);
+  std::set<std::string> others;
+  for (const LostRange& range : lost) {
+    if (const auto tree = trees::tree_with_part(job, range.array)) {
+      throw UsageError(fmt::format(
+          "nothing is given up, since zeros would spoil the saved tree '{}'. Drop it first",
+          *tree));
+    }
+    if (!named.contains(range.array)) others.insert(range.array);
+  }
+  if (others.empty()) return;
+  throw UsageError(
+      fmt::format("nothing is given up, since records of '{}' are lost too. Name those arrays, or "
+                  "drop them first",
+                  fmt::join(others, "', '")));
+}
+
+int drop_lost(const Names& patterns) {
+  const std::vector<LostRange> lost = give_up_lost_records(
+      *settings_from_launcher(),
+      [&](const Job& job, const auto& ranges) { approve_loss(patterns, job, ranges); });
+  std::string text;
+  for (const LostRange& range : lost) text += fmt::format("gave up {}\n", describe(range));
+  report_result(text + (lost.empty() ? "no records are lost" : "those records now read as zeros"));
+  return 0;
+}
+
 }  // namespace
 
 Action define_drop(CLI::App& app) {
   auto patterns = std::make_shared<Names>();
   add_words(app, "arrays", *patterns, "Their names, or patterns with * and ?");
+  // This gains a store that jobs can use again after both copies of some records were lost. It is
+  // off since it turns those into zeros. Use it once no missing disk can come back
+  // (journal/bugs/intact-array-is-held-hostage.md).
+  auto only_lost = std::make_shared<bool>();
+  app.add_flag("--lost", *only_lost, "Only give up the records that have no sound copy");
   app.footer(kExamples);
   return worker_program(app, {.threads = 1, .needs_store = true},
-                        [patterns] { return drop(*patterns); });
+                        [=] { return *only_lost ? drop_lost(*patterns) : drop(*patterns); });
 }
 
 }  // namespace epocharray::cli

@@ -106,6 +106,13 @@ Action define_run(CLI::App& app) {
   add_back_to_epoch_option(app, options->worker.back_to_epoch)
       ->needs("--rebuild-ledger")
       ->group("Cluster");
+  // This gains the whole arrays of a store that has lost its ledger and both copies of some
+  // records. It is off since a forgotten host looks the same, and may have a later commit. Use it
+  // once no other disk is left (journal/bugs/intact-array-is-held-hostage.md).
+  app.add_flag("--allow-missing-data", options->worker.allows_missing_data,
+               "Rebuild the ledger although some records have no copy on these hosts")
+      ->needs("--rebuild-ledger")
+      ->group("Cluster");
   // This gains a start that can't repeat phases which the operator does not know of. It is off
   // since a run that is over is then not begun again unasked. Use it as a launcher prints it
   // (journal/bugs/printed-command-guesses-whether-to-resume.md).

@@ -10,7 +10,8 @@ namespace {
 
 constexpr const char* kExamples =
     R"(It checks each copy's checksum, that the two copies agree, and that they are on two
-machines, and exits with 1 if not. Without --repair it starts no job and changes nothing.
+machines, and exits with 1 if not. It lists the records that have no sound copy.
+Without --repair it starts no job and changes nothing.
 A store on several hosts is checked by a job of its own, which like any job rebuilds the copies
 of a lost disk. The store's last run can still be resumed afterwards.
 

@@ -103,6 +103,8 @@ struct Settings {
   /// For --rebuild-ledger: the epoch to go on from, although a damaged disk tells of a later one.
   /// Only the launcher uses it.
   std::optional<uint64_t> back_to_epoch;
+  /// Likewise: go on although some extents have no copy on the listed hosts.
+  bool allows_missing_data = false;
 
   std::string data_folder;
   /// Only for the first worker of a host among several: see `StoreFolder::place`.

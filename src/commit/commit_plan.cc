@@ -73,6 +73,14 @@ bool has_edit(const wire::Step& step, wire::Edit::Kind kind) {
   return std::ranges::count(step.edits(), kind, &wire::Edit::kind) > 0;
 }
 
+std::string blocks_of(std::string_view extents) {
+  RunWriter blocks;
+  for_each_in(extents, [&](uint64_t extent, uint32_t) {
+    blocks.add(Run{extent * kExtentBlocks, (extent + 1) * kExtentBlocks});
+  });
+  return blocks.finish();
+}
+
 std::vector<ExtentId> dropped_among(std::vector<ExtentId> extents, const wire::Step& step) {
   std::set<ArrayId> dropped;
   for (const wire::Edit& edit : step.edits()) {

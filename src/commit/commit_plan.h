@@ -37,4 +37,7 @@ std::vector<ExtentId> dropped_among(std::vector<ExtentId> extents, const wire::S
 uint64_t invalidate(Cache& cache, const wire::Changes& changes, uint32_t block_bytes,
                     const std::function<bool(BlockId)>& is_current);
 
+/// A run list of all blocks of a run list's extents.
+std::string blocks_of(std::string_view extents);
+
 }  // namespace epocharray

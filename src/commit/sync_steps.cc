@@ -3,8 +3,17 @@
 #include "base/run_list.h"
 #include "cluster/collectives/changes.h"
 #include "ledger/record/runs.h"
+#include "recovery/block_report.h"
 
 namespace epocharray {
+namespace {
+
+bool changes_blocks(const wire::Changes& changes) {
+  return !changes.blocks().empty() || !changes.moves().empty() ||
+         has_edit(changes.outcome().step(), wire::Edit::SHRINK);
+}
+
+}  // namespace
 
 SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
                      DurableState& durable_state, DownReplicas& down_replicas,
@@ -60,7 +69,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, const Layout& layout, Rep
       [this](wire::Changes& into, wire::Changes other) {
         combine(into, std::move(other), peers_.roster());
       },
-      [this](wire::Changes& changes) { return decide_on_changes(changes); });
+      [this, &layout](wire::Changes& changes) { return decide_on_changes(changes, layout); });
   co_return co_await all;
 }
 
@@ -71,11 +80,22 @@ Task<bool> SyncSteps::lacks_room(const Layout& layout, Repairs& repairs, const w
   return repairs.repairer->lacks_room(std::move(plan.leaving));
 }
 
-Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
-  if (!changes.blocks().empty() || !changes.moves().empty() ||
-      has_edit(changes.outcome().step(), wire::Edit::SHRINK)) {
-    changes.clear_skips_repairs();
+/// The disks that have the unavailable extents may only be late. A commit that changes a block
+/// would make them old, and so lose those extents for good. Only the operator may decide that.
+void SyncSteps::decide_on_unavailable(wire::Changes& changes, const Layout& layout) const {
+  if (gives_up_unavailable_) {
+    changes.set_moves(merge_runs(changes.moves(), layout.unavailable()));
+    changes.set_blocks(merge_runs(changes.blocks(), blocks_of(layout.unavailable())));
+  } else if (changes_blocks(changes)) {
+    throw DataUnavailable(describe_unavailable(layout, durable_state_.metadata()));
+  } else {
+    changes.set_skips_repairs(true);
   }
+}
+
+Task<> SyncSteps::decide_on_changes(wire::Changes& changes, const Layout& layout) {
+  if (!layout.unavailable().empty()) decide_on_unavailable(changes, layout);
+  if (changes_blocks(changes)) changes.clear_skips_repairs();
   finish(*changes.mutable_outcome());
   check_room_in_catalogue(changes.outcome(), durable_state_.metadata().catalogue());
   check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_.id()));

@@ -65,9 +65,13 @@ class SyncSteps {
   Task<> commit(uint64_t map_digest, const wire::Changes& changes);
   bool awaits_stale_leases() const { return commit_point_.awaits_stale_leases(); }
 
+  /// As in GenerationState.
+  void give_up_unavailable() { gives_up_unavailable_ = true; }
+
  private:
   Task<bool> lacks_room(const Layout& layout, Repairs& repairs, const wire::Step& step);
-  Task<> decide_on_changes(wire::Changes& changes);
+  Task<> decide_on_changes(wire::Changes& changes, const Layout& layout);
+  void decide_on_unavailable(wire::Changes& changes, const Layout& layout) const;
   Task<> wait_if_curable(Task<> step);
   Task<> finish_blocks(Merger& merger, const CommitPlan& plan, const Layout& layout,
                        const wire::Delta& delta);
@@ -84,6 +88,7 @@ class SyncSteps {
   /// Whether an epoch that changes no block may commit if there is no room for the repairs. Without
   /// that, an array could not be dropped to make the room.
   const bool may_skip_repairs_;
+  bool gives_up_unavailable_ = false;
   CommitPoint commit_point_;
 };
 

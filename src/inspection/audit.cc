@@ -7,8 +7,10 @@
 #include <set>
 
 #include "base/run_list.h"
+#include "commit/commit_plan.h"
 #include "epocharray/errors.hpp"
 #include "inspection/disk_audit.h"
+#include "inspection/lost_records.h"
 #include "inspection/visit.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/record/transitions.h"
@@ -28,14 +30,6 @@ uint64_t size_of(std::string_view list) {
   return size;
 }
 
-std::string blocks_of(std::string_view extents) {
-  RunWriter blocks;
-  for_each_in(extents, [&](uint64_t extent, uint32_t) {
-    blocks.add(Run{extent * kExtentBlocks, (extent + 1) * kExtentBlocks});
-  });
-  return blocks.finish();
-}
-
 /// Counts what the audits found, and compares the two replicas of each extent.
 class Comparison {
  public:
@@ -50,11 +44,22 @@ class Comparison {
     });
   }
 
+  /// A run list of the blocks that have no sound copy.
+  std::string lost_blocks() const {
+    RunWriter lost;
+    RunReader spare(spare_extents_);
+    for_each_in(unsound_everywhere_, [&](uint64_t block, uint32_t) {
+      if (!spare.contains(raw(extent_of(BlockId{block})))) lost.add(block);
+    });
+    return lost.finish();
+  }
+
   Findings findings() const {
-    // A block has two replicas, so a block that was counted as unsound twice has no sound copy
-    // left.
-    const uint64_t lost =
-        commit_.ledger.copies() == 1 ? unsound_copies_ : unsound_copies_ - size_of(unsound_blocks_);
+    const std::string lost = lost_blocks();
+    Findings ranges = Findings::array();
+    for (const auto& [array, records] : records_in(lost, commit_.metadata)) {
+      ranges.push_back({{"array", array}, {"begin", records.begin}, {"end", records.end}});
+    }
     return {{"ok", problems_.empty()},
             {"epoch", commit_.ledger.commit_epoch()},
             {"copies", commit_.ledger.copies()},
@@ -64,7 +69,8 @@ class Comparison {
             {"missing_extent_copies", missing_},
             {"extents_on_one_machine", on_one_machine_},
             {"disagreeing_pairs", disagreeing_},
-            {"blocks_without_a_sound_copy", lost},
+            {"blocks_without_a_sound_copy", size_of(lost)},
+            {"lost", ranges},
             {"problems", problems_}};
   }
 
@@ -83,10 +89,23 @@ class Comparison {
       const Run run = *runs.peek();
       add_problem(describe(run.begin, run.end - run.begin) + " is corrupt at " + who);
     }
-    const std::string unsound = merge_runs(audit.corrupt_blocks, blocks_of(audit.missing_extents));
-    unsound_copies_ += size_of(unsound);
-    if (!unsound.empty()) unsound_blocks_ = merge_runs(unsound_blocks_, unsound);
+    note_unsound(merge_runs(audit.corrupt_blocks, blocks_of(audit.missing_extents)));
+    if (!audit.spare_extents.empty())
+      spare_extents_ = merge_runs(spare_extents_, audit.spare_extents);
     compare_with_backups(audit);
+  }
+
+  /// A block has no sound copy left once each of its replicas has found it unsound.
+  void note_unsound(const std::string& blocks) {
+    if (blocks.empty()) return;
+    RunWriter everywhere;
+    RunReader earlier(unsound_somewhere_);
+    for_each_in(blocks, [&](uint64_t block, uint32_t) {
+      const Placement placement = commit_.metadata.map().at(extent_of(BlockId{block}));
+      if (placement.backup == WorkerId::none || earlier.contains(block)) everywhere.add(block);
+    });
+    unsound_everywhere_ = merge_runs(unsound_everywhere_, everywhere.finish());
+    unsound_somewhere_ = merge_runs(unsound_somewhere_, blocks);
   }
 
   void compare_with_backups(const DiskAudit& audit) {
@@ -124,8 +143,10 @@ class Comparison {
   uint64_t missing_ = 0;
   uint64_t on_one_machine_ = 0;
   uint64_t disagreeing_ = 0;
-  uint64_t unsound_copies_ = 0;
-  std::string unsound_blocks_;  // A run list.
+  // Run lists: two of blocks, and one of extents.
+  std::string unsound_somewhere_;
+  std::string unsound_everywhere_;
+  std::string spare_extents_;
   std::vector<std::string> problems_;
 };
 
@@ -170,10 +191,9 @@ void read_to_heal(Job& job, const Catalogue& catalogue, std::string_view blocks)
   });
 }
 
-}  // namespace
-
-Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits) {
-  // The map still names the workers of a lost machine if there was no room for their copies.
+/// The map still names the workers of a lost machine if their copies could not be rebuilt.
+std::vector<DiskAudit> with_absent_workers(const LastCommit& commit,
+                                           std::vector<DiskAudit> audits) {
   std::set<WorkerId> audited{WorkerId::none};
   for (const DiskAudit& audit : audits) audited.insert(audit.worker);
   std::map<WorkerId, RunWriter> absent;
@@ -183,17 +203,38 @@ Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits) {
     }
   });
   for (auto& [worker, extents] : absent) {
-    audits.push_back({.worker = worker,
-                      .trouble = "it is not in the job, and the others have no room for them",
-                      .missing_extents = extents.finish()});
+    audits.push_back(
+        {.worker = worker,
+         .trouble = "it is not in the job, and the others have no room for them, or no copy",
+         .missing_extents = extents.finish()});
   }
-  return Comparison(commit, audits).findings();
+  return audits;
+}
+
+std::vector<DiskAudit> audits_of_all(DiskAudit own, const LastCommit& commit) {
+  return exchange_audits(std::move(own), commit.ledger.identities_size(),
+                         commit.ledger.members_size(), reduce_now);
+}
+
+}  // namespace
+
+Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits) {
+  return Comparison(commit, with_absent_workers(commit, std::move(audits))).findings();
+}
+
+std::string find_lost_blocks(const Settings& worker, const LastCommit& commit) {
+  const std::vector<DiskAudit> audits = audits_of_all(audit_own_disk(worker, commit), commit);
+  return Comparison(commit, with_absent_workers(commit, audits)).lost_blocks();
 }
 
 std::string format_findings(const Findings& findings) {
   const auto count = [&](const char* key) { return findings.value(key, uint64_t{0}); };
   std::string text;
   for (const std::string problem : findings["problems"]) text += problem + "\n";
+  for (const Findings& lost : findings["lost"]) {
+    text += fmt::format("no sound copy: {}\n",
+                        describe(LostRange{lost["array"], {lost["begin"], lost["end"]}}));
+  }
   if (count("corrupt_copies_replaced") + count("extent_copies_rebuilt") > 0) {
     text += fmt::format("replaced {} corrupt copies of blocks, and rebuilt {} copies of extents\n",
                         count("corrupt_copies_replaced"), count("extent_copies_rebuilt"));
@@ -208,7 +249,10 @@ std::string format_findings(const Findings& findings) {
                                         : "every block is intact on two machines");
   }
   if (const uint64_t lost = count("blocks_without_a_sound_copy"); lost > 0) {
-    return text + fmt::format("{} blocks have NO sound copy here", lost);
+    return text + fmt::format(
+                      "{} blocks have NO sound copy here. If no missing disk can be brought back, "
+                      "`drop` removes their arrays, and `drop --lost` only those records",
+                      lost);
   }
   return text + (count("disagreeing_pairs") > 0
                      ? "some copies differ, and nothing says which is right"
@@ -246,9 +290,7 @@ Findings audit_as_worker(const Settings& worker, bool repair) {
       commit = last_commit_seen_by(worker);
       if (!audit.corrupt_blocks.empty()) audit = audit_own_disk(worker, commit);
     }
-    findings =
-        findings_of(commit, exchange_audits(std::move(audit), commit.ledger.identities_size(),
-                                            commit.ledger.members_size(), reduce_now));
+    findings = findings_of(commit, audits_of_all(std::move(audit), commit));
     add_counts(findings, job, worker);
   });
   return findings;

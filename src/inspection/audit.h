@@ -12,7 +12,8 @@
 
 namespace epocharray {
 
-/// The findings have `ok`, some counts, and `problems`, each a sentence.
+/// The findings have `ok`, some counts, the ranges that are `lost`, and `problems`, each a
+/// sentence.
 using Findings = nlohmann::ordered_json;
 
 /// `audits` must include that of every worker that holds an extent.
@@ -28,5 +29,9 @@ Findings audit_folder(const std::filesystem::path& store_folder);
 /// The audit as a job's program: each worker checks its own disk, and all get the same findings.
 /// With `repair`, a corrupt copy is first replaced from the other replica.
 Findings audit_as_worker(const Settings& worker, bool repair);
+
+/// Collective, within a visit. The same audit, for a run list of the blocks that have no sound
+/// copy.
+std::string find_lost_blocks(const Settings& worker, const LastCommit& commit);
 
 }  // namespace epocharray

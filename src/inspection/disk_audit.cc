@@ -66,7 +66,7 @@ std::map<uint64_t, std::string> gather_in_pieces(WorkerId self, std::string_view
 
 // NOLINTNEXTLINE(*-use-anonymous-namespace): found by argument-dependent lookup.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskAudit, worker, trouble, blocks_read, corrupt_blocks,
-                                   missing_extents, digests)
+                                   missing_extents, spare_extents, digests)
 
 DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
                      const LastCommit& commit) {
@@ -78,7 +78,11 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
   const uint32_t checksum_of_zeros = checksum(compress(zeros.data(), zeros).span());
   RunWriter corrupt;
   RunWriter missing;
+  RunWriter spare;
+  const bool has_blocks = audit.trouble.empty() || has_same_blocks(disk, commit);
   commit.metadata.map().for_each([&](ExtentId extent, Placement placement) {
+    const bool is_counted = placement.includes(worker) && audit.trouble.empty();
+    if (has_blocks && !is_counted && disk.holds(extent)) spare.add(raw(extent));
     if (!placement.includes(worker)) return;
     if (!audit.trouble.empty() || !disk.holds(extent)) return missing.add(raw(extent));
     uint64_t& digest = audit.digests[placement.packed()];
@@ -94,6 +98,7 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
   });
   audit.corrupt_blocks = corrupt.finish();
   audit.missing_extents = missing.finish();
+  audit.spare_extents = spare.finish();
   return audit;
 }
 

@@ -18,6 +18,9 @@ struct DiskAudit {
   uint64_t blocks_read = 0;
   std::string corrupt_blocks;   ///< A run list.
   std::string missing_extents;  ///< A run list.
+  /// A run list of the extents that the disk holds, although the last commit does not count on
+  /// that: it has rebuilt them since, or was away during commits that changed no block.
+  std::string spare_extents;
   /// For each pair of replicas (a packed Placement) of which this worker is one, a digest of all
   /// the blocks that they share. The other replica must come to the same digest.
   std::map<uint32_t, uint64_t> digests;

@@ -19,6 +19,10 @@ std::optional<Metadata> metadata_in(const fs::path& data_folder, const wire::Led
   return metadata_of(StoreInspector(data_folder, wire::last_commit(ledger)), ledger);
 }
 
+wire::Incarnation incarnation_of(const StoreInspector& disk) {
+  return wire::parse<wire::Snapshot>(disk.metadata().snapshot).ledger().incarnation();
+}
+
 }  // namespace
 
 std::optional<Metadata> metadata_of(const StoreInspector& disk, const wire::LedgerRecord& ledger) {
@@ -35,8 +39,7 @@ std::optional<Metadata> metadata_of(const StoreInspector& disk, const wire::Ledg
 std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord& ledger) {
   if (disk.id() == StoreId::none) return disk.damage().empty() ? "it is empty" : disk.damage();
   if (raw(disk.id()) != ledger.store()) return "it belongs to another store";
-  const wire::Incarnation incarnation =
-      wire::parse<wire::Snapshot>(disk.metadata().snapshot).ledger().incarnation();
+  const wire::Incarnation incarnation = incarnation_of(disk);
   const CommitId commit = commit_id(incarnation, disk.committed());
   if (commit == last_commit_id(ledger)) return "";
   if (incarnation.id() != ledger.incarnation().id()) return "the store was reopened without it";
@@ -45,6 +48,12 @@ std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord
   if (!foreign.empty()) return "it " + foreign;
   return fmt::format("it is at epoch {}, and the store at {}", raw(disk.committed().epoch),
                      ledger.commit_epoch());
+}
+
+bool has_same_blocks(const StoreInspector& disk, const LastCommit& commit) {
+  return raw(disk.id()) == commit.ledger.store() &&
+         std::ranges::count(commit.metadata.same_blocks_as(),
+                            commit_id(incarnation_of(disk), disk.committed()), decode) > 0;
 }
 
 LastCommit last_commit_in(const fs::path& store_folder) {

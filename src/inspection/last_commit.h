@@ -26,4 +26,7 @@ std::optional<Metadata> metadata_of(const StoreInspector& disk, const wire::Ledg
 /// Why this disk can't be used, or empty if it is at the ledger's last commit.
 std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord& ledger);
 
+/// Whether the disk is at an earlier commit, since which no block has changed.
+bool has_same_blocks(const StoreInspector& disk, const LastCommit& commit);
+
 }  // namespace epocharray

@@ -30,6 +30,20 @@ Task<wire::LedgerRecord> record_of_own_commit(Worker& worker) {
   co_return co_await worker.in_attempt<wire::LedgerRecord>(copy);
 }
 
+Task<std::string> unavailable_in_layout(Worker& worker) {
+  const std::function<Task<std::string>(Attempt&)> copy = [&](Attempt&) -> Task<std::string> {
+    co_return worker.layout().unavailable();
+  };
+  co_return co_await worker.in_attempt<std::string>(copy);
+}
+
+Task<> give_up_in_attempt(Worker& worker) {
+  const std::function<Task<>(Attempt&)> give_up = [&](Attempt&) -> Task<> {
+    co_return worker.give_up_unavailable();
+  };
+  co_await worker.in_attempt<void>(give_up);
+}
+
 }  // namespace
 
 void require_a_commit(uint64_t epoch, const std::string& folder) {
@@ -51,6 +65,10 @@ Job join_as_visitor(Settings worker) {
 
 void visit_store(Settings worker, const std::function<void(Job&)>& look) {
   worker.start = Start::visit;
+  look_after_store(std::move(worker), look);
+}
+
+void look_after_store(Settings worker, const std::function<void(Job&)>& look) {
   worker.scrub_bytes_per_s = 0;  // `verify` is to report the damage that it finds.
   Job job = join_as_visitor(worker);
   require_a_commit(job.epoch(), worker.data_folder);
@@ -69,6 +87,16 @@ wire::Reduction reduce_now(wire::Reduction mine) {
 bool has_visit_committed() {
   return detail::own_client().runtime().wait(record_of_own_commit).has_visit_committed();
 }
+
+bool has_job_committed() {
+  return detail::own_client().runtime().wait(record_of_own_commit).has_job_committed();
+}
+
+std::string unavailable_extents() {
+  return detail::own_client().runtime().wait(unavailable_in_layout);
+}
+
+void give_up_unavailable_extents() { detail::own_client().runtime().wait(give_up_in_attempt); }
 
 LastCommit last_commit_seen_by(const Settings& worker) {
   for (int tries = 0;; ++tries) {

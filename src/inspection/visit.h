@@ -15,13 +15,16 @@ namespace epocharray {
 void require_a_commit(uint64_t epoch, const std::string& folder);
 
 /// Joins the job, which may then end before lost copies have been rebuilt. So it can also look at a
-/// store whose disks are full.
+/// store whose disks are full, or that has lost both copies of some extents.
 Job join_as_visitor(Settings worker);
 
 /// Joins the job, calls `look`, and leaves. After an abort, every worker calls `look` again, even
 /// if it had come to its end. The store's last run can still be resumed afterwards. Like any job,
 /// it begins to rebuild the copies that were lost. Throws UsageError if the store has no commit.
 void visit_store(Settings worker, const std::function<void(Job&)>& look);
+
+/// The same with the worker's own kind of start, so a commit may replace the last run.
+void look_after_store(Settings worker, const std::function<void(Job&)>& look);
 
 // These are for use within `look`, and throw if there is an abort.
 
@@ -31,6 +34,13 @@ wire::Reduction reduce_now(wire::Reduction mine);
 
 /// Whether this job has committed, even if it was under earlier workers.
 bool has_visit_committed();
+/// The same for a job that is no visit.
+bool has_job_committed();
+
+/// A run list of the extents of which no worker of the job has a copy.
+std::string unavailable_extents();
+/// Collective. The next sync releases those extents, unless there is an abort before it.
+void give_up_unavailable_extents();
 
 /// The job's last commit, from this worker's own disk.
 LastCommit last_commit_seen_by(const Settings& worker);

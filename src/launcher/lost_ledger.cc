@@ -30,7 +30,10 @@ constexpr std::array kLedgerTroubles = {"the ledger is empty", "than the ledger"
 constexpr const char* kMachinesAreBack = "Once the missing machines are back with their disks";
 constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
     {kNoDescriptors, "Once the program keeps fewer files open, or with a higher ulimit -n"},
-    {"no copy is within reach", kMachinesAreBack},
+    {"no copy is within reach",
+     "If those disks are gone for good, `epocharray verify` lists the lost records, `export` still "
+     "reads whole arrays, and `drop` or `drop --lost` makes the store usable. Once the missing "
+     "machines are back with their disks"},
     {"but only machine", kMachinesAreBack},
     {"can neither work with", kMachinesAreBack},
     {"has the store's last commit", kMachinesAreBack},
@@ -70,8 +73,9 @@ std::string own_command_with(Words start, const std::string& option, const JobOp
     start.clear();
   }
   // A rebuild is asked for only once. Hosts that have come since did not take part in it.
-  const std::set<std::string> gone{"--resume", "--resume-changed", "--start-over",   kAskOption,
-                                   option,     "--rebuild-ledger", "--back-to-epoch"};
+  const std::set<std::string> gone{
+      "--resume", "--resume-changed", "--start-over",    kAskOption,
+      option,     "--rebuild-ledger", "--back-to-epoch", "--allow-missing-data"};
   for (auto word = words.begin() + 2; word != words.end() && *word != "--";) {
     const bool goes = word->starts_with("--") && gone.contains(word->substr(0, word->find('=')));
     const bool has_value = *word == "--back-to-epoch" || *word == kAskOption;
@@ -317,8 +321,8 @@ std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers)
 
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings) {
   try {
-    ReopenPlan plan =
-        plan_reopening(disks, random_id(), settings.failure_timeout, settings.back_to_epoch);
+    ReopenPlan plan = plan_reopening(disks, random_id(), settings.failure_timeout,
+                                     settings.back_to_epoch, settings.allows_missing_data);
     // A new ledger closes the store to an older version, so a job that will be refused makes none.
     const std::string why = why_refused(plan.record, settings);
     if (!why.empty() && !plan.record.saved_run().has_command()) throw UsageError(why);

@@ -9,20 +9,6 @@
 namespace epocharray {
 namespace {
 
-std::string describe_unavailable(const Layout& layout, const Metadata& metadata) {
-  std::set<std::string> machines;
-  for_each_in(layout.unavailable(), [&](uint64_t extent, uint32_t) {
-    const Placement placement = metadata.map().at(ExtentId{extent});
-    for (const WorkerId replica : {placement.owner, placement.backup}) {
-      if (replica != WorkerId::none) machines.insert(layout.roster().machine_name(replica));
-    }
-  });
-  return fmt::format(
-      "no copy is within reach of {}; they were on machines {}",
-      describe_extents(metadata.catalogue(), metadata.block_bytes(), layout.unavailable()),
-      fmt::join(machines, ", "));
-}
-
 /// A run list of the extents that the map gives this worker and its disk lacks. The map is walked
 /// only if a count shows that there are some.
 std::string missing_extents(const OwnershipMap& map, std::span<const ExtentId> held,
@@ -50,8 +36,8 @@ Task<wire::BlockReport> exchange(Rounds& rounds, wire::Round::Kind round, const 
   holding.set_worker(raw(self));
   holding.set_missing(missing_extents(map, held, self));
   holding.set_extra(extra.finish());
-  holding.set_is_old(is_old && !holding.missing().empty());
-  if (holding.missing().empty() && holding.extra().empty()) mine.Clear();
+  holding.set_is_old(is_old);
+  if (holding.missing().empty() && holding.extra().empty() && !is_old) mine.Clear();
   return rounds.exchange<wire::BlockReport>(
       round, std::move(mine),
       [](wire::BlockReport& into, const wire::BlockReport& other) { into.MergeFrom(other); },
@@ -83,6 +69,11 @@ Task<std::set<ExtentId>> find_corrupt(Store& store, BufferPool& buffers, Loop& l
 
 }  // namespace
 
+std::string describe_unavailable(const Layout& layout, const Metadata& metadata) {
+  return layout.describe_loss(
+      describe_extents(metadata.catalogue(), metadata.block_bytes(), layout.unavailable()));
+}
+
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
                                                std::span<const ExtentId> held, WorkerId self,
                                                bool is_old) {
@@ -96,12 +87,20 @@ Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, cons
   std::set<std::string> machines;
   std::string extents;
   for (const wire::BlockReport::Holding& holding : report.holdings()) {
-    if (!holding.is_old()) continue;
+    // Where extents have no copy, any old disk may have an earlier version of them.
+    if (!holding.is_old() || (holding.missing().empty() && layout.unavailable().empty())) continue;
     machines.insert(layout.roster().machine_name(static_cast<WorkerId>(holding.worker())));
     extents = merge_runs(extents, holding.missing());
   }
   if (machines.empty()) co_return "";
   const std::string old_disks = fmt::format("the old disks of {}", fmt::join(machines, ", "));
+  const auto keep_for = [&](const Layout& lacking, const char* reason) {
+    return fmt::format(
+        "{}. {}, so {} are kept as they are. To go on without them, move their workers' folders "
+        "away",
+        describe_unavailable(lacking, metadata), reason, old_disks);
+  };
+  if (!layout.unavailable().empty()) co_return keep_for(layout, "An earlier version may be left");
   if (!rounds.parent()) {
     context.log(LogLevel::info, "reading the other copies, before " + old_disks + " are erased");
   }
@@ -113,11 +112,7 @@ Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, cons
   Layout checked(metadata.map(), layout.roster(), layout.copies());
   checked.amend(intact);
   if (checked.unavailable().empty()) co_return "";
-  co_return fmt::format(
-      "{}. The copies that are here are corrupt, so {} are kept as they are. To go on without "
-      "them, "
-      "and drop or rewrite those records, move their workers' folders away",
-      describe_unavailable(checked, metadata), old_disks);
+  co_return keep_for(checked, "The copies that are here are corrupt");
 }
 
 Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease) {
@@ -130,7 +125,10 @@ Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease) {
 std::string find_obstacle(const Layout& layout, const Metadata& metadata,
                           const Settings& settings) {
   const Roster& roster = layout.roster();
-  if (!layout.unavailable().empty()) return describe_unavailable(layout, metadata);
+  const bool may_lack_extents =
+      !settings.leaves_two_copies && roster.machines() >= int(layout.copies());
+  if (!layout.unavailable().empty() && !may_lack_extents)
+    return describe_unavailable(layout, metadata);
   if (roster.machines() > 1) return "";
   if (layout.copies() > 1) {
     return fmt::format("the store keeps two copies, but only machine {} is here", settings.machine);
@@ -146,9 +144,10 @@ Duties::Duties(const Layout& layout, DurableState& durable_state, WorkerId self)
   const std::vector<ExtentId> held = durable_state.store().held();
   const std::string candidates = merge_runs(
       missing_extents(durable_state.metadata().map(), held, self), layout.amendments().encode());
+  RunReader unavailable(layout.unavailable());
   for_each_in(candidates, [&](uint64_t number, uint32_t) {
     const ExtentId extent{number};
-    if (!layout.at(extent).includes(self)) return;
+    if (!layout.at(extent).includes(self) || unavailable.contains(number)) return;
     if (!durable_state.store().holds(extent)) {
       to_rebuild.push_back(extent);
     } else if (!durable_state.metadata().map().at(extent).includes(self)) {

@@ -9,6 +9,9 @@
 
 namespace epocharray {
 
+/// Names the records of the layout's unavailable extents, and the machines that had them.
+std::string describe_unavailable(const Layout& layout, const Metadata& metadata);
+
 /// Tells everyone how each member's disk differs from the map. `held` are the extents that this one
 /// has as of the last commit, in ascending order. A disk `is_old` if it has other blocks instead.
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
@@ -28,7 +31,7 @@ Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, cons
 Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease);
 
 /// Why the job can't go on with this layout, such as the ranges that have no copy among the
-/// members. Empty if it can.
+/// members. Empty if it can. A job that only looks after the store can do without those ranges.
 std::string find_obstacle(const Layout& layout, const Metadata& metadata, const Settings& settings);
 
 /// What this worker must do to bring its disk in line with the layout.

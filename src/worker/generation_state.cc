@@ -206,6 +206,7 @@ void GenerationState::block(std::string obstacle, int fewest_copies) {
 std::optional<int> GenerationState::fewest_copies() const {
   if (!obstacle_.empty()) return copies_when_blocked_;
   if (!attempt_) return std::nullopt;
+  if (!layout_->unavailable().empty()) return 0;
   const bool lacks_copies = repairs_.repairer && repairs_.repairer->lacks_copies();
   return lacks_copies ? 1 : static_cast<int>(layout_->copies());
 }
@@ -297,7 +298,8 @@ void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_di
     repairs_.repairer.reset();
     repairs_.strays.clear();
     layout_->forget_amendments();
-  } else if (!rounds_.parent() && !std::exchange(has_warned_of_one_copy_, true)) {
+  } else if (!rounds_.parent() && layout_->unavailable().empty() &&
+             !std::exchange(has_warned_of_one_copy_, true)) {
     context_.log(
         LogLevel::warning,
         "there is no room to rebuild lost copies, so some blocks may be on one machine only. "

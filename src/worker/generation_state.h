@@ -50,6 +50,10 @@ class GenerationState {
   /// absent worker could cure, this waits for such a worker, and throws EpochAborted if one comes.
   Task<> wait_if_curable(std::exception_ptr error);
 
+  /// Makes this generation's next commit release the layout's unavailable extents, which then read
+  /// as zeros. Every member must call it.
+  void give_up_unavailable() { steps_.give_up_unavailable(); }
+
   void handle(Incoming call);
   /// The sync ends in one of three ways: a confirmed commit of the DurableState, `job_ended`, or an
   /// abort.

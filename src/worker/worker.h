@@ -185,6 +185,8 @@ class Worker {
   Task<wire::Outcome> sync(wire::Outcome contribution, Reads reads = Reads::stop);
   /// Collective. Adds up all workers' answers to a poll of the long loop called `loop`.
   Task<wire::SavePoll> poll(std::string loop, wire::SavePoll mine);
+  /// As in GenerationState. There must be an attempt.
+  void give_up_unavailable() { generation_state_->give_up_unavailable(); }
   /// Collective. The barrier that ends the job.
   Task<> leave(wire::Outcome farewell = {});
   /// Aborts the epoch everywhere, and returns the abort cause: `cause`, unless another came first.

@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/malformed.h"
@@ -84,6 +86,22 @@ Placement Layout::at(ExtentId extent) const {
   return amended ? amended : committed_.at(extent);
 }
 
+bool Layout::is_unavailable(ExtentId extent) const {
+  return RunReader(unavailable_).contains(raw(extent));
+}
+
+std::string Layout::describe_loss(std::string_view records) const {
+  std::set<std::string> machines;
+  for_each_in(unavailable_, [&](uint64_t extent, uint32_t) {
+    const Placement placement = committed_.at(ExtentId{extent});
+    for (const WorkerId replica : {placement.owner, placement.backup}) {
+      if (replica != WorkerId::none) machines.insert(roster_.machine_name(replica));
+    }
+  });
+  return fmt::format("no copy is within reach of {}; they were on machines {}", records,
+                     fmt::join(machines, ", "));
+}
+
 bool Layout::is_safe(Placement placement) const {
   if (!roster_.contains(placement.owner)) return false;
   return copies_ == 1 || (roster_.contains(placement.backup) &&
@@ -94,6 +112,7 @@ void Layout::forget_amendments() {
   amendments_ = {};
   third_copies_ = {};
   replaced_ = {};
+  unavailable_.clear();
   needs_rebuilding_ = false;
 }
 
@@ -117,7 +136,8 @@ void Layout::amend(const wire::BlockReport& block_report) {
     const Workers sources = holdings.sources(extent, placement);
     if (sources.empty()) {
       unavailable.add(raw(extent));
-      return;
+      const WorkerId stand_in = members[raw(extent) % members.size()].id;
+      return set(extent, placement, restore_copies({stand_in}, {&stand_in, 1}));
     }
     Placement amended = restore_copies(placement, sources);
     if (rebalance && amended == placement && sources.size() >= 2 &&

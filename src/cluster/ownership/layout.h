@@ -15,6 +15,9 @@ namespace epocharray {
 ///
 /// Each amended placement names at least one worker that holds the extent already. The other one
 /// may have to rebuild it, and answers "not here" until it has.
+///
+/// The exception is an unavailable extent, which no member holds. It gets two stand-ins that always
+/// answer "not here", so every way of reading it ends in DataUnavailable. No commit records them.
 class Layout {
  public:
   /// The map and the roster must outlive it.
@@ -22,7 +25,8 @@ class Layout {
 
   /// Throws Malformed.
   void amend(const wire::BlockReport& block_report);
-  /// After a commit, which has put the amendments into the map.
+  /// After a commit, which has put the amendments into the map, and has released the unavailable
+  /// extents.
   void forget_amendments();
 
   Placement at(ExtentId extent) const;
@@ -34,6 +38,10 @@ class Layout {
   bool needs_rebuilding() const { return needs_rebuilding_; }
   /// A run list of the extents of which no member has a copy.
   const std::string& unavailable() const { return unavailable_; }
+  /// Walks that list, so it is for errors and other rare cases.
+  bool is_unavailable(ExtentId extent) const;
+  /// A sentence that says that `records` have no copy, and where the unavailable extents were.
+  std::string describe_loss(std::string_view records) const;
 
   int64_t held(WorkerId worker) const {
     return committed_.tally().held(worker) + replaced_.held(worker);

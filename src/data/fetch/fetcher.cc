@@ -163,6 +163,9 @@ bool Fetcher::was_in_demand(BlockId block) const {
 }
 
 void Fetcher::throw_unavailable(BlockId block, Placement placement) const {
+  if (layout_.is_unavailable(extent_of(block))) {
+    throw DataUnavailable(layout_.describe_loss(describe_(block)));
+  }
   const Roster& roster = peers_.roster();
   std::string replicas = roster.describe(placement.owner);
   if (placement.backup != WorkerId::none) replicas += " and " + roster.describe(placement.backup);

@@ -82,13 +82,15 @@ struct ReopenPlan {
 /// is longer.
 ///
 /// Throws DataUnavailable, naming the arrays' ranges and the absent machines, unless every extent
-/// of that commit has a copy on these disks. Throws UsageError if all disks are empty, if they are
-/// of different stores, or if they contradict each other. Throws Malformed for a garbled summary.
+/// of that commit has a copy on these disks, or the operator `allows_missing_data`. Throws
+/// UsageError if all disks are empty, if they are of different stores, or if they contradict each
+/// other. Throws Malformed for a garbled summary.
 ///
 /// It also throws DataUnavailable if a damaged disk tells of a later commit than the chosen one,
 /// and UsageError if an earlier reopening has missed a saved commit, unless the operator has named
 /// the chosen one in `back_to_epoch`.
 ReopenPlan plan_reopening(std::span<const DiskSummary> disks, uint64_t random, Duration lease,
-                          std::optional<uint64_t> back_to_epoch = std::nullopt);
+                          std::optional<uint64_t> back_to_epoch = std::nullopt,
+                          bool allows_missing_data = false);
 
 }  // namespace epocharray

@@ -342,7 +342,7 @@ void check_loses_no_commit(const ReopenPlan& plan, std::span<const DiskSummary> 
 }  // namespace
 
 ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t random, Duration lease,
-                          std::optional<uint64_t> back_to_epoch) {
+                          std::optional<uint64_t> back_to_epoch, bool allows_missing_data) {
   const Disks disks = disks_of_one_store(summaries);
   const Disks chosen = choose_incarnations(disks);
   const DiskSummary& leader = *chosen[0];
@@ -372,12 +372,15 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
 
   const uint64_t epoch = plan.record.commit_epoch();
   const std::string left_out = describe_left_out(plan);
-  if (const std::string missing = describe_missing(leader, union_of(held)); !missing.empty()) {
+  const std::string missing = describe_missing(leader, union_of(held));
+  if (!missing.empty() && !allows_missing_data) {
     throw DataUnavailable(
-        fmt::format("the store is at epoch {}, and these disks have no copy of {}.{}", epoch,
-                    missing, left_out));
+        fmt::format("the store is at epoch {}, and these disks have no copy of {}.{} If no other "
+                    "disk is left, `run --rebuild-ledger --allow-missing-data` saves the rest",
+                    epoch, missing, left_out));
   }
-  plan.description = fmt::format("The store goes on from epoch {}.{}", epoch, left_out);
+  plan.description = fmt::format("The store goes on from epoch {}{}{}.{}", epoch,
+                                 missing.empty() ? "" : ", without a copy of ", missing, left_out);
   return plan;
 }
 

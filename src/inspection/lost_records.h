@@ -1,0 +1,34 @@
+// Records of which no sound copy is within reach: naming them, and giving them up.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/settings.h"
+#include "cluster/metadata/metadata.h"
+#include "epocharray/job.hpp"
+
+namespace epocharray {
+
+struct LostRange {
+  std::string array;
+  Range records;
+};
+
+/// The records of a run list of blocks.
+std::vector<LostRange> records_in(std::string_view blocks, const Metadata& metadata);
+
+std::string describe(const LostRange& range);
+
+/// Throws to keep these ranges.
+using ApproveLoss = std::function<void(const Job&, const std::vector<LostRange>&)>;
+
+/// A job's program. It audits every disk, and sets all records that have no sound copy to zeros, in
+/// one commit. Returns those records. If there are none, it commits nothing.
+///
+/// That commit replaces the store's last run, since a resume would take the zeros for saved work.
+/// Throws DataUnavailable if a worker that the job was started with is missing: it may have a copy.
+std::vector<LostRange> give_up_lost_records(Settings worker, const ApproveLoss& approve);
+
+}  // namespace epocharray

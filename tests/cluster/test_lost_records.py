@@ -1,0 +1,196 @@
+"""A store that has lost both copies of some records: what can still be read, and the ways on."""
+import json
+import shutil
+import sys
+
+import numpy as np
+import pytest
+
+from harness import BUILD, EPOCHARRAY, wait_until
+from test_store_files import rot
+
+ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
+SMALL = "--cache", "4MiB", "--block-size", "4KiB", "--unavailable-timeout", 2, "--start-timeout", 20
+ROWS = 1_000_003  # The last extent is not full.
+WHOLE = [f"small{number}" for number in range(8)]
+# Each array has 1, 2, 3, ... The small ones take one extent each.
+FILL = f"""
+import sys, numpy as np, epocharray as ea
+job = ea.join()
+arrays = [job.array("large", {ROWS}, "i8")] + [job.array(name, 100, "i8") for name in {WHOLE}]
+def fill(phase):
+    for number, array in enumerate(arrays):
+        for rows in phase.share(array) if number == 0 else [slice(0, 100)] * (number % job.size == job.rank):
+            array[rows] = np.arange(rows.start, rows.stop) + 1
+job.phase("fill", fill)
+"""
+
+
+class OneHost:
+    def __init__(self, start, path):
+        self.start, self.path = start, path
+
+    def __call__(self, *words):
+        return self.start(*words, *SMALL, "--dir", self.path)
+
+    def fill(self, *options):
+        return self.start("run", *SMALL, *options, "--workers", 4, "--machines", 4, "--dir", self.path,
+                          "--", sys.executable, "-c", FILL, env=ENVIRONMENT)
+
+
+class OnHosts:
+    """Each call returns the launcher that has printed the result, once all have ended."""
+
+    def __init__(self, hosts, among=None):
+        self.hosts, self.among = hosts, among
+
+    def run(self, *words):
+        launchers = self.hosts.launch_all(*SMALL, *words, among=self.among, env=ENVIRONMENT).values()
+        for launcher in launchers:
+            launcher.wait(120)
+        return max(launchers, key=lambda launcher: len(launcher.stdout))
+
+    def __call__(self, *words):
+        return self.run("--", EPOCHARRAY, *words)
+
+    def fill(self, *options):
+        return self.run(*options, "--", sys.executable, "-c", FILL)
+
+
+def lost_in(store):
+    """{array: [slices]}"""
+    verify, lost = store("verify", "--json"), {}
+    assert verify.wait() == 1
+    for each in verify.result()["lost"]:
+        lost.setdefault(each["array"], []).append(slice(each["begin"], each["end"]))
+    return lost
+
+
+def exported(store, name, folder):
+    store("export", name, f"{name}.npy").succeeds()
+    return np.load(folder / f"{name}.npy")
+
+
+def reads_what_is_whole(store, lost, folder):
+    whole = [name for name in WHOLE if name not in lost]
+    assert np.array_equal(exported(store, whole[0], folder), np.arange(100) + 1)
+    refused = store("export", "large", "large.npy")
+    assert refused.wait() == 1 and "no copy is within reach of array 'large'" in refused.cause
+    assert not (folder / "large.npy").exists()
+
+
+def gives_up(store, lost, folder):
+    said = store("drop", "--lost", *lost).succeeds().stdout
+    expected = np.arange(ROWS) + 1
+    for rows in lost["large"]:
+        assert f"gave up array 'large', records [{rows.start}, {rows.stop})" in said
+        expected[rows] = 0
+    assert 0 < np.count_nonzero(expected) < ROWS
+    assert np.array_equal(exported(store, "large", folder), expected)
+    assert store("verify", "--repair", "--json").succeeds().result()["lost"] == []
+
+
+@pytest.fixture
+def store(start, folder):
+    store = OneHost(start, folder / "store")
+    store.fill().succeeds()
+    return store
+
+
+def take_away(store, folder, *machines):
+    for machine in machines:
+        (store.path / f"machine-{machine}").rename(folder / f"machine-{machine}")
+
+
+def test_whole_arrays_are_read_and_the_lost_records_can_be_given_up(store, folder):
+    take_away(store, folder, 0, 1)
+    lost = lost_in(store)
+    job = store.fill("--resume")
+    assert job.wait() == 1 and "drop --lost" in job.stderr
+    reads_what_is_whole(store, lost, folder)
+    refused = store("drop", "--lost", WHOLE[0])
+    assert refused.wait() == 2 and "'large'" in refused.cause
+    assert lost_in(store) == lost
+
+    gives_up(store, lost, folder)
+    assert "no records are lost" in store("drop", "--lost", "large").succeeds().stdout
+    store.fill().succeeds()
+    assert np.array_equal(exported(store, "large", folder), np.arange(ROWS) + 1)
+
+
+def test_a_run_is_not_resumed_on_records_that_were_given_up(store, folder):
+    take_away(store, folder, 1, 2, 3)
+    store("drop", "--lost", "*").succeeds()
+    refused = store.fill("--resume")
+    assert refused.wait() != 0 and "would be that of `epocharray drop --lost" in refused.cause
+
+
+def test_the_damaged_arrays_can_be_dropped(store, folder):
+    take_away(store, folder, 0, 1)
+    lost = lost_in(store)
+    store("drop", *lost).succeeds()
+    store("verify", "--repair").succeeds()
+    for name in {*WHOLE} - {*lost}:
+        assert np.array_equal(exported(store, name, folder), np.arange(100) + 1)
+
+
+def test_disks_that_come_back_after_a_drop_still_count(store, folder):
+    take_away(store, folder, 0, 1)
+    store("drop", WHOLE[0]).succeeds()
+    assert "large" in lost_in(store)
+    for machine in "machine-0", "machine-1":
+        shutil.rmtree(store.path / machine)
+        (folder / machine).rename(store.path / machine)
+    assert lost_in(store) == {}
+    assert "no records are lost" in store("drop", "--lost", "*").succeeds().stdout
+    assert np.array_equal(exported(store, "large", folder), np.arange(ROWS) + 1)
+
+
+def test_records_whose_copies_are_corrupt_are_given_up_too(store, folder):
+    take_away(store, folder, 0, 1)
+    for file in store.path.glob("machine-2/*/blocks"):
+        for offset in range(0, file.stat().st_size // 2, 8 * 4096):
+            rot(file, offset)
+    lost = lost_in(store)
+    assert any(rows.stop - rows.start < 32 * 512 for rows in lost["large"][:-1])
+    gives_up(store, lost, folder)
+
+
+def test_nothing_is_given_up_while_a_listed_host_is_late(make_hosts, folder):
+    hosts = make_hosts(5)
+    OnHosts(hosts).fill().succeeds()
+    early = [hosts.launch(host, *SMALL[:-1], 3, "--", EPOCHARRAY, "drop", "--lost", "*") for host in (0, 2, 3)]
+    said = [(launcher.wait(120), launcher.stdout, launcher.cause) for launcher in early]
+    assert all(code == 1 and "only 3 of 5 workers" in cause for code, _, cause in said), said
+    assert np.array_equal(exported(OnHosts(hosts), "large", folder), np.arange(ROWS) + 1)
+
+
+@pytest.mark.parametrize("count", [4, 5])
+def test_two_hosts_are_gone_for_good(make_hosts, folder, count):
+    hosts = make_hosts(count)
+    OnHosts(hosts).fill().succeeds()
+    store = OnHosts(hosts, among=range(2, count))
+    hosts.destroy(0), hosts.destroy(1)
+    if count == 4:  # The ledger has gone with them.
+        refused = store.run("--rebuild-ledger", "--", EPOCHARRAY, "ls")
+        assert refused.wait() == 2 and "--allow-missing-data" in refused.cause
+        store.run("--rebuild-ledger", "--allow-missing-data", "--", EPOCHARRAY, "ls").succeeds()
+    lost = lost_in(store)
+    reads_what_is_whole(store, lost, folder)
+    gives_up(store, lost, folder)
+    store.fill().succeeds()
+
+
+def test_status_claims_no_copies_while_the_job_waits_for_two_hosts(make_hosts, start):
+    hosts = make_hosts(4)
+    forever = FILL + "while True: job.phase('idle', lambda phase: __import__('time').sleep(0.2))"
+    hosts.launch_all("--failure-timeout", 2, "--", sys.executable, "-c", forever, env=ENVIRONMENT)
+
+    def status():
+        asked = start("status", "--json", "--dir", hosts.folder(0))
+        return json.loads(asked.stdout) if asked.wait() == 0 else {}
+
+    wait_until(lambda: (now := status()).get("epoch", 0) > 1 and now["copies"] == 2, "two copies", 90)
+    hosts.crash(2, 3)
+    waiting = wait_until(lambda: (now := status())["state"] == "recovering" and now, "a recovery")
+    assert (waiting["copies"], waiting["copies_known"]) == (0, False)

@@ -105,4 +105,11 @@ CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& ep
       ->check(not_negative());
 }
 
+void refuse_back_to_epoch(const std::optional<uint64_t>& epoch) {
+  if (!epoch) return;
+  throw UsageError(
+      "--back-to-epoch is only for damaged disks that have no ledger. A store keeps its last "
+      "commit, and no earlier one");
+}
+
 }  // namespace epocharray::cli

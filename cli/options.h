@@ -42,5 +42,7 @@ void add_positive_option(CLI::App& app, const std::string& name, Number& number,
 
 /// For the commands that read a store from its disks alone.
 CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& epoch);
+/// For a store with a ledger, where that option can do nothing. Throws UsageError if it was given.
+void refuse_back_to_epoch(const std::optional<uint64_t>& epoch);
 
 }  // namespace epocharray::cli

@@ -116,6 +116,7 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
 }
 
 int export_as_worker(const Options& options, const std::string& folder) {
+  if (!options.reads_disks) refuse_back_to_epoch(options.back_to_epoch);
   Job job = join_as_visitor(*settings_from_launcher());
   const std::shared_ptr<const TableReader> table =
       options.reads_disks ? std::make_shared<OfflineTable>(folder, options)
@@ -129,6 +130,7 @@ int launch_export(const Options& options, JobOptions cluster) {
   name_command(cluster);
   if (!has_only_disks(cluster.folder)) {
     require_store(cluster.folder);
+    refuse_back_to_epoch(options.back_to_epoch);
     return run_locally(cluster);
   }
   const OfflineStore store(std::exchange(cluster.folder, {}), options.back_to_epoch);

@@ -33,6 +33,7 @@ void show(const LastCommit& commit, const Options& options) {
 
 int list(const Options& options) {
   if (const std::optional<Settings> worker = settings_from_launcher()) {
+    refuse_back_to_epoch(options.back_to_epoch);
     visit_store(*worker, [&](Job& job) {
       if (job.rank() == 0) show(last_commit_seen_by(*worker), options);
     });
@@ -41,6 +42,7 @@ int list(const Options& options) {
     fmt::print(stderr, "epocharray: {}\n", store.description());
     show(store.commit(), options);
   } else {
+    refuse_back_to_epoch(options.back_to_epoch);
     show(last_commit_in(options.folder), options);
   }
   return 0;

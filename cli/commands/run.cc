@@ -1,6 +1,8 @@
 // run: the launcher, for a job on this host or for this host's part of a job on several.
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "epocharray/errors.hpp"
 #include "launcher/hosts/host_launcher.h"
 #include "launcher/link/secret.h"
@@ -85,6 +87,26 @@ int run_among_hosts(const HostOptions& given, JobOptions options) {
   return run_on_host(list, std::move(options));
 }
 
+/// One of our own commands takes a job's options only if it starts that job itself. As the program
+/// of `run` it would ignore them: `drop --dir other` would drop an array of this store.
+void refuse_job_options_in(const std::vector<std::string>& program, const CLI::App& root) {
+  const auto is_command = [&](const std::filesystem::path& file, const std::string& name) {
+    const auto has_name = [&](const CLI::App* each) { return each->check_name(name); };
+    return file.filename() == "epocharray" && !root.get_subcommands(has_name).empty() &&
+           name != "run" && name != "status" && name != "report";
+  };
+  const auto command = std::adjacent_find(program.begin(), program.end(), is_command);
+  CLI::App launcher;
+  launcher.set_help_flag();
+  const auto unused = add_job_options(launcher, {});
+  for (auto word = command; word != program.end() && *word != "--"; ++word) {
+    const std::string name = word->substr(0, word->find('='));
+    if (!name.starts_with("--") || launcher.get_option_no_throw(name) == nullptr) continue;
+    throw UsageError(
+        fmt::format("{} is an option of the job, so give it to `run`, before --", name));
+  }
+}
+
 }  // namespace
 
 Action define_run(CLI::App& app) {
@@ -133,6 +155,7 @@ Action define_run(CLI::App& app) {
   add_words(app, "PROGRAM", options->program, "After --: what each worker runs");
   app.footer(kExamples);
   return [&app, options, hosts] {
+    refuse_job_options_in(options->program, *app.get_parent());
     name_command(*options);
     // Another kind of start is the answer to what that option asks.
     if (options->worker.start != Start::plain) options->worker.ask_after_epoch = UINT64_MAX;

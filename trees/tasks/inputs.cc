@@ -266,13 +266,28 @@ void skip_bad_rows(const Explain& explain, std::size_t set, OpenedInputs& inputs
   });
 }
 
+/// Without a reference, these would leave a search of the points against themselves.
+void refuse_columns_of_no_reference(const ColumnChoice& columns) {
+  const std::pair<const char*, bool> options[] = {{"position", !columns.position.empty()},
+                                                  {"sky", !columns.sky.empty()},
+                                                  {"units", !columns.units.empty()},
+                                                  {"weight", !columns.weight.empty()}};
+  for (const auto& [name, is_given] : options) {
+    if (is_given) throw UsageError(fmt::format("--reference-{} needs a --reference", name));
+  }
+}
+
 }  // namespace
 
 OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
                          const InputOptions& options, PointDecoder::Dynamics dynamics) {
   OpenedInputs inputs{
       .origins = {with_saved_choice(job, points)}, .options = options, .dynamics = dynamics};
-  if (!references.name.empty()) inputs.origins.push_back(with_saved_choice(job, references));
+  if (references.name.empty()) {
+    refuse_columns_of_no_reference(references.columns);
+  } else {
+    inputs.origins.push_back(with_saved_choice(job, references));
+  }
   const std::string& weight = inputs.origins[0].columns.weight;
   for (auto& [name, columns] : inputs.origins) {
     const auto table = open_table(job, name);

@@ -354,7 +354,9 @@ bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
   const bool own_failure =
       exit.signal != 0 ? crashed_for_good : !has_vanished && exit.code != kExitRestartMe;
   const bool straggler = job_left_ && !heard.left;
-  const Failure failure = failure_of(worker, exit);
+  // The launcher's own signal says nothing about the failure that the worker has reported.
+  const bool was_ended = worker.dismissed && exit.signal == SIGKILL;
+  const Failure failure = failure_of(worker, was_ended ? Exit{.code = 1} : exit);
   if (own_failure && !straggler) fail(failure);
   if (failure_) return false;
 

@@ -105,11 +105,12 @@ class Runtime {
   template <class T, class Operation>
   T change(detail::AttemptId id, const Operation& operation,
            monitoring::Use use = monitoring::Use::writes) try {
-    return in_attempt<T>(use, [&](Attempt& attempt) {
+    const auto checked = [&](Attempt& attempt) {
       // An EpochAborted that is thrown on the loop would abort the running attempt.
       if (!attempts_.is_running(id)) throw UsageError("the change's attempt has ended");
       return operation(attempt);
-    });
+    };
+    return in_attempt<T>(use, std::cref(checked));  // A copy would be allocated.
   } catch (const UsageError&) {
     attempts_.check(id);
     throw;

@@ -45,9 +45,9 @@ Figures hit(Job& job, const HitOptions& options) {
       std::latch start(kThreads);
       std::vector<std::jthread> threads;
       for (int index = 0; index < kThreads; ++index) {
-        threads.emplace_back([&] {
+        threads.emplace_back([&, sums = phase.reductions()] {
           start.arrive_and_wait();
-          phase.sum("together", hits_per_second());
+          sums.sum("together", hits_per_second());
         });
       }
     }

@@ -25,6 +25,7 @@ Action define_report(CLI::App& app);
 Action define_ls(CLI::App& app);
 Action define_verify(CLI::App& app);
 Action define_drop(CLI::App& app);
+Action define_discard(CLI::App& app);
 Action define_generate(CLI::App& app);
 Action define_import(CLI::App& app);
 Action define_export(CLI::App& app);

@@ -36,6 +36,7 @@ constexpr Command kCommands[] = {
     {"ls", "Lists a store's arrays and attributes", define_ls},
     {"verify", "Checks every copy of every block in a store", define_verify},
     {"drop", "Removes arrays and saved trees from a store", define_drop},
+    {"discard", "Frees the old folders that were set aside on this host", define_discard},
     {"generate", "Makes synthetic points", define_generate},
     {"import", "Copies a file into a new array of a store", define_import},
     {"export", "Copies an array of a store into a file", define_export},

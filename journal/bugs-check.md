@@ -426,7 +426,7 @@ Each was judged by someone who did not make it. The scripts of the ten bugs that
 | Change | Verdict |
 |---|---|
 | ec65fda, edca6fe, 10ac7f7, c85030f, ebf9a70, c1e0c04, 94ea993, fdb17b1, scripts of fixed bugs | Accepted. Tests have taken their place. |
-| e0951f7, 93ed85e, two more such scripts | Accepted for their own cases. What is left of each is a new open bug: [a folder in its copy's job](../tests/known_bugs/folder-that-joins-the-job-of-its-copy-is-refilled), and [overlayfs](../tests/known_bugs/mapping-without-a-descriptor-on-overlayfs-leaves-one-copy). |
+| e0951f7, 93ed85e, two more such scripts | Accepted for their own cases. What is left of each is a new open bug: [a folder in its copy's job](bugs/folder-that-joins-the-job-of-its-copy-is-refilled.md), and [overlayfs](bugs/mapping-without-a-descriptor-on-overlayfs-leaves-one-copy.md). |
 | 6bc7e34, f70724e, 32eadbe, b89e3a3, 4fda6ff, four known bugs' scripts narrowed | Accepted. The old cases are fixed and have tests, and the new ones show what is still open. That of b89e3a3 was only read. |
 | e1df936, a second case in a known bug's script | The first is unchanged. |
 | b91c53d, `erase_marks` | As strict. It compares bytes, and erases the same marks. |

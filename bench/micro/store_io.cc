@@ -52,7 +52,7 @@ class Worker {
   Task<> open() {
     const Store::Options options{"bench", UINT64_MAX};
     store_ = co_await Store::open(loop_, *disk_, options);
-    co_await store_->install_snapshot(StoreId{1}, settings_.block_bytes, {}, "");
+    co_await store_->install_snapshot(StoreId{1}, settings_.block_bytes, {}, "", nullptr);
     // Incompressible, in case something below the file system cares.
     auto* words = reinterpret_cast<uint64_t*>(buffers_.address_of(0));
     std::generate_n(words, buffers_.count() * buffers_.buffer_bytes() / sizeof *words,

@@ -100,6 +100,7 @@ class Source {
     if (all.workers.empty()) {
       throw UsageError(fmt::format("no job has left a status in {}", folder_));
     }
+    all.set_aside = find_set_aside(folder_);
     return all;
   }
 

@@ -6,7 +6,7 @@ Its folder was refilled with the trial's data, with exit code 0. After `--rebuil
 **Cause.** [Launchers look for a second folder](job-on-a-copy-takes-over-a-folder-of-the-original.md) where the other host's `--dir` points. They put in only whole names of their own path, so neither looked at the right folder.
 
 **Fix.** The two paths are also cut at `-`, `_` and `.`, and the pieces are counted from either end. That finds `store-$HOSTNAME.bak` too.
-[A copy under the very same `--dir`](../../tests/known_bugs/copy-under-the-same-dir-passes-for-an-old-disk) is still not noticed, nor is a name with no such mark before the host's.
+[A copy under the very same `--dir`](copy-under-the-same-dir-passes-for-an-old-disk.md) is still not noticed, nor is a name with no such mark before the host's.
 
 **Test.** `test_a_copy_is_noticed_where_the_hosts_name_is_part_of_a_folders` in tests/cluster/test_other_stores.py.
 

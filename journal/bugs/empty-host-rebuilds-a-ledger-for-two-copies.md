@@ -6,7 +6,7 @@
 
 **Fix.** An empty first host refuses if some hosts have a second folder where its own `--dir` points, and others of that ledger have none.
 
-**What it does not tell.** If its `--dir` points at neither, no host finds a second folder. Like other paths that fit no common pattern, that is [still open](../../tests/known_bugs/copy-under-the-same-dir-passes-for-an-old-disk).
+**What it does not tell.** If its `--dir` points at neither, no host finds a second folder. Like other paths that fit no common pattern, that is [still open](copy-under-the-same-dir-passes-for-an-old-disk.md).
 
 **Test.** `test_an_empty_host_rebuilds_no_ledger_for_a_copy_and_its_original` in tests/cluster/test_other_stores.py.
 

@@ -11,7 +11,7 @@ A second folder does not count if the asker's disks record both hosts where they
 
 The launcher waits and does not fail at once, since the other host may be about to come to the same job.
 
-**What it does not tell.** Folders that are swapped under one `--dir`, or whose paths fit no common pattern, [still look like a host that comes back with an old disk](../../tests/known_bugs/copy-under-the-same-dir-passes-for-an-old-disk).
+**What it does not tell.** Folders that are swapped under one `--dir`, or whose paths fit no common pattern, [still look like a host that comes back with an old disk](copy-under-the-same-dir-passes-for-an-old-disk.md).
 
 **Test.** In tests/cluster/test_other_stores.py: `test_a_host_comes_back_to_no_job_on_a_copy_of_its_folder` and `test_a_fresh_copy_and_its_original_start_no_job_together`.
 

@@ -5,7 +5,7 @@
 **Cause.** A worker [asks for a lease](store-through-an-open-mapping-leaves-one-copy.md) to learn whether a writer is left. It asked only on six local file systems, and took "no leases here" for "no writer".
 
 **Fix.** It asks on every file system, and assumes a writer unless the lease is granted. `/proc` can't stand in for the lease, since it hides root's processes from a user, and so would rule nothing out on a usual host.
-overlayfs grants a lease in spite of a mapping whose descriptor is closed. That is [an open bug](../../tests/known_bugs/mapping-without-a-descriptor-on-overlayfs-leaves-one-copy).
+overlayfs grants a lease in spite of a mapping whose descriptor is closed. That is [an open bug](mapping-without-a-descriptor-on-overlayfs-leaves-one-copy.md).
 
 **Test.** `test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs` in tests/cluster/test_live_folders.py. No test runs on NFS or Lustre.
 

@@ -15,7 +15,7 @@ A list of folders alone would have missed a copy on other hosts, and two that st
 
 **What no rule can tell.** Two folders with the same bytes on one host differ in nothing that says which was first. So the first to run keeps the ledger, and it may be the original that is refused.
 If the one that ran is out of sight, the other is a store whose disks were all put back. Its job finds no last commit, erases nothing, and [prints the same command](backup-put-back-in-place-gets-no-rebuild-advice.md).
-And a folder that is started as a host of the other store's job, on its port, where that store has no folder, is a host that comes back with an old disk. It is refilled once the job has every block, as with the launchers' own etcd. That loses data, and is [still open](../../tests/known_bugs/folder-that-joins-the-job-of-its-copy-is-refilled).
+And a folder that is started as a host of the other store's job, on its port, where that store has no folder, is a host that comes back with an old disk. It is refilled once the job has every block, as with the launchers' own etcd. That loses data, and is [still open](folder-that-joins-the-job-of-its-copy-is-refilled.md).
 
 **Test.** In tests/cluster/test_rebuild_ledger.py: `test_a_copy_that_its_files_do_not_give_away_leaves_the_sites_ledger_to_the_original`, `test_of_an_older_versions_two_copies_the_second_to_run_is_refused_and_loses_nothing`,
 `test_an_older_versions_copy_on_other_hosts_leaves_the_sites_ledger_to_the_original` and `test_a_store_does_not_join_the_job_that_its_copy_runs_on_another_port`. For what must still work:

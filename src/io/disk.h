@@ -74,11 +74,20 @@ class Disk {
     uint64_t end = 0;
   };
 
+  struct SetAside {
+    std::string path;     ///< Where the old files are now. Empty if they were not moved.
+    std::string trouble;  ///< If not empty, the disk is of no further use.
+  };
+
   virtual ~Disk() = default;
 
   /// Opens the files, and durably creates those that are missing. Call it first. It may be called
   /// again, with the same names, when nothing is under way.
   virtual void open(std::vector<std::string> names, std::function<void(Opened)> done) = 0;
+
+  /// Durably moves all files out of the way, in one step, and puts empty ones in their places. No
+  /// write may be under way. `epoch` becomes part of the old files' path.
+  virtual void set_aside(uint64_t epoch, std::function<void(SetAside)> done) = 0;
 
   /// A full file system, or one that has reached its quota, gives `std::errc::no_space_on_device`.
   /// The Disk does not limit the number of requests: the caller's supply of buffers does.

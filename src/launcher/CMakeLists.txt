@@ -3,7 +3,7 @@ ea_library(launcher_link
   SOURCES link/checked_json.cc link/command.cc link/folder_checks.cc link/host_resources.cc
           link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/starts.cc
           link/store_folder.cc
-  DEPENDS ea_status ea_store absl::strings OpenSSL::SSL)
+  DEPENDS ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
   SOURCES local_cluster.cc lost_ledger.cc process.cc supervisor.cc

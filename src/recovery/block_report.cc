@@ -24,8 +24,8 @@ std::string missing_extents(const OwnershipMap& map, std::span<const ExtentId> h
   return missing.finish();
 }
 
-Task<wire::BlockReport> exchange(Rounds& rounds, wire::Round::Kind round, const OwnershipMap& map,
-                                 std::span<const ExtentId> held, WorkerId self, bool is_old) {
+wire::BlockReport report_of(const OwnershipMap& map, std::span<const ExtentId> held, WorkerId self,
+                            bool is_old) {
   RunWriter extra;
   for (const ExtentId extent : held) {
     if (!map.at(extent).includes(self)) extra.add(raw(extent));
@@ -38,10 +38,17 @@ Task<wire::BlockReport> exchange(Rounds& rounds, wire::Round::Kind round, const 
   holding.set_extra(extra.finish());
   holding.set_is_old(is_old);
   if (holding.missing().empty() && holding.extra().empty() && !is_old) mine.Clear();
-  return rounds.exchange<wire::BlockReport>(
-      round, std::move(mine),
-      [](wire::BlockReport& into, const wire::BlockReport& other) { into.MergeFrom(other); },
-      [](wire::BlockReport&) -> Task<> { co_return; });
+  return mine;
+}
+
+void merge_reports(wire::BlockReport& into, const wire::BlockReport& other) {
+  into.mutable_holdings()->MergeFrom(other.holdings());
+  into.set_job_began_at(std::min(into.job_began_at(), other.job_began_at()));
+}
+
+Task<wire::BlockReport> exchange(Rounds& rounds, wire::Round::Kind round, wire::BlockReport mine) {
+  return rounds.exchange<wire::BlockReport>(round, std::move(mine), merge_reports,
+                                            [](wire::BlockReport&) -> Task<> { co_return; });
 }
 
 Task<> note_if_corrupt(Store& store, BlockId block, Buffer buffer, std::set<ExtentId>& corrupt) {
@@ -76,8 +83,10 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
 
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
                                                std::span<const ExtentId> held, WorkerId self,
-                                               bool is_old) {
-  return exchange(rounds, wire::Round::BLOCK_REPORT, map, held, self, is_old);
+                                               bool is_old, Epoch job_began_at) {
+  wire::BlockReport mine = report_of(map, held, self, is_old);
+  mine.set_job_began_at(raw(job_began_at));
+  return exchange(rounds, wire::Round::BLOCK_REPORT, std::move(mine));
 }
 
 Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, const Layout& layout,
@@ -102,13 +111,13 @@ Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, cons
   };
   if (!layout.unavailable().empty()) co_return keep_for(layout, "An earlier version may be left");
   if (!rounds.parent()) {
-    context.log(LogLevel::info, "reading the other copies, before " + old_disks + " are erased");
+    context.log(LogLevel::info, "reading the other copies, before " + old_disks + " are refilled");
   }
   const std::set<ExtentId> corrupt =
       co_await find_corrupt(store, buffers, context.loop, held, extents);
   std::erase_if(held, [&](ExtentId extent) { return corrupt.contains(extent); });
   const wire::BlockReport intact = co_await exchange(rounds, wire::Round::CHECKED_BLOCK_REPORT,
-                                                     metadata.map(), held, self, false);
+                                                     report_of(metadata.map(), held, self, false));
   Layout checked(metadata.map(), layout.roster(), layout.copies());
   checked.amend(intact);
   if (checked.unavailable().empty()) co_return "";

@@ -16,7 +16,8 @@ Task<std::optional<Metadata>> fetch_metadata(Context& context, Peers& peers,
                                              const wire::LedgerRecord& record);
 
 /// Updates the disk's copy of `record`. If metadata had to be `fetched`, it installs that, which
-/// may erase the disk. So call it only once the block report has found every extent on other disks.
+/// may erase the disk or set it aside. So call it only once the block report has found every extent
+/// on other disks.
 Task<> catch_up(Context& context, DurableState& durable_state, const wire::LedgerRecord& record,
                 std::optional<Metadata> fetched);
 

@@ -159,8 +159,10 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   const bool is_old =
       !keeps_blocks && (!held.empty() || store.prepared() || !store.damage().empty());
   if (!keeps_blocks) held.clear();
+  const Epoch began_at = durable_state_.note_job_began_by(Epoch{record.commit_epoch()});
   const wire::BlockReport holdings =
-      co_await exchange_block_reports(rounds_, last_commit.map(), held, self(), is_old);
+      co_await exchange_block_reports(rounds_, last_commit.map(), held, self(), is_old, began_at);
+  durable_state_.note_job_began_by(Epoch{holdings.job_began_at()});
   const auto lay_out = [&](const Metadata& commit) {
     layout_.emplace(commit.map(), roster_, record.copies()).amend(holdings);
   };

@@ -15,6 +15,10 @@ TEST_PROGRAMS = BUILD / "tests" / "bin"
 SANITIZED = "san" in BUILD.name
 CORES = len(os.sched_getaffinity(0))
 
+# In a container without a volume, jobs on several hosts would be refused.
+if subprocess.getoutput('stat --file-system --format=%T "${TMPDIR:-/tmp}"') == "overlayfs":
+    os.environ["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"
+
 
 def wait_until(condition, what, timeout_s=60):
     """Returns the first true value of condition()."""

@@ -12,6 +12,7 @@ import pytest
 
 from harness import TEST_PROGRAMS, copy_folder, wait_until
 from programs import KIB, Store
+from test_rebuild_ledger import are_refused, launch, passes
 from test_store_files import block_bytes, swap
 
 WORDS = 640 * 4 * KIB // 8
@@ -145,7 +146,8 @@ def overlay(folder):
 
 
 @pytest.mark.parametrize("where", ["no leases", "overlay"])
-def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs(request, start, folder, where):
+def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs(request, monkeypatch, start, folder, where):
+    monkeypatch.delenv("EPOCHARRAY_NO_MAPPED_WRITERS", raising=False)
     parent = request.getfixturevalue("overlay") if where == "overlay" else folder
     wrapper = ["env", f"LD_PRELOAD={TEST_PROGRAMS}/libno_locks.so"] if where == "no leases" else []
     store = Store(start, parent / "store", workers=2, machines=2)
@@ -156,8 +158,6 @@ def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs
     libc.mmap.restype = ctypes.c_void_p
     with blocks.open("r+b") as file:  # Python's own mmap would keep a descriptor.
         address = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
-    if where == "overlay":  # Without a descriptor it is a known bug.
-        request.addfinalizer(blocks.open("r+b").close)
     try:
         shell(folder, "touch 'step 2.flag'")
         job.wait_for_output("waiting in step 3", store.workers)
@@ -169,6 +169,16 @@ def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs
     finally:
         libc.munmap(ctypes.c_void_p(address), size)
     survives_a_second_loss(store, 2)
+
+
+def test_a_store_on_several_hosts_is_refused_on_overlayfs(overlay, monkeypatch, make_hosts):
+    monkeypatch.delenv("EPOCHARRAY_NO_MAPPED_WRITERS", raising=False)
+    hosts = make_hosts(2)
+    hosts.folder = lambda host: overlay / str(host)
+    are_refused(launch(hosts, [0, 1], write=1), "needs a real volume")
+    assert not list(overlay.glob("*/*/worker-*"))
+    monkeypatch.setenv("EPOCHARRAY_NO_MAPPED_WRITERS", "1")
+    passes(launch(hosts, [0, 1], write=1))
 
 
 def test_a_removed_folder_is_rebuilt_without_waiting_for_a_sync(make_store, folder):

@@ -94,6 +94,8 @@ class Host:
         environment = os.environ | {"OUTSIDE_SLEEP": str(self.sleep),
                                     "OUTSIDE_BAD_READS": str(self.bad_reads),
                                     "EPOCHARRAY_MAY_DIFFER": "OUTSIDE_SLEEP,OUTSIDE_BAD_READS"}
+        if sh(f"stat --file-system --format=%T {self.cluster.folder}").strip() == "overlayfs":
+            environment["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"  # Or it is refused.
         if not self.uses_io_uring:
             environment["EPOCHARRAY_NO_IO_URING"] = "1"
         with self.log.open("a") as log:

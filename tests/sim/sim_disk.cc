@@ -55,6 +55,16 @@ class SimDisk::Attachment final : public Disk {
     schedule(under_way_.insert(under_way_.end(), {.done = [=](auto) { done(opened); }}), latency());
   }
 
+  void set_aside(uint64_t epoch, std::function<void(SetAside)> done) override {
+    const auto move = [this, epoch, done = std::move(done)](std::error_code) {
+      if (disk_.on_set_aside) disk_.on_set_aside();
+      disk_.successors_.clear();
+      for (File* file : files_) *file = {.changes_ever = file->changes_ever};
+      done({.path = "set-aside/epoch-" + std::to_string(epoch)});
+    };
+    schedule(under_way_.insert(under_way_.end(), {.done = move}), latency());
+  }
+
   void start(DiskRequest request, std::function<void(std::error_code)> done) override {
     EA_CHECK(raw_file(request) < files_.size() && is_aligned(request));
     File* file = files_[raw_file(request)];
@@ -105,7 +115,7 @@ class SimDisk::Attachment final : public Disk {
   }
 
   struct Operation {
-    File* file = nullptr;  ///< Null for `open`.
+    File* file = nullptr;  ///< Null for `open` and `set_aside`.
     DiskRequest request;
     uint64_t changes_at_start = 0;
     std::function<void(std::error_code)> done;

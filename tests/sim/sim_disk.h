@@ -90,6 +90,8 @@ class SimDisk {
   Counts counts;
   /// Called with a file's name, just before a process cuts all of its bytes off.
   std::function<void(const std::string&)> on_emptied;
+  /// Called just before a process sets all files aside. They then take none of the capacity.
+  std::function<void()> on_set_aside;
 
  private:
   class Attachment;

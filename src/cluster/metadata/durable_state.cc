@@ -83,6 +83,18 @@ bool DurableState::keeps_blocks_for(const Metadata& later) {
   return has_same_blocks(store_->committed());
 }
 
+Epoch DurableState::note_job_began_by(Epoch epoch) {
+  return job_began_at_ = std::min(job_began_at_, epoch);
+}
+
+/// Any other old folder may be the original of which this store is a copy, or the reverse. It has
+/// the very bytes of a disk that has only missed some commits.
+bool DurableState::is_written_by_present_job(const wire::LedgerRecord& record) const {
+  // `check_belongs_to` has found this commit in the ledger's history, unless a reopening undid it.
+  const CommitId commit = committed();
+  return commit.incarnation == record.incarnation().id() && commit.stamp.epoch > job_began_at_;
+}
+
 Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {
   // An interrupted checkpoint would make the replay forget an outcome that is not yet recorded.
   if (keeps_blocks_for(metadata)) co_await store_->record_commit();
@@ -90,6 +102,15 @@ Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata
   // and the store change together.
   co_await store_->quiesce();
   const bool keeps_blocks = keeps_blocks_for(metadata);
+  Store::KeepOldFiles keep;
+  if (!is_written_by_present_job(record)) {
+    keep = [&context = context_](const std::string& path) {
+      context.log(LogLevel::warning,
+                  fmt::format("this job did not write the old folder {}, so it is set aside in {}. "
+                              "If no copy of the store needs it, `epocharray discard` frees it",
+                              context.settings.data_folder, path));
+    };
+  }
   metadata.set_ledger(copy_for_disk(record, context_.settings.machine));
   std::string snapshot = metadata.snapshot();  // First, since there may be no memory for it.
   metadata_ = std::move(metadata);
@@ -100,7 +121,8 @@ Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata
   }
   is_inherited_ = false;
   co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),
-                                    wire::last_commit(record), std::move(snapshot));
+                                    wire::last_commit(record), std::move(snapshot),
+                                    std::move(keep));
 }
 
 Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {

@@ -29,8 +29,13 @@ class DurableState {
   /// If they will be so once what is prepared is committed, this commits it.
   bool keeps_blocks_for(const Metadata& later);
   /// Moves to the record's last commit, with that commit's metadata. No blocks are left, unless
-  /// `keeps_blocks_for` says so.
+  /// `keeps_blocks_for` says so. The old files are erased only if `is_written_by_present_job`, and
+  /// otherwise set aside.
   Task<> install_snapshot(const wire::LedgerRecord& record, Metadata metadata);
+  /// Says that the present job has made every commit after `epoch`, and returns the earliest such
+  /// epoch so far. Only processes remember it, and tell each other. It is on no disk and in no
+  /// ledger, because a job on a copy of those would inherit it.
+  Epoch note_job_began_by(Epoch epoch);
   /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
   /// After a reopening, this is what moves the disk to the new incarnation.
   Task<> copy_ledger(const wire::LedgerRecord& record);
@@ -57,6 +62,7 @@ class DurableState {
  private:
   const wire::Incarnation& incarnation() const { return metadata_.ledger().incarnation(); }
   void check_belongs_to(const wire::LedgerRecord& record) const;
+  bool is_written_by_present_job(const wire::LedgerRecord& record) const;
   void drop_prepared();
 
   Context& context_;
@@ -65,6 +71,7 @@ class DurableState {
   wire::Delta prepared_;
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
+  Epoch job_began_at_{UINT64_MAX};
   bool is_confirmed_ = false;
   bool is_inherited_ = true;  ///< Until the disk has first caught up with a generation.
   bool is_ledger_copy_durable_ = true;

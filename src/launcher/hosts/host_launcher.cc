@@ -295,9 +295,15 @@ class HostLauncher {
     if (std::exchange(stage_, Stage::done) != Stage::done) promise_.set_value(outcome_);
   }
 
+  monitoring::Status job_status() const {
+    monitoring::Status status = supervisor_.monitor().status();
+    status.set_aside = find_set_aside(fs::path(first_worker_.data_folder).parent_path());
+    return status;
+  }
+
   HttpServer::Page answer(std::string_view request) const {
     const std::string_view path = request.substr(0, request.find(kFolderMark));
-    if (path == kStatusPath) return {to_line(supervisor_.monitor().status())};
+    if (path == kStatusPath) return {to_line(job_status())};
     if (path == kEndpointsPath) {
       Settings settings;
       env_.point_at(agent_.binding(), settings);
@@ -352,6 +358,7 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
                std::vector<Settings>& workers) {
   noting_refusal(options, folder.path(), [&] {
     if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
+    if (hosts.hosts != std::vector{hosts.self}) check_is_on_a_volume(folder.path());
     workers = lay_out_host(folder, hosts, options);
     if (!options.folder.empty()) note_start(folder.path(), workers);
   });

@@ -12,6 +12,7 @@
 
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
+#include "platform/disk/other_writers.h"
 
 namespace epocharray {
 namespace {
@@ -134,6 +135,16 @@ void check_disk_is_own(const fs::path& folder, const std::string& self,
       refuse_as_shared(fmt::format("has the folder of the host {} too", host));
     }
   }
+}
+
+void check_is_on_a_volume(const fs::path& folder) {
+  if (!hides_mappings(folder)) return;
+  throw UsageError(fmt::format(
+      "{} is on overlayfs, as in a container without a volume. A store on several hosts needs a "
+      "real volume: a worker can't tell there whether another program has its files mapped, and "
+      "the data would go with the container. Give --dir a folder on a volume. For a trial, in "
+      "which no other program writes to the store, set EPOCHARRAY_NO_MAPPED_WRITERS=1",
+      folder.string()));
 }
 
 }  // namespace epocharray

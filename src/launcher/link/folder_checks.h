@@ -19,4 +19,8 @@ void check_is_private(const std::filesystem::path& folder);
 void check_disk_is_own(const std::filesystem::path& folder, const std::string& self,
                        const std::vector<std::string>& hosts);
 
+/// A host's part of a store on several must not be on overlayfs, where its workers can't rule out
+/// that another program writes to their files. With EPOCHARRAY_NO_MAPPED_WRITERS, the user does.
+void check_is_on_a_volume(const std::filesystem::path& folder);
+
 }  // namespace epocharray

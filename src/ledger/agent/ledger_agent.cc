@@ -526,6 +526,30 @@ Task<> LedgerAgent::check_absent_members() {
   enter(State::offering);
 }
 
+/// An empty coordinator's own --dir may point at neither a store nor its copy. So it also asks what
+/// the first host with data would have asked in its place. Returns the second folder that this
+/// shows, an empty text if there is none, or nothing if a host did not answer.
+Task<std::optional<std::string>> LedgerAgent::ask_for_first_host_with_data() {
+  const LauncherStatus* first = nullptr;
+  std::map<std::string, std::vector<std::string>> hosts_to_ask;  // By the --dir to ask with.
+  for (const auto& [host, offer] : offers_) {
+    if (!offer.has_data) continue;
+    if (first == nullptr) first = &offer;
+    if (offer.job.folder == first->job.folder) continue;
+    hosts_to_ask[first->job.folder].push_back(host);
+    hosts_to_ask[offer.job.folder] = {first->host};
+  }
+  for (const auto& [folder, hosts] : hosts_to_ask) {
+    const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .folder = folder};
+    const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+    if (answers.size() < hosts.size()) co_return std::nullopt;
+    for (const LauncherStatus& answer : answers) {
+      if (!answer.second_folder.empty()) co_return answer.second_folder;
+    }
+  }
+  co_return "";
+}
+
 /// The coordinator gathers the summaries and plans twice. The first plan is made before any host
 /// forgets the old ledger, so that a refusal changes nothing. The second is made afterwards, and is
 /// the one that is used, because a host may have been restarted and run a job in between.
@@ -551,8 +575,13 @@ Task<> LedgerAgent::coordinate_rebuild() {
         missing.front());
     co_return;
   }
-  if (const std::string mix = self_.has_data ? "" : mix_of_copies(offers_); !mix.empty())
-    co_return fail("the ledger is not rebuilt, and nothing was changed: " + mix);
+  if (!self_.has_data) {
+    std::optional<std::string> mix = mix_of_copies(offers_);
+    if (mix->empty()) mix = co_await ask_for_first_host_with_data();
+    if (!mix) co_return offers_.clear();
+    if (!mix->empty())
+      co_return fail("the ledger is not rebuilt, and nothing was changed: " + *mix);
+  }
   std::vector<std::string> disks;
   std::vector<std::pair<std::string, size_t>> places;
   for (const auto& [host, offer] : offers_) {

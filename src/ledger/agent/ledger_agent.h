@@ -83,6 +83,7 @@ class LedgerAgent {
 
   // Rebuilding.
   Task<> check_absent_members();
+  Task<std::optional<std::string>> ask_for_first_host_with_data();
   Task<> coordinate_rebuild();
   Task<> fetch_whole_summary(std::string host, size_t disk);
   Task<> follow_rebuild();

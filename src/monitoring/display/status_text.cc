@@ -87,6 +87,16 @@ std::string worker_table(const Status& status, const Summary& summary) {
   return table;
 }
 
+std::string set_aside_text(const std::vector<SetAsideFolder>& folders) {
+  if (folders.empty()) return "";
+  uint64_t bytes = 0;
+  for (const SetAsideFolder& folder : folders) bytes += folder.bytes;
+  const size_t more = folders.size() - 1;
+  return fmt::format("{} in {}{}; `epocharray discard` frees old folders", bytes_text(bytes),
+                     folders.front().path,
+                     more == 0 ? "" : fmt::format(" and {} more (see --json)", more));
+}
+
 }  // namespace
 
 std::string laggards_text(const Status& status, const Summary& summary, size_t most_names) {
@@ -131,6 +141,7 @@ std::string status_text(const Status& status) {
     add("disk", fmt::format("{} of {}", bytes_text(summary.disk_bytes),
                             bytes_text(summary.disk_quota_bytes)));
   }
+  add("aside", set_aside_text(status.set_aside));
   add("lately", traffic_text(status));
   add("aborts", aborts_text(status.history));
   add("silent", fmt::format("{}", fmt::join(status.silent_hosts, ", ")));

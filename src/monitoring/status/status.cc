@@ -7,6 +7,10 @@
 
 #include "base/files.h"
 
+namespace epocharray {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetAsideFolder, path, bytes)
+}  // namespace epocharray
+
 namespace epocharray::monitoring {
 namespace {
 
@@ -125,6 +129,7 @@ void Status::add_host(Status other) {
     history = std::move(other.history);
   }
   shared_disk |= other.shared_disk;
+  std::ranges::move(other.set_aside, std::back_inserter(set_aside));
   std::ranges::move(other.workers, std::back_inserter(workers));
   if (other.recent_s == 0) return;
   // Hosts measure over windows of nearly the same length.
@@ -293,6 +298,7 @@ std::string to_line(const Status& status) {
               {"copies", job.copies},
               {"copies_known", summary.are_copies_known},
               {"shared_disk", status.shared_disk},
+              {"set_aside", status.set_aside},
               {"repairing", summary.repairing},
               {"trouble", job.trouble},
               {"fraction_done", or_null(summary.fraction_done)},
@@ -315,6 +321,7 @@ std::optional<Status> parse_status(std::string_view line) try {
   const json all = json::parse(line);
   auto status = all.get<Status>();
   status.shared_disk = all.value("shared_disk", false);
+  status.set_aside = all.value("set_aside", status.set_aside);
   if (!all.at("exit_code").is_null()) status.exit_code = all.at("exit_code").get<int>();
   return status;
 } catch (const json::exception&) {

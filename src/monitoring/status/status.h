@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/set_aside.h"
 #include "monitoring/status/history.h"
 
 namespace epocharray::monitoring {
@@ -90,6 +91,8 @@ struct Status {
 
   std::vector<WorkerState> workers;
   std::vector<std::string> silent_hosts;  ///< Those that did not answer.
+  /// Whoever is asked for the status looks these up, since they may be discarded at any time.
+  std::vector<SetAsideFolder> set_aside;
   /// The hit rate and the rates of the last few seconds come from these.
   Traffic recent_traffic;
   double recent_s = 0;

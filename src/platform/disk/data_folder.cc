@@ -11,6 +11,7 @@
 #include <chrono>
 #include <thread>
 
+#include "base/set_aside.h"
 #include "epocharray/errors.hpp"
 
 namespace epocharray {
@@ -60,7 +61,10 @@ std::error_code sync_folder_if_possible(const fs::path& path) {
 
 }  // namespace
 
-DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) {
+DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) { make_and_lock(); }
+
+void DataFolder::make_and_lock() {
+  if (const std::string why = why_no_room_to_refill(path_); !why.empty()) throw FailedFolder(why);
   std::error_code error;
   fs::create_directories(path_, error);
   if (!error) fs::permissions(path_, fs::perms::owner_all, error);
@@ -88,12 +92,10 @@ Descriptor DataFolder::lock_for_reading(const fs::path& path) {
 std::error_code DataFolder::open(const std::vector<std::string>& names, bool try_direct) {
   other_writers_.reset();
   files_.clear();
-  std::vector<OtherWriters::File> watched;
   for (const std::string& name : names) {
     if (const std::error_code error = open_file(name, try_direct)) return error;
-    watched.push_back({path_ / name, files_.back().descriptor.get()});
   }
-  other_writers_.emplace(std::move(watched));
+  watch_for_other_writers();
   // No file is written until its name has been synced here. So only an empty file may still lack a
   // durable name.
   const bool may_be_new =
@@ -119,6 +121,41 @@ std::error_code DataFolder::open_file(const std::string& name, bool try_direct) 
   return {};
 }
 
+void DataFolder::watch_for_other_writers() {
+  std::vector<OtherWriters::File> watched;
+  for (const File& file : files_) watched.push_back({path_ / file.name, file.descriptor.get()});
+  other_writers_.emplace(std::move(watched));
+}
+
+Disk::SetAside DataFolder::set_aside(uint64_t epoch) {
+  Disk::SetAside result;
+  try {
+    result.path = move_folder_aside(path_, epoch);
+    make_and_lock();
+    earlier_writers_ += other_writers_->count().value_or(0);
+    other_writers_.reset();
+    for (const File& file : files_) put_empty_file_in_place_of(file);
+    watch_for_other_writers();
+    if (const std::error_code error = sync_names()) throw std::system_error(error);
+  } catch (const FailedFolder& failure) {
+    result.trouble = failure.what();
+  } catch (const std::exception& error) {
+    result.trouble = fmt::format("could not set {} aside: {}", path_.string(), error.what());
+  }
+  return result;
+}
+
+/// Requests that are waiting for their turn name the file by its descriptor.
+void DataFolder::put_empty_file_in_place_of(const File& file) const {
+  const Descriptor opened = open_private(path_ / file.name);
+  if (!opened || (file.is_direct && fcntl(opened.get(), F_SETFL, O_DIRECT) != 0) ||
+      dup3(opened.get(), file.descriptor.get(), O_CLOEXEC) < 0) {
+    throw_errno("open", path_ / file.name);
+  }
+  lock(opened.get(), LOCK_EX);
+  if (!file.is_direct) posix_fadvise(opened.get(), 0, 0, POSIX_FADV_RANDOM);
+}
+
 Disk::Examined DataFolder::examine() const {
   Disk::Examined found;
   examine_file(kLockName, lock_.get(), found);
@@ -126,6 +163,7 @@ Disk::Examined DataFolder::examine() const {
     found.files.push_back(examine_file(file.name, file.descriptor.get(), found));
   }
   if (other_writers_) found.other_writers = other_writers_->count();
+  if (found.other_writers) *found.other_writers += earlier_writers_;
   return found;
 }
 

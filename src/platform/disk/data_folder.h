@@ -13,7 +13,7 @@
 
 namespace epocharray {
 
-/// The folder's disk has failed or turned read-only, which may pass.
+/// The folder's disk has failed, turned read-only or has no room for a refill, which may pass.
 class FailedFolder : public UsageError {
  public:
   using UsageError::UsageError;
@@ -42,6 +42,10 @@ class DataFolder {
   std::error_code open(const std::vector<std::string>& names, bool try_direct);
   const std::vector<File>& files() const { return files_; }
 
+  /// As in Disk. The new files get the old ones' descriptors. No other use of the files may be
+  /// under way.
+  Disk::SetAside set_aside(uint64_t epoch);
+
   /// As in Disk. These two may run on several threads at once.
   Disk::Examined examine() const;
   std::error_code find_holes(FileId file, std::vector<Disk::Hole>& holes) const;
@@ -52,6 +56,9 @@ class DataFolder {
   Disk::Examined examine_alone();
 
  private:
+  void make_and_lock();
+  void put_empty_file_in_place_of(const File& file) const;
+  void watch_for_other_writers();
   std::error_code open_file(const std::string& name, bool try_direct);
   std::error_code sync_names() const;
   Disk::FileState examine_file(const std::string& name, int descriptor,
@@ -61,6 +68,7 @@ class DataFolder {
   Descriptor lock_;  ///< Declared before the files, so that it is released after they are closed.
   std::vector<File> files_;
   mutable std::optional<OtherWriters> other_writers_;  ///< Once the files are open.
+  uint64_t earlier_writers_ = 0;  ///< Those of files that were set aside. The count never falls.
 };
 
 struct ForeignFile : DataFolder::File {};

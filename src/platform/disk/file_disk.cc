@@ -95,6 +95,17 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     });
   }
 
+  void set_aside(uint64_t epoch, std::function<void(Disk::SetAside)> done) {
+    const auto result = std::make_shared<Disk::SetAside>();
+    const auto move = [this, epoch, result] {
+      *result = folder_->set_aside(epoch);
+      return std::error_code();
+    };
+    run_on_thread(
+        move, [result, done = std::move(done)](std::error_code) { done(std::move(*result)); },
+        /*runs_alone=*/true);
+  }
+
   void examine(std::function<void(Disk::Examined)> done) {
     const auto found = std::make_shared<Disk::Examined>();
     const auto is_unsure = std::make_shared<bool>(false);
@@ -362,6 +373,9 @@ class FileDisk final : public Disk {
 
   void open(std::vector<std::string> names, std::function<void(Opened)> done) override {
     scheduler_->open(std::move(names), std::move(done));
+  }
+  void set_aside(uint64_t epoch, std::function<void(SetAside)> done) override {
+    scheduler_->set_aside(epoch, std::move(done));
   }
   void start(DiskRequest request, Done done) override {
     scheduler_->start(std::move(request), std::move(done));

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <pthread.h>
 #include <sys/fanotify.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -94,8 +96,7 @@ class ClosedOnFork {
 
 /// The kernel grants a read lease only if the file is not open, or mapped, for writing. Where it
 /// grants none at all, as NFS mostly does, a writer has to be assumed. io_uring, or a child that is
-/// about to call exec, may hold on to our own closed descriptor for a moment. overlayfs misses a
-/// mapping whose descriptor is closed: see the README's known issues.
+/// about to call exec, may hold on to our own closed descriptor for a moment.
 bool gets_lease(int read_only) {
   constexpr int kTries = 5;
   // A writer that comes during the lease sends a signal. Unlike SIGIO, this one ends no process.
@@ -136,16 +137,24 @@ std::error_code find_writer(const File& file, bool& may_have_writer) {
 
 /// Off by default, since a store through a mapping then goes unnoticed. It saves reading the whole
 /// disk in each sync where there are no leases. Set it there if nothing else writes to the store.
+/// It also lets a store on several hosts lie on overlayfs.
 /// See journal/bugs/mapping-without-leases-leaves-one-copy.md.
 bool rules_out_mappings() { return std::getenv("EPOCHARRAY_NO_MAPPED_WRITERS") != nullptr; }
 
 }  // namespace
 
+bool hides_mappings(const std::filesystem::path& path) {
+  struct statfs system {};
+  return !rules_out_mappings() && statfs(path.c_str(), &system) == 0 &&
+         system.f_type == OVERLAYFS_SUPER_MAGIC;
+}
+
 OtherWriters::OtherWriters(std::vector<File> files)
     : files_(std::move(files)),
       fanotify_(watch_with_fanotify(files_)),
       inotify_(fanotify_ ? Descriptor() : watch_with_inotify(files_)),
-      can_look_((fanotify_ || inotify_) && !rules_out_mappings()) {
+      can_look_((fanotify_ || inotify_) && !rules_out_mappings()),
+      hides_mappings_(!files_.empty() && hides_mappings(files_.front().path)) {
   ClosedOnFork& forks = ClosedOnFork::get();
   const std::lock_guard lock(forks.mutex);
   for (const File& file : files_) forks.descriptors.push_back(file.descriptor);
@@ -177,7 +186,7 @@ std::error_code OtherWriters::look_for_open_writer() {
     bool may_have_writer = true;
     if (const std::error_code error = find_writer(file, may_have_writer)) return error;
     read_events(true);
-    if (!may_have_writer) continue;
+    if (!may_have_writer && !may_have_hidden_mapping_) continue;
     ++count_;
     was_opened_ = true;
   }
@@ -196,6 +205,9 @@ void OtherWriters::read_events(bool has_reopened) {
       const uint64_t others = event.may_be_own ? event.mask & ~own_events : event.mask;
       // An overflow of the queue counts as both.
       was_opened_ = was_opened_ || others != 0;
+      // The kernel may report our own close under another id, but does so before it grants a lease.
+      const bool has_writer_closed = !has_reopened && (others & FAN_CLOSE_WRITE) != 0;
+      may_have_hidden_mapping_ = may_have_hidden_mapping_ || (hides_mappings_ && has_writer_closed);
       count_ += (others & ~uint64_t{FAN_OPEN}) != 0 ? 1 : 0;
     }
   }

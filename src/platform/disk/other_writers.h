@@ -11,12 +11,19 @@
 
 namespace epocharray {
 
+/// Whether the file system grants a lease although the file is mapped for writing. overlayfs does,
+/// once the mapping's descriptor is closed. False if the user has ruled out such mappings.
+bool hides_mappings(const std::filesystem::path& path);
+
 /// fanotify says which process has written. Where that is not to be had, inotify at least reports
 /// that a writer has closed a file. Close none of the files while they are watched.
 ///
 /// Neither reports a store through a mapping. But a mapping needs an open, which both report, and
 /// the close is reported only when the mapping goes. So after each open, which is usually a mere
 /// reader's, `look_for_open_writer` must find out whether a writer is left.
+///
+/// Where that `hides_mappings`, a program that has once had a file open for writing counts as a
+/// writer for good. Only a mapping that is older than this object is missed there.
 class OtherWriters {
  public:
   struct File {
@@ -44,8 +51,10 @@ class OtherWriters {
   Descriptor fanotify_;
   Descriptor inotify_;
   const bool can_look_;
+  const bool hides_mappings_;
   std::mutex mutex_;
   uint64_t count_ = 0;
+  bool may_have_hidden_mapping_ = false;
   bool was_opened_ = true;  ///< A mapping may be older than the worker.
 };
 

@@ -59,9 +59,11 @@ ManifestRecorder::ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, 
 // ---- What callers ask for
 
 Task<> ManifestRecorder::install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
-                                          std::string snapshot) {
+                                          std::string snapshot, Epoch old_epoch,
+                                          Store::KeepOldFiles keep) {
   installing_ = std::make_shared<InstallJob>();
-  *installing_ = {{}, id, block_bytes, commit, std::move(snapshot)};
+  *installing_ = {{},   id,        block_bytes,    commit, std::move(snapshot),
+                  true, old_epoch, std::move(keep)};
   co_await result_of(installing_);
 }
 
@@ -239,6 +241,10 @@ Task<> ManifestRecorder::erase_files(uint32_t block_bytes) {
 }
 
 Task<> ManifestRecorder::record_install(const InstallJob& job) {
+  if (job.keep) {
+    co_await slots_.quiet();
+    co_await disk_.set_aside(raw(job.old_epoch), job.keep);
+  }
   if (job.erases) co_await erase_files(job.block_bytes);
   const ManifestWriter::Checkpoint first{job.id,         job.block_bytes, job.commit,
                                          contents_.held, job.snapshot,    guard_.label()};

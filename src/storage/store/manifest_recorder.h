@@ -33,8 +33,10 @@ class ManifestRecorder {
   void note_mended_block() { has_unsynced_blocks_ = has_mended_blocks_ = true; }
   bool has_mended_blocks() const { return has_mended_blocks_; }
 
-  /// Empties all files, and writes a first checkpoint.
-  Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);
+  /// Empties all files, and writes a first checkpoint. With `keep`, the old files, which are at
+  /// `old_epoch`, are set aside first.
+  Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot,
+                          Epoch old_epoch, Store::KeepOldFiles keep);
   /// Writes a checkpoint of the held extents as those of `commit`.
   Task<> skip_to(Stamp commit, std::string snapshot);
 
@@ -85,6 +87,8 @@ class ManifestRecorder {
     Stamp commit;
     std::string snapshot;
     bool erases = true;
+    Epoch old_epoch{};
+    Store::KeepOldFiles keep;
   };
   struct SealJob : Job {
     BlockTable extents;

@@ -91,6 +91,8 @@ Task<> ShadowStore::load() {
   }
   co_await recorder_.resume(found, file_bytes, manifests);
   damage_ = std::move(found.damage);
+  may_have_unlisted_data_ = !damage_.empty() || (found.id == StoreId::none &&
+                                                 file_bytes[raw(kBlocksFile)] > kLabelSlot.bytes);
   metadata_ = std::move(found.metadata);
   contents_ = std::move(static_cast<Contents&>(found));
 
@@ -267,15 +269,19 @@ Task<bool> ShadowStore::mend(BlockId block, Buffer encoded) {
 }
 
 Task<> ShadowStore::install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
-                                     std::string snapshot) {
+                                     std::string snapshot, KeepOldFiles keep) {
   EA_CHECK(id != StoreId::none && block_bytes > 0 && block_bytes % kPageBytes == 0);
   read_back_.cancel_test();
   co_await quiesce();
+  const Epoch old_epoch = contents_.committed.epoch;
+  const bool has_unlisted_data = std::exchange(may_have_unlisted_data_, false);
+  if (old_epoch == Epoch{} && !contents_.prepared && !has_unlisted_data) keep = nullptr;
   forget_attempt();
   contents_.id = StoreId::none;
   contents_.committed = {};
   contents_.held.clear();
-  co_await recorder_.install_snapshot(id, block_bytes, commit, std::move(snapshot));
+  co_await recorder_.install_snapshot(id, block_bytes, commit, std::move(snapshot), old_epoch,
+                                      std::move(keep));
 }
 
 Task<> ShadowStore::skip_to(Stamp commit, std::string snapshot) {

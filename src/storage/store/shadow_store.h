@@ -45,8 +45,8 @@ class ShadowStore final : public Store {
   Task<> heal(BlockId block, Buffer bytes) override;
   Task<bool> mend(BlockId block, Buffer encoded) override;
 
-  Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
-                          std::string snapshot) override;
+  Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot,
+                          KeepOldFiles keep) override;
   Task<> skip_to(Stamp commit, std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
   void stage_restored(ExtentId extent) override;
@@ -78,6 +78,8 @@ class ShadowStore final : public Store {
   Duration watch_period_;
   Contents contents_;
   std::string damage_;
+  /// The files that `load` found may have saved data of which the manifest no longer tells.
+  bool may_have_unlisted_data_ = false;
   Metadata metadata_;
 
   /// Counts commits and rollbacks, so that a write can tell that its epoch is over.

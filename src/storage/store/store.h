@@ -82,9 +82,13 @@ class Store {
   /// The metadata that `open` found. Call it only once.
   virtual Metadata take_metadata() = 0;
 
-  /// Forgets everything, and durably becomes a store at `commit` that holds no extent.
+  /// Asks that the old files be kept, under another path (base/set_aside.h). It is called with that
+  /// path once they are there. Files in which nothing was ever saved are not kept.
+  using KeepOldFiles = std::function<void(const std::string& path)>;
+  /// Forgets everything, and durably becomes a store at `commit` that holds no extent. The old
+  /// files are erased if `keep` is null.
   virtual Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
-                                  std::string snapshot) = 0;
+                                  std::string snapshot, KeepOldFiles keep) = 0;
   /// Durably moves to a later commit that has the same blocks, and forgets what is prepared. Call
   /// `quiesce` first.
   virtual Task<> skip_to(Stamp commit, std::string snapshot) = 0;

@@ -43,6 +43,23 @@ Task<std::vector<uint64_t>> WatchedDisk::open() {
   co_return std::move(*file_bytes);
 }
 
+Task<> WatchedDisk::set_aside(uint64_t epoch,
+                              const std::function<void(const std::string&)>& on_moved) {
+  throw_if_failed();
+  lengths_ = {};
+  ++truncations_;
+  auto [operation, done] = begin(nullptr, /*changes_blocks_file=*/true);
+  auto moved = std::make_shared<Disk::SetAside>();
+  disk_.set_aside(epoch, [moved, done = done](Disk::SetAside result) {
+    *moved = std::move(result);
+    done({});
+  });
+  co_await result_of(operation);
+  if (!moved->path.empty()) on_moved(moved->path);
+  if (!moved->trouble.empty()) fail(moved->trouble);
+  throw_if_failed();
+}
+
 Task<std::error_code> WatchedDisk::attempt(DiskRequest request, std::function<void()> ended) {
   throw_if_failed();
   if (counters_ != nullptr && request.kind == DiskRequest::Kind::sync)

@@ -22,6 +22,8 @@ class WatchedDisk {
 
   /// Returns the files' sizes.
   Task<std::vector<uint64_t>> open();
+  /// As in Disk. `on_moved` is told the old files' path, even if the disk then fails.
+  Task<> set_aside(uint64_t epoch, const std::function<void(const std::string&)>& on_moved);
   /// Starts at once. `ended` runs when the disk is done with the request, even if the task was
   /// cancelled.
   Task<std::error_code> attempt(DiskRequest request, std::function<void()> ended = nullptr);

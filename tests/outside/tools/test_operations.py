@@ -134,7 +134,9 @@ def test_status_and_report_name_who_holds_up_a_sync():
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it makes network namespaces")
 @pytest.mark.parametrize("then", ["check the answer", "forget --hosts"])
-def test_three_hosts_lose_one_with_its_disk(then):
+def test_three_hosts_lose_one_with_its_disk(then, monkeypatch):
+    if subprocess.getoutput("stat --file-system --format=%T .") == "overlayfs":
+        monkeypatch.setenv("EPOCHARRAY_NO_MAPPED_WRITERS", "1")  # Or it is refused.
     points = catalogue(400_000)
     Path("secret").touch(0o600), Path("secret").write_text("sixteen letters." * 2)
     with contextlib.ExitStack() as stack:

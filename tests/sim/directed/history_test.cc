@@ -48,6 +48,25 @@ void run_into_epoch(Script& script, uint64_t epoch) {
   script.cluster.world.run_for(500ms);
 }
 
+/// `Cluster::audit_author` checks the rule. This shows that both of its branches are taken.
+TEST(History, AnOldDiskIsErasedOnlyIfThePresentJobWroteIt) {
+  const Body wait = computing_for(1s);
+  for (const bool is_new_job : {false, true}) {
+    with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, wait, wait, wait, wait, read_all});
+      run_into_epoch(script, 1);
+      script.faults.back_up(script.machine(1));
+      if (is_new_job) script.faults.cut_all_power(1ms);
+      run_into_epoch(script, 3);
+      script.faults.restore_old_disks(script.machine(1), 10ms);
+      auto counts = script.finish();
+      EXPECT_EQ(counts["sim.erasures_audited"], 1);
+      EXPECT_EQ(counts["sim.disks_set_aside"], is_new_job ? 1 : 0);
+      return counts;
+    });
+  }
+}
+
 /// Two runs of one seed have the same store up to epoch 1, as if it had been copied there. Both go
 /// on with new processes. Then machine 1 gets its disk from the copy, which is behind, level or
 /// ahead.

@@ -6,8 +6,19 @@
 
 #include "cluster/membership/lease.h"
 #include "sim/job/audit.h"
+#include "storage/store/replay.h"
 
 namespace epocharray::sim {
+namespace {
+
+/// What is prepared may have been committed.
+uint64_t latest_epoch_on(const SimDisk& disk) {
+  const std::string first = disk.contents("manifest.0"), second = disk.contents("manifest.1");
+  const store::Replayed found = store::replay({first, second}, "the audit");
+  return raw(found.prepared.value_or(found.committed).epoch);
+}
+
+}  // namespace
 
 using namespace std::chrono_literals;
 
@@ -22,8 +33,16 @@ Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
       ledger_(cluster.world, cluster.links, cluster.ledger, loop, node.machine.id),
       disk_(node.disk.attach(loop)),
       shared_memory_(cluster.shared_tables, loop, node.disk) {
-  node.disk.on_emptied = [&cluster, &node](const std::string& name) {
-    if (name == "blocks") cluster.audit_erasure(node);
+  node.disk.on_emptied = [this](const std::string& name) {
+    // The manifests go first, so the commit that is being erased has to be noted beforehand.
+    if (name != "blocks") return void(epoch_on_disk_ = latest_epoch_on(node_.disk));
+    cluster_.audit_erasure(node_);
+    cluster_.audit_author(node_, std::exchange(epoch_on_disk_, 0));
+  };
+  node.disk.on_set_aside = [this] {
+    cluster_.audit_erasure(node_);
+    ++cluster_.report.counts["sim.disks_set_aside"];
+    epoch_on_disk_ = 0;
   };
   loop.post({}, [this] { start(); });
 }
@@ -133,7 +152,12 @@ void Cluster::start(Node& node) {
   node.process = std::make_unique<Process>(*this, node, settings_of(node), port);
 }
 
-void Cluster::kill(Node& node) { node.process.reset(); }
+void Cluster::kill(Node& node) {
+  node.process.reset();
+  if (std::ranges::none_of(nodes, [](const Node& each) { return each.process != nullptr; })) {
+    last_epoch_of_earlier_jobs_ = oracle.ledger().commit_epoch();
+  }
+}
 
 void Cluster::exit(Node& node, bool succeeded) {
   SimLoop& loop = node.process->loop;
@@ -161,6 +185,7 @@ void Cluster::replace_ledger(const wire::LedgerRecord& record, size_t workers) {
   ledger.registrations.clear();
   oracle.observe_reopening(record);
   first_generation_ = record.generation();
+  last_epoch_of_earlier_jobs_ = record.commit_epoch();
   expected_workers_ = workers;
   relaunch();
 }
@@ -225,6 +250,12 @@ void Cluster::audit_erasure(const Node& erased) {
                             erased.name, raw(oracle.last_commit().stamp.epoch)));
   }
   ++report.counts["sim.erasures_audited"];
+}
+
+void Cluster::audit_author(const Node& erased, uint64_t epoch) {
+  if (epoch == 0 || epoch > last_epoch_of_earlier_jobs_) return;
+  report.fail(fmt::format("saved: {} erases its disk, whose epoch {} an earlier job has written",
+                          erased.name, epoch));
 }
 
 /// A worker of a launch that the job never admitted, and that has not seen it run, would now begin

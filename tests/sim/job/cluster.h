@@ -44,6 +44,7 @@ class Process {
   std::unique_ptr<Disk> disk_;
   SimSharedMemory shared_memory_;
   Time hits_until_{};
+  uint64_t epoch_on_disk_ = 0;  // When a manifest was last emptied.
   std::optional<Worker> worker_;
   std::optional<Client> client_;
   Scope scope_;
@@ -121,9 +122,11 @@ class Cluster {
   bool is_finished() const;
   /// Whether the disks that are left lack some of the last commit.
   bool has_lost_data();
-  /// Call it as that worker empties its file of blocks. Other disks must have all of the last
-  /// commit.
+  /// Call it as that worker empties its file of blocks, or sets it aside. Other disks must have all
+  /// of the last commit.
   void audit_erasure(const Node& erased);
+  /// And the present job must have written the last commit of that disk, which was at `epoch`.
+  void audit_author(const Node& erased, uint64_t epoch);
   /// Kills what is still running, and completes the report.
   Report finish();
 
@@ -138,6 +141,7 @@ class Cluster {
   Start start_ = Start::plain;
   size_t expected_workers_ = scenario.workers();
   uint64_t first_generation_ = 0;  // Of the present ledger.
+  uint64_t last_epoch_of_earlier_jobs_ = 0;
   uint64_t next_port_ = 10'000;
 };
 

@@ -308,7 +308,8 @@ TEST_F(StoreFaults, AnOldSpareManifestIsFoundAndDoesNotOutrankTheLiveOne) {
   wait(store->replace_snapshot("in manifest.1"));
   commit_numbered(2);
   const sim::SimDisk old = disk;
-  wait(store->install_snapshot(kTestStore, kTestBlockBytes, store->committed(), "refilled"));
+  wait(store->install_snapshot(kTestStore, kTestBlockBytes, store->committed(), "refilled",
+                               nullptr));
   commit_numbered(1);
   disk.overwrite("manifest.1", old);
   EXPECT_THAT([&] { prepare(); },

@@ -21,7 +21,7 @@ class SimulatedStore : public testing::Test {
     access.reset();
     disk.wipe();
     restart();
-    wait(store->install_snapshot(kTestStore, kTestBlockBytes, {}, "new"));
+    wait(store->install_snapshot(kTestStore, kTestBlockBytes, {}, "new", nullptr));
   }
 
   /// A new process on the same disk.

@@ -28,6 +28,9 @@ class Workload::UnevenDisk final : public Disk {
   void open(std::vector<std::string> names, std::function<void(Opened)> done) override {
     disk_->open(std::move(names), std::move(done));
   }
+  void set_aside(uint64_t epoch, std::function<void(SetAside)> done) override {
+    disk_->set_aside(epoch, std::move(done));
+  }
   void examine(std::function<void(Examined)> done) override {
     disk_->examine([this, done](Examined found) {
       if (owner_.status_ != Status::crashed) done(std::move(found));
@@ -92,7 +95,8 @@ Task<> Workload::recover() {
   if (!model_.is_adopted || random_.percent(3)) {
     model_.is_adopted = false;
     model_.held = model_.maybe_sealed = {};
-    co_await store_->install_snapshot(kTestStore, kTestBlockBytes, model_.commit, model_.metadata);
+    co_await store_->install_snapshot(kTestStore, kTestBlockBytes, model_.commit, model_.metadata,
+                                      nullptr);
     model_.is_adopted = true;
     co_return;
   }

@@ -1,0 +1,105 @@
+#include "base/set_aside.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/files.h"
+#include "base/free_space.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Other processes may move or remove folders meanwhile, so this never throws for one that is gone.
+std::vector<fs::path> entries_of(const fs::path& folder, std::string_view prefix = "") {
+  std::vector<fs::path> entries;
+  std::error_code gone;
+  for (fs::directory_iterator entry(folder, gone), end; entry != end; entry.increment(gone)) {
+    if (entry->path().filename().string().starts_with(prefix)) entries.push_back(entry->path());
+  }
+  return entries;
+}
+
+uint64_t allocated_bytes_in(const fs::path& folder) {
+  constexpr uint64_t kStatBlockBytes = 512;
+  uint64_t bytes = 0;
+  for (const fs::path& file : entries_of(folder)) {
+    struct stat status {};
+    if (stat(file.c_str(), &status) == 0 && status.st_size > 0) {
+      bytes += status.st_blocks * kStatBlockBytes;
+    }
+  }
+  return bytes;
+}
+
+void add_set_aside(const fs::path& machine_folder, std::vector<SetAsideFolder>& found) {
+  for (const fs::path& epoch : entries_of(machine_folder / kSetAsideName, "epoch-")) {
+    for (const fs::path& worker : entries_of(epoch, "worker-")) {
+      found.push_back({worker, allocated_bytes_in(worker)});
+    }
+  }
+}
+
+}  // namespace
+
+fs::path move_folder_aside(const fs::path& data_folder, uint64_t epoch) {
+  const fs::path first = data_folder.parent_path() / kSetAsideName / fmt::format("epoch-{}", epoch);
+  fs::path group = first;
+  for (int number = 2; fs::exists(fs::symlink_status(group / data_folder.filename())); ++number) {
+    group = fmt::format("{}.{}", first.string(), number);
+  }
+  make_private_folder(group);
+  // Another worker may have made these folders, and not yet synced their names.
+  sync_folder(group.parent_path());
+  sync_folder(data_folder.parent_path());
+  fs::rename(data_folder, group / data_folder.filename());
+  sync_folder(group);
+  sync_folder(data_folder.parent_path());
+  return group / data_folder.filename();
+}
+
+std::vector<SetAsideFolder> find_set_aside(const fs::path& folder) {
+  std::vector<SetAsideFolder> found;
+  add_set_aside(folder, found);
+  for (const fs::path& part : entries_of(folder)) add_set_aside(part, found);
+  std::ranges::sort(found, {}, &SetAsideFolder::path);
+  return found;
+}
+
+void discard(const SetAsideFolder& folder) {
+  erase_folder(folder.path);
+  std::error_code not_empty;
+  fs::remove(fs::path(folder.path).parent_path(), not_empty);
+}
+
+std::string why_no_room_to_refill(const fs::path& data_folder) {
+  if (allocated_bytes_in(data_folder) > 0) return "";
+  const fs::path machine_folder = data_folder.parent_path();
+  std::vector<SetAsideFolder> kept;
+  add_set_aside(machine_folder, kept);
+  std::erase_if(kept, [&](const SetAsideFolder& each) {
+    return fs::path(each.path).filename() != data_folder.filename();
+  });
+  if (kept.empty()) return "";
+
+  // The machine's other workers most likely come back with this one, and need as much each.
+  std::vector<fs::path> others = entries_of(machine_folder, "worker-");
+  std::erase(others, data_folder);
+  const SetAsideFolder& largest = *std::ranges::max_element(kept, {}, &SetAsideFolder::bytes);
+  const uint64_t need_bytes = largest.bytes * (others.size() + 1);
+  const Descriptor opened(open(machine_folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::optional<FreeSpace> space = free_space_at(opened.get());
+  if (!space || space->available_bytes >= space->headroom_bytes + need_bytes) return "";
+  return fmt::format(
+      "there is no room to refill {} beside its old folder, which is kept in {}. That takes {} "
+      "more free bytes, so this worker stays out. Make room, or free the old folder with "
+      "`epocharray discard --dir DIR` on this host",
+      data_folder.string(), largest.path,
+      space->headroom_bytes + need_bytes - space->available_bytes);
+}
+
+}  // namespace epocharray

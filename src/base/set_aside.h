@@ -1,0 +1,34 @@
+// Old folders of workers that were moved out of the way of a refill, since each may be the original
+// of a store that was copied. `DIR/worker-3` at epoch 12 becomes `DIR/set-aside/epoch-12/worker-3`.
+// Everything here blocks.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace epocharray {
+
+inline constexpr const char* kSetAsideName = "set-aside";
+
+struct SetAsideFolder {
+  std::string path;
+  uint64_t bytes = 0;  ///< The disk space that it takes.
+};
+
+/// Durably moves a worker's folder, and returns its new path. A crash leaves all of the folder in
+/// one of the two places. Throws std::system_error.
+std::filesystem::path move_folder_aside(const std::filesystem::path& data_folder, uint64_t epoch);
+
+/// Those of a --dir, or of one host's or machine's part of it, in the order of their paths.
+std::vector<SetAsideFolder> find_set_aside(const std::filesystem::path& folder);
+
+/// Durably removes one. An interruption leaves no part of it under its name.
+void discard(const SetAsideFolder& folder);
+
+/// Why an empty worker must stay out of its job: a refill beside the folder that it has set aside
+/// would fill the disk, and so end the job on all hosts. Empty if it may join.
+std::string why_no_room_to_refill(const std::filesystem::path& data_folder);
+
+}  // namespace epocharray

@@ -146,7 +146,8 @@ def overlay(folder):
 
 
 @pytest.mark.parametrize("where", ["no leases", "overlay"])
-def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs(request, monkeypatch, start, folder, where):
+def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs(
+        request, monkeypatch, start, folder, where):
     monkeypatch.delenv("EPOCHARRAY_NO_MAPPED_WRITERS", raising=False)
     parent = request.getfixturevalue("overlay") if where == "overlay" else folder
     wrapper = ["env", f"LD_PRELOAD={TEST_PROGRAMS}/libno_locks.so"] if where == "no leases" else []

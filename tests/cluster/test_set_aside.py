@@ -188,7 +188,7 @@ def test_a_worker_that_dies_at_any_sync_keeps_its_old_folder_whole(make_store, s
         only_there = f'[ $EPOCHARRAY_MACHINE = machine-0 ] || export {variables}; exec "$@"'
         job = start("run", *store.options, "--max-restarts", 0, "--",
                     "sh", "-c", only_there, "sh", EPOCHARRAY, "verify")
-        wait_until(lambda: "going on without it" in job.stderr or SET_ASIDE in job.stderr, "its fate")
+        wait_until(lambda job=job: "without it" in job.stderr or SET_ASIDE in job.stderr, "its end")
         job.kill()
         places = [worker, *store.path.glob("*/set-aside/*/*")]
         assert contents(original) in [contents(each) for each in places if each.exists()]
@@ -201,7 +201,8 @@ def test_a_worker_that_dies_at_any_sync_keeps_its_old_folder_whole(make_store, s
     store.passes(PROGRAM, expect=2, words=WORDS)
 
 
-def test_a_worker_stays_out_until_there_is_room_beside_its_old_folder(mount, start, folder):
+def test_a_worker_stays_out_until_there_is_room_beside_its_old_folder(
+        mount, start, folder):  # noqa: F811
     store, words = Store(start, folder / "store", workers=2, machines=2), 1 << 20
     store.passes(PROGRAM, words=words)
     shutil.rmtree(store.path / "machine-1")

@@ -10,6 +10,7 @@ namespace {
 wire::Edit edit_of(const ArrayState& array, wire::Edit::Kind kind) {
   wire::Edit edit;
   edit.set_kind(kind);
+  edit.set_drops_all_attributes(kind == wire::Edit::DROP);
   *edit.mutable_array() = encode(array.info, array.id);
   return edit;
 }

@@ -12,8 +12,8 @@ namespace {
 
 /// Throws UsageError unless `edit` equals the saved edit at `index`.
 void check_edit(const wire::Edit& edit, const wire::Step& saved, int index) {
-  if (index >= 0 && index < saved.edits_size() &&
-      saved.edits(index).SerializeAsString() == edit.SerializeAsString()) {
+  if (index >= 0 && index < saved.edits_size() && saved.edits(index).kind() == edit.kind() &&
+      saved.edits(index).array().SerializeAsString() == edit.array().SerializeAsString()) {
     return;
   }
   const wire::Array& array = edit.array();

@@ -277,3 +277,13 @@ def test_another_thread_may_look_at_the_catalogue_during_syncs(run):
         assert looking.is_alive()
         is_over.set()
         """), options=["--max-restarts", 0]).succeeds()
+
+
+def test_a_dropped_array_takes_the_attributes_that_no_longer_name_owns(alone):
+    done = alone("""
+        x, _ = job.array("x", 4), job.array("x:y", 4)
+        names = "x:a", "x:a:b", "x:y", "x:y:a", "x:y:a:b", "xy:a"
+        job.phase("set", lambda phase: phase.attrs.update(dict.fromkeys(names, 1)))
+        x.drop()
+        print(*job.attrs)""")
+    assert done.stdout.split() == ["x:y:a", "x:y:a:b", "xy:a"], done.stderr

@@ -69,17 +69,22 @@ void Catalogue::put(const wire::Array& array) {
   last_id_ = std::max(last_id_, array.id());
 }
 
-void Catalogue::drop_attributes_of(const std::string& array_name) {
+void Catalogue::drop_attributes_of(const std::string& array_name, bool with_colons) {
+  const std::string prefix = array_name + ':';
   std::erase_if(attributes_, [&](const auto& entry) {
-    const std::size_t colon = entry.first.rfind(':');
-    return colon != std::string::npos && entry.first.compare(0, colon, array_name) == 0;
+    const std::string_view name = entry.first;
+    if (!name.starts_with(prefix)) return false;
+    for (size_t end = prefix.size(); (end = name.find(':', end)) != name.npos; ++end) {
+      if (!with_colons || find(name.substr(0, end)) != nullptr) return false;
+    }
+    return true;
   });
 }
 
 void Catalogue::apply(const wire::Edit& edit) {
   if (edit.kind() == wire::Edit::DROP) {
     if (const wire::Array* array = find(ArrayId{edit.array().id()}))
-      drop_attributes_of(array->name());
+      drop_attributes_of(array->name(), edit.drops_all_attributes());
     arrays_.erase(ArrayId{edit.array().id()});
   } else {
     put(edit.array());

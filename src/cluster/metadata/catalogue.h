@@ -45,8 +45,9 @@ class Catalogue {
 
  private:
   /// Drops the attributes named ARRAY:KEY, so that they don't describe a later array of the same
-  /// name.
-  void drop_attributes_of(const std::string& array_name);
+  /// name. Names and keys may both have colons, so an attribute is that of the array with the
+  /// longest name that fits.
+  void drop_attributes_of(const std::string& array_name, bool with_colons);
   void put(const wire::Array& array);
 
   std::map<ArrayId, wire::Array> arrays_;

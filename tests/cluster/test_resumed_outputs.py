@@ -85,8 +85,10 @@ def test_a_match_that_an_older_version_counted_otherwise_says_what_to_do(make_st
 
 
 @pytest.mark.parametrize("command, name", [
-    (("knn", "x", "-k", 1, "-o", "out.csv"), "out.csv"), (("knn", "x", "-k", 1, "-o", "out.h5"), "out.h5"),
-    (("knn", "x", "-k", 3, "-o", "out.fits"), "out.fits"), (("fof", "x", "--link", 0.1, "-o", "out.h5"), "out.h5"),
+    (("knn", "x", "-k", 1, "-o", "out.csv"), "out.csv"),
+    (("knn", "x", "-k", 1, "-o", "out.h5"), "out.h5"),
+    (("knn", "x", "-k", 3, "-o", "out.fits"), "out.fits"),
+    (("fof", "x", "--link", 0.1, "-o", "out.h5"), "out.h5"),
     (("fof", "x", "--link", 0.1, "-o", "out.npy"), "out.groups.npy"), (("nbody", "x", "--steps", 0, "-o", "out.npy"), "out.npy")],
     ids=["csv", "hdf5", "fits", "two tables", "two files", "nbody"])
 def test_a_resumed_command_claims_only_the_output_that_it_wrote(start, folder, command, name):
@@ -98,7 +100,8 @@ def test_a_resumed_command_claims_only_the_output_that_it_wrote(start, folder, c
     for offset in 20, output.stat().st_size - 1:
         flip_a_bit(output, offset)
         refused = start(*command, *options, "--resume")
-        assert refused.wait() == 2 and "has other contents" in refused.cause and "wrote the" not in refused.stdout
+        assert refused.wait() == 2 and "has other contents" in refused.cause
+        assert "wrote the" not in refused.stdout
         shutil.copyfile(copy, output)
     start(*command, *options, "--resume").succeeds()
 
@@ -112,8 +115,8 @@ def flip_a_bit(path, offset):
 
 
 def test_a_resume_checks_a_snapshot_of_several_kinds(start, folder):
-    command = ("nbody", write_gadget(folder, particles()) + ":all", "--steps", 0, "--forces", "-o", "out.hdf5",
-               "--dir", "store", "--workers", 2, "--threads", 1, "--cache", "16MiB")
+    command = ("nbody", write_gadget(folder, particles()) + ":all", "--steps", 0, "--forces",
+               "-o", "out.hdf5", "--dir", "store", "--workers", 2, "--cache", "16MiB")
     start(*command).succeeds()
     start(*command, "--resume").succeeds()
     with h5py.File(folder / "out.hdf5") as file:
@@ -125,7 +128,8 @@ def test_a_resume_checks_a_snapshot_of_several_kinds(start, folder):
 
 def test_the_workers_of_a_resume_check_all_of_a_large_output_between_them(start, folder):
     np.save(folder / "in.npy", np.random.default_rng(1).random((100_000, 3)))
-    command = "knn", "in.npy", "-k", 16, "-o", "out.npy", "--dir", "store", "--workers", 3, "--threads", 2, "--cache", "16MiB"
+    command = ("knn", "in.npy", "-k", 16, "-o", "out.npy", "--dir", "store", "--workers", 3,
+               "--threads", 2, "--cache", "16MiB")
     start(*command).succeeds()
     for offset in range(5 << 20, 24 << 20, 8 << 20):  # Of a stripe of each worker.
         flip_a_bit(folder / "out.npy", offset)
@@ -171,8 +175,9 @@ def write_twice(start, folder):
     def run(name, *options, **variables):
         if not options:
             np.save(folder / f"{name}.npy", np.random.default_rng(len(name)).random((100, 3)))
-        return start("run", "--dir", name, "--workers", 1, "--threads", 1, "--cache", "16MiB", *options,
-                     "--", "/usr/bin/python3", "-c", WRITES_TWICE, name, env={"PYTHONPATH": str(BUILD / "python"), **variables})
+        return start("run", "--dir", name, "--workers", 1, "--threads", 1, "--cache", "16MiB",
+                     *options, "--", "/usr/bin/python3", "-c", WRITES_TWICE, name,
+                     env={"PYTHONPATH": str(BUILD / "python"), **variables})
     return run
 
 

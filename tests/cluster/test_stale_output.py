@@ -120,7 +120,7 @@ def test_the_write_at_which_a_worker_was_paused_does_not_reach_the_finished_file
 
 def test_an_output_whose_writers_have_all_stayed_is_not_copied(start, folder):
     write = Hold(folder, "write")
-    job = start("generate", "uniform", "-n", 1000, "-o", "out.npy", "--workers", 3, "--cache", "16MiB", env=HOLDING)
+    job = start("generate", "uniform", "-n", 1000, "-o", "out.npy", *CLUSTER, env=HOLDING)
     write.wait_for_pid()
     os.link(next(folder.glob("out.npy.partial-*")), folder / "link")
     write.release()
@@ -143,13 +143,14 @@ def pause_a_writer_and_hold_the_copy(start, folder, name):
 
 
 @pytest.mark.parametrize("name", ["out.csv", "out.npy"])
-def test_a_job_that_is_killed_while_it_copies_its_output_away_from_a_paused_writer(start, folder, name):
+def test_a_job_that_is_killed_while_it_copies_its_output_away_from_a_paused_writer(
+        start, folder, name):
     job, command = pause_a_writer_and_hold_the_copy(start, folder, name)
     job.kill()
     start(*command, "--resume").succeeds()
     assert [file.name for file in folder.glob("out.*")] == [name]
     assert (folder / name).read_bytes() == (folder / f"clean.{name}").read_bytes()
-    start(*command, "--resume").succeeds()  # The checksum holds, though three attempts wrote the file.
+    start(*command, "--resume").succeeds()  # The checksum holds, whoever wrote what.
 
 
 def test_an_output_that_must_be_copied_and_cannot_be_is_not_named(start, folder):
@@ -157,7 +158,8 @@ def test_an_output_that_must_be_copied_and_cannot_be_is_not_named(start, folder)
     job.kill()
     over_quota = {"LD_PRELOAD": str(TEST_PROGRAMS / "liblate_errors.so"), "LOST_BYTE": "50000"}
     refused = start(*command, "--resume", env=over_quota)
-    assert refused.wait() != 0 and "must be copied" in refused.cause and not (folder / "out.npy").exists()
+    assert refused.wait() != 0 and "must be copied" in refused.cause
+    assert not (folder / "out.npy").exists()
     start(*command, "--resume").succeeds()
     assert [file.name for file in folder.glob("out.*")] == ["out.npy"]
     assert (folder / "out.npy").read_bytes() == (folder / "clean.out.npy").read_bytes()

@@ -195,7 +195,8 @@ def test_a_program_that_is_stopped_while_it_writes_a_file_is_resumed_with_an_arr
 
 def test_a_fof_that_fails_leaves_both_older_files(start, folder, bodies):
     def fof(link, *options, env=None):
-        return start("fof", "in.npy", "--link", link, "--min-members", 20, "-o", "out.npy", *STORE, *options, env=env)
+        return start("fof", "in.npy", "--link", link, "--min-members", 20, "-o", "out.npy", *STORE,
+                     *options, env=env)
 
     def contents():
         return [(folder / name).read_bytes() for name in ("out.npy", "out.groups.npy")]

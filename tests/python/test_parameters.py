@@ -38,8 +38,8 @@ def run(start):
 
 
 @pytest.mark.parametrize("program, values", [
-    (READS_FILES, ("(443 bytes, checksum", "(429 bytes, checksum")), (OWN_LOOP, ("is 34 ", "has 33"))],
-    ids=["phases", "own loop"])
+    (READS_FILES, ("(443 bytes, checksum", "(429 bytes, checksum")),
+    (OWN_LOOP, ("is 34 ", "has 33"))], ids=["phases", "own loop"])
 def test_a_resume_with_another_value_is_refused_and_changes_nothing(run, folder, program, values):
     (folder / "parts").mkdir()
     for number in range(100, 133):
@@ -95,3 +95,28 @@ while True:
 def test_a_declaration_that_could_not_be_checked_is_refused(run, lines, words):
     job = run(f"import epocharray\njob = epocharray.join()\n{lines}")
     assert job.wait() == 1 and words in job.cause
+
+
+def test_a_host_with_another_value_leaves_and_the_job_goes_on(make_hosts, folder):
+    program = """
+import os, time, epocharray
+job = epocharray.join()
+dt = job.parameter("dt", float(open("settings").read()))
+def step(phase):
+    phase.max("dt", dt)
+    phase.max("ends", int(os.path.exists("end")))
+    time.sleep(0.05)
+while not (results := job.phase("step", step))["ends"]:
+    print("stepped by", results["dt"], flush=True)
+"""
+    hosts = make_hosts(3)
+    words = "--workers-per-host", 1, "--cache", "16MiB", "--", sys.executable, "-c", program
+    (folder / "settings").write_text("0.25")
+    first = hosts.launch_all(*words, among=[0, 1], env=ENVIRONMENT)
+    for host in first.values():
+        host.wait_for_output("stepped by")
+    (folder / "settings").write_text("0.5")
+    added = hosts.launch(2, "--host", hosts.addresses[2], *words, among=[0, 1], env=ENVIRONMENT)
+    assert added.wait(120) != 0 and "is 0.5 here" in added.cause
+    (folder / "end").touch()
+    assert all("by 0.5" not in host.succeeds().stdout for host in first.values())

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -42,8 +43,16 @@ void add_start_options(CLI::App& app, Start& start) {
   // This gains a new start of an unfinished run's command (not measured). It is off since a host
   // that merely comes back would repeat saved phases. Use it to give that run up
   // (journal/bugs/restarts-beside-a-paused-host-repeat-the-run.md).
-  add("--start-over", Start::over, "Start from the first phase, even if that run is unfinished")
+  add("--start-over", Start::over, "Start from the first phase, and give up any unfinished run")
       ->excludes(resume, changed);
+}
+
+CLI::Validator is_name_of_run() {
+  const auto complaint = [](const std::string& name) {
+    const bool is_fit = name.size() <= 100 && std::ranges::all_of(name, absl::ascii_isgraph);
+    return is_fit ? "" : "a name has up to 100 letters, digits and punctuation marks of ASCII";
+  };
+  return {complaint, ""};
 }
 
 void add_worker_settings(CLI::App& app, Settings& worker) {
@@ -56,6 +65,10 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
                                        "The size of a new store's blocks, 64KiB if not given")
       ->type_name("SIZE");
   app.add_option("--threads", worker.threads, "Compute threads in each worker");
+  app.add_option("--run", worker.command.name,
+                 "The run's name. Its hosts may then differ in their variables and wrappers")
+      ->check(not_empty() & is_name_of_run())
+      ->type_name("NAME");
   add_start_options(app, worker.start);
   // This hides the data from whoever sees the packets, and works through a NAT. It is off for its
   // cost: 188 us of CPU for a block of 64 KiB, against 114 with signatures alone, 6.1 ms for a new

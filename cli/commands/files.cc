@@ -117,7 +117,7 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
 
 int export_as_worker(const Options& options, const std::string& folder) {
   if (!options.reads_disks) refuse_back_to_epoch(options.back_to_epoch);
-  Job job = join_as_visitor(*settings_from_launcher());
+  Job job = join_to_read(*settings_from_launcher());
   const std::shared_ptr<const TableReader> table =
       options.reads_disks ? std::make_shared<OfflineTable>(folder, options)
                           : table_of(job, job.open(options.array));

@@ -15,4 +15,4 @@ only in their hosts, as an added host does. Workers don't see what a script sets
 **Found by** an independent check of the fix.
 
 **Independent check.** The two jobs above stayed apart, whichever of them had the script, and the first gave the right answer. But a host with the script and the job's own `--hosts` still joins, and
-the answer is then wrong: [wrapper-on-one-host-sets-a-parameter](../../tests/known_bugs/wrapper-on-one-host-sets-a-parameter).
+the answer is then wrong: [wrapper-on-one-host-sets-a-parameter](wrapper-on-one-host-sets-a-parameter.md).

@@ -63,6 +63,8 @@ class Call(contextlib.ExitStack):
         """Returns the command's figures. `default_array` is None for a call that writes no table."""
         self.folder = "" if self.job else self.enter_context(
             tempfile.TemporaryDirectory(prefix="epocharray-"))
+        if self.job is not None:
+            self.job._job.spare_saved_run()
         self._take_inputs()
         if not self.output and default_array is not None:
             self.output = default_array if self.job else os.path.join(self.folder, "output.h5")

@@ -7,7 +7,7 @@ import warnings
 from typing import Sequence, Union
 
 from .array import Array
-from .job import Job
+from .job import Job, _spare_saved_run
 
 Path = Union[str, "os.PathLike[str]"]
 Names = Union[str, Sequence[str]]
@@ -20,6 +20,7 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
     With `check`, a `position` must not be NaN or infinite.
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+    job._job.spare_saved_run()
     left_out, others = _science.import_file(job._job, os.fspath(path), name, _names(columns), check)
     if others:
         warnings.warn(f"{path}: imported {others}", stacklevel=2)
@@ -32,6 +33,7 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
 def export(array: Array, path: Path, columns: Names = ()) -> None:
     """Writes a .npy, .h5, .fits or .csv file, which has its name only once it is whole."""
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+    _spare_saved_run()
     lost = _science.export_array(array._native, os.fspath(path), _names(columns))
     if lost:
         warnings.warn(f"{path}: unlike .h5 and .fits, it does not record the unit or null value of: "

@@ -47,6 +47,12 @@ def join() -> "Job":
     return _joined
 
 
+def _spare_saved_run() -> None:
+    """For a call that has only an array, and not its job."""
+    if _joined is not None:
+        _joined._job.spare_saved_run()
+
+
 def _has_launcher() -> bool:
     return "EPOCHARRAY_WORKER" in os.environ
 

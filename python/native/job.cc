@@ -1,5 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "api/client.h"
+#include "api/process_end.h"
 #include "session.h"
 
 namespace epocharray::python {
@@ -205,6 +207,8 @@ void bind_job(py::module_& module) {
       .def("is_open", &Session::is_open)
       .def("calls", [](const Session& self) { return is_forked() ? 0 : self.calls(); })
       .def("make_interactive", ask(&Job::make_interactive))
+      .def("spare_saved_run",
+           [](Session& self) { self.call([](Job&) { detail::own_client().spare_saved_run(); }); })
       .def("leave", &Session::leave)
       .def("fail", &Session::fail)
       .def("phase", run_phase)

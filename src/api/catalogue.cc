@@ -173,6 +173,7 @@ void detail::Client::defer(const wire::Edit& creation) {
 }
 
 void detail::Client::edit_now(const wire::Edit& edit, AttemptId handle) {
+  check_may_commit();
   const auto make = [&](Attempt& attempt) -> Task<> {
     attempt.edit(edit);
     co_return replay_.edit(edit);

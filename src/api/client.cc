@@ -70,7 +70,23 @@ Client::Client(Settings settings, std::function<bool()> interrupted)
       setup_(runtime_.enter([this](Worker& worker) {
         return Setup(replay_, worker.metadata(), rank_info_.run, epoch());
       })) {
+  choose_whether_to_commit();
   note_attempt(kNoPhase);
+}
+
+/// The program takes each unsaved phase for an epoch.
+void Client::agree_on_unsaved_phases() {
+  while (unsaved_) {
+    try {
+      unsaved_->agree(rank_info_.stamp.generation, rank_info_.rank);
+      const std::lock_guard lock(rank_info_mutex_);
+      rank_info_.stamp.epoch = Epoch{raw(stored_epoch_) + unsaved_->count()};
+      return;
+    } catch (const Error& error) {
+      if (!Cause{error.kind()}.worth_retrying()) throw;
+    }
+    set_rank_info(recover_or_retire(runtime_));
+  }
 }
 
 void Client::note_attempt(std::string_view phase) {
@@ -85,6 +101,7 @@ Epoch Client::epoch() const {
 void Client::set_rank_info(Worker::RankInfo rank_info) {
   {
     const std::lock_guard lock(rank_info_mutex_);
+    if (unsaved_) rank_info.stamp.epoch = rank_info_.stamp.epoch;
     rank_info_ = std::move(rank_info);
   }
   check_parameters();
@@ -185,7 +202,10 @@ wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
 wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
   runtime_.attempts().lead();
   for (;;) {
-    replay_.count_failure_of([&] { set_rank_info(recover_or_retire(runtime_)); });
+    replay_.count_failure_of([&] {
+      set_rank_info(recover_or_retire(runtime_));
+      agree_on_unsaved_phases();
+    });
     failure_.reset();
     // An exception from `skip_if_saved` is not counted as a failed phase. If it were, it could be
     // mistaken for a failure that the saved run had at this place.
@@ -197,12 +217,13 @@ wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
 
 std::optional<wire::Outcome> Client::skip_if_saved(std::string_view name) {
   return runtime_.enter(
-      [&](Worker& worker) { return replay_.skip_if_saved(name, worker.metadata()); });
+      [&](Worker& worker) { return replay_.skip_if_saved(name, phases_of(worker)); });
 }
 
 std::optional<wire::Outcome> Client::peek_at_saved_phase() {
   begin_phases("phase");
-  return runtime_.enter([&](Worker& worker) { return replay_.next_saved(worker.metadata()); });
+  agree_on_unsaved_phases();
+  return runtime_.enter([&](Worker& worker) { return replay_.next_saved(phases_of(worker)); });
 }
 
 void Client::check_after_replay(std::string name, std::function<void(int, int)> check) {
@@ -266,27 +287,31 @@ wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribu
 }
 
 wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
+  const bool is_phase = contribution.step().kind() == wire::Step::PHASE;
+  if (!is_phase || !contribution.attributes().empty()) check_may_commit();
   wire::Outcome outcome;
   try {
     check_parameters();
     parameters_.add_unsaved_to(contribution);
     accumulators_.flush();
-    outcome =
-        runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution), reads); },
-                      reads == Reads::go_on ? monitoring::Use::computing : monitoring::Use::sync);
+    outcome = unsaved_
+                  ? unsaved_->end_phase(std::move(contribution))
+                  : runtime_.wait(
+                        [&](Worker& worker) { return worker.sync(std::move(contribution), reads); },
+                        reads == Reads::go_on ? monitoring::Use::computing : monitoring::Use::sync);
   } catch (const Error&) {
     accumulators_.reopen();
     contribution_.reopen();
     throw;
   }
   forget_epoch();
-  has_prefetched_parts_ = false;
+  if (!unsaved_) has_prefetched_parts_ = false;
   has_committed_ = true;
   runtime_.record([&](Recorder& recorder) {
     finish_or_die("applying a commit", [&] { replay_.committed(outcome); });
     const std::lock_guard lock(rank_info_mutex_);
     rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
-    recorder.committed(rank_info_.stamp.epoch);
+    recorder.committed(unsaved_ ? stored_epoch_ : rank_info_.stamp.epoch);
   });
   return outcome;
 }
@@ -341,7 +366,7 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
 } catch (...) {
   const std::optional<wire::Outcome> saved = runtime_.enter([&](Worker& worker) {
     std::optional<wire::Outcome> state = replay_.skip_to_saved_state(open);
-    if (state) replay_.heed_changes_between_phases(worker.metadata());
+    if (state) replay_.heed_changes_between_phases(phases_of(worker));
     return state;
   });
   if (!saved) throw;
@@ -455,6 +480,7 @@ void Client::leave() {
       if (job_succeeded(runtime_)) break;
       throw;
     }
+    agree_on_unsaved_phases();
     // Programs give their answers on rank 0. This one has passed those lines with another rank.
     if (rank_info_.rank == 0 && told_rank_ != 0 && !has_reported_result()) {
       exit_to_start_again(

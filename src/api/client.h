@@ -10,6 +10,7 @@
 #include "api/parameters.h"
 #include "api/rules.h"
 #include "api/runtime.h"
+#include "api/unsaved_phases.h"
 #include "epocharray/job.hpp"
 #include "worker/setup.h"
 
@@ -46,6 +47,11 @@ class Client {
   void begin_access();
   /// Call it before a write too.
   void begin_change();
+  /// Collective. If the job's first commit is yet to come, and would replace a run that the user
+  /// has not given up, the job may only read from now on.
+  void spare_saved_run();
+  /// Throws UsageError in a job that may only read.
+  void check_may_commit() const;
   void before_telling_size(ArrayId id);
   /// As Attempts::for_handle. Throws UsageError between phases.
   AttemptId attempt_for_handle(std::string_view call);
@@ -122,6 +128,11 @@ class Client {
   /// Other workers may have saved a parameter while this one was away, so each recovery calls it.
   void check_parameters();
   void run_checks_after_replay();
+  void choose_whether_to_commit();
+  void commit_nothing(std::string why);
+  void agree_on_unsaved_phases();
+  /// Where the run's phases so far are.
+  const Metadata& phases_of(Worker& worker) const;
   void begin_phases(std::string_view call);
   void end_phase();
   void save_interactive_epoch();
@@ -173,7 +184,11 @@ class Client {
   bool needs_sync_for_drops_ = false;
   bool has_committed_ = false;
   std::map<std::string, std::function<void(int, int)>> checks_after_replay_;
-  std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
+  // Only in a job that may not commit: why not, and its phases.
+  std::string why_only_reads_;
+  std::optional<UnsavedPhases> unsaved_;
+  const Epoch stored_epoch_ = rank_info_.stamp.epoch;  // When this worker joined.
+  std::optional<Cause> failure_;                       // Why the latest phase failed, if it did.
 };
 
 /// Throws UsageError if this thread is running an item of a for_each. `call` is the name of a

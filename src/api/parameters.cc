@@ -71,7 +71,7 @@ void Client::declare_parameter(std::string_view name, std::string_view value) {
 void Client::check_parameters() {
   if (parameters_.are_all_saved()) return;
   const std::optional<std::string> difference = runtime_.enter(
-      [&](Worker& worker) { return parameters_.compare_with(worker.metadata(), rank_info_.run); });
+      [&](Worker& worker) { return parameters_.compare_with(phases_of(worker), rank_info_.run); });
   if (!difference) return;
   // The others are right, and need not stop for a worker that has come with the wrong value.
   if (rank_info_.was_under_way) exit_as_unfit(*difference);

@@ -26,15 +26,17 @@ constexpr bool asks_to_resume(Start start) {
 
 /// What the workers run. It is the same on all hosts of a job.
 struct Command {
-  /// Of the program's name and arguments.
+  /// Of the words after `--`. A named run leaves wrappers out, and only the process that joins the
+  /// job knows which words are its own. So for a user's program both digests are 0 until then.
   uint64_t digest = 0;
-  /// Of what is left without the first word, without the first two, and so on. One of these is
-  /// the command itself if a wrapper such as `numactl` has been put before it.
-  std::vector<uint64_t> unwrapped;
+  /// That of --run, or empty.
+  std::string name;
   /// Of the words that must be the same for --resume.
   uint64_t resume_digest = 0;
   /// For messages, and perhaps cut short.
   std::string words;
+  /// It is one of epocharray's commands, such as `knn`.
+  bool is_own = false;
 };
 
 /// What the program may read besides its arguments, as digests by name. A host that joins a job,
@@ -93,6 +95,10 @@ struct Settings {
   /// The worker fills it in itself.
   uint64_t shared_memory = 0;
   Start start = Start::plain;
+  /// The user has not given --start-over, so the job may not replace another's unfinished run.
+  bool spares_saved_run = false;
+  /// The job commits nothing, whatever the store holds (api/unsaved_phases.h).
+  bool only_reads = false;
   /// No run begins if one of this command has made the last commit, and that is a later one.
   uint64_t ask_after_epoch = UINT64_MAX;
   /// The recent ones in this folder. Those of this command begin with the last that succeeded.

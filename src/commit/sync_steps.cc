@@ -184,10 +184,7 @@ Task<> SyncSteps::restore_damaged_blocks(Merger& merger, const CommitPlan& plan,
   }
 }
 
-Task<> SyncSteps::commit(uint64_t map_digest, const wire::Changes& changes) {
-  const wire::Outcome& outcome = changes.outcome();
-  const bool changes_arrays = !changes.blocks().empty() || !changes.moves().empty() ||
-                              !outcome.step().edits().empty() || !outcome.attributes().empty();
+Task<> SyncSteps::commit(uint64_t map_digest) {
   wire::Prepared prepared;
   prepared.set_map_digest(map_digest);
   if (wire::Account account = sync_observer_.own_account(); account.workers() != 0) {
@@ -199,8 +196,8 @@ Task<> SyncSteps::commit(uint64_t map_digest, const wire::Changes& changes) {
         EA_CHECK(mine.map_digest() == theirs.map_digest());
         if (theirs.has_account()) sync_observer_.add(*mine.mutable_account(), theirs.account());
       },
-      [this, changes_arrays](wire::Prepared& all) {
-        return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest(), changes_arrays);
+      [this](wire::Prepared& all) {
+        return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest());
       });
   const wire::Prepared all = co_await round;
   sync_observer_.all_prepared(all.account());

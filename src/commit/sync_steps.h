@@ -62,7 +62,7 @@ class SyncSteps {
   Task<uint64_t> prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,
                          const wire::Changes& changes);
   /// Returns once all workers have prepared, and the root has made the commit in the ledger.
-  Task<> commit(uint64_t map_digest, const wire::Changes& changes);
+  Task<> commit(uint64_t map_digest);
   bool awaits_stale_leases() const { return commit_point_.awaits_stale_leases(); }
 
   /// As in GenerationState.

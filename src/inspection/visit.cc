@@ -56,11 +56,18 @@ void require_a_commit(uint64_t epoch, const std::string& folder) {
 
 Job join_as_visitor(Settings worker) {
   worker.leaves_two_copies = false;
+  worker.spares_saved_run = false;  // A visit replaces no run.
   for (const std::string& variable : worker_environment(worker)) {
     const size_t equals = variable.find('=');
     setenv(variable.substr(0, equals).c_str(), variable.substr(equals + 1).c_str(), 1);
   }
   return Job::join();
+}
+
+Job join_to_read(Settings worker) {
+  worker.start = Start::visit;
+  worker.only_reads = true;
+  return join_as_visitor(std::move(worker));
 }
 
 void visit_store(Settings worker, const std::function<void(Job&)>& look) {

@@ -18,6 +18,10 @@ void require_a_commit(uint64_t epoch, const std::string& folder);
 /// store whose disks are full, or that has lost both copies of some extents.
 Job join_as_visitor(Settings worker);
 
+/// Joins as a visitor, for a program of phases that only read. They commit nothing, so the store's
+/// last run can still be resumed afterwards.
+Job join_to_read(Settings worker);
+
 /// Joins the job, calls `look`, and leaves. After an abort, every worker calls `look` again, even
 /// if it had come to its end. The store's last run can still be resumed afterwards. Like any job,
 /// it begins to rebuild the copies that were lost. Throws UsageError if the store has no commit.

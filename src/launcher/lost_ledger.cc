@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/command.h"
 #include "launcher/link/secret.h"
 #include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
@@ -58,9 +59,7 @@ std::string quoted_for_shell(const std::string& word) {
 /// This launcher's command line, or nothing unless that is `epocharray run`. Commands such as
 /// `knn`, and Python's functions, start a launcher too.
 std::vector<std::string> own_run_command() {
-  const std::string line = read_file("/proc/self/cmdline").value_or("");
-  std::vector<std::string> words;
-  boost::split(words, line.substr(0, line.size() - 1), boost::is_from_range('\0', '\0'));
+  std::vector<std::string> words = arguments_of_process();
   if (words.size() < 2 || words[1] != "run") words.clear();
   return words;
 }

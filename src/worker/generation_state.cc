@@ -268,7 +268,7 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
   co_await checking.wait();
   end_step(Counter::sync_prepare_us);
-  co_await steps_.commit(map_digest, changes);
+  co_await steps_.commit(map_digest);
   end_step(Counter::sync_commit_us);
   // The layout then stays in use. If it names extents that are gone, a view change must renew it.
   const bool is_layout_stale =

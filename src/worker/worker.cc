@@ -375,6 +375,10 @@ void Worker::announce_run() {
   const uint64_t run = generation_state_->run();
   const uint64_t phases = metadata().phases_saved_by(saved.id());
   const bool is_unfinished = saved.state() != wire::Run::FINISHED;
+  const Command& command = context_.settings.command;
+  const bool commits_only_if_asked =
+      command.is_own || !command.name.empty() || command.words.empty();
+  if (commits_only_if_asked && !why_not_to_commit(ledger_.record()).empty()) return;
   if (saved.id() != run && is_unfinished && phases != 0) {
     context_.log(
         LogLevel::warning,
@@ -426,13 +430,11 @@ Task<Worker::RankInfo> Worker::recover() {
   if (!std::exchange(has_run_, true) && roster.rank_of(generation_state_->self()) == 0) {
     announce_run();
   }
-  co_return RankInfo{roster.rank_of(generation_state_->self()),
-                     roster.size(),
-                     roster.machines(),
+  co_return RankInfo{roster.rank_of(generation_state_->self()), roster.size(), roster.machines(),
                      generation_state_->stamp(),
-                     generation_state_->run(),
-                     roster.member(generation_state_->self()).machine,
-                     roster.machine_starts(),
+                     // A visit has the saved run's id, but a reader's phases are not that run's.
+                     settings.only_reads ? ~generation_state_->run() : generation_state_->run(),
+                     roster.member(generation_state_->self()).machine, roster.machine_starts(),
                      has_less_cache_than_job(ledger_.record(), settings),
                      ledger_.record().has_job_committed()};
 }

@@ -148,7 +148,7 @@ def test_a_store_can_be_managed_after_others_have_filled_the_disks(cluster, fold
     check_store_can_be_managed(cluster, folder)
     for disk in cluster.disks:
         (disk / "filler").unlink()
-    succeeds(cluster.run(*generate("more", FEW_POINTS)))
+    succeeds(cluster.run(*generate("more", FEW_POINTS), options=["--start-over"]))
 
 
 def take_inodes(disk, name):
@@ -208,6 +208,12 @@ def test_all_hosts_are_told_if_the_first_has_no_room_for_the_ledger(mount, make_
         wait_until(lambda: f"on {hosts.addresses[0]}, is out of disk" in job.stderr, "the cause")
 
 
+def commit_without_repairs(cluster, options):
+    drop = cluster.run("drop", "tiny", options=options)
+    succeeds(drop)
+    assert any("one machine only" in job.stderr for job in drop)
+
+
 def check_room_can_be_made_after_a_loss(cluster, folder, options=()):
     """The disks that are left have room for two copies of 'kept', but not beside 'scratch'."""
     def run(*command):
@@ -215,9 +221,8 @@ def check_room_can_be_made_after_a_loss(cluster, folder, options=()):
 
     check_out_of_disk(run(*generate("more", 1000)))
     assert "scratch" in succeeds(run("ls"))
-    export = run("export", "kept", folder / "kept.npy")
-    succeeds(export)
-    assert any("one machine only" in job.stderr for job in export)
+    commit_without_repairs(cluster, options)
+    succeeds(run("export", "kept", folder / "kept.npy"))
     assert (np.load(folder / "kept.npy")["id"] == np.arange(SOME_POINTS)).all()
     verify = run("verify", "--json")
     findings = next(job for job in verify if job.stdout).result()
@@ -233,6 +238,7 @@ def check_room_can_be_made_after_a_loss(cluster, folder, options=()):
 
 def lose_a_host(hosts, disks):
     cluster = SeveralHosts(hosts, disks)
+    succeeds(cluster.run(*generate("tiny", 10)))
     succeeds(cluster.run(*generate("kept", SOME_POINTS)))
     succeeds(cluster.run(*generate("scratch", 3 * SOME_POINTS)))
     return SeveralHosts(hosts, disks[:-1])
@@ -261,9 +267,8 @@ def test_drop_makes_room_in_full_quotas_for_a_lost_hosts_copies(make_hosts, fold
 def test_commits_without_repairs_leave_an_absent_hosts_copies_valid(make_hosts, start, folder, way):
     hosts = make_hosts(3)
     cluster, options = lose_a_host_of_full_quotas(hosts)
-    export = cluster.run("export", "kept", folder / "kept.npy", options=options)
-    succeeds(export)
-    assert any("one machine only" in job.stderr for job in export)
+    commit_without_repairs(cluster, options)
+    succeeds(cluster.run("export", "kept", folder / "kept.npy", options=options))
 
     # The absent host comes back, and the only disk that is ever lost is another one.
     hosts.destroy(1)

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 
+import numpy as np
 import pytest
 
 from harness import BUILD, EPOCHARRAY, TEST_PROGRAMS, send, wait_until
@@ -39,6 +40,7 @@ wait_while("afterwards")
 ENV = {"PYTHONPATH": str(BUILD / "python")}
 OPTIONS = "--cache", "8MiB", "--failure-timeout", 2
 REBUILD = "--rebuild-ledger"
+WRAPPER = "sh", "-c", 'FACTOR=1000 exec "$@"', "sh"
 
 
 def steps(increment=1):
@@ -195,6 +197,98 @@ def test_jobs_that_commit_nothing_leave_a_stopped_run_resumable(start, run, stop
     assert "the unfinished run of" in reader.succeeds(60).stderr
     resumed = run("--resume", *steps())
     assert answers(resumed) == {6} and re.search(r"found [1-9]\d* saved phases", resumed.stderr)
+
+
+LOOK = """
+import epocharray
+job = epocharray.join()
+x = job["x"]
+epocharray.export(x, "python.npy")
+def step(done):
+    return done + job.phase("look", lambda phase: phase.max("x", x[:].max()))["x"]
+print("answer", job.loop("looks", 0, lambda done: done < 9, step), flush=True)
+"""
+
+
+def test_looking_at_a_stopped_run_commits_nothing(start, run, stop_at, folder):
+    stop_at("hold", *steps())
+    before = start("ls", "--json", "--dir", "store").succeeds().stdout
+    for file in "x.npy", "x.csv", "x.h5":
+        start("export", "x", file, "--dir", "store").succeeds()
+    assert answers(run("--", sys.executable, "-c", LOOK)) == {9}
+    for file in "x.npy", "python.npy":
+        assert np.load(folder / file).tolist() == [3] * 10_000
+    assert start("ls", "--json", "--dir", "store").succeeds().stdout == before
+    assert answers(run("--resume", *steps())) == {6}
+
+
+def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(start, run, stop_at, folder):
+    start("generate", "uniform", "-n", 100, "--array", "points", "--dir", "store",
+          "--workers", 2, "--machines", 2).succeeds()
+    start("export", "points", "points.npy", "--dir", "store").succeeds()
+    stop_at("hold", *steps())
+    before = start("ls", "--json", "--dir", "store").succeeds().stdout
+    knn = "knn", "points", "-o", "near.npy", "--dir", "store", *OPTIONS
+    export = "ea.export(job['x'], 'x.npy'); "
+
+    def python(line):
+        return run("--", sys.executable, "-c", "import epocharray as ea; job = ea.join(); " + line)
+
+    for job in (lambda: start(*knn), lambda: start("import", "points.npy", "more", "--dir", "store"),
+                lambda: python("ea.knn(job['points'], k=1)"), lambda: python("ea.import_file(job, 'points.npy', 'more')"),
+                lambda: python(export + "job.phase('write', lambda p: job['x'].__setitem__(job.rank, 0))"),
+                lambda: python(export + "job.phase('note', lambda p: p.attrs.__setitem__('a', 'b'))")):
+        refused = job()
+        assert refused.wait(60) != 0 and "steps.py 1`" in refused.stderr and "--start-over" in refused.stderr
+    assert start("ls", "--json", "--dir", "store").succeeds().stdout == before
+    assert not list(folder.glob("near.npy*"))
+    assert answers(run("--resume", *steps())) == {6}
+    stop_at("hold", *steps())
+    start(*knn, "--start-over").succeeds()
+
+
+# It kills the workers of the given ranks, once each, in the step that has their turn.
+KILLED_READER = """
+import os, sys, epocharray
+job = epocharray.join()
+epocharray.export(job["x"], "x.npy")
+def look(phase):
+    for rows in phase.share(job["x"]):
+        phase.sum("x", int(job["x"][rows].sum()))
+total = 0
+for step, ranks in enumerate([(), (0,), (1,), (0, 1), ()]):
+    if job.rank in ranks and not os.path.exists(mark := f"killed-{step}-{job.rank}"):
+        open(mark, "w").close()
+        os.kill(os.getpid(), 9)
+    total += job.phase("look", look)["x"]
+print("answer", total, flush=True)
+"""
+
+
+def test_a_program_without_a_launcher_may_only_read_beside_a_stopped_run(start, folder):
+    def launch(*options):
+        return start("run", "--dir", "store", "--workers", 1, *OPTIONS, *options, *steps(), env=ENV)
+
+    def alone(body):
+        return subprocess.run([sys.executable, "-c", f"import epocharray as ea; job = ea.join(); job.phase('p', {body})"],
+                              env=os.environ | ENV | {"EPOCHARRAY_DIR": str(folder / "store")},
+                              capture_output=True, text=True, timeout=60)
+
+    (folder / "hold").touch()
+    (job := launch()).wait_for_output("at hold")
+    job.process.terminate()
+    job.wait(60)
+    (folder / "hold").unlink()
+    assert alone("lambda p: print(job['x'][0])").stdout == "3\n"
+    assert "--start-over" in alone("lambda p: job['x'].__setitem__(0, 100)").stderr
+    assert answers(launch("--resume")) == {6}
+
+
+def test_a_job_that_only_reads_survives_the_loss_of_workers(run, stop_at, folder):
+    stop_at("hold", *steps())
+    assert answers(run("--", sys.executable, "-c", KILLED_READER)) == {5 * 3 * 10_000}
+    assert len(list(folder.glob("killed-*"))) == 4
+    assert answers(run("--resume", *steps())) == {6}
 
 
 def test_another_command_resumes_a_run_only_if_that_is_asked_for(run, stop_at):
@@ -759,13 +853,56 @@ def test_nor_does_one_whose_wrapper_sets_them(make_hosts, folder):
     (folder / "hold").touch()
     job = hosts.launch_all(*OPTIONS, *steps(), among=[0, 1], env=ENV)
     job[0].wait_for_output("workers 2")
-    wrapper = "sh", "-c", 'FACTOR=1000 exec "$@"', "sh"
-    other = hosts.launch(2, *OPTIONS, "--", *wrapper, *steps()[1:], among=[1, 2], env=ENV)
+    other = hosts.launch(2, *OPTIONS, "--", *WRAPPER, *steps()[1:], among=[1, 2], env=ENV)
     wait_until(lambda: "another job" in other.stderr or "at joined" in other.stdout, "its fate")
     assert "at joined" not in other.stdout
     hosts.crash(2)
     (folder / "hold").unlink()
     assert answers(*job.values()) == {6}
+
+
+def test_nor_does_a_listed_host_whose_wrapper_sets_them(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "hold").touch()
+    options = *OPTIONS, "--new", "--start-timeout", 5
+    job = [hosts.launch(host, *options, *steps(), env=ENV) for host in (0, 1)]
+    job[0].wait_for_output("workers 2")
+    other = hosts.launch(2, *options, "--", *WRAPPER, *steps()[1:], env=ENV)
+    assert other.wait(90) != 0 and "at joined" not in other.stdout
+    assert "another job is running" in other.cause and "--run NAME" in other.cause
+    (folder / "hold").unlink()
+    assert answers(*job) == {6}
+
+
+def test_a_named_run_takes_in_other_wrappers_and_variables_but_no_other_name(half_way, folder):
+    hosts, job = half_way(3, "--run", "a")
+    hosts.crash(2)
+    job[0].wait_for_output("workers 2")
+    for words, cause in [(("--run", "b", *steps()), "(--run a)"), (steps(), "(--run a)"),
+                         (("--run", "a", "--", "nice", *steps(2)[1:]), "the run 'a' is of")]:
+        other = hosts.launch(2, *OPTIONS, *words, env=ENV)
+        assert other.wait(90) != 0 and cause in other.cause and "at joined" not in other.stdout
+    back = hosts.launch(2, *OPTIONS, "--run", "a", "--", *WRAPPER, *steps()[1:], env=ENV | {"JOB_ID": "2"})
+    back.wait_for_output("workers 3")
+    (folder / "hold").unlink()
+    assert answers(job[0], job[1], back) == {6}
+
+
+def test_a_named_run_is_resumed_with_its_arguments_and_files(run, stop_at, start, folder):
+    stop_at("hold", "--run", "a", "--", "nice", *steps()[1:])
+    for words, cause in [(("--run", "a", "--resume", *steps(2)), "the run 'a' is of"),
+                         (("--run", "a", *steps()), "--resume"),
+                         (("--run", "b", *steps()), "--start-over"),
+                         (("--resume", *steps()), "(--run a)"),
+                         (("--run", "a b", *steps()), "a name has")]:
+        refused = run(*words)
+        assert refused.wait(60) != 0 and cause in refused.stderr
+    resume = "--run", "a", "--resume", "--", *WRAPPER, *steps()[1:]
+    (folder / "steps.py").write_text(STEPS + "# Changed.")
+    refused = run(*resume)
+    assert refused.wait(60) != 0 and "--may-differ 'steps.py'" in refused.cause
+    (folder / "steps.py").write_text(STEPS)
+    assert answers(start("run", "--dir", "store", *resume, env=ENV | {"JOB_ID": "2"})) == {6}
 
 
 def test_hosts_that_crash_after_the_last_barrier_are_given_the_choice(make_hosts, folder):
@@ -787,11 +924,11 @@ def test_hosts_that_crash_after_the_last_barrier_are_given_the_choice(make_hosts
 def test_so_are_hosts_that_come_back_with_a_wrapper(make_hosts, folder):
     hosts = make_hosts(2)
     (folder / "afterwards").touch()
-    for launcher in hosts.launch_all(*OPTIONS, *steps(), env=ENV).values():
+    for launcher in hosts.launch_all(*OPTIONS, "--run", "a", *steps(), env=ENV).values():
         launcher.wait_for_output("at afterwards")
     hosts.crash(0, 1)
     (folder / "afterwards").unlink()
-    wrapped = hosts.launch_all(*OPTIONS, "--", "nice", *steps()[1:], env=ENV)
+    wrapped = hosts.launch_all(*OPTIONS, "--run", "a", "--", "nice", *steps()[1:], env=ENV)
     assert all("--resume" in printed_by(each) for each in wrapped.values())
 
 
@@ -813,15 +950,16 @@ def test_hosts_that_come_back_after_exports_do_not_begin_again(make_hosts, folde
     (folder / place).unlink()
     export("first.npy")
     export("second.npy")
+    assert set(np.load(folder / "second.npy")) == {so_far}
     for launcher in hosts.launch_all(*OPTIONS, "--", EPOCHARRAY, "verify").values():
         launcher.succeeds(90)
     for options in [], [REBUILD]:
         for launcher in launch(*options):
-            assert launcher.wait(90) != 0 and "an export has followed" in launcher.cause
-    assert answers(*launch("--start-over")) == {so_far + 6}
+            assert "--resume" in printed_by(launcher)
+    assert answers(*launch("--resume")) == {6}
     # Hosts that have seen their run succeed need no option.
     export("third.npy")
-    assert answers(*launch()) == {so_far + 12}
+    assert answers(*launch()) == {12}
 
 
 def test_nor_do_they_after_an_export_and_a_drop(make_hosts, folder):
@@ -840,7 +978,8 @@ def test_nor_do_they_after_an_export_and_a_drop(make_hosts, folder):
     command("export", "x", "x.npy")
     command("drop", "scratch")
     for launcher in hosts.launch_all(*OPTIONS, *steps(), env=ENV).values():
-        assert launcher.wait(90) != 0 and "an export has followed" in launcher.cause
+        assert "--resume" in printed_by(launcher)
+    assert answers(*hosts.launch_all(*OPTIONS, "--resume", *steps(), env=ENV).values()) == {6}
 
 
 def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_export(half_way, folder):
@@ -851,7 +990,7 @@ def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_expor
         launcher.succeeds(90)
     words = *OPTIONS, "--start-over", "--start-timeout", 1, *steps()
     back = [hosts.launch(host, *words, env=ENV) for host in (0, 1)]
-    wait_until(lambda: any("an export has followed" in each.stderr or "answer" in each.stdout
+    wait_until(lambda: any("unfinished run of this command" in each.stderr or "answer" in each.stdout
                            for each in back), "the end of the start timeout")
     assert not any("answer" in each.stdout for each in back)
     assert answers(*back, hosts.launch(2, *words, env=ENV)) == {9}
@@ -926,9 +1065,9 @@ def test_nor_does_it_on_one_host_without_a_ledger(run, stop_at, start, folder):
 
 
 def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
-    assert answers(run(*steps())) == {6}
-    stop_at("import", "--", "nice", *steps()[1:])
-    refused = run("--resume", *steps())
+    assert answers(run("--run", "a", *steps())) == {6}
+    stop_at("import", "--run", "a", "--", "nice", *steps()[1:])
+    refused = run("--run", "a", "--resume", *steps())
     assert refused.wait(60) != 0 and "nothing to resume" in refused.cause
 
 

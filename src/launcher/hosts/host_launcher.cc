@@ -58,6 +58,7 @@ JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
   };
   std::vector<std::string> program = options.program;
   std::erase(program, hosts.self);
+  if (const std::string& name = options.worker.command.name; !name.empty()) program = {"", name};
   std::vector<std::string> listed = hosts.hosts;
   std::ranges::sort(listed);
   const fs::path folder =

@@ -13,14 +13,16 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <set>
 #include <span>
+
+#include "epocharray/errors.hpp"
 
 namespace epocharray {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxWrapperWords = 24;
 constexpr size_t kMaxShownBytes = 300;
 constexpr size_t kMaxNameBytes = 100;
 /// A file up to this size is compared by its bytes, and a larger one by its size and time.
@@ -217,7 +219,9 @@ uint32_t digest_of_input(const std::string& state) { return uint32_t(digest_of({
 
 Inputs inputs_of_program(const JobOptions& options, const std::string& host) {
   Inputs inputs{.folders = digest_of_folders(options.program)};
-  for (const auto& [name, value] : variables_of(options)) {
+  const bool is_named = !options.worker.command.name.empty();
+  if (is_named) inputs.variables["PWD"] = Inputs::kMayDiffer;
+  for (const auto& [name, value] : is_named ? States() : variables_of(options)) {
     const bool is_dir = !value.empty() && value == options.folder;
     inputs.variables[name_of_input(name)] =
         is_dir || value == host ? Inputs::kMayDiffer : digest_of_input(value);
@@ -243,21 +247,41 @@ Inputs inputs_of_own_command(const JobOptions& options) {
   return {.files = {{"PWD", digest_of_input(variables_of(options).at("PWD"))}}};
 }
 
+std::string shown(std::span<const std::string> words) {
+  std::string text = fmt::format("{}", fmt::join(words, " "));
+  if (text.size() > kMaxShownBytes) text.replace(kMaxShownBytes, std::string::npos, "...");
+  return printable(text);
+}
+
 }  // namespace
 
 Command describe_command(const JobOptions& options) {
-  const std::span words(options.command.empty() ? options.program : options.command);
-  std::string shown = fmt::format("{}", fmt::join(words, " "));
-  if (shown.size() > kMaxShownBytes) shown.replace(kMaxShownBytes, std::string::npos, "...");
+  const bool is_own = !options.command.empty();
+  const std::span words(is_own ? options.command : options.program);
+  Command command{.name = options.worker.command.name, .words = shown(words), .is_own = is_own};
+  if (!command.name.empty() && !is_own) return command;
   const size_t to_resume = options.words_to_resume != 0 ? options.words_to_resume : words.size();
-  std::vector<uint64_t> unwrapped;
-  for (size_t count = 1; count < std::min(words.size(), kMaxWrapperWords); ++count) {
-    unwrapped.push_back(digest_of(words.subspan(count)));
-  }
-  return {.digest = digest_of(words),
-          .unwrapped = std::move(unwrapped),
-          .resume_digest = digest_of(words.first(to_resume)),
-          .words = printable(shown)};
+  command.digest = digest_of(words);
+  command.resume_digest = digest_of(words.first(to_resume));
+  return command;
+}
+
+std::vector<std::string> arguments_of_process() {
+  std::ifstream file("/proc/self/cmdline");
+  std::vector<std::string> words;
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
+void leave_out_wrappers(Settings& worker, std::vector<std::string> program) {
+  if (program.empty()) throw UsageError("--run needs /proc, to read the program's arguments");
+  std::set<std::string> files{name_of_input(program.front()), "more-files"};
+  for (const std::string& path : paths_in(program)) files.insert(name_of_input(path));
+  std::erase_if(worker.inputs.files, [&](const auto& file) { return !files.contains(file.first); });
+  // A wrapper may start the program by its whole path, which need not be that of other hosts.
+  program.front() = fs::path(program.front()).filename();
+  worker.command.digest = worker.command.resume_digest = digest_of(program);
+  worker.command.words = shown(program);
 }
 
 Inputs describe_inputs(const JobOptions& options, const std::string& host) {

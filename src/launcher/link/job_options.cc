@@ -75,6 +75,7 @@ void check_options(const JobOptions& options) {
 Settings settings_for_launch(const JobOptions& options, int workers_here) {
   Settings settings = options.worker;
   settings.command = describe_command(options);
+  settings.spares_saved_run = settings.start != Start::over;
   if (settings.secret.empty()) settings.secret = generate_secret();
   const HostShare host{usable_cores(), usable_memory_bytes()};
   if (settings.threads == 0) settings.threads = host.threads(workers_here);

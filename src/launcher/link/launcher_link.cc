@@ -19,6 +19,7 @@
 #include "base/threads.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/checked_json.h"
+#include "launcher/link/command.h"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
 
@@ -32,7 +33,7 @@ struct nlohmann::adl_serializer<std::chrono::milliseconds> {
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, unwrapped, resume_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, name, resume_digest, is_own)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, folders, left_behind, previous_job)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate)
 
@@ -40,13 +41,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate)
 // settings' variable is safe to print.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, inputs, listed_hosts,
                                    expected_workers, start_order, expected_machines, start,
-                                   earlier_launches, data_folder, folder_place, shared_disk,
-                                   ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id,
-                                   launcher_url, etcd_ca_file, etcd_cert_file, etcd_key_file, host,
-                                   port, tls, cache_bytes, disk_bytes, block_bytes, threads,
-                                   hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
-                                   save_interval, start_timeout, unavailable_timeout,
-                                   leaves_two_copies, ask_after_epoch)
+                                   spares_saved_run, only_reads, earlier_launches, data_folder,
+                                   folder_place, shared_disk, ledger_folder, etcd_endpoints,
+                                   etcd_prefix, etcd_cluster_id, launcher_url, etcd_ca_file,
+                                   etcd_cert_file, etcd_key_file, host, port, tls, cache_bytes,
+                                   disk_bytes, block_bytes, threads, hot_relief, machine_sharing,
+                                   scrub_bytes_per_s, failure_timeout, save_interval, start_timeout,
+                                   unavailable_timeout, leaves_two_copies, ask_after_epoch)
 
 namespace {
 
@@ -126,6 +127,9 @@ std::optional<Settings> settings_from_launcher() {
     Settings settings = settings_in(text);
     settings.secret = secret;
     if (const char* words = getenv(kCommandVariable)) settings.command.words = words;
+    if (!settings.command.name.empty() && settings.command.digest == 0) {
+      leave_out_wrappers(settings, arguments_of_process());
+    }
     return settings;
   } catch (const nlohmann::json::exception& error) {
     throw UsageError(

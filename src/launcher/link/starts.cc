@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/files.h"
+#include "base/hash.h"
 
 namespace epocharray {
 namespace {
@@ -23,8 +24,7 @@ constexpr size_t kMaxLines = 256;
 constexpr size_t kMaxLeftBehind = 64;
 
 struct Line {
-  uint64_t command = 0;  // Its `resume_digest`.
-  std::vector<uint64_t> unwrapped;
+  uint64_t command = 0;  // See `key_of`.
   uint64_t launch = 0;
   Fate fate = Fate::unknown;
   /// The line of a start has these, as in `Inputs`. That of a success has only the `job`.
@@ -32,12 +32,12 @@ struct Line {
   Inputs::Values left_behind;
   uint64_t job = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, command, unwrapped, launch, fate, inputs, left_behind, job)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, command, launch, fate, inputs, left_behind, job)
 
-/// As in the ledger, a command stays the same if a wrapper is put before it.
-bool have_one_command(const Line& a, const Line& b) {
-  return a.command == b.command || std::ranges::count(a.unwrapped, b.command) != 0 ||
-         std::ranges::count(b.unwrapped, a.command) != 0;
+/// The same for all launches that could resume one run.
+uint64_t key_of(const Command& command) {
+  if (command.name.empty()) return command.resume_digest;
+  return scramble(checksum(std::as_bytes(std::span(command.name))));
 }
 
 std::string text_of(const Line& line) { return nlohmann::json(line).dump() + '\n'; }
@@ -61,8 +61,8 @@ std::vector<Line> read_lines(const fs::path& folder) {
 }
 
 Line start_of(const Settings& worker) {
-  Line line{worker.command.resume_digest, worker.command.unwrapped, worker.launch, Fate::cut_short,
-            worker.inputs.files,          worker.inputs.left_behind};
+  Line line{key_of(worker.command), worker.launch, Fate::cut_short, worker.inputs.files,
+            worker.inputs.left_behind};
   line.inputs.insert(worker.inputs.variables.begin(), worker.inputs.variables.end());
   return line;
 }
@@ -77,7 +77,7 @@ void look_back(const std::vector<Line>& lines, Line& now) {
   const Line* before = nullptr;
   bool has_succeeded = false;
   for (const Line& line : lines) {
-    if (!have_one_command(line, now)) continue;
+    if (line.command != now.command) continue;
     has_succeeded = line.inputs.empty();
     if (!has_succeeded) before = &line;
   }
@@ -123,7 +123,7 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
   look_back(found, now);
   std::vector<Line> others, earlier;
   for (const Line& line : found) {
-    const bool is_own = have_one_command(line, now);
+    const bool is_own = line.command == now.command;
     if (is_own && line.fate == Fate::succeeded) earlier.clear();
     (is_own ? earlier : others).push_back(line);
   }
@@ -166,8 +166,7 @@ void recall_starts(const fs::path& folder, Settings& worker) {
 // The line is not synced. Without it, the next start only asks the operator what is meant.
 void note_success(const fs::path& folder, const Settings& worker, uint64_t job) {
   std::fstream(folder / kStartsFile, std::ios::in | std::ios::out | std::ios::ate)
-      << text_of({.command = worker.command.resume_digest,
-                  .unwrapped = worker.command.unwrapped,
+      << text_of({.command = key_of(worker.command),
                   .launch = worker.launch,
                   .fate = Fate::succeeded,
                   .job = job});

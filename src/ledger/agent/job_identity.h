@@ -8,7 +8,7 @@
 namespace epocharray {
 
 struct JobIdentity {
-  /// Digests of the program's words, and of the set of hosts in --hosts.
+  /// Digests of the run's name or else the program's words, and of the set of hosts in --hosts.
   uint64_t command = 0;
   uint64_t hosts = 0;
   /// This host's --dir, as an absolute path.
@@ -27,8 +27,9 @@ struct JobIdentity {
 bool could_be_a_folder_of(const JobIdentity& job, const std::string& folder);
 
 /// Whether the two differ in at least two of their program, their hosts and their folder. One alone
-/// may differ within a job: a host is added with a longer list, mounts its disk elsewhere, or
-/// starts the program through a wrapper. Workers compare their own commands before they join a job.
+/// may differ within a job: a host is added with a longer list, or mounts its disk elsewhere.
+/// Another program alone is a job on the same store, whose workers compare their commands before
+/// they join.
 bool are_different_jobs(const JobIdentity& one, const JobIdentity& other);
 
 }  // namespace epocharray

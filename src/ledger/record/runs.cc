@@ -20,13 +20,10 @@ constexpr int kMaxUnsavedCommands = 16;
 
 constexpr const char* kNothingToResume =
     "there is nothing to resume: this command was stopped here before it had joined a job, and the "
-    "run before that has finished. Leave out --resume to start from the first phase, or replace it "
-    "by --resume-changed to go on with the finished run";
-constexpr const char* kExportedRun =
-    "the arrays hold the work of a run of this command that was cut short, and that can't be "
-    "resumed since an export has followed it. Nothing was changed. To start the program again, on "
-    "the arrays as they are now, stop every launcher and give --start-over on every host of "
-    "--hosts";
+    "run before that has finished. Leave out --resume to start from the first phase, on the arrays "
+    "as they are now, or replace it by --resume-changed to go on with the finished run";
+constexpr const char* kArraysAreNotReset =
+    "on the arrays as they are now, so that it repeats any change in place";
 constexpr const char* kRunOfOlderVersion =
     "the store's last run is of an older version of epocharray, which did not record its command. "
     "Nothing was changed, so finish it with that version. Or start a job with --start-over, or "
@@ -37,7 +34,8 @@ constexpr const char* kRunOfOlderVersion =
 std::string same_inputs_advice(const char* model, const std::string& names) {
   return fmt::format(
       "the {}'s variables, working folder (PWD) and files. If those that differ have no bearing on "
-      "the answer, add --may-differ '{}'",
+      "the answer, add --may-differ '{}'. A run that is begun with --run NAME compares no "
+      "variables",
       model, names);
 }
 
@@ -45,20 +43,19 @@ Start start_of(const wire::Purpose& purpose) { return static_cast<Start>(purpose
 
 bool asks_to_resume(const wire::Purpose& purpose) { return asks_to_resume(start_of(purpose)); }
 
-bool wraps(const wire::Command& outer, const wire::Command& inner) {
-  return absl::c_linear_search(outer.unwrapped(), inner.digest());
+/// Whether `--resume` takes the one for the other. The program checks the remaining words.
+bool may_resume(const wire::Command& a, const wire::Command& b) {
+  return a.name() == b.name() && a.resume_digest() == b.resume_digest();
+}
+
+std::string shown(const wire::Command& command) {
+  const std::string words = fmt::format("`{}`", command.words());
+  return command.name().empty() ? words : fmt::format("{} (--run {})", words, command.name());
 }
 
 bool has_begun_unsaved(const Record& record, const wire::Command& command) {
   return absl::c_any_of(record.unsaved_commands(),
                         [&](const wire::Command& each) { return is_same(each, command); });
-}
-
-/// Whether the last run to change the arrays was of this command, and only exports have followed.
-bool was_exported(const Record& record, const wire::Command& command) {
-  const wire::Run& saved = record.saved_run();
-  return saved.exported().has_command() && is_same(saved.exported().command(), command) &&
-         !is_same(saved.command(), command);
 }
 
 bool is_same_computation(const wire::Purpose& a, const wire::Purpose& b) {
@@ -79,8 +76,7 @@ bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
   const wire::Run& saved = record.saved_run();
   const wire::Command& command = purpose.command();
   const bool fits = start_of(purpose) == Start::resume_changed ||
-                    is_same(saved.command(), command) ||
-                    saved.command().resume_digest() == command.resume_digest() ||
+                    may_resume(saved.command(), command) ||
                     (record.run() == saved.id() && is_same(record.purpose().command(), command));
   // If the command was started anew after the saved run had finished, that start is to be resumed.
   return fits && (saved.state() != wire::Run::FINISHED || !has_begun_unsaved(record, command));
@@ -135,20 +131,16 @@ bool know_its_end(wire::Run::State state, Registrations registrations) {
 bool may_be_coming_back(const Record& record, Registrations registrations,
                         const wire::Purpose& purpose, const Settings& finisher) {
   const wire::Run& saved = record.saved_run();
-  const bool is_exported = was_exported(record, purpose.command());
-  const bool is_saved = saved.has_command() && is_same(saved.command(), purpose.command());
-  if (!is_exported && !is_saved) return false;
+  if (!saved.has_command() || !is_same(saved.command(), purpose.command())) return false;
   if (!asks_to_resume(purpose) && record.commit_epoch() > finisher.ask_after_epoch) return true;
-  if (know_its_end(is_exported ? saved.exported().state() : saved.state(), registrations)) {
-    return false;
-  }
+  if (know_its_end(saved.state(), registrations)) return false;
   if (start_of(purpose) != Start::over) return start_of(purpose) == Start::plain;
   std::set<std::string_view> machines;
   for (const wire::Registration& each : registrations) machines.insert(each.identity().machine());
   const bool is_on_several_hosts = finisher.ledger_folder.empty();
   if (!is_on_several_hosts || machines.size() >= finisher.expected_machines) return false;
-  if (is_exported) return saved.exported().started_over();
-  return runs_saved_run(record) && start_of(record.purpose()) == Start::over;
+  return saved.started_over() ||
+         (runs_saved_run(record) && start_of(record.purpose()) == Start::over);
 }
 
 enum class Choice {
@@ -275,12 +267,6 @@ void make_present(Record& record, Registrations registrations, const Settings& f
     record.clear_has_job_committed();
   }
   add_launch(record, finisher.launch);
-  // The job goes by its bare command, so that other hosts may have other wrappers.
-  for (const wire::Registration& each : registrations) {
-    if (wraps(record.purpose().command(), each.purpose().command())) {
-      *record.mutable_purpose()->mutable_command() = each.purpose().command();
-    }
-  }
 }
 
 }  // namespace
@@ -299,15 +285,15 @@ bool is_retired(const Record& record, uint64_t launch) {
 }
 
 bool is_same(const wire::Command& a, const wire::Command& b) {
-  return a.digest() == b.digest() || wraps(a, b) || wraps(b, a);
+  return a.name() == b.name() && a.digest() == b.digest();
 }
 
 wire::Purpose purpose_of(const Settings& settings) {
   wire::Purpose purpose;
   wire::Command& command = *purpose.mutable_command();
   command.set_digest(settings.command.digest);
-  command.mutable_unwrapped()->Add(settings.command.unwrapped.begin(),
-                                   settings.command.unwrapped.end());
+  command.set_name(settings.command.name);
+  command.set_is_own(settings.command.is_own);
   command.set_resume_digest(settings.command.resume_digest);
   command.set_words(settings.command.words);
   *purpose.mutable_inputs() = encode_inputs(settings.inputs);
@@ -315,7 +301,7 @@ wire::Purpose purpose_of(const Settings& settings) {
   purpose.set_cache_bytes(settings.cache_bytes);
   purpose.set_thread_cache_bytes(settings.cache_bytes / std::max(settings.threads, 1));
   purpose.set_start(static_cast<uint32_t>(settings.start));
-  purpose.set_only_looks(!settings.leaves_two_copies);  // As `join_as_visitor` has it.
+  purpose.set_spares_saved_run(settings.spares_saved_run);
   return purpose;
 }
 
@@ -336,12 +322,9 @@ bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpos
 }
 
 Fate fate_in_finished_run(const Record& record, const Settings& settings) {
-  const Launches& finished = was_exported(record, purpose_of(settings).command())
-                                 ? record.saved_run().exported().finished_launches()
-                                 : record.finished_launches();
   Fate fate = Fate::unknown;
   for (const EarlierLaunch& each : settings.earlier_launches) {
-    if (absl::c_linear_search(finished, each.launch)) fate = each.fate;
+    if (absl::c_linear_search(record.finished_launches(), each.launch)) fate = each.fate;
   }
   return fate;
 }
@@ -350,13 +333,44 @@ std::string why_not_joinable(const Record& record, const Settings& settings) {
   const wire::Purpose& job = record.purpose();
   const wire::Purpose own = purpose_of(settings);
   const std::string names = differences(job.inputs(), own.inputs());
+  std::string advice = "run that job's own command line here";
+  if (is_same(job.command(), own.command()) && !names.empty()) {
+    advice = "give it " + same_inputs_advice("job", names);
+  } else if (job.command().name().empty() && !job.command().is_own()) {
+    advice += ". Hosts may have different wrappers only in a run that is begun with --run NAME";
+  }
   return fmt::format(
-      "another job is running on this store: `{}`, on {} among others. Wait for its end, or stop "
+      "another job is running on this store: {}, on {} among others. Wait for its end, or stop "
       "it on all of its hosts. To add this host to it, {}",
-      job.command().words(), member_identity(record, record.members(0)).machine(),
-      is_same(job.command(), own.command()) && !names.empty()
-          ? "give it " + same_inputs_advice("job", names)
-          : "run that job's own command line here");
+      shown(job.command()), member_identity(record, record.members(0)).machine(), advice);
+}
+
+std::string why_not_to_commit(const Record& record) {
+  const wire::Run& saved = record.saved_run();
+  const wire::Command& own = record.purpose().command();
+  if (!record.purpose().spares_saved_run() || record.run() == saved.id()) return "";
+  if (saved.has_exported() && saved.exported().state() == wire::Run::UNFINISHED &&
+      is_same(saved.exported().command(), own)) {
+    return fmt::format(
+        "the arrays hold the work of a run of this command that was cut short, and that an older "
+        "version's export has made unfit to resume. Nothing was changed. --start-over begins the "
+        "program again, {}",
+        kArraysAreNotReset);
+  }
+  // A program that ran without a launcher has no words, and no --resume.
+  if (saved.command().words().empty() || saved.has_exported()) return "";
+  if (own.name().empty() && is_same(saved.command(), own)) return "";
+  // After a failure the user's next try may have other arguments, and needs no option. But one of
+  // our commands is no such try of the user's own program.
+  const bool may_be_mended =
+      saved.state() == wire::Run::FAILED && own.is_own() && !saved.command().is_own();
+  if (saved.state() != wire::Run::UNFINISHED && !may_be_mended) return "";
+  return fmt::format(
+      "the store has an unfinished run of {}, which could not be resumed after this job had "
+      "changed the store. Nothing was changed. Finish that run with --resume first, or give this "
+      "job another --dir: `epocharray export` copies an array out, and leaves the run as it is. To "
+      "give that run up for good, start this job with {}--start-over",
+      shown(saved.command()), own.words().empty() ? "`epocharray run` and " : "");
 }
 
 std::string why_refused(const Record& record, const Settings& settings) {
@@ -376,27 +390,38 @@ std::string why_refused(const Record& record, const Settings& settings) {
       return kRunOfOlderVersion;
     }
   }
+  const std::string& name = settings.command.name;
+  if (!name.empty() && name == saved.command().name() && settings.spares_saved_run &&
+      settings.start != Start::visit && settings.start != Start::resume_changed &&
+      !may_resume(saved.command(), purpose.command())) {
+    return fmt::format(
+        "the run '{}' is of `{}`, but this job is `{}`. Nothing was changed. Give it that run's "
+        "arguments, or another name",
+        name, saved.command().words(), purpose.command().words());
+  }
   if (settings.start != Start::resume) return "";
   if (goes_on) {
     const std::string names = differences(saved.inputs(), purpose.inputs());
     if (names.empty()) return "";
-    return "this job is not like the run that it would continue. Nothing was changed. Leave out "
-           "--resume to start from the first phase. If you have mended the program, and the saved "
-           "phases are still right, replace --resume by --resume-changed. Otherwise give it " +
-           same_inputs_advice("run", names);
+    return fmt::format(
+        "this job is not like the run that it would continue. Nothing was changed. Without "
+        "--resume it starts from the first phase, {}. If you have mended the program, and the "
+        "saved phases are still right, replace --resume by --resume-changed. Otherwise give it {}",
+        kArraysAreNotReset, same_inputs_advice("run", names));
   }
   if (has_begun_unsaved(record, purpose.command())) return "";
   if (!saved.has_command()) return kRunOfOlderVersion;
   return fmt::format(
-      "this job is `{}`, but the run that it continues would be that of `{}`. Nothing was changed. "
-      "Leave out --resume to start from the first phase, or replace it by --resume-changed to skip "
-      "the phases that the other command saved",
-      purpose.command().words(), record.saved_run().command().words());
+      "this job is {}, but the run that it continues would be that of {}. Nothing was changed. "
+      "In place of --resume, --resume-changed skips the phases that the other command saved. {} to "
+      "start from the first phase, {}",
+      shown(purpose.command()), shown(saved.command()),
+      is_finished ? "Leave out --resume" : "Give that run up with --start-over",
+      kArraysAreNotReset);
 }
 
 std::string why_wait(const Record& record, Registrations registrations, const Settings& finisher) {
   if (choose(record, registrations, finisher) != Choice::wait) return "";
-  if (was_exported(record, purpose_of(finisher).command())) return kExportedRun;
   if (know_its_end(record.saved_run().state(), registrations)) {
     return fmt::format(
         "the store has a {} run of this command, at epoch {}, which may be the one that was to go "
@@ -482,29 +507,14 @@ wire::Run run_after_commit(const Record& record) {
   *run.mutable_command() = record.purpose().command();
   *run.mutable_inputs() = record.purpose().inputs();
   run.set_started_over(start_of(record.purpose()) == Start::over);
-  if (!record.purpose().only_looks()) return run;
-  const wire::Run& saved = record.saved_run();
-  if (saved.has_exported()) {
-    *run.mutable_exported() = saved.exported();
-  } else if (saved.has_command() && !runs_saved_run(record) && !record.has_run_changed_nothing()) {
-    wire::ExportedRun& exported = *run.mutable_exported();
-    *exported.mutable_command() = saved.command();
-    exported.set_state(saved.state());
-    exported.set_started_over(saved.started_over());
-    *exported.mutable_finished_launches() = record.finished_launches();
-  }
   return run;
 }
 
-void save_run(Record& record, bool changes_arrays) {
+void save_run(Record& record) {
   const bool is_visit = start_of(record.purpose()) == Start::visit;
-  const bool is_first = record.run() != record.saved_run().id();
   *record.mutable_saved_run() = run_after_commit(record);
   record.set_has_visit_committed(is_visit);
   record.set_has_job_committed(true);
-  if (!is_visit && (is_first || changes_arrays)) {
-    record.set_has_run_changed_nothing(!changes_arrays);
-  }
   if (runs_saved_run(record)) {
     record.clear_unsaved_commands();
     record.clear_finished_launches();

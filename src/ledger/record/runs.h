@@ -20,7 +20,6 @@ bool is_displaced(const wire::LedgerRecord& record, uint64_t launch);
 /// Whether `launch` was part of a job that is over.
 bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
 
-/// A command stays the same if a wrapper is put before it, but not if its wrapper is changed.
 bool is_same(const wire::Command& a, const wire::Command& b);
 
 /// What a worker with these settings has come to do.
@@ -29,8 +28,7 @@ wire::Purpose purpose_of(const Settings& settings);
 /// Whether the present job takes in a worker of this launch and purpose.
 bool may_join(const wire::LedgerRecord& record, uint64_t launch, const wire::Purpose& purpose);
 
-/// What became of this host's launch in the job that finished the saved run, or the run
-/// of its command that has since been exported.
+/// What became of this host's launch in the job that finished the saved run.
 Fate fate_in_finished_run(const wire::LedgerRecord& record, const Settings& settings);
 
 /// For a worker that the running job does not take in.
@@ -38,6 +36,10 @@ std::string why_not_joinable(const wire::LedgerRecord& record, const Settings& s
 
 /// Why this worker may do nothing with the store, given its saved run. Empty if it may.
 std::string why_refused(const wire::LedgerRecord& record, const Settings& settings);
+
+/// A refusal, if the present job's first commit would replace a run that the user has not given up.
+/// Otherwise empty. The answer stays the same until that commit.
+std::string why_not_to_commit(const wire::LedgerRecord& record);
 
 /// Why the worker with the settings `finisher` may not finish the view change, but must wait for a
 /// worker of the job to do that. Empty if it may.
@@ -73,7 +75,7 @@ void restore_displaced_job(wire::LedgerRecord& record);
 /// The saved run, as it will be once the present job has committed.
 wire::Run run_after_commit(const wire::LedgerRecord& record);
 /// The present job's run becomes the saved one, and a displaced job is over.
-void save_run(wire::LedgerRecord& record, bool changes_arrays);
+void save_run(wire::LedgerRecord& record);
 /// Whether the present job is running the program of the saved run.
 bool runs_saved_run(const wire::LedgerRecord& record);
 

@@ -29,8 +29,8 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
 bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool is_fit);
 
 /// The commit point. If joiners are waiting and fit, the same write starts a view change that
-/// admits them. `changes_arrays` is false if no record, array or attribute has changed.
-void commit(wire::LedgerRecord& record, uint64_t map_digest, bool changes_arrays = true);
+/// admits them.
+void commit(wire::LedgerRecord& record, uint64_t map_digest);
 
 /// Ends the job: cleanly, with all members at the last barrier, or else for `failure`.
 void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure);

@@ -37,13 +37,14 @@ inline Settings settings_of(const wire::Registration& registration) {
   const wire::Purpose& purpose = registration.purpose();
   return {.launch = registration.launch(),
           .command = {.digest = purpose.command().digest(),
-                      .unwrapped = {purpose.command().unwrapped().begin(),
-                                    purpose.command().unwrapped().end()},
+                      .name = purpose.command().name(),
                       .resume_digest = purpose.command().resume_digest(),
-                      .words = purpose.command().words()},
+                      .words = purpose.command().words(),
+                      .is_own = purpose.command().is_own()},
           .inputs = inputs_of(purpose.inputs()),
           .listed_hosts = purpose.listed_hosts(),
-          .start = static_cast<Start>(purpose.start())};
+          .start = static_cast<Start>(purpose.start()),
+          .spares_saved_run = purpose.spares_saved_run()};
 }
 
 /// Ends the generation, and closes the next one's list.

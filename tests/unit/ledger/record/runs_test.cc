@@ -70,28 +70,28 @@ class Runs : public testing::Test {
   const Hosts first_ = start({1, 2, 3}, kOurs);
 };
 
-TEST_F(Runs, AnExportForgetsOnlyARunThatHasChangedNothing) {
-  const auto look = [&](Start how, bool changes_arrays) {
-    Hosts hosts = start({1, 2, 3}, kOther, how);
-    Settings settings = settings_of(hosts[0]);
-    settings.leaves_two_copies = false;
-    finish_view_change(record_, hosts, settings, uint64_t{++launches_} << 32);
-    commit(record_, 0, changes_arrays);
-    end_job(record_, std::nullopt);
+TEST_F(Runs, AnotherCommandMayOnlyReadBesideAnUnfinishedRun) {
+  const auto may_commit = [&](uint64_t command, Start how, bool is_own = false) {
+    Hosts hosts = start({1, 2, 3}, command, how);
+    for (wire::Registration& each : hosts) {
+      each.mutable_purpose()->set_spares_saved_run(how != Start::over);
+      each.mutable_purpose()->mutable_command()->set_is_own(is_own);
+    }
+    admit(hosts);
+    return why_not_to_commit(record_).empty();
   };
-  const auto is_protected_after = [&](const std::vector<bool>& changes) {
-    admit(start({1, 2, 3}, kOurs, Start::over));
-    for (const bool each : changes) commit(record_, 0, each);
-    end_job(record_, Cause{ErrorKind::out_of_disk, "a disk is full"});
-    look(Start::visit, true);  // A drop.
-    look(Start::plain, false);
-    look(Start::visit, true);
-    return must_wait(start({1, 2, 3}, kOurs));
-  };
-  EXPECT_FALSE(is_protected_after({false, false}));
-  EXPECT_TRUE(is_protected_after({false, true, false}));
-  EXPECT_TRUE(is_protected_after({true}));
-  EXPECT_FALSE(is_protected_after({false}));
+  save();
+  EXPECT_FALSE(may_commit(kOther, Start::plain));
+  EXPECT_FALSE(may_commit(kOther, Start::resume)) << "it resumes the start that saved nothing";
+  EXPECT_TRUE(may_commit(kOther, Start::over));
+  EXPECT_TRUE(may_commit(kOther, Start::visit));
+  EXPECT_TRUE(may_commit(kOurs, Start::resume));
+  end_job(record_, Cause{ErrorKind::job_failed, "oops"});
+  EXPECT_TRUE(may_commit(kOther, Start::plain));
+  EXPECT_FALSE(may_commit(kOther + 1, Start::plain, /*is_own=*/true));
+  admit(start({1, 2, 3}, kOurs, Start::resume));
+  end_job(record_, std::nullopt);
+  EXPECT_TRUE(may_commit(kOther + 1, Start::plain, /*is_own=*/true));
 }
 
 TEST_F(Runs, AnUnfinishedRunIsStartedOverOnlyIfThatIsAskedFor) {
@@ -185,18 +185,23 @@ TEST_F(Runs, AJobTakesInOnlyItsOwnCommand) {
   EXPECT_EQ(record_.members_size(), 3);
 }
 
-TEST_F(Runs, AHostMayWrapTheCommandButNotChangeItsWrapper) {
-  const auto wrapped = [&](int host, uint64_t wrapper) {
-    Hosts hosts = start({host}, wrapper);
-    hosts[0].mutable_purpose()->mutable_command()->add_unwrapped(kOther);
+TEST_F(Runs, ANameStandsForOneCommand) {
+  const auto named = [&](const char* name, uint64_t command, Start how = Start::plain) {
+    Hosts hosts = start({4}, command, how);
+    hosts[0].mutable_purpose()->mutable_command()->set_name(name);
+    hosts[0].mutable_purpose()->set_spares_saved_run(how != Start::over);
     return hosts;
   };
-  const Hosts first = wrapped(1, 101);
-  admit(first);
-  EXPECT_FALSE(may_join_now(wrapped(2, 102)));
-  admit({first[0], start({3}, kOther)[0]});
-  EXPECT_EQ(record_.members_size(), 2);
-  EXPECT_TRUE(may_join_now(wrapped(2, 102)));
+  EXPECT_FALSE(may_join_now(named("a", kOurs)));
+  admit(named("a", kOurs));
+  save();
+  EXPECT_TRUE(may_join_now(named("a", kOurs)));
+  EXPECT_FALSE(may_join_now(named("b", kOurs)));
+  EXPECT_FALSE(may_join_now(start({5}, kOurs)));
+  EXPECT_THAT(refusal(named("b", kOurs, Start::resume)), HasSubstr("(--run a)"));
+  end_job(record_, std::nullopt);
+  EXPECT_THAT(refusal(named("a", kOther)), HasSubstr("the run 'a' is of `command 7`"));
+  EXPECT_EQ(refusal(named("a", kOther, Start::over)), "");
 }
 
 TEST_F(Runs, ADisplacedJobMayComeBackUntilTheOtherCommits) {

@@ -223,7 +223,13 @@ Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits) {
 }
 
 std::string find_lost_blocks(const Settings& worker, const LastCommit& commit) {
-  const std::vector<DiskAudit> audits = audits_of_all(audit_own_disk(worker, commit), commit);
+  DiskAudit own = audit_own_disk(worker, commit);
+  // A member's disk is current. If it can't be read back, that is no proof that its copies are
+  // lost.
+  if (!own.trouble.empty()) {
+    throw DataUnavailable(fmt::format("{} can't be checked: {}", worker.data_folder, own.trouble));
+  }
+  const std::vector<DiskAudit> audits = audits_of_all(std::move(own), commit);
   return Comparison(commit, with_absent_workers(commit, audits)).lost_blocks();
 }
 
@@ -281,7 +287,7 @@ Findings audit_folder(const std::filesystem::path& store_folder) {
 Findings audit_as_worker(const Settings& worker, bool repair) {
   Findings findings;
   visit_store(worker, [&](Job& job) {
-    job.sync();  // It waits for the copies that are being rebuilt.
+    if (wait_for_repairs()) job.sync();
     LastCommit commit = last_commit_seen_by(worker);
     DiskAudit audit = audit_own_disk(worker, commit);
     if (repair) {

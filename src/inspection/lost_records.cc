@@ -54,6 +54,7 @@ std::vector<LostRange> give_up_lost_records(Settings worker, const ApproveLoss& 
   std::vector<LostRange> given_up;
   worker.start = Start::over;
   look_after_store(worker, [&](Job& job) {
+    wait_for_repairs();
     const LastCommit commit = last_commit_seen_by(worker);
     const std::string unavailable = unavailable_extents();
     const std::string corrupt = outside_extents(find_lost_blocks(worker, commit), unavailable);

@@ -37,6 +37,16 @@ Task<std::string> unavailable_in_layout(Worker& worker) {
   co_return co_await worker.in_attempt<std::string>(copy);
 }
 
+Task<bool> wait_in_attempt(Worker& worker) {
+  const std::function<Task<bool>(Attempt&)> wait = [&](Attempt&) -> Task<bool> {
+    co_await worker.generation_state()->wait_for_repairs();
+    const Layout& layout = worker.layout();
+    co_return layout.unavailable().empty() &&
+        (layout.needs_rebuilding() || !layout.amendments().empty());
+  };
+  co_return co_await worker.in_attempt<bool>(wait);
+}
+
 Task<> give_up_in_attempt(Worker& worker) {
   const std::function<Task<>(Attempt&)> give_up = [&](Attempt&) -> Task<> {
     co_return worker.give_up_unavailable();
@@ -98,6 +108,8 @@ bool has_visit_committed() {
 bool has_job_committed() {
   return detail::own_client().runtime().wait(record_of_own_commit).has_job_committed();
 }
+
+bool wait_for_repairs() { return detail::own_client().runtime().wait(wait_in_attempt); }
 
 std::string unavailable_extents() {
   return detail::own_client().runtime().wait(unavailable_in_layout);

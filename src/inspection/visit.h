@@ -41,6 +41,9 @@ bool has_visit_committed();
 /// The same for a job that is no visit.
 bool has_job_committed();
 
+/// Returns once this worker has rebuilt what it can, so that its files are at rest. The result is
+/// the same on all workers: whether a commit would record any worker's new copies.
+bool wait_for_repairs();
 /// A run list of the extents of which no worker of the job has a copy.
 std::string unavailable_extents();
 /// Collective. The next sync releases those extents, unless there is an abort before it.

@@ -125,6 +125,18 @@ def test_a_run_is_not_resumed_on_records_that_were_given_up(store, folder):
     assert refused.wait() != 0 and "would be that of `epocharray drop --lost" in refused.cause
 
 
+@pytest.mark.parametrize("away", [(), (0, 1)])
+def test_verify_as_a_job_commits_nothing_unless_it_has_copies_to_record(store, start, folder, away):
+    def epoch():
+        return start("ls", "--json", "--dir", store.path).succeeds().result()["epoch"]
+
+    before = epoch()
+    take_away(store, folder, *away)
+    verify = start("run", *SMALL, "--dir", store.path, "--", EPOCHARRAY, "verify")
+    assert verify.wait() == (1 if away else 0)
+    assert epoch() == before
+
+
 def test_the_damaged_arrays_can_be_dropped(store, folder):
     take_away(store, folder, 0, 1)
     lost = lost_in(store)

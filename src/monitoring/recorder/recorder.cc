@@ -328,9 +328,7 @@ monitoring::Update Recorder::take_update() {
   state.stage = stage();
   // A blocked generation has counted the copies, and an error of the program's loses none.
   const bool is_blocked = generation_state != nullptr && !generation_state->obstacle().empty();
-  if (state.stage <= Stage::recovering && !is_blocked && !worker_->has_failure()) {
-    state.copies = monitoring::kUnknownCopies;
-  }
+  state.is_count_stale = state.stage <= Stage::recovering && !is_blocked && !worker_->has_failure();
   state.traffic = traffic();
   state.counters = counters();
   state.run.fraction_done = pace_.fraction_done();

@@ -66,13 +66,19 @@ std::vector<size_t> laggards(const std::vector<WorkerState>& workers, const Work
 }
 
 /// A count of copies holds only while all members of its generation are there.
-bool are_members_in_reach(const Status& status, const WorkerState& foremost, int workers_seen) {
-  // A job that has failed may have lost members, but a shortage that it knew of still stands.
-  if (status.exit_code) return *status.exit_code == 0 || foremost.copies < 2;
+bool does_count_hold(const Status& status, const WorkerState& foremost, int workers_seen) {
+  if (status.exit_code) {
+    // A job that has failed may have lost members, but a shortage that it knew of still stands.
+    // Some workers' last updates may have left before they heard why it failed.
+    const bool is_fresh = std::ranges::any_of(status.workers, [&](const WorkerState& worker) {
+      return worker.generation == foremost.generation && !worker.is_count_stale;
+    });
+    return *status.exit_code == 0 || (is_fresh && foremost.copies < 2);
+  }
   if (!status.silent_hosts.empty() && workers_seen < foremost.members) return false;
   return std::ranges::none_of(status.workers, [&](const WorkerState& worker) {
     return worker.generation == foremost.generation && worker.stage != Stage::left &&
-           (worker.stage == Stage::stopped || is_silent(worker));
+           (worker.is_count_stale || worker.stage == Stage::stopped || is_silent(worker));
   });
 }
 
@@ -149,8 +155,7 @@ Summary::Summary(const Status& status) {
     if (!counts) continue;
     ++workers_seen;
     repairing = repairing || worker.repairing;
-    if (worker.repairing) foremost.copies = std::min(foremost.copies, worker.copies);
-    if (worker.copies == kUnknownCopies) are_copies_known = false;
+    if (worker.repairing) foremost.copies = worker.copies;
     disk_bytes += worker.disk_bytes();
     disk_quota_bytes += worker.disk_quota_bytes;
     if (worker.epoch != foremost.epoch) continue;
@@ -162,8 +167,7 @@ Summary::Summary(const Status& status) {
   if (foremost.awaits_repairs && workers_seen < foremost.members) {
     foremost.copies = std::min(foremost.copies, 1);
   }
-  are_copies_known &=
-      foremost.copies != kUnknownCopies && are_members_in_reach(status, foremost, workers_seen);
+  are_copies_known = does_count_hold(status, foremost, workers_seen);
   if (!are_copies_known) foremost.copies = 0;
   if (status.exit_code || foremost.stage < Stage::computing) return;
   waiting_for = laggards(status.workers, foremost);
@@ -240,10 +244,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Abort, generation, unix_s, phase, cause, lost
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, slow_machines, hot_blocks,
                                    aborts, earlier_aborts, checkouts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, words, fraction_done, seconds_left)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerState, name, stage, silent_s, rank, members, machines,
-                                   copies, generation, epoch, phase, phase_s, trouble, repairing,
-                                   awaits_repairs, run, items_done, items, disk_quota_bytes,
-                                   traffic, counters)
+// A folder may have the status of an earlier version, which lacks some of these.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stale, stage, silent_s,
+                                                rank, members, machines, copies, generation, epoch,
+                                                phase, phase_s, trouble, repairing, awaits_repairs,
+                                                run, items_done, items, disk_quota_bytes, traffic,
+                                                counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)

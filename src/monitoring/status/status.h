@@ -33,9 +33,6 @@ struct RunProgress {
   double seconds_left = -1;  ///< Negative until there is an estimate.
 };
 
-/// While the members of a generation have yet to say what their disks hold.
-constexpr int kUnknownCopies = -1;
-
 struct WorkerState {
   std::string name;
   Stage stage = Stage::starting;
@@ -46,6 +43,7 @@ struct WorkerState {
   int members = 0;
   int machines = 0;
   int copies = 0;
+  bool is_count_stale = false;  ///< The generation that counted `copies` is over.
   uint64_t generation = 0;
   uint64_t epoch = 0;
   std::string phase;

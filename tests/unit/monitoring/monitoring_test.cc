@@ -178,10 +178,16 @@ TEST(Summary, ClaimsNoCopyOnceAMemberIsOutOfReach) {
     EXPECT_EQ(summary.are_copies_known, summary.foremost.copies != 0);
     return summary.foremost.copies;
   };
-  EXPECT_EQ(copies_after([](Status& status) { status.workers[1].copies = kUnknownCopies; }), 0);
+  EXPECT_EQ(copies_after([](Status& status) { status.workers[1].is_count_stale = true; }), 0);
   EXPECT_EQ(copies_after([](Status& status) { status.workers[1].stage = Stage::stopped; }), 0);
   EXPECT_EQ(copies_after([](Status& status) { status.workers[1].silent_s = 100; }), 0);
   EXPECT_EQ(copies_after([](Status& status) { status.exit_code = 137; }), 0);
+  const auto fail_with_one_copy = [](Status& status) {
+    status.exit_code = 1;
+    status.workers[0].copies = status.workers[1].copies = 1;
+    status.workers[0].is_count_stale = true;
+  };
+  EXPECT_EQ(copies_after(fail_with_one_copy), 1);
   sound.silent_hosts = {"b"};  // It is no member.
   EXPECT_EQ(copies_after([](Status&) {}), 2);
   EXPECT_EQ(copies_after([](Status& status) { status.workers.pop_back(); }), 0);

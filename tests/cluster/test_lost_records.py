@@ -1,4 +1,5 @@
 """A store that has lost both copies of some records: what can still be read, and the ways on."""
+
 import json
 import shutil
 import sys
@@ -20,7 +21,8 @@ job = ea.join()
 arrays = [job.array("large", {ROWS}, "i8")] + [job.array(name, 100, "i8") for name in {WHOLE}]
 def fill(phase):
     for number, array in enumerate(arrays):
-        for rows in phase.share(array) if number == 0 else [slice(0, 100)] * (number % job.size == job.rank):
+        small = [slice(0, 100)] * (number % job.size == job.rank)
+        for rows in phase.share(array) if number == 0 else small:
             array[rows] = np.arange(rows.start, rows.stop) + 1
 job.phase("fill", fill)
 """
@@ -34,8 +36,22 @@ class OneHost:
         return self.start(*words, *SMALL, "--dir", self.path)
 
     def fill(self, *options):
-        return self.start("run", *SMALL, *options, "--workers", 4, "--machines", 4, "--dir", self.path,
-                          "--", sys.executable, "-c", FILL, env=ENVIRONMENT)
+        return self.start(
+            "run",
+            *SMALL,
+            *options,
+            "--workers",
+            4,
+            "--machines",
+            4,
+            "--dir",
+            self.path,
+            "--",
+            sys.executable,
+            "-c",
+            FILL,
+            env=ENVIRONMENT,
+        )
 
 
 class OnHosts:
@@ -45,7 +61,9 @@ class OnHosts:
         self.hosts, self.among = hosts, among
 
     def run(self, *words):
-        launchers = self.hosts.launch_all(*SMALL, *words, among=self.among, env=ENVIRONMENT).values()
+        launchers = self.hosts.launch_all(
+            *SMALL, *words, among=self.among, env=ENVIRONMENT
+        ).values()
         for launcher in launchers:
             launcher.wait(120)
         return max(launchers, key=lambda launcher: len(launcher.stdout))
@@ -171,7 +189,10 @@ def test_records_whose_copies_are_corrupt_are_given_up_too(store, folder):
 def test_nothing_is_given_up_while_a_listed_host_is_late(make_hosts, folder):
     hosts = make_hosts(5)
     OnHosts(hosts).fill().succeeds()
-    early = [hosts.launch(host, *SMALL[:-1], 3, "--", EPOCHARRAY, "drop", "--lost", "*") for host in (0, 2, 3)]
+    early = [
+        hosts.launch(host, *SMALL[:-1], 3, "--", EPOCHARRAY, "drop", "--lost", "*")
+        for host in (0, 2, 3)
+    ]
     said = [(launcher.wait(120), launcher.stdout, launcher.cause) for launcher in early]
     assert all(code == 1 and "only 3 of 5 workers" in cause for code, _, cause in said), said
     assert np.array_equal(exported(OnHosts(hosts), "large", folder), np.arange(ROWS) + 1)
@@ -202,7 +223,9 @@ def test_status_claims_no_copies_while_the_job_waits_for_two_hosts(make_hosts, s
         asked = start("status", "--json", "--dir", hosts.folder(0))
         return json.loads(asked.stdout) if asked.wait() == 0 else {}
 
-    wait_until(lambda: (now := status()).get("epoch", 0) > 1 and now["copies"] == 2, "two copies", 90)
+    wait_until(
+        lambda: (now := status()).get("epoch", 0) > 1 and now["copies"] == 2, "two copies", 90
+    )
     hosts.crash(2, 3)
     waiting = wait_until(lambda: (now := status())["state"] == "recovering" and now, "a recovery")
     assert (waiting["copies"], waiting["copies_known"]) == (0, False)

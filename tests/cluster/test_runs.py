@@ -345,7 +345,7 @@ def test_a_resume_that_was_stopped_after_the_last_barrier_is_resumed_again(run, 
 
 
 @pytest.mark.parametrize("name", ["N", "steps.py", "input"])
-def test_a_resume_is_held_to_the_inputs_of_its_run(run, stop_at, folder, name):
+def test_a_resume_is_held_to_the_inputs_of_its_run(run, stop_at, folder, name, monkeypatch):
     for file in "input", "old.out":
         (folder / file).write_text("1")
     program = *steps()[1:], "--in=input", "new.out", "--output", "old.out", "."
@@ -353,7 +353,9 @@ def test_a_resume_is_held_to_the_inputs_of_its_run(run, stop_at, folder, name):
     for file in "new.out", "old.out", name:
         with (folder / file).open("a") as changed:
             changed.write("# changed")
-    words = "--", *["env", "N=100"] * (name == "N"), *program
+    if name == "N":
+        monkeypatch.setitem(ENV, "N", "100")
+    words = "--", *program
     refused = run("--resume", *words)
     assert refused.wait(60) != 0 and refused.cause.endswith(f"--may-differ '{name}'")
     assert answers(run("--resume", "--may-differ", name, *words)) == {6}

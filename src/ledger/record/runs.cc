@@ -33,9 +33,8 @@ constexpr const char* kRunOfOlderVersion =
 
 std::string same_inputs_advice(const char* model, const std::string& names) {
   return fmt::format(
-      "the {}'s variables, working folder (PWD) and files. If those that differ have no bearing on "
-      "the answer, add --may-differ '{}'. A run that is begun with --run NAME compares no "
-      "variables",
+      "the {}'s variables, working folder (PWD) and files (--run NAME compares only files). If "
+      "those that differ have no bearing on the answer, add --may-differ '{}'",
       model, names);
 }
 
@@ -366,11 +365,10 @@ std::string why_not_to_commit(const Record& record) {
       saved.state() == wire::Run::FAILED && own.is_own() && !saved.command().is_own();
   if (saved.state() != wire::Run::UNFINISHED && !may_be_mended) return "";
   return fmt::format(
-      "the store has an unfinished run of {}, which could not be resumed after this job had "
-      "changed the store. Nothing was changed. Finish that run with --resume first, or give this "
-      "job another --dir: `epocharray export` copies an array out, and leaves the run as it is. To "
-      "give that run up for good, start this job with {}--start-over",
-      shown(saved.command()), own.words().empty() ? "`epocharray run` and " : "");
+      "this job would replace an unfinished run. Nothing was changed. Finish that run with "
+      "--resume, or give this job another --dir: `epocharray export` copies an array out, and "
+      "keeps the run. To give it up for good, use {}--start-over. It is the run of {}",
+      own.words().empty() ? "`epocharray run` with " : "", shown(saved.command()));
 }
 
 std::string why_refused(const Record& record, const Settings& settings) {
@@ -403,11 +401,10 @@ std::string why_refused(const Record& record, const Settings& settings) {
   if (goes_on) {
     const std::string names = differences(saved.inputs(), purpose.inputs());
     if (names.empty()) return "";
-    return fmt::format(
-        "this job is not like the run that it would continue. Nothing was changed. Without "
-        "--resume it starts from the first phase, {}. If you have mended the program, and the "
-        "saved phases are still right, replace --resume by --resume-changed. Otherwise give it {}",
-        kArraysAreNotReset, same_inputs_advice("run", names));
+    return "this job is not like the run that it would continue. Nothing was changed. If you have "
+           "mended the program, and the saved phases are still right, replace --resume by "
+           "--resume-changed. Otherwise give it " +
+           same_inputs_advice("run", names);
   }
   if (has_begun_unsaved(record, purpose.command())) return "";
   if (!saved.has_command()) return kRunOfOlderVersion;

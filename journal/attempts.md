@@ -30,5 +30,7 @@ not. The library gets the same calls from the same threads.
   on top of the first try. So after such a throw `recover` aborts the epoch itself.
 - The threads of `Job::for_each` carry no single attempt, since an item may outlast an abort. An item that calls `on` no longer does.
 
-**What is still assumed.** A thread that has called `Share::next` works for that attempt, whatever it does next. If it then takes up an
-aborted attempt's work and writes it without a handle, that counts.
+**What is still assumed.** The body's own thread works for the running attempt. If a body resumes a generator or an event loop that holds an
+aborted attempt's work, and that work writes without a handle, it counts.
+
+**A wrong guess.** At first a thread that had called `Share::next` needed no handle either: bugs/thread-that-takes-an-item-does-old-work.md.

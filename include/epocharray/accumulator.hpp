@@ -84,13 +84,13 @@ class Accumulating : public Reductions {
   /// through the handle throws EpochAborted once its attempt is aborted, and UsageError once the
   /// body has returned or `sync` was called. Reads need no handle, and work through any.
   ///
-  /// These threads need none: the one that runs the body, or calls `sync` and `recover`; those of
-  /// `for_each`; and one that has called Share::next, for the rest of that attempt. On any other
-  /// thread a change without a handle throws UsageError. So does the phase or the next `sync`, even
-  /// if the thread's exception was caught, since they would commit without that change.
+  /// These threads need none: the one that runs the body, or calls `sync` and `recover`, and
+  /// those of `for_each`. On any other thread a change without a handle throws UsageError. So does
+  /// the phase or the next `sync`, even if the thread's exception was caught, since they would
+  /// commit without that change. After an abort, a sync waits a while for old work's checkouts.
   ///
   /// Call it in the body, in an item of `for_each`, or on the thread that calls `sync`. Elsewhere
-  /// it throws UsageError. In an item of Job::for_each, the handle lasts through the loop's saves.
+  /// it is refused likewise. In an item of Job::for_each, the handle lasts through the saves.
   RawArray on(const RawArray& array) const;
   template <class T>
   Array<T> on(const Array<T>& array) const {

@@ -68,7 +68,7 @@ ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* 
 ea_status ea_share_items(ea_phase* phase, uint64_t count);
 ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t records);
 /* Gives this worker's next item or chunk, or an empty range if none is left. Any thread may call
- * it, and may then write and contribute without a handle for the rest of the attempt. */
+ * it. One that the program has started writes the item through a handle from ea_on. */
 ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end);
 
 ea_status ea_sync(ea_job* job);

@@ -61,8 +61,8 @@ class Share {
   /// or some items may never be run. Throws UsageError if the phase has begun another loop since
   /// this one: loops don't nest.
   ///
-  /// From this call on, the thread works for this attempt, and may write and contribute without a
-  /// handle (see Accumulating::on). So don't give it work that another attempt has left.
+  /// A thread that the program has started may call it too. Like any such thread, it then writes
+  /// and contributes through handles: see Accumulating::on.
   std::optional<std::uint64_t> next() const;
 
  private:

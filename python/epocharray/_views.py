@@ -16,6 +16,8 @@ import dis
 import gc
 import inspect
 import sys
+import threading
+import time
 import traceback
 import weakref
 from types import FrameType
@@ -45,10 +47,43 @@ class Place(NamedTuple):
         return bool(((first <= self.rows) & (self.rows <= last)).any())
 
 
-# All roots that are alive, by their id and place.
-_alive: "weakref.WeakValueDictionary[tuple[int, Place], NDArray[Any]]" = weakref.WeakValueDictionary()
+# All roots that are alive, by their id, their place and the thread that has read them.
+_alive: "weakref.WeakValueDictionary[tuple[int, Place, int], NDArray[Any]]" = (
+    weakref.WeakValueDictionary())
 # By id: the views whose `with` has ended, and their roots.
 _left_behind: "weakref.WeakValueDictionary[int, NDArray[Any]]" = weakref.WeakValueDictionary()
+
+
+class _OldWork:
+    """What an abort has left with the program's threads. It ends by itself, and its views too."""
+
+    PATIENCE_S = 120  # As long as a sync waits for its checkouts.
+
+    def __init__(self) -> None:
+        self.is_possible = self._has_futures = False
+
+    def note_abort(self) -> None:
+        self.is_possible = self._has_futures = True
+
+    def forget_futures(self) -> None:
+        """The abort's traceback has them in a cycle. Each would keep the views of its task, once
+        that has failed, and no collection runs while a sync waits for them."""
+        if self._has_futures:
+            self._has_futures = False
+            gc.collect()
+
+    def wait_while(self, remains: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + self.PATIENCE_S
+        while self._may_hold_views() and remains() and time.monotonic() < deadline:
+            time.sleep(0.02)
+            gc.collect()
+
+    def _may_hold_views(self) -> bool:
+        return self.is_possible and any(root.key[2] != threading.get_ident()
+                                        for root in _alive.valuerefs())
+
+
+old_work = _OldWork()
 
 
 class Read:
@@ -60,7 +95,7 @@ class Read:
 
     def __enter__(self) -> NDArray[Any]:
         root = self._take()
-        _alive[id(root), self._place] = root
+        _alive[id(root), self._place, threading.get_ident()] = root
         self._views.append(root[...])
         return self._views[-1]
 
@@ -120,6 +155,7 @@ def _forget_variables_if_ended(frame: FrameType) -> None:
 
 
 def release_for_sync() -> None:
+    old_work.forget_futures()
     _release(lambda: bool(_left_behind), "outlive the sync")
 
 
@@ -178,6 +214,7 @@ def _release(remains: Callable[[], bool], fate: str) -> None:
     if remains():
         gc.collect()  # The traceback of a handled exception may be all that holds one.
         release_leftovers()
+        old_work.wait_while(remains)
     if remains():
         raise UsageError("a view, or a slice of one, is still in use after its `with` block and "
                          f"would {fate}; keep a .copy() of it instead")

@@ -14,7 +14,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _native, _views
+from . import _native, _units, _views
 from ._records import Row
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -115,6 +115,7 @@ def _wait_for_calls(job: "Job") -> None:
 
 
 def _as_json(value: object) -> object:
+    _units.check_is_plain(value, "a parameter")
     if isinstance(value, (np.ndarray, np.generic)) and not isinstance(value, np.longdouble):
         return value.tolist()
     if isinstance(value, os.PathLike):
@@ -133,6 +134,15 @@ class Job(Reductions):
 
     Every worker makes the calls marked collective in the same order, from one thread.
     """
+
+    def __init__(self, native: _native.Job) -> None:
+        super().__init__(native)
+        self._seen_generation = self.generation
+
+    def _notice_abort(self) -> None:
+        before, self._seen_generation = self._seen_generation, self.generation
+        if before != self._seen_generation and not _is_at_prompt():
+            _views.old_work.note_abort()
 
     def parameter(self, name: str, value: Value) -> Value:
         """Declares an outside input that must be the same for the whole run, and returns it.
@@ -189,6 +199,7 @@ class Job(Reductions):
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
         def attempt(native: _native.Phase) -> None:
+            self._notice_abort()
             body(Phase(self._job, native))
             _views.release_for_sync()
 
@@ -232,6 +243,7 @@ class Job(Reductions):
         at its last commit. The reductions given since then are forgotten."""
         _views.release_leftovers()
         self._job.recover()
+        self._notice_abort()
 
     def leave(self) -> None:
         """Collective. Serves the others until all have left. Unsynced writes are dropped."""

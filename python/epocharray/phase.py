@@ -124,6 +124,21 @@ def _with_masks(value: Any) -> Any:
     return np.ma.stack(parts) if any(map(np.ma.is_masked, parts)) else value
 
 
+class _SharedItems(Iterator[int]):
+    """Several threads may ask at once. `iter(share.next, None)` would drop the item that one thread
+    is getting while another finds the end."""
+
+    def __init__(self, share: _native.Share) -> None:
+        self._share, self._has_ended = share, False
+
+    def __next__(self) -> int:
+        item = None if self._has_ended else self._share.next()
+        if item is None:
+            self._has_ended = True
+            raise StopIteration
+        return item
+
+
 class Phase(Reductions):
     """One attempt at a phase. Valid inside its body only, where any thread may contribute."""
 
@@ -144,7 +159,7 @@ class Phase(Reductions):
         The next `share` or `for_each` ends this one, so nesting or zipping them is a UsageError.
         """
         count, over, item_at = self._plan(items, rows)
-        return map(item_at, iter(self._native.share(count, over).next, None))
+        return map(item_at, _SharedItems(self._native.share(count, over)))
 
     def for_each(self, items: Union[int, Array], body: Callable[[Any], object],
                  rows: Optional[int] = None) -> None:

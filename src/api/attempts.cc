@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/for_each.h"
+#include "api/save_gate.h"
 
 namespace epocharray::detail {
 namespace {
@@ -11,7 +12,6 @@ namespace {
 std::atomic<uint64_t> g_last_number = 0;
 
 constinit thread_local uint64_t t_leader = 0;
-constinit thread_local AttemptId t_carried{};
 
 std::string advice_for(std::string_view array) {
   const bool is_write = !array.empty();
@@ -70,21 +70,18 @@ void Attempts::check_all_were_named() {
   if (!unnamed_change_.empty()) throw UsageError(std::exchange(unnamed_change_, {}));
 }
 
-void Attempts::carry(AttemptId attempt) { t_carried = attempt; }
-
 AttemptId Attempts::of_change(AttemptId handle, std::string_view array) {
   if (handle != AttemptId{}) {
     check(handle);
     return handle;
   }
-  const AttemptId own = is_leader() ? running_.load() : t_carried;
-  if (own != AttemptId{} && is_running(own)) return own;
-  if (t_carried != AttemptId{}) check_not_aborted(t_carried);
-  refuse_unnamed(array);
+  if (SaveGate::runs_items()) return kWhicheverRuns;
+  const AttemptId own = is_leader() || is_in_loop() ? running_.load() : AttemptId{};
+  if (own == AttemptId{}) refuse_unnamed(advice_for(array));
+  return own;
 }
 
-void Attempts::refuse_unnamed(std::string_view array) {
-  const std::string message = advice_for(array);
+void Attempts::refuse_unnamed(const std::string& message) {
   const std::lock_guard lock(mutex_);
   if (unnamed_change_.empty()) unnamed_change_ = message;
   throw UsageError(message);
@@ -92,7 +89,7 @@ void Attempts::refuse_unnamed(std::string_view array) {
 
 AttemptId Attempts::for_handle(std::string_view call) {
   if (is_leader() || is_in_loop()) return running_;
-  throw UsageError(fmt::format(
+  refuse_unnamed(fmt::format(
       "`{}` was called on one of the program's own threads, which may be late with an aborted "
       "attempt's work. Call it in the phase's body, in an item of for_each, or on the thread that "
       "calls sync and recover",

@@ -15,13 +15,13 @@ namespace epocharray::detail {
 /// So every change names its attempt, and only the running attempt's changes are accepted.
 ///
 /// The *leader* is the thread that runs the phase's body, or that calls `sync` and `recover`. It
-/// always works for the running attempt. Another thread either *carries* an attempt, because it has
-/// asked for an item of a loop, or uses a handle that names one.
+/// always works for the running attempt, and so do the threads of for_each. Any other thread may
+/// take turns at the work of several attempts, so it must use a handle that names one.
 ///
 /// The time between two phases counts as an attempt too. Thread-safe.
 class Attempts {
  public:
-  /// What a long loop's threads carry. Their items may outlast an abort, and the SaveGate ends
+  /// What a long loop's threads work for. Their items may outlast an abort, and the SaveGate ends
   /// those that must not.
   static constexpr AttemptId kWhicheverRuns{UINT64_MAX};
 
@@ -49,14 +49,12 @@ class Attempts {
 
   // ---- For any thread
 
-  /// From now on the calling thread's changes belong to `attempt`.
-  static void carry(AttemptId attempt);
-
   /// The attempt of a change through `handle`, or else the calling thread's. Throws unless that
   /// attempt is running. `array` is for the message, and is empty for a contribution.
   AttemptId of_change(AttemptId handle, std::string_view array);
   /// The attempt for a new handle. Only the leader and the threads of for_each may ask, since
-  /// another thread may be late with an aborted attempt's work.
+  /// another thread may be late with an aborted attempt's work. A refusal counts as a change that
+  /// has named no attempt.
   AttemptId for_handle(std::string_view call);
 
   bool is_running(AttemptId attempt) const {
@@ -71,7 +69,7 @@ class Attempts {
  private:
   bool is_leader() const;
   void begin_next_locked();
-  [[noreturn]] void refuse_unnamed(std::string_view array);
+  [[noreturn]] void refuse_unnamed(const std::string& message);
 
   std::atomic<uint64_t> leader_ = 0;
   std::atomic<AttemptId> running_{};  // None while the latest is closed.

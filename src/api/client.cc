@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::string_view kNoPhase = "(no phase)";
 constexpr std::string_view kLoopState = "state";
+/// Work that an abort has left with the program's threads may hold checkouts when a later epoch
+/// ends. Without an abort, a checkout that is held then is the program's mistake.
+constexpr Duration kPatienceWithOldWork = std::chrono::minutes(2);
 
 thread_local Contribution* t_held_contribution = nullptr;
 
@@ -286,6 +289,15 @@ wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribu
   return commit(std::move(contribution), reads);
 }
 
+wire::Outcome Client::sync_worker(wire::Outcome contribution, Reads reads) {
+  const bool may_have_old_work =
+      rank_info_.stamp.generation != first_generation_ && !rules_.is_interactive();
+  const Duration patience = may_have_old_work ? kPatienceWithOldWork : Duration();
+  return runtime_.wait(
+      [&](Worker& worker) { return worker.sync(std::move(contribution), reads, patience); },
+      reads == Reads::go_on ? monitoring::Use::computing : monitoring::Use::sync);
+}
+
 wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
   const bool is_phase = contribution.step().kind() == wire::Step::PHASE;
   if (!is_phase || !contribution.attributes().empty()) check_may_commit();
@@ -294,11 +306,8 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
     check_parameters();
     parameters_.add_unsaved_to(contribution);
     accumulators_.flush();
-    outcome = unsaved_
-                  ? unsaved_->end_phase(std::move(contribution))
-                  : runtime_.wait(
-                        [&](Worker& worker) { return worker.sync(std::move(contribution), reads); },
-                        reads == Reads::go_on ? monitoring::Use::computing : monitoring::Use::sync);
+    outcome = unsaved_ ? unsaved_->end_phase(std::move(contribution))
+                       : sync_worker(std::move(contribution), reads);
   } catch (const Error&) {
     accumulators_.reopen();
     contribution_.reopen();

@@ -144,6 +144,7 @@ class Client {
   bool abort_for_current_exception(std::string_view phase);
   wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution,
                              Reads reads = Reads::stop);
+  wire::Outcome sync_worker(wire::Outcome contribution, Reads reads);
   wire::Outcome commit(wire::Outcome contribution, Reads reads = Reads::stop);
   Results commit_own_epoch(Reads reads);
   wire::Outcome commit_last_of_attempt(wire::Outcome contribution, Reads reads);
@@ -172,6 +173,7 @@ class Client {
   Accumulators accumulators_;
   Rules rules_;
   KeptReads kept_reads_;
+  const Generation first_generation_ = rank_info_.stamp.generation;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;
   /// The last rank that the program was told outside a phase, and so may have acted on for good.

@@ -127,7 +127,6 @@ std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t
 
 std::optional<uint64_t> Share::next() const {
   client_->runtime().attempts().check(attempt_);
-  detail::Attempts::carry(attempt_);
   return detail::take_item(*client_, attempt_, loop_, ahead_);
 }
 

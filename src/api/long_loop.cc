@@ -239,11 +239,7 @@ bool LongLoop::save() {
 
 void LongLoop::work() {
   gate_.enter(Phase::thread_index());
-  Attempts::carry(Attempts::kWhicheverRuns);
-  const Finally leave_loop([] {
-    SaveGate::leave();
-    Attempts::carry({});
-  });
+  const Finally leave_loop([] { SaveGate::leave(); });
   while (gate_.wait_for_turn()) {
     try {
       if (items_.is_cpu_bound && !wait_for_core()) {

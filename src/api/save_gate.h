@@ -80,6 +80,7 @@ class SaveGate {
   /// Makes the calling thread the loop's thread of that index, until `leave`.
   void enter(int index);
   static void leave();
+  static bool runs_items() { return t_thread != nullptr; }
   /// Waits until this thread should begin an item, and returns with the gate held. Returns false if
   /// the loop has ended.
   bool wait_for_turn();

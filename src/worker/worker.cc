@@ -445,22 +445,32 @@ bool Worker::holds_checkouts(Reads reads) const {
                                : operations_ > 0 || memory_->cache.any_pinned();
 }
 
-void Worker::begin_sync(wire::Outcome contribution, Reads reads) {
+/// Returns false, and leaves the contribution as it is, if checkouts are held.
+bool Worker::try_begin_sync(wire::Outcome& contribution, Reads reads) {
   // Hits are shut out first, so that none can slip in between the look at the pins and the sync.
   if (reads == Reads::stop) hooks_.allow_hits_until(Time());
   const bool is_leaving = contribution.step().kind() == wire::Step::LEAVE;
   if (!is_leaving && holds_checkouts(reads)) {
     on_change();
-    throw UsageError(
-        fmt::format("worker {} came to a sync with checkouts still held", context_.settings.name));
+    return false;
   }
   generation_state_->begin_sync(std::move(contribution), reads);
+  return true;
 }
 
-Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads) {
+Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Duration patience) {
   co_await wait_for_lease();
   const uint64_t commits = durable_state_->commits();
-  begin_sync(std::move(contribution), reads);
+  const Time deadline = context_.loop.now() + patience;
+  while (!try_begin_sync(contribution, reads)) {
+    if (context_.loop.now() >= deadline) {
+      throw UsageError(fmt::format("worker {} came to a sync with checkouts still held",
+                                   context_.settings.name));
+    }
+    // A read checkout ends without a word to the loop.
+    co_await sleep(context_.loop, std::chrono::milliseconds(2));
+    co_await wait_for_lease();
+  }
   while (durable_state_->commits() == commits) {
     abort_state_.throw_if_any();
     co_await changed_.wait();
@@ -509,7 +519,7 @@ Task<> Worker::leave(wire::Outcome farewell) {
   try {
     co_await wait_for_lease();
     farewell.mutable_step()->set_kind(wire::Step::LEAVE);
-    begin_sync(std::move(farewell), Reads::stop);
+    try_begin_sync(farewell, Reads::stop);  // No checkout keeps a worker from leaving.
     co_await wait_for_abort_cause();
   } catch (const Fenced&) {
     if (!job_succeeded()) throw;

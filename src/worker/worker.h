@@ -179,10 +179,11 @@ class Worker {
   /// Ends the epoch, and returns once the commit is confirmed (commit/commit_confirmation.h). The
   /// attempt's edits of the catalogue are added to the contribution's step.
   ///
-  /// Throws UsageError if checkouts are held, except that Reads::go_on allows read checkouts. If
-  /// the commit was made but can't be confirmed, it throws Fenced, which tells the program that the
-  /// outcome is unknown.
-  Task<wire::Outcome> sync(wire::Outcome contribution, Reads reads = Reads::stop);
+  /// Throws UsageError if checkouts are still held after `patience`, except that Reads::go_on
+  /// allows read checkouts. If the commit was made but can't be confirmed, it throws Fenced, which
+  /// tells the program that the outcome is unknown.
+  Task<wire::Outcome> sync(wire::Outcome contribution, Reads reads = Reads::stop,
+                           Duration patience = {});
   /// Collective. Adds up all workers' answers to a poll of the long loop called `loop`.
   Task<wire::SavePoll> poll(std::string loop, wire::SavePoll mine);
   /// As in GenerationState. There must be an attempt.
@@ -241,7 +242,7 @@ class Worker {
   Task<> wait_for_lease(bool only_to_read = false);
   Task<> wait_for_abort_cause();
   bool holds_checkouts(Reads reads) const;
-  void begin_sync(wire::Outcome contribution, Reads reads);
+  bool try_begin_sync(wire::Outcome& contribution, Reads reads);
   Task<> wait_for_confirmation();
 
   Context& context_;

@@ -9,7 +9,7 @@ import signal
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from multiprocessing.pool import ThreadPool
 
 import numpy as np
@@ -624,20 +624,24 @@ def task_that_serves_later_attempts(job):
 
 
 def task_that_writes_for_as_long_as_it_can(job):
-    """It is writing when the first attempt ends, and the retry does not wait for it."""
+    """It is writing when the first attempt ends, and goes on trying into the retry."""
     x, pool = job.array("x", job.size, "i8"), ThreadPoolExecutor(1)
-    tasks, has_written = [], threading.Event()
+    tasks, has_written, is_retried = [], threading.Event(), threading.Event()
 
     def write_on(mine):
-        while True:
-            mine[1] = 1
-            has_written.set()
+        while not is_retried.is_set():
+            with contextlib.suppress(ea.EpochAborted):
+                mine[1] = 1
+                has_written.set()
+        mine[1] = 1
 
     def body(phase):
         if job.rank == 1 and not tasks:
             tasks.append(pool.submit(write_on, phase.on(x)))
             has_written.wait()
             raise ea.EpochAborted("a machine was lost")
+        is_retried.set()
+        wait(tasks)
 
     job.phase("add", body)
     assert all(isinstance(task.exception(), ea.EpochAborted) for task in tasks)
@@ -678,6 +682,62 @@ def late_tasks_that_read_their_writes(job):
     job.phase("relax", body)
     assert all(isinstance(task.exception(), ea.EpochAborted) for task in tasks[:3])
     job.phase("check", lambda _: assert_array_equal(x[:], 10.5))
+
+
+def late_tasks_that_hold_views(job):
+    """They keep them past the retry's write of those rows, or past its body, and then fail."""
+    x, pool = job.array("x", job.size, "i8"), ThreadPoolExecutor(1)
+
+    def in_a_read(mine, pause):
+        with mine.read(job.rank) as view:
+            pause()
+        mine[job.rank] = view[0] + 7
+
+    def after_a_read(mine, pause):
+        with mine.read(job.rank) as view:
+            pass
+        pause()
+        mine[job.rank] = view[0] + 7
+
+    def in_a_write(mine, pause):
+        with mine.write(job.rank) as view:
+            pause()
+            view += 7
+
+    def add_one_despite(task):
+        has_paused, is_retried = threading.Event(), threading.Event()
+
+        def pause():
+            has_paused.set()
+            is_retried.wait()
+            time.sleep(0.3)
+
+        def body(phase):
+            if job.rank == 1 and not has_paused.is_set():
+                futures = [pool.submit(task, phase.on(x), pause), Future()]
+                has_paused.wait()
+                futures[1].set_exception(ea.EpochAborted("a machine was lost"))
+                futures[1].result()
+            is_retried.set()
+            x[job.rank] += 1
+        job.phase("add", body)
+
+    gc.disable()  # It may happen not to run.
+    for task in (in_a_read, after_a_read, in_a_write):
+        add_one_despite(task)
+    job.phase("check", lambda _: assert_array_equal(x[:], 3))
+
+
+def threads_that_take_from_one_share(job):
+    pool = ThreadPoolExecutor(4)
+
+    def body(phase):
+        share = phase.share(30)
+        counts = [pool.submit(lambda: sum(1 for _ in share)) for _ in range(4)]
+        phase.sum("n", sum(count.result() for count in counts))
+
+    for _ in range(100):
+        assert job.phase("count", body)["n"] == 30
 
 
 def task_that_names_no_attempt(job):

@@ -87,8 +87,10 @@ TEST(Attempts, AChangeThatNamesNoneIsRefusedAndSoIsTheSync) {
     EXPECT_THAT([&] { on_own_thread(change); }, refused);
     EXPECT_THAT([&] { job.sync(); }, refused);
   }
-  EXPECT_THROW(on_own_thread([&] { job.on(array); }), UsageError);
-  EXPECT_THROW(on_own_thread([&] { job.reductions(); }), UsageError);
+  for (const Change& take : {Change([&] { job.on(array); }), Change([&] { job.reductions(); })}) {
+    EXPECT_THAT([&] { on_own_thread(take); }, throws<UsageError>("Call it in the phase's body"));
+    EXPECT_THAT([&] { job.sync(); }, throws<UsageError>("Call it in the phase's body"));
+  }
   EXPECT_TRUE(job.sync().names().empty());
   EXPECT_EQ(on_own_thread([&] { return array.get(4 * job.rank()); }), 0);
 }
@@ -107,35 +109,66 @@ TEST(Attempts, AHandleEndsWithItsEpochButStillReads) {
   EXPECT_EQ(mine.get(4 * job.rank()), 1);
 }
 
-/// The thread outlives the attempt in which it has asked for an item.
-TEST(Attempts, AThreadThatTakesItemsWorksForTheirAttempt) {
+/// One thread takes turns at the work of both attempts, as an event loop's does.
+TEST(Attempts, AThreadThatTakesTheRetrysItemsDoesNoOldWork) {
   Job job = Job::join();
   const Words array = job.array<uint64_t>("a", 4 * job.size());
-  std::promise<void> has_asked, is_retried;
-  std::future<void> old_thread;
+  std::optional<Share> old_share;
+  std::vector<Change> old_work;
   job.phase("add", [&](Phase& phase) {
     const Share share = phase.share(Items{uint64_t(job.size())});
-    if (!old_thread.valid()) {
-      old_thread = std::async(std::launch::async, [&, share] {
-        try {
-          share.next();
-        } catch (const EpochAborted&) {  // Another worker has thrown first.
-        }
-        has_asked.set_value();
-        is_retried.get_future().wait();
-        EXPECT_THROW(array.set(0, 7), EpochAborted);
-        EXPECT_THROW(job.sum("n", 1), EpochAborted);
-        EXPECT_THROW(share.next(), EpochAborted);
-      });
-      has_asked.get_future().wait();
+    if (!old_share) {
+      old_share = share;
+      old_work = every_change(phase.on(array), phase.reductions(), 4 * job.rank());
       phase.accumulate(array, sum);  // A barrier, as above.
       throw EpochAborted("once more");
     }
-    on_own_thread([&] {
-      while (const auto item = share.next()) array.write({4 * *item, 4 * *item + 1})[0] += 1;
+    on_own_thread([&, mine = phase.on(array)] {
+      EXPECT_THROW(old_share->next(), EpochAborted);
+      while (const auto item = share.next()) mine.write({4 * *item, 4 * *item + 1})[0] += 1;
+      for (const Change& change : old_work) EXPECT_THROW(change(), EpochAborted);
     });
-    is_retried.set_value();
-    old_thread.wait();
+  });
+  expect_ones(job, array);
+}
+
+TEST(Attempts, TakingAnItemNamesNoAttempt) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", job.size());
+  const auto body = [&](Phase& phase) {
+    on_own_thread([&, share = phase.share(Items{0})] {
+      share.next();
+      EXPECT_THROW(array.set(job.rank(), 1), UsageError);
+    });
+    phase.accumulate(array, sum);  // A barrier, so that no worker fails before all have tried.
+  };
+  EXPECT_THAT([&] { job.phase("set", body); }, throws<Error>("`mine = phase."));
+}
+
+/// A thread has them from the aborted attempt, and ends them only after the retry's body.
+TEST(Attempts, ASyncWaitsForTheCheckoutsOfOldWork) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 4 * job.size());
+  job.phase("fill", [&](Phase&) { array.set(4 * job.rank() + 1, 1); });
+  std::promise<void> is_retried;
+  std::future<void> old_thread;
+  job.phase("add", [&](Phase& phase) {
+    const Range one{4ul * job.rank(), 4ul * job.rank() + 1};
+    if (old_thread.valid()) {
+      array.write(one)[0] += 1;
+      return is_retried.set_value();
+    }
+    auto end_late = [&, read = array.read(one), write = array.write(one)]() mutable {
+      is_retried.get_future().wait();
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      write[0] = 7;
+      write.release();
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      read.release();
+    };
+    old_thread = std::async(std::launch::async, std::move(end_late));
+    phase.accumulate(job.array<uint64_t>("barrier", 1), sum);
+    throw EpochAborted("once more");
   });
   expect_ones(job, array);
 }

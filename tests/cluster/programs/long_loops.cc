@@ -227,15 +227,18 @@ TEST(Driven, AnItemIsNotSuspendedAfterItsHelperHadAnEffect) {
 }
 
 /// The last worker dies while each of the others is in an overlap, and the recovery gives their
-/// items to other workers. The items count on threads of their own, as they end.
+/// items to other workers. The items count on threads of their own, as they end,
+/// through the retry's handle.
 TEST(Driven, TheHelperOfAnItemThatMustEndCountsNothing) {
   Job job = Job::join();
   const Words input = job.array<uint64_t>("input", 1);
+  std::optional<Reductions> sums;
   const auto describe = [&] {
+    sums = job.reductions();
     const int shift = job.size() == 4 ? 0 : 1;
     return Items{4, [&job, shift](uint64_t item) { return int(item + shift) % job.size(); }};
   };
-  const auto body = [&](Phase& phase, uint64_t item) {
+  const auto body = [&](Phase&, uint64_t item) {
     const auto read_until_the_abort = [&] {
       raise_flag(fmt::format("began {}", item));
       for (int other = 0; other < 4 && item == 3; ++other) {
@@ -247,7 +250,7 @@ TEST(Driven, TheHelperOfAnItemThatMustEndCountsNothing) {
     if (is_first_time(fmt::format("item {}", item))) {
       EXPECT_THROW(Phase::overlap_saves(read_until_the_abort), EpochAborted);
     }
-    std::async(std::launch::async, [sums = phase.reductions()] { sums.sum("items", 1); }).get();
+    std::async(std::launch::async, [&] { sums->sum("items", 1); }).get();
   };
   int64_t items = 0;
   for (const Results& save : job.for_each("count", describe, body)) items += save.integer("items");

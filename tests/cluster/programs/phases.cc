@@ -332,16 +332,17 @@ TEST(Phases, WhatAThreadContributesDuringASyncCountsOrIsRefused) {
   Job job = Job::join();
   int64_t given = 0, counted = 0;
   for (int step = 0; step < 20; ++step) {
-    const std::jthread thread([&, mine = job.reductions()](const std::stop_token& token) {
-      while (!token.stop_requested()) {
-        try {
+    std::atomic<bool> has_given = false;
+    const std::jthread thread([&, mine = job.reductions()] {
+      try {
+        for (;; has_given = true) {
           mine.sum("n", 1);
           ++given;
-        } catch (const UsageError&) {
         }
-        std::this_thread::sleep_for(std::chrono::microseconds(200));
+      } catch (const UsageError&) {
       }
     });
+    while (!has_given) std::this_thread::yield();
     counted += job.sync().integer("n");
   }
   job.sum("given", given);

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -31,6 +33,14 @@ std::string form_of(const Column& column, const std::string& path) {
   return fmt::format("{}{}", column.bytes() / column.element_bytes(), found->form);
 }
 
+/// CFITSIO would blank what is not ASCII, and so turn microkelvins into kelvins.
+std::string in_ascii(const std::string& unit) {
+  std::string text =
+      absl::StrReplaceAll(unit, {{"\u00b5", "u"}, {"\u03bc", "u"}, {"\u00b0C", "deg_C"}});
+  std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), '_');
+  return text;
+}
+
 void add_column(fitsfile* file, int number, const Column& column, std::string name,
                 const std::string& path) {
   int status = 0;
@@ -43,8 +53,8 @@ void add_column(fitsfile* file, int number, const Column& column, std::string na
     fits_write_tdimll(file, number, static_cast<int>(lengths.size()), lengths.data(), &status);
   }
   if (!column.unit.empty()) {
-    fits_write_key_str(file, fmt::format("TUNIT{}", number).c_str(), column.unit.c_str(), nullptr,
-                       &status);
+    fits_write_key_str(file, fmt::format("TUNIT{}", number).c_str(), in_ascii(column.unit).c_str(),
+                       nullptr, &status);
   }
   if (column.null && (column.type[1] == 'i' || column.type[1] == 'u')) {
     const auto stored = is_astropys_null(*column.null, column)

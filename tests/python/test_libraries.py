@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 import unyt
 from astropy.coordinates import CartesianRepresentation, Galactic, SkyCoord
+from astropy.io import fits
 from astropy.table import QTable, Table
 from astropy.time import TimeDelta
 from numpy.testing import assert_allclose, assert_array_equal
@@ -112,7 +113,8 @@ def test_what_can_hold_only_numbers_refuses_a_unit(alone):
         sums = job.accumulate(job.array("sums", 2))
         for value in [1, 2] * u.kpc, unyt.unyt_array([1, 2], "kpc"), [1 * unyt.kpc, 2 * unyt.Mpc]:
             for call in (lambda: x.__setitem__(slice(None), value), lambda: job.sum("s", value),
-                         lambda: sums.add([0, 1], value), lambda: job.attrs.update(a=value)):
+                         lambda: sums.add([0, 1], value), lambda: job.attrs.update(a=value),
+                         lambda: job.parameter("link", value)):
                 with pytest.raises(TypeError, match="can't keep the unit 'kpc'"):
                     call()
         with pytest.raises(TypeError, match="can't keep the unit 'kpc'"):
@@ -121,6 +123,14 @@ def test_what_can_hold_only_numbers_refuses_a_unit(alone):
         x[:] = [1, 2] * u.one
         assert x[:].tolist() == [1, 2]
         """)
+
+
+def test_a_unit_beyond_ascii_becomes_no_other_in_fits(folder):
+    kept = {unit: unyt.unyt_array(np.ones(3), unit) for unit in ("uK", "degC")}
+    ea.nbody({"position": LINE, **kept}, velocity=0, mass=1, steps=0,
+             output=str(folder / "out.fits"), **SMALL)
+    with fits.open(folder / "out.fits") as file:
+        assert [file[1].columns[name].unit for name in kept] == ["uK", "deg_C"]
 
 
 def test_lengths_are_converted(make):

@@ -10,6 +10,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from harness import ROOT, settings_of
+from programs import MIB, Store
 
 ICS = runpy.run_path(ROOT / "examples/cosmology/initial_conditions.py")
 CLUSTER = ("--workers", 3, "--machines", 3, "--cache", "16MiB", "--threads", 1)
@@ -122,3 +123,9 @@ def test_full_remainders_keep_to_the_bound_on_the_disks(start, folder):
     workers = json.loads(start("status", "--dir", "store", "--json").succeeds().stdout)["workers"]
     peak_bytes = sum(worker["counters"]["peak_disk_bytes"] for worker in workers)
     assert 64 < peak_bytes / len(bodies) <= 3 * (64 + 12)
+
+
+@pytest.mark.parametrize("steps", ["InMemory", "InPasses"])
+def test_a_simulation_of_ones_own_carries_its_points_results_along(start, folder, steps):
+    store = Store(start, folder / "store", workers=2, cache=16 * MIB)
+    store.passes(f"Driven.SimulatesPointsWithResults{steps}", "--threads", 1)

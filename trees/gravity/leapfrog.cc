@@ -39,6 +39,12 @@ double largest_part(const std::array<double, 3>& vector) {
   return std::max({std::abs(vector[0]), std::abs(vector[1]), std::abs(vector[2])});
 }
 
+Velocity64 after_opening_kick(const Measured& now, const Leapfrog::Step& step) {
+  Velocity64 velocity = now.velocity;
+  for (int axis = 0; axis < 3; ++axis) velocity[axis] += now.acceleration[axis] * step.opening_kick;
+  return velocity;
+}
+
 }  // namespace
 
 double Expansion::hubble_rate(double scale_factor) const {
@@ -138,7 +144,9 @@ Settings Leapfrog::settings() const {
 Measured Leapfrog::measure(const Point& point, const Force& force, const Settings& settings,
                            Sums& sums) const {
   const double constant = physics_->gravitational_constant * physics_->mass_scale;
-  Measured now{.velocity = velocity64_of(point), .potential = constant * force.potential};
+  Measured now{.velocity = physics_->has_remainders ? velocity64_of(point)
+                                                    : with_remainders(point.velocity, {}),
+               .potential = constant * force.potential};
   auto& [v, g, potential] = now;
   for (int axis = 0; axis < 3; ++axis) {
     g[axis] = constant * force.acceleration[axis];
@@ -159,11 +167,14 @@ Measured Leapfrog::measure(const Point& point, const Force& force, const Setting
   return now;
 }
 
-Velocity64 Leapfrog::kicked(const Measured& now, const Step& step) const {
-  Velocity64 velocity = now.velocity;
-  for (int axis = 0; axis < 3; ++axis) velocity[axis] += now.acceleration[axis] * step.opening_kick;
+Velocity Leapfrog::kicked(const Measured& now, const Step& step) {
+  return nearest_float32(after_opening_kick(now, step));
+}
+
+Velocity64 Leapfrog::kicked64(const Measured& now, const Step& step) const {
   return rounded_to_kick(
-      velocity, largest_part(now.acceleration) * (state_.closing_kick + step.opening_kick));
+      after_opening_kick(now, step),
+      largest_part(now.acceleration) * (state_.closing_kick + step.opening_kick));
 }
 
 Velocity64 Leapfrog::velocity_for_output(const Measured& now, double factor) const {

@@ -44,6 +44,12 @@ struct Physics {
   /// A chosen step lasts sqrt(2 x step_accuracy x softening / acceleration), for the point that
   /// needs the shortest step. This is GADGET's criterion, with its ErrTolIntAccuracy.
   double step_accuracy = 0.025;
+
+  /// Whether the velocities are float64, with remainders in the place of each point's `user` and
+  /// `neighbourhood.checksum` (remainders.h). Without them, a kick of less than 2^-24 of a velocity
+  /// may be rounded away. It is off only because those bytes are the caller's: turn it on, as
+  /// `nbody` does, if they are 0 or `set_velocity64` has filled them. See journal/small-kicks.md.
+  bool has_remainders = false;
 };
 
 /// Where to stop: at whichever comes first.
@@ -114,6 +120,7 @@ class Leapfrog {
   Leapfrog(const Physics& physics, const State& state) : physics_(&physics), state_(state) {}
 
   const State& state() const { return state_; }
+  bool has_remainders() const { return physics_->has_remainders; }
   bool has_reached(const Goal& goal) const;
   bool has_passed(const Goal& goal) const;
   /// An estimate, which assumes that the steps keep their present length.
@@ -129,8 +136,10 @@ class Leapfrog {
   /// Call it for each point in a pass over the forces. `settings` are those of that pass.
   Measured measure(const Point& point, const Force& force, const Settings& settings,
                    Sums& sums) const;
-  /// The velocity for the step's drift. Give it to `set_velocity64`.
-  Velocity64 kicked(const Measured& now, const Step& step) const;
+  /// The velocity for the step's drift.
+  static Velocity kicked(const Measured& now, const Step& step);
+  /// The same with `has_remainders`. Give it to `set_velocity64`.
+  Velocity64 kicked64(const Measured& now, const Step& step) const;
   /// The measured velocity times `factor`, without the digits that mean nothing.
   Velocity64 velocity_for_output(const Measured& now, double factor) const;
 

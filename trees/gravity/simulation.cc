@@ -38,6 +38,21 @@ Sums sums_in(const PassResults& results) {
   return sums;
 }
 
+/// For a Point or a PointState.
+void give_kick(auto& point, const Leapfrog& leapfrog, const Measured& now,
+               const Leapfrog::Step& step) {
+  if (leapfrog.has_remainders()) {
+    set_velocity64(point, leapfrog.kicked64(now, step));
+  } else {
+    point.velocity = Leapfrog::kicked(now, step);
+  }
+}
+
+StepRemainders remainders_for(const Leapfrog& leapfrog) {
+  if (!leapfrog.has_remainders()) return StepRemainders::none;
+  return leapfrog.state().step == 0 ? StepRemainders::fresh : StepRemainders::kept;
+}
+
 /// Kicks and drifts the points, and leaves them in another order. `memory` is for the solver.
 Sums step_in_memory(std::vector<Point>& points, const Tree& stored, const Leapfrog& leapfrog,
                     const Leapfrog::Step& step, std::span<std::byte> memory) {
@@ -48,9 +63,12 @@ Sums step_in_memory(std::vector<Point>& points, const Tree& stored, const Leapfr
   Sums sums;
   for (std::size_t i = 0; i < points.size(); ++i) {
     Point& point = points[i] = tree.points()[i];
-    set_velocity64(point,
-                   leapfrog.kicked(leapfrog.measure(point, forces[i], settings, sums), step));
-    drift64(point, step.drift, stored.space);
+    give_kick(point, leapfrog, leapfrog.measure(point, forces[i], settings, sums), step);
+    if (leapfrog.has_remainders()) {
+      drift64(point, step.drift, stored.space);
+    } else {
+      drift(point, step.drift, stored.space);
+    }
   }
   check_finite(sums);
   return sums;
@@ -113,9 +131,7 @@ void Simulation::step(const Goal& goal, bool is_followed) {
   const Leapfrog::Step step = leapfrog_.next_step(goal);
   Leapfrog after = leapfrog_;
   after.pass(step);
-  const bool is_first = leapfrog_.state().step == 0;
-  Step plan{.dt = step.drift,
-            .remainders = is_first ? StepRemainders::fresh : StepRemainders::kept};
+  Step plan{.dt = step.drift, .remainders = remainders_for(leapfrog_)};
   if (is_followed && !after.has_reached(goal)) plan.next_dt = after.next_step(goal).drift;
 
   const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
@@ -126,7 +142,7 @@ void Simulation::step(const Goal& goal, bool is_followed) {
       Sums sums;
       for (auto& [i, state] : active) {
         const Measured now = leapfrog_.measure(batch.points[i], forces[i], settings, sums);
-        set_velocity64(state, leapfrog_.kicked(now, step));
+        give_kick(state, leapfrog_, now, step);
       }
       contribute(batch.phase, sums);
     };

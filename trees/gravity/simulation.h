@@ -29,8 +29,7 @@ class Simulation {
   using Probe = std::function<std::vector<Measured>(const Batch& batch)>;
 
   /// `points` are consumed, and must all be physical. `physics` must outlive this object.
-  /// Their velocities have remainders (remainders.h), so they can carry no results in `user` or
-  /// `neighbourhood`, which must be 0 unless `set_velocity64` has filled them.
+  /// Their `user` and `neighbourhood` are carried along, unless `physics.has_remainders`.
   Simulation(Job& job, LoadedPoints points, const Physics& physics, Report report = nullptr);
 
   const Leapfrog& leapfrog() const { return leapfrog_; }

@@ -262,6 +262,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   explanation.insert(explanation.end(), constant.explanation.begin(), constant.explanation.end());
   physics.gravitational_constant = constant.value;
   physics.mass_scale = input.mass_scale();
+  physics.has_remainders = true;
   // Record G and the box, so that a run which starts from the output uses the same.
   if (!constant.is_default) {
     header.gravitational_constant = constant.value;

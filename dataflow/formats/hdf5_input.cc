@@ -226,7 +226,13 @@ std::vector<std::string> parts_named(std::string part, const Snapshot& snapshot)
 ParticleKind kind_of(const std::string& part, const TableReader& table, const Snapshot& snapshot) {
   const auto type = static_cast<int>(type_of(part));
   const auto recorded = std::ranges::find(table.header.kinds, type, &ParticleKind::type);
-  ParticleKind kind = recorded != table.header.kinds.end() ? *recorded : snapshot.kind(type);
+  ParticleKind kind = snapshot.kind(type);
+  // `nbody` leaves no length in the header that it did not use, so another one is the user's edit.
+  if (recorded != table.header.kinds.end() && !(table.header.run && kind.softening > 0)) {
+    kind.softening = recorded->softening;
+    kind.max_physical_softening = recorded->max_physical_softening;
+    kind.softening_doubt = recorded->softening_doubt;
+  }
   if (recorded == table.header.kinds.end() && !table.header.kinds.empty() && kind.softening == 0 &&
       table.header.run)
     kind.softening_doubt = "it was added after nbody had written the file";

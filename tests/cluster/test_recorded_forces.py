@@ -130,6 +130,19 @@ def test_a_snapshot_keeps_no_softening_or_g_that_the_run_did_not_use(run, pulls,
         assert parameters["GravityConstantInternal"] == (3 if "--G" in options else 1)
 
 
+def test_the_record_does_not_overrule_an_edited_header(run, pulls, snapshot, folder):
+    with h5py.File(folder / snapshot(**GADGET), "r+") as file:
+        del file["PartType1/Masses"]
+        file["Header"].attrs["MassTable"] = [0, 1.0, 0, 0, 0, 0]
+    run("snap.hdf5", "--softening", 0.2, "--kernel", "spline", "--dt", 1e-9, "-o", "out.hdf5")
+    with h5py.File(folder / "out.hdf5", "r+") as file:
+        file["Header"].attrs["MassTable"] *= 3
+    assert_allclose(pulls("out.hdf5"), 3 * spline(0.2), rtol=1e-3)
+    with h5py.File(folder / "out.hdf5", "r+") as file:
+        file["Parameters"].attrs.update(SofteningClassOfPartType1=0, SofteningComovingClass0=0.3)
+    assert_allclose(pulls("out.hdf5"), 3 * spline(0.3), rtol=1e-3)
+
+
 @pytest.mark.parametrize("spelling", ["Inits", "Units"])
 def test_gizmos_softening_and_g_are_read(pulls, snapshot, spelling):
     name = snapshot(header=GIZMO | {"Gravitational_Constant_In_Code_" + spelling: 2.0})

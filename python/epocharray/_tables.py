@@ -72,12 +72,38 @@ class Bodies(np.ndarray):  # type: ignore
         plain = np.asarray(result)
         return Bodies.of(plain, self.meta) if plain.dtype.names else plain[()]
 
+    def __array_function__(self, func: Any, types: Any, args: Any, kwargs: Any) -> Any:
+        result = super().__array_function__(func, types, args, kwargs)
+        if func is not np.concatenate or not result.dtype.names or kwargs.get("out") is not None:
+            return result
+        metas = [part.meta for part in args[0] if getattr(part, "meta", None)]
+        return Bodies.of(np.asarray(result), _shared_meta(metas))
+
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)
         return np.asarray(part) if isinstance(key, str) else part
 
     def __reduce_ex__(self, _protocol: Any) -> Any:
         return Bodies.of, (np.asarray(self), self.meta)
+
+
+def _shared_meta(metas: Sequence[Mapping[str, str]]) -> Mapping[str, str]:
+    """What the headers of joined bodies agree on. If their forces differ, a run must ask."""
+    headers = [_header_in(meta) for meta in metas]
+    if not headers:
+        return {}
+    shared = {key: value for key, value in headers[0].items()
+              if all(header.get(key) == value for header in headers)}
+    records = [record for header in headers
+               for record in (header.get("run", {}), *header.get("kinds", ()))]
+    lengths = {record.get("softening", 0) for record in records}
+    lengths.update(*(header.get("lost_softening", ()) for header in headers))
+    differing = set().union(*headers) - set(shared)
+    if differing & {"run", "kinds", "lost_softening"}:
+        shared["lost_softening"] = sorted(lengths - {0})
+    if differing & {"G", "unknown_G"}:
+        shared["unknown_G"] = "a different constant for each joined part"
+    return {HEADER_KEY: json.dumps(shared)}
 
 
 class Rows:

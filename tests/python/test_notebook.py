@@ -282,6 +282,22 @@ def test_returned_bodies_keep_their_softening(table):
             ea.nbody(vstack([first.bodies, other], metadata_conflicts="silent"), steps=0, **SMALL)
 
 
+def test_joined_bodies_keep_the_forces_that_they_share():
+    def bodies(shift, softening=2, constant=3):
+        return ea.nbody(np.eye(3) + shift, softening=softening, G=constant, dt=1e-9, **SMALL).bodies
+
+    first = bodies(0)
+    for both in np.concatenate([first, bodies(5)]), np.append(first, np.array(bodies(5))):
+        gaps = both["position"][:, None] - both["position"]
+        pairs = np.triu(((gaps**2).sum(-1) + 2**2) ** -0.5, 1)
+        potential = ea.nbody(both, steps=0, **SMALL).first.potential
+        assert potential == pytest.approx(-3 * pairs.sum(), rel=1e-3)
+    with pytest.raises(ea.UsageError, match="which softening"):
+        ea.nbody(np.concatenate([first, bodies(5, softening=1)]), steps=0, **SMALL)
+    with pytest.raises(ea.UsageError, match="Give G"):
+        ea.nbody(np.concatenate([first, bodies(5, constant=4)]), steps=0, **SMALL)
+
+
 def test_kept_columns_with_units_come_back_as_they_were():
     table = Table({"position": np.eye(3), "time": [2**60 + 1] * 3, "where": ["1:2:3"] * 3, "speed": [1.0] * 3},
                   units={"time": "ns", "where": "deg", "speed": "km/h"})

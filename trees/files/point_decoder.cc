@@ -88,8 +88,7 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
   }
   if (!chosen.weight.empty()) take_weight(chosen.weight);
   if (dynamics == Dynamics::ignored || (dynamics == Dynamics::read && is_on_sky())) return;
-  doubts_ = choose_dynamics(*table_, chosen, /*may_doubt=*/dynamics != Dynamics::read);
-  take_dynamics(chosen);
+  take_dynamics(std::move(chosen));
 }
 
 PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
@@ -210,8 +209,28 @@ void PointDecoder::take_kind() {
   }
 }
 
-void PointDecoder::take_dynamics(const ColumnChoice& chosen) {
+void PointDecoder::take_dynamics(ColumnChoice chosen) {
+  const bool is_velocity_named = !chosen.velocity.empty(), is_mass_named = !chosen.mass.empty();
+  doubts_ = choose_dynamics(*table_, chosen, /*may_doubt=*/dynamics_ != Dynamics::read);
   if (dynamics_ == Dynamics::read) take_kind();
+  // A column may have a usual name and hold something else, such as one radial `velocity`.
+  const auto fails = [&](auto take_them, Fields& fields, bool is_named) {
+    const TableReader::Wanted before = wanted_;
+    try {
+      (this->*take_them)(chosen);
+    } catch (const UsageError&) {
+      if (dynamics_ != Dynamics::or_nan || is_named) throw;
+      fields.clear();
+      wanted_ = before;
+      return true;
+    }
+    return false;
+  };
+  if (fails(&PointDecoder::take_velocity, velocity_, is_velocity_named)) doubts_.velocity = true;
+  if (fails(&PointDecoder::take_mass, mass_, is_mass_named)) doubts_.mass = true;
+}
+
+void PointDecoder::take_velocity(const ColumnChoice& chosen) {
   if (chosen.velocity.size() == 1 && constant_instead_of_column(*table_, chosen.velocity[0]) == 0) {
     description_ +=
         doubts_.velocity ? "; velocities unknown (see --velocity)" : "; all velocities 0";
@@ -220,6 +239,9 @@ void PointDecoder::take_dynamics(const ColumnChoice& chosen) {
     units_.velocity = unify(velocity_, "a velocity");
     describe("velocities", velocity_);
   }
+}
+
+void PointDecoder::take_mass(const ColumnChoice& chosen) {
   if (const std::optional<double> mass = constant_instead_of_column(*table_, chosen.mass)) {
     if (!(*mass >= 0) || std::isinf(*mass)) {
       throw UsageError(fmt::format("--mass must be finite and not below 0, not {}", *mass));

@@ -109,7 +109,9 @@ class PointDecoder {
   void take_sky(const Names& names);
   void take_distance(Field& distance);
   void take_weight(const std::string& name);
-  void take_dynamics(const ColumnChoice& chosen);
+  void take_dynamics(ColumnChoice chosen);
+  void take_velocity(const ColumnChoice& chosen);
+  void take_mass(const ColumnChoice& chosen);
   void take_kind();
   /// Adds the fields' columns and units to the description.
   void describe(std::string_view meaning, std::span<const Field> fields);

@@ -48,6 +48,18 @@ TEST(PointDecoder, AnUnclearOrBadMassIsNanAndSpoilsNoPosition) {
             7);
 }
 
+TEST(PointDecoder, AColumnThatOnlyHasTheNameOfVelocitiesOrMassesGivesNan) {
+  const auto radial = std::make_shared<OneRow>("velocity", 7);
+  const Point point = first_point(PointDecoder(radial));
+  EXPECT_EQ(point.position, (Position{1, 2, 3}));
+  EXPECT_TRUE(std::isnan(point.velocity[0]));
+  EXPECT_THROW(PointDecoder(radial, {.velocity = {"velocity"}}), UsageError);
+
+  const auto text = std::make_shared<OneRow>("mass", 7);
+  text->columns[1].type = "|S8";
+  EXPECT_TRUE(std::isnan(first_point(PointDecoder(text)).mass));
+}
+
 TEST(PointDecoder, ABoxOfUnknownLengthsIsNotTakenForOpenSpace) {
   const auto table = std::make_shared<OneRow>("mass", 1);
   table->header.box_doubt = "its shape is no number";

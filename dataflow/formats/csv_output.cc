@@ -275,13 +275,7 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
 
   const auto write = [&](Phase&, std::uint64_t chunk, FileChecksum& written) {
     std::string text = text_of_chunk(chunk);
-    // Version 0.1.0, which recorded no run, may have measured it. Any other size would damage the
-    // rows beside it.
-    if (chunk == 0 && text.size() != sizes[0]) {
-      TableHeader older = table.header;
-      older.run.reset();
-      text.replace(0, annotations.size(), comment_for(older, fields));
-    }
+    // An older version may have measured it. Any other size would damage the rows beside it.
     if (text.size() != sizes[chunk]) refuse_other_columns(partial.path());
     if (chunk == 0) text.insert(0, comment);
     File file(partial.path(), O_WRONLY);

@@ -92,7 +92,7 @@ PassResults run_pass(Job& job, const Pass& pass) {
 }
 
 void declare_task(Job& job, const std::string& description) {
-  const Results results = job.phase("begin", [&](Phase& phase) {
+  const Results results = job.phase(kBeginPhase, [&](Phase& phase) {
     if (job.rank() == 0) phase.gather_bytes("task", 0, std::as_bytes(std::span(description)));
   });
   if (const std::string saved = results.gathered_bytes("task"); saved != description) {

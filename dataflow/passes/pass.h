@@ -64,5 +64,6 @@ PassResults run_pass(Job& job, const Pass& pass);
 /// Throws UsageError if the program resumes a run that had saved a different description. A replay
 /// can't notice the difference by itself, since it compares only the phases' names.
 void declare_task(Job& job, const std::string& description);
+inline constexpr char kBeginPhase[] = "begin";  ///< The phase of `declare_task`.
 
 }  // namespace epocharray::dataflow

@@ -82,8 +82,7 @@ def snapshot(folder):
 def test_a_run_goes_on_from_an_output_with_its_forces(run, pulls, folder, output, kernel):
     np.save(folder / "in.npy", pair())
     run("in.npy", "--softening", 0.1, "--kernel", kernel.__name__, "--G", 2, "--accuracy", 1e-4,
-        "--step-accuracy", 0.01,
-        "--dt", 1e-9, "-o", output)
+        "--step-accuracy", 0.01, "--until", 1e-9, "-o", output)
     said = run(output, "--until", 2e-9, "-o", "later.npy").stdout
     assert f"{kernel.__name__} softening, from the header: 0.1" in said
     assert "--accuracy 0.0001 and --step-accuracy 0.01, from the header" in said
@@ -143,6 +142,15 @@ def test_the_record_does_not_overrule_an_edited_header(run, pulls, snapshot, fol
     assert_allclose(pulls("out.hdf5"), 3 * spline(0.3), rtol=1e-3)
 
 
+def test_another_codes_softenings_are_kept_under_another_name(run, pulls, snapshot, folder):
+    name = snapshot((2,), **SWIFT, datasets={"Softenings": [1.0, 2]})
+    run(name, "--G", 1, "--softening", 0.2, "--dt", 1e-9, "--keep", "Softenings", "-o", "out.hdf5")
+    with h5py.File(folder / "out.hdf5") as file:
+        assert "Softenings" not in file["PartType2"]
+        assert list(file["PartType2/input_Softenings"]) == [1, 2]
+    assert_allclose(pulls("out.hdf5"), plummer(0.2), rtol=2e-3)
+
+
 @pytest.mark.parametrize("spelling", ["Inits", "Units"])
 def test_gizmos_softening_and_g_are_read(pulls, snapshot, spelling):
     name = snapshot(header=GIZMO | {"Gravitational_Constant_In_Code_" + spelling: 2.0})
@@ -165,7 +173,17 @@ def test_a_softening_that_cannot_be_reproduced_is_asked_for(run, refusal, pulls,
     run(name, "--G", 1, "--open", "--softening", 0.2, "--dt", 1e-9, "-o", "out.hdf5")
     assert_allclose(pulls("out.hdf5"), plummer(0.2), rtol=1e-3)
     with h5py.File(folder / "out.hdf5") as file:
-        assert not [name for name in file[f"PartType{kind}"] if "Soft" in name]
+        assert not {"Softenings", "AGS-Softening"} & set(file[f"PartType{kind}"])
+
+
+def test_a_run_that_has_begun_is_not_asked_again(run, refusal, pulls, snapshot):
+    """Version 0.1 did not ask, and its runs must resume as they were."""
+    command = (snapshot(**SWIFT), "--G", 1, "--dt", 1e-9, "--dir", "store")
+    run(*command, "--kernel", "spline")
+    run(*command, "--steps", 2, "--resume", "-o", "out.hdf5")
+    assert_allclose(pulls("out.hdf5"), spline(0.1), rtol=1e-3)
+    for option in "--start-over", "--resume":
+        assert "--kernel spline" in refusal(*command, option)
 
 
 def test_a_kind_that_is_added_to_an_output_is_not_left_unsoftened(run, refusal, snapshot, folder):

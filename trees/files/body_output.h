@@ -30,7 +30,8 @@ struct Extras {
 };
 
 /// The columns that the run does not use and that `keep` asks for, but that a later run would take
-/// for its positions, velocities or masses. An output has them with kInputPrefix before the name.
+/// for its positions, velocities, masses or softening. An output has kInputPrefix before their
+/// names.
 inline constexpr char kInputPrefix[] = "input_";
 std::vector<std::string> renamed_columns(const PointDecoder& input,
                                          const std::vector<std::string>& keep);

@@ -30,15 +30,17 @@ bool is_among(const std::set<std::string>& vectors, const std::set<std::string>&
   return vectors.contains(stem);
 }
 
-/// Whether a later run would mistake the column for the new positions, velocities or masses.
-bool has_a_bodys_name(const std::string& name) {
-  return is_among({"position", "coordinates", "velocity", "velocities"}, {"mass", "masses"}, name);
+/// Whether a later run would mistake the column for the new positions, velocities or masses, or for
+/// the softening that was used.
+bool has_a_bodys_name(const PointDecoder& input, const std::string& name) {
+  return is_among({"position", "coordinates", "velocity", "velocities"}, {"mass", "masses"},
+                  name) ||
+         (input.table().header.is_snapshot && hdf5::is_softening_dataset(name));
 }
 
-/// Forces from another time are not copied to the output, and nor is another code's softening.
-bool is_stale(const PointDecoder& input, const std::string& name) {
-  return is_among({"acceleration", "accelerations"}, {"potential", "potentials"}, name) ||
-         (input.table().header.is_snapshot && hdf5::is_softening_dataset(name));
+/// Forces from another time are not copied to the output.
+bool is_stale(const std::string& name) {
+  return is_among({"acceleration", "accelerations"}, {"potential", "potentials"}, name);
 }
 
 /// `name` is among `columns`, which may be those of a kind that has its own name for a dataset.
@@ -53,8 +55,8 @@ bool was_read(const PointDecoder& input, const Columns& columns, const std::stri
   return false;
 }
 
-std::string name_in_output(const Columns& columns, std::string name) {
-  if (!has_a_bodys_name(name)) return name;
+std::string name_in_output(const PointDecoder& input, const Columns& columns, std::string name) {
+  if (!has_a_bodys_name(input, name)) return name;
   do {
     name.insert(0, kInputPrefix);
   } while (find_column(columns, name));
@@ -74,8 +76,8 @@ std::vector<std::string> renamed_columns(const PointDecoder& input,
                                          const std::vector<std::string>& keep) {
   std::vector<std::string> names;
   for (const Column& column : input.table().columns) {
-    if (has_a_bodys_name(column.name) && !was_read(input, input.table().columns, column.name) &&
-        is_kept(keep, column.name))
+    if (has_a_bodys_name(input, column.name) &&
+        !was_read(input, input.table().columns, column.name) && is_kept(keep, column.name))
       names.push_back(column.name);
   }
   return names;
@@ -168,11 +170,10 @@ void BodyRows::copy_others(const PointDecoder& input, const Extras& extras,
   for (std::size_t index = 0; index < wanted_.size(); ++index) {
     const std::string& name = source_->columns[index].name;
     if (wanted_[index] || name.empty() || name == except) continue;
-    if (is_stale(input, name) || was_read(input, source_->columns, name) ||
-        !is_kept(extras.keep, name))
+    if (is_stale(name) || was_read(input, source_->columns, name) || !is_kept(extras.keep, name))
       continue;
     copy(index);
-    columns_.back().name = name_in_output(source_->columns, name);
+    columns_.back().name = name_in_output(input, source_->columns, name);
   }
 }
 

@@ -244,7 +244,8 @@ class Run {
   /// iteration then begins it again. The closing kick is given only to what is written, so a
   /// snapshot does not disturb the run.
   bool write(Destination destination) {
-    destination.need = has_other_options() ? Need::unwanted : Need::replaceable;
+    // A file that version 0.1 began has other columns, and lacks the record of the run.
+    destination.need = has_other_options() || !writes_float64_ ? Need::unwanted : Need::replaceable;
     const TableHeader header = header_now();
     const double to_file = !is_comoving() ? 1
                                           : std::pow(setup_.physics.start_time / now().time,
@@ -337,7 +338,7 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   check_keeps_input(task.output, input.table());
   check_snapshots_keep_input(task, input.table());
   check_snapshots_escape_wildcard(task, input.table());
-  NbodySetup setup(task, opened);
+  NbodySetup setup(task, opened, job.next_saved_phase() == kBeginPhase);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);
   // The input may be an output whose record of its run another program has dropped.

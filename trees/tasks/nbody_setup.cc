@@ -54,6 +54,11 @@ void check_header_tells_softening(const NbodyTask& task, const TableHeader& head
   }
 }
 
+void forget_doubts_of_softening(TableHeader& header) {
+  for (ParticleKind& kind : header.kinds) kind.softening_doubt.clear();
+  header.foreign_kernel.clear();
+}
+
 /// Puts the lengths that the user gave in place of the header's.
 void replace_softening(const std::vector<double>& given, double length_factor,
                        TableHeader& header) {
@@ -245,7 +250,7 @@ Goal choose_steps(const NbodyTask& task, Physics& physics) {
 
 }  // namespace
 
-NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
+NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool has_begun)
     : header(opened.points().converted_header()), explanation(opened.explanation) {
   const PointDecoder& input = opened.points();
   if (!task.cosmology.empty())
@@ -278,6 +283,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   if (header.kinds.size() > 1 && task.softening.size() <= 1 &&
       !find_column(input.table().columns, hdf5::kTypeColumn))
     header.forget_kinds();
+  if (has_begun) forget_doubts_of_softening(header);
   if (const auto line = choose_softening(task, opened.length_factor, header, physics))
     explanation.push_back(*line);
   if (const auto line = choose_accuracies(task, header, physics)) explanation.push_back(*line);

@@ -7,7 +7,9 @@ namespace epocharray::trees {
 
 struct NbodySetup {
   /// Throws UsageError if the options contradict each other or the header.
-  NbodySetup(const NbodyTask& task, const OpenedInputs& opened);
+  /// A run that `has_begun` is not asked about a doubtful softening: version 0.1 did not ask, and
+  /// `begin_task` refuses any other forces than those that the run began with.
+  NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool has_begun);
 
   /// For a comoving run, once the bodies are loaded. If the header's units did not give H0, it
   /// follows from their density. Returns what the user should be told, if anything.

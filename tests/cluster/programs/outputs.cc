@@ -62,7 +62,6 @@ TEST(Driven, WritesTextThatAnOlderVersionHasMeasured) {
   table.rows = 2;
   table.columns = {{"a", "|u1"}};
   table.header.units_of_constant = {"pc", "", ""};
-  table.header.run = RunRecord{.kernel = "spline"};
   Job job = Job::join();
   const OutputTable output(job, {"out.csv"}, table.rows, table.columns, table.header);
   if (is_first_time("version")) {

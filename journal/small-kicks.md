@@ -45,11 +45,12 @@ In the worst case, the disks' budget cuts the steps into more phases (31 to 40 s
 Its peak is during the output, when the tree and the rows on their way to the file both hold the remainders. Without an output it is 3.13.
 So the documented bound now counts 12 bytes of results for `nbody`, which makes it 3.56, and 32 more for `--forces`.
 
+A `Simulation` of one's own has remainders only with `Physics::has_remainders`, since [the bytes may hold its results](bugs/simulation-overwrites-its-points-results.md).
 The main job has no remainders. It pays one predictable branch for each point and step.
 
 ## Runs that version 0.1 stopped
 
 A resumed run replays phases, so two things had to stay as they were for it. The room that a first step leaves for new remainders is saved with the
-measurement of the disks, where an older run has none. And the loop's state has a mark, without which the next iteration writes float32, since it
-may have begun a file. A run of cf3b00f3 that was stopped in its first step, and one that was stopped within a snapshot, both resumed to the
+measurement of the disks, where an older run has none. And the loop's state has a mark, without which the next iteration collects float32, since it
+may have begun an output. An array is finished so, and a file is written anew. A run of cf3b00f3 that was stopped in its first step, and one that was stopped within a snapshot, both resumed to the
 right values. The first step that such a run takes with remainders has no room set aside for them.

@@ -11,3 +11,5 @@
 **Test.** `test_the_headers_lists_keep_their_length` in tests/cluster/test_recorded_forces.py. It does not run GADGET-4.
 
 **Cost.** None.
+
+**Independent check.** The lists in an output of a real file of GADGET-4 have 2 entries. GADGET-4 itself was not run.

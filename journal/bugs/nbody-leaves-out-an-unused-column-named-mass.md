@@ -11,3 +11,6 @@
 **Test.** `test_nbody_renames_the_unused_columns_that_a_later_run_would_mistake` in tests/cluster/test_science.py.
 
 **Cost.** A file with such a column that 0.1.0 had begun is written anew. An array that it had begun [is refused](output-begun-with-other-columns-aborts-the-resume.md).
+
+**Independent check.** An unused `position` came back as `input_position` in HDF5, .npy and CSV, also where 0.1.0 had begun the file and was killed.
+`--keep Softenings` had the same fault, and now gives `input_Softenings`.

@@ -11,3 +11,7 @@
 **Test.** tests/unit/trees/point_decoder_test.cc, and `test_a_rule_of_ones_own_counts_pairs_in_the_headers_box` in tests/install/test_install.py.
 
 **Cost.** A program that needs only positions reads two more columns, unless it passes `Dynamics::ignored`.
+
+**Independent check.** A program with the default `PointDecoder` got the boxes and masses of real files of GADGET-4, SWIFT and AREPO, and NaN for masses in grams or in dex.
+But the decoder now threw for a catalogue whose `velocity` is one number, or has mixed units, although the program used only positions. Such a column now gives NaN too, unless it was
+named: see `AColumnThatOnlyHasTheNameOfVelocitiesOrMassesGivesNan` in tests/unit/trees/point_decoder_test.cc.

@@ -10,4 +10,8 @@
 
 **Test.** `test_a_run_goes_on_from_an_output_with_its_forces`, `test_a_snapshot_keeps_no_softening_or_g_that_the_run_did_not_use` and `test_joined_outputs_with_other_softenings_get_none_of_them` in tests/cluster/test_recorded_forces.py.
 
-**Cost.** A softened `--steps 0` gives a .csv file a comment too. A .csv file that 0.1.0 was writing when it stopped is finished without the record, since its offsets are fixed.
+**Cost.** A softened `--steps 0` gives a .csv file a comment too.
+
+**Independent check.** Chains of three runs from files of GADGET-4, SWIFT, AREPO and GIZMO, through HDF5, .npy, FITS and CSV, agreed with unbroken runs to 5e-7 of the velocities,
+also with another G, box, kernel or softening. So did chains through Python, pickle and astropy's files. It found that the record [overruled an edited header](record-overrules-an-edited-header.md),
+and that [`np.concatenate` lost it](joined-bodies-lose-their-forces.md). What NumPy saves still has no record.

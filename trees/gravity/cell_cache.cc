@@ -87,7 +87,7 @@ void note_kind(int kind, std::span<const SourcePoint> points, std::span<Cell> ce
 }  // namespace
 
 std::size_t CellCache::memory_bytes() {
-  // Leave room for the paths of PointWalks, and for the slots that a pool leaves unused.
+  // Leave room for the paths of walk_points, and for the slots that a pool leaves unused.
   static_assert(kNodeBytes / sizeof(NodeSlot) > kRoom.nodes * 17 / 16);
   static_assert(kLeafBytes / sizeof(LeafSlot) > kRoom.leaves * 17 / 16);
   return kNodeBytes + kLeafBytes;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "trees/gravity/cell_cache.h"
+#include "trees/simd/instruction_set.h"
 
 namespace epocharray::trees::gravity {
 
@@ -26,59 +27,40 @@ using Field = std::array<double, 4>;
 /// Of a unit mass at that squared distance: the potential, and the pull over the distance.
 std::pair<double, double> pair_field(Kernel kernel, double squared, double length);
 
-/// Sums the field at one point in float64, cell by cell, reading close points from the tree itself.
-/// It pins only the cells on its path, however many it opens.
-class PointWalk {
- public:
-  /// The point is the one of that `index` in the tree. `tolerance` is the
-  /// error in acceleration that one interaction may have, in the solver's units. A cell that pulls
-  /// harder than `most_pull` is opened too, since its mass and its moments are only float32.
-  PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
-            const Softening& softening, double tolerance, double most_pull = INFINITY);
+/// A point of the tree at which a walk sums the field.
+struct Probe {
+  std::uint64_t index;  ///< In the tree.
+  Position position;    ///< In the caller's units. All else is in the solver's.
+  double tolerance;     ///< The error in acceleration that one interaction may have.
+  /// A cell that pulls harder is opened too, since its mass and its moments are only float32.
+  double most_pull = INFINITY;
 
-  /// `image` is an index of CellCache::shifts.
-  void add(const Cell& source, int image);
-  /// All points and their near images.
-  void add_tree(std::span<const Cell> roots);
-  void add(const FarImages& far);
-
-  const Field& field() const { return field_; }
-  /// Roughly the sum of the magnitudes of the pulls.
-  double pulls() const { return pulls_; }
+  // What the walk adds to.
+  Field field{};
+  double pulls = 0;  ///< Roughly the sum of the magnitudes of the pulls.
   /// Whether the walk found the point itself and left its mass out. Otherwise that mass is part of
   /// some multipole.
-  bool met_itself() const { return met_itself_; }
-
- private:
-  using Residual = std::optional<Position>;  // Of a source, if it is a heap and that is known.
-
-  struct Allowance {
-    int tests, requests;
-  };
-
-  void switch_to(int image);
-  Position toward(const double* source, const Residual& residual = {}) const;
-  void add(const Cell& source, const Residual& residual = {});
-  void look_ahead();
-  void request_below(const Cell& source, Allowance& left);
-  bool is_far(const Cell& source, const Residual& residual = {}) const;
-  void add_multipole(const Cell& source, const Residual& residual);
-  void add_points(const Cell& source);
-
-  CellCache& cells_;
-  std::uint64_t own_index_;
-  const Softening& softening_;
-  double strictness_;  // 1 / sqrt(tolerance)
-  double most_pull_;
-  Position own_position_;
-  // Of the present image. Only image 0 holds the point itself, so for the others `index_` matches
-  // no point.
-  std::uint64_t index_ = 0;
-  Position shift_{};
-  std::vector<const Cell*> path_;  // The cells that are being opened, from the top down.
-  Field field_{};
-  double pulls_ = 0;
-  bool met_itself_ = false;
+  bool met_itself = false;
 };
+
+struct CellImage {
+  const Cell* cell;
+  int image;  ///< An index of CellCache::shifts.
+};
+
+/// All points and their near images.
+std::vector<CellImage> whole_tree(const CellCache& cells, std::span<const Cell> roots);
+
+/// Adds the field of `sources`, and that of `far` unless it is null, to each probe, in float64.
+/// Consecutive probes share a walk, so it is cheapest if they are close together. A walk pins only
+/// the cells on its path, however many it opens, and reads close points from the tree itself.
+///
+/// Defined for the same widths as make_kernels.
+template <int VectorBits>
+void walk_points(CellCache& cells, const Softening& softening, std::span<const CellImage> sources,
+                 const FarImages* far, std::span<Probe> probes);
+using PointWalker = decltype(&walk_points<128>);
+
+PointWalker point_walker_for(InstructionSet instructions);
 
 }  // namespace epocharray::trees::gravity

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "epocharray/errors.hpp"
-#include "trees/gravity/point_walk.h"
 #include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
@@ -24,76 +23,99 @@ double least_pull(std::span<const Cell> roots, double softening) {
 
 }  // namespace
 
-Reference::Reference(CellCache& cells, std::span<const Cell> roots, double accuracy)
-    : cells_(cells), roots_(roots), accuracy_(accuracy) {
+Reference::Reference(CellCache& cells, std::span<const Cell> roots, double accuracy,
+                     PointWalker walker)
+    : cells_(cells),
+      roots_(roots),
+      sources_(whole_tree(cells, roots)),
+      accuracy_(accuracy),
+      walker_(walker) {
   const Units& units = cells.units();
   tolerance_ = tuning::share_among(roots[0].node->points.size()) *
                std::min(accuracy, tuning::tolerance_for(accuracy));
   per_acceleration_ = units.length * units.length * units.per_mass;
-  least_strength_ = usual_least_strength_ =
-      cells.images() ? cells.images()->least_acceleration()
-                     : tuning::kRoundingOfPulls / accuracy *
-                           least_pull(roots, std::ranges::max(cells.softening_for(0).with_kind));
+  least_strength_ = cells.images()
+                        ? cells.images()->least_acceleration()
+                        : tuning::kRoundingOfPulls / accuracy *
+                              least_pull(roots, std::ranges::max(cells.softening_for(0).with_kind));
 }
 
-double Reference::strength_of(const Force& force) const {
-  const auto [x, y, z] = force.acceleration;
-  return std::max(least_strength_, std::hypot(double{x}, y, z) / per_acceleration_);
+double Reference::strength_of(const Refinement& refinement) const {
+  const auto [x, y, z] = refinement.body->force.acceleration;
+  return std::max(refinement.least_strength, std::hypot(double{x}, y, z) / per_acceleration_);
 }
 
 /// In units of the accuracy.
-double Reference::error_of(const Force& found, const Force& right) const {
-  const auto miss = [&](int i) { return double{found.acceleration[i]} - right.acceleration[i]; };
+double Reference::error_of(const Force& found, const Refinement& right) const {
+  const auto miss = [&](int i) {
+    return double{found.acceleration[i]} - right.body->force.acceleration[i];
+  };
   const double error = std::hypot(miss(0), miss(1), miss(2)) / per_acceleration_;
   return error == 0 ? 0 : error / (accuracy_ * strength_of(right));
 }
 
-Force Reference::force_on(const Body& body, Force found) {
-  const Softening softening = cells_.softening_for(body.kind);
-  least_strength_ = usual_least_strength_;
-  for (const double share : tuning::kWalkShares) {
-    cells_.pin_briefly();
-    const double assumed = strength_of(found);
-    PointWalk walk(cells_, body.index, body.position, softening, share * tolerance_ * assumed,
-                   share * accuracy_ * assumed / tuning::kRoundingOfCells);
-    walk.add_tree(roots_);
-    if (Images* images = cells_.images()) {
-      walk.add(images->finest(softening));
-    } else {  // A body that has nearly all of the mass feels far less than the others.
-      least_strength_ =
-          std::min(least_strength_, tuning::kRoundingOfPulls / accuracy_ * walk.pulls());
+std::vector<double> Reference::refine(std::span<Body> bodies) {
+  std::vector<double> squared_errors(bodies.size());
+  for (int kind = 0; kind < std::ssize(roots_); ++kind) {
+    std::vector<Refinement> unsettled;
+    for (std::size_t i = 0; i < bodies.size(); ++i) {
+      if (bodies[i].kind == kind)
+        unsettled.push_back({&bodies[i], bodies[i].force, least_strength_, &squared_errors[i]});
     }
-    const float own_mass = walk.met_itself() ? 0 : body.mass * cells_.units().mass;
-    const Force before =
-        std::exchange(found, force_of(walk.field(), own_mass, softening, cells_.units()));
-    if (error_of(before, found) <= tuning::kAgreement && assumed <= 2 * strength_of(found)) break;
+    for (const double share : tuning::kWalkShares) {
+      if (!unsettled.empty()) walk(unsettled, cells_.softening_for(kind), share);
+    }
   }
-  return found;
+  return squared_errors;
 }
 
-double Reference::squared_error(const Body& body, const Force& found) {
-  const double error = error_of(found, force_on(body, found));
-  return std::isfinite(error) ? error * error : 0;  // The caller refuses a force beyond float32.
+void Reference::walk(std::vector<Refinement>& unsettled, const Softening& softening, double share) {
+  std::vector<Probe> probes;
+  for (const Refinement& one : unsettled) {
+    const double allowed = share * strength_of(one);
+    probes.push_back({one.body->index, one.body->position, allowed * tolerance_,
+                      allowed * accuracy_ / tuning::kRoundingOfCells});
+  }
+  Images* images = cells_.images();
+  cells_.pin_briefly();
+  walker_(cells_, softening, sources_, images ? &images->finest(softening) : nullptr, probes);
+  std::size_t left = 0;
+  for (std::size_t i = 0; i < probes.size(); ++i) {
+    Refinement one = unsettled[i];
+    const double assumed = strength_of(one);
+    if (!images) {  // A body that has nearly all of the mass feels far less than the others.
+      one.least_strength =
+          std::min(one.least_strength, tuning::kRoundingOfPulls / accuracy_ * probes[i].pulls);
+    }
+    const float own_mass = probes[i].met_itself ? 0 : one.body->mass * cells_.units().mass;
+    const Force before = std::exchange(
+        one.body->force, force_of(probes[i].field, own_mass, softening, cells_.units()));
+    const double error = error_of(one.first, one);
+    // The caller refuses a force beyond float32.
+    *one.squared_error = std::isfinite(error) ? error * error : 0;
+    const bool agrees =
+        error_of(before, one) <= tuning::kAgreement && assumed <= 2 * strength_of(one);
+    if (!agrees) unsettled[left++] = one;
+  }
+  unsettled.resize(left);
 }
 
-void Reference::require_storable_pulls(const Body& body, const Force& found) {
+void Reference::require_storable_pulls(const Body& body) {
   // In a box the error has a floor. Without mass or extent, nothing pulls.
-  if (cells_.images() || usual_least_strength_ == 0) return;
+  if (cells_.images() || least_strength_ == 0) return;
   const double weakest = weakest_pull(accuracy_) / per_acceleration_;
-  const Softening softening = cells_.softening_for(body.kind);
   const auto walk_with = [&](double tolerance) {
     cells_.pin_briefly();
-    PointWalk walk(cells_, body.index, body.position, softening, tolerance,
-                   tolerance / tuning::kRoundingOfCells);
-    walk.add_tree(roots_);
-    return walk;
+    Probe probe{body.index, body.position, tolerance, tolerance / tuning::kRoundingOfCells};
+    walker_(cells_, cells_.softening_for(body.kind), sources_, nullptr, {&probe, 1});
+    return probe;
   };
-  const double pulls = walk_with(weakest).pulls(), rounding = tuning::kRoundingOfPulls * pulls;
+  const double pulls = walk_with(weakest).pulls, rounding = tuning::kRoundingOfPulls * pulls;
   if (pulls == 0 || rounding >= accuracy_ * weakest) return;
   if (pulls >= weakest) {  // They cancel, and float32 may have lost what is left.
-    const Field right = walk_with(tolerance_ * rounding).field();
+    const Field right = walk_with(tolerance_ * rounding).field;
     const auto miss = [&](int i) {
-      return found.acceleration[i] / per_acceleration_ - right[1 + i];
+      return body.force.acceleration[i] / per_acceleration_ - right[1 + i];
     };
     const double allowed = std::max(rounding, accuracy_ * std::hypot(right[1], right[2], right[3]));
     if (std::hypot(miss(0), miss(1), miss(2)) <= allowed) return;

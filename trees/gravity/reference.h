@@ -3,12 +3,13 @@
 
 #include <limits>
 
-#include "trees/gravity/cell_cache.h"
+#include "trees/gravity/point_walk.h"
 
 namespace epocharray::trees::gravity {
 
-/// Forces from PointWalks with a far lower tolerance than the solver's. They have none of the
-/// errors of a target's series, of float32 sums or of a mesh.
+/// Forces from walk_points with a far lower tolerance than the solver's. They have none of the
+/// errors of a target's series, of float32 sums or of a mesh. Every call unpins the cells that were
+/// pinned briefly.
 class Reference {
  public:
   /// A point of the tree, in the caller's units.
@@ -17,31 +18,43 @@ class Reference {
     Position position;
     double mass;
     int kind;
+    Force force = {};  ///< As far as it is known.
   };
 
   /// `roots` are those of `cells`, which must outlive this.
-  Reference(CellCache& cells, std::span<const Cell> roots, double accuracy);
+  Reference(CellCache& cells, std::span<const Cell> roots, double accuracy, PointWalker walker);
 
-  /// `found` is the solver's force. Ever finer walks follow it, until two forces in a row agree.
-  /// This unpins the cells that were pinned briefly.
-  Force force_on(const Body& body, Force found);
-  /// The square of the relative error of `found`, in units of the accuracy.
-  double squared_error(const Body& body, const Force& found);
+  /// Each body has the solver's force. Ever finer walks replace it, until two forces in a row
+  /// agree. Consecutive bodies share their walks. Returns the square of the relative error that
+  /// each force had, in units of the accuracy.
+  std::vector<double> refine(std::span<Body> bodies);
   /// For a force that came out below `weakest_pull`. Throws UsageError if the body is pulled, but
-  /// by less than that in all, or if its pulls cancel and `found` misses what is left of them.
-  void require_storable_pulls(const Body& body, const Force& found);
+  /// by less than that in all, or if its pulls cancel and its force misses what is left of them.
+  void require_storable_pulls(const Body& body);
 
  private:
-  double error_of(const Force& found, const Force& right) const;
-  double strength_of(const Force& force) const;
+  /// The walks of one body so far.
+  struct Refinement {
+    Body* body;
+    Force first;
+    double least_strength;  ///< No acceleration counts as weaker. In the solver's units.
+    double* squared_error;
+  };
+
+  /// Gives the bodies, which are of one kind, a walk with that share of the tolerance. Removes
+  /// those for which this settles it.
+  void walk(std::vector<Refinement>& unsettled, const Softening& softening, double share);
+  double error_of(const Force& found, const Refinement& right) const;
+  double strength_of(const Refinement& refinement) const;
 
   CellCache& cells_;
   const std::span<const Cell> roots_;
+  const std::vector<CellImage> sources_;
   const double accuracy_;
+  const PointWalker walker_;
   double tolerance_;
   double per_acceleration_;  // From the solver's units to the caller's.
-  // No acceleration counts as weaker: of most bodies, and of the last one. In the solver's units.
-  double usual_least_strength_, least_strength_;
+  double least_strength_;    // Of most bodies.
 };
 
 /// Below this, the steps of float32 are coarser than the accuracy.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "base/check.h"
 #include "epocharray/errors.hpp"
 #include "trees/gravity/cell_cache.h"
@@ -55,6 +57,20 @@ Reference::Body body_of(const Point& point, std::uint64_t index, const Kinds& ki
   return {index, point.position, point.mass, kinds.of(point.id)};
 }
 
+/// The bodies at those `places`, with the solver's forces.
+std::vector<Reference::Body> bodies_at(const auto& places, const auto& body_at,
+                                       std::span<const Force> forces) {
+  std::vector<Reference::Body> bodies;
+  for (const std::size_t place : places) bodies.emplace_back(body_at(place)).force = forces[place];
+  return bodies;
+}
+
+void redo(Reference right, const auto& places, const auto& body_at, std::span<Force> forces) {
+  std::vector<Reference::Body> bodies = bodies_at(places, body_at, forces);
+  right.refine(bodies);
+  for (std::size_t i = 0; i < bodies.size(); ++i) forces[places[i]] = bodies[i].force;
+}
+
 }  // namespace
 
 void validate(const Settings& settings, const Space& space) {
@@ -104,18 +120,19 @@ MeshSolver* Solver::mesh_solver() {
 }
 
 Reference Solver::reference() {
-  return {kernels_->cells(), kernels_->cells().start(), settings_.accuracy};
+  return {kernels_->cells(), kernels_->cells().start(), settings_.accuracy,
+          point_walker_for(instructions_)};
 }
 
 bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
   Reference right = reference();
   double errors = 0, measured = 0;
   const auto error_with = [&](std::uint64_t more) {
-    for (const std::uint64_t place : draw_sample(forces.size(), more, body_at(0).index + more)) {
-      errors += right.squared_error(body_at(place), forces[place]);
-      ++measured;
-      ++work_.measured_points;
-    }
+    std::vector<Reference::Body> sample =
+        bodies_at(draw_sample(forces.size(), more, body_at(0).index + more), body_at, forces);
+    for (const double squared_error : right.refine(sample)) errors += squared_error;
+    measured += sample.size();
+    work_.measured_points += sample.size();
     return std::sqrt(errors / measured);
   };
   const std::uint64_t count =
@@ -128,17 +145,15 @@ bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
 void Solver::mend_mesh(const auto& body_at, std::span<Force> forces) {
   const std::vector<std::size_t>& places = mesh_solver_->neutral_points();
   if (places.empty()) return;
-  Reference right = reference();
-  const auto is_sound = [&](std::uint64_t i) {
-    ++work_.measured_points;
-    return right.squared_error(body_at(places[i]), forces[places[i]]) * places.size() <=
-           tuning::kNeutralShare * forces.size();
-  };
-  if (places.size() > tuning::kFewNeutralPoints &&
-      std::ranges::all_of(draw_sample(places.size(), tuning::kNeutralSample, 0), is_sound))
-    return;
-  for (const std::size_t place : places)
-    forces[place] = right.force_on(body_at(place), forces[place]);
+  if (places.size() > tuning::kFewNeutralPoints) {
+    std::vector<std::uint64_t> chosen = draw_sample(places.size(), tuning::kNeutralSample, 0);
+    for (std::uint64_t& place : chosen) place = places[place];
+    std::vector<Reference::Body> sample = bodies_at(chosen, body_at, forces);
+    work_.measured_points += sample.size();
+    const double worst = std::ranges::max(reference().refine(sample));
+    if (worst * places.size() <= tuning::kNeutralShare * forces.size()) return;
+  }
+  redo(reference(), places, body_at, forces);
   work_.weak_points += places.size();
 }
 
@@ -148,9 +163,9 @@ void Solver::meet_accuracy(const auto& solve, const auto& body_at, std::span<For
     if (is_accurate(body_at, forces)) return;
     work_.missed_points += forces.size();
   }
-  Reference right = reference();
-  for (std::size_t place = 0; place < forces.size(); ++place)
-    forces[place] = right.force_on(body_at(place), forces[place]);
+  std::vector<std::size_t> all(forces.size());
+  std::iota(all.begin(), all.end(), 0);
+  redo(reference(), all, body_at, forces);
   work_.walked_points += forces.size();
 }
 
@@ -162,7 +177,7 @@ void Solver::require_storable(const auto& body_at, std::span<const Force> forces
   for (std::size_t place = 0; place < forces.size(); ++place) {
     if (!std::ranges::all_of(forces[place].acceleration, is_lost)) continue;
     if (!right) right.emplace(reference());
-    right->require_storable_pulls(body_at(place), forces[place]);
+    right->require_storable_pulls(bodies_at(std::array{place}, body_at, forces)[0]);
   }
 }
 

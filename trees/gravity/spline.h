@@ -10,6 +10,13 @@
 namespace epocharray::trees::gravity {
 namespace {
 
+/// Only for their types: a number, and that of a vector's lanes.
+inline double element_of(double number) { return number; }
+template <class Vector>
+EA_INLINE inline auto element_of(const Vector& vector) {
+  return vector[0];
+}
+
 /// Those factors up to `Order`, for r as in fields.h: the larger of the distance and the reach.
 template <int Order, class T>
 struct SplineFactors {
@@ -21,7 +28,7 @@ struct SplineFactors {
       if (order <= Order) of[order] = q < 0.5f ? inner : q < 1.0f ? outer : T{} + 1;
     };
     // The terms cancel, so constants of float32 would put a walk in float64 off by 1e-6.
-    using Real = std::conditional_t<std::is_same_v<T, double>, double, float>;
+    using Real = decltype(element_of(q));
     set(0, Real(2.8) + q2 * (-Real(16) / 3 + q2 * (Real(9.6) - Real(6.4) * q)),
         Real(3.2) - Real(1) / 15 * p +
             q2 * (-Real(32) / 3 + q * (16 + q * (-Real(9.6) + Real(32) / 15 * q))));

@@ -40,7 +40,7 @@ inline constexpr float kBoxShare = 24.0f;
 /// A source whose radius is below this share of a group's is also tested against the group's
 /// points.
 inline constexpr float kSmallBesideBox = 0.5f;
-/// For a PointWalk. It is lower than kPointShare, because in a group each point also benefits from
+/// For walk_points. It is lower than kPointShare, because in a group each point also benefits from
 /// the sources that are opened for nearer points.
 inline constexpr float kLonePointShare = 0.5f;
 /// A factor for the groups of a leaf that is solved in parts. Their points lie so far apart that

@@ -34,11 +34,16 @@ class LeafSolver {
   void redo_weak_points() {
     if (weak_.empty()) return;
     Evaluation& evaluation = *evaluation_;
-    Reference reference(evaluation.cells, evaluation.roots, evaluation.accuracy);
+    std::vector<Reference::Body> bodies;
+    std::vector<Force*> forces;
     for (const auto& [leaf, place] : weak_) {
       leaf_ = leaf;
-      if (Force* force = force_at(place)) *force = reference.force_on(body_at(place), *force);
+      if (Force* force = force_at(place))
+        bodies.emplace_back(body_at(place)).force = *forces.emplace_back(force);
     }
+    Reference(evaluation.cells, evaluation.roots, evaluation.accuracy, &walk_points<EA_VECTOR_BITS>)
+        .refine(bodies);
+    for (std::size_t i = 0; i < bodies.size(); ++i) *forces[i] = bodies[i].force;
     evaluation.work.weak_points += weak_.size();
   }
 
@@ -121,7 +126,8 @@ class LeafSolver {
     }
   }
 
-  /// Queues the group's points for PointWalks, which keep no source open once they have passed it.
+  /// Queues the group's points for walk_points, which keeps no source open once they have passed
+  /// it.
   void leave_to_lone_walks(const Target& target) {
     const Group& group = *target.cell->group;
     for (int i = 0; i < target.cell->leaf_points; ++i) {
@@ -179,10 +185,8 @@ class LeafSolver {
     const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare) +
                           tuning::kMeanTide * evaluation_->mean_density * leaf_->radius * 0x1p-23f;
     const Mask present = first_lanes(cell.leaf_points);
-    for (Mask left = present & sum.unresolved(allowed); left != 0; left &= left - 1) {
-      const int lane = __builtin_ctz(left);
-      strength.set(lane, resolve(target, group_lane, lane, sum));
-    }
+    if (const Mask unresolved = present & sum.unresolved(allowed))
+      resolve(target, group_lane, unresolved, sum, strength);
     check_strength(target, strength, present);
     const Mask unsure = at_most(strength, max(total[0] * blur_of_centres(), tuning::kFaintest));
     for (Mask left = present & unsure; left != 0; left &= left - 1)
@@ -219,25 +223,34 @@ class LeafSolver {
     }
   }
 
-  /// Sums the near field of one point again, in float64. Returns the size of its acceleration.
-  float resolve(const Target& target, int group_lane, int lane, const GroupSum& sum) {
-    const Cell& group = *target.cell;
+  /// Sums the near field of some `lanes` again, in float64, and sets their `strength`.
+  void resolve(const Target& target, int group_lane, Mask lanes, const GroupSum& sum,
+               Lanes& strength) {
+    const Group& group = *target.cell->group;
     const float tolerance =
         target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
-    const int place = group.group->first_place + lane;
-    const Reference::Body body = body_at(place);
     const double allowed = tuning::kRoundingShare * evaluation_->accuracy * target.strength;
-    PointWalk walk(evaluation_->cells, body.index, body.position, evaluation_->softening, tolerance,
-                   allowed / tuning::kRoundingOfCells);
-    for (const Interaction& interaction : group_opening_test_.close()) {
-      if (interaction.lanes >> group_lane & 1) walk.add(*interaction.source, interaction.image);
+    std::vector<Probe> probes;
+    for (Mask left = lanes; left != 0; left &= left - 1) {
+      const Reference::Body body = body_at(group.first_place + __builtin_ctz(left));
+      probes.push_back({body.index, body.position, tolerance, allowed / tuning::kRoundingOfCells});
     }
-    Field field = walk.field();
-    for (int i = 0; i < 4; ++i) field[i] += sum.far()[i][lane];
-    store(place, field, walk.met_itself() ? 0 : group.group->mass[lane]);
-    ++evaluation_->work.close_points;
-    return std::clamp<double>(std::hypot(field[1], field[2], field[3]), evaluation_->least_strength,
-                              1e37);
+    std::vector<CellImage> sources;
+    for (const Interaction& interaction : group_opening_test_.close()) {
+      if (interaction.lanes >> group_lane & 1)
+        sources.push_back({interaction.source, interaction.image});
+    }
+    walk_points<EA_VECTOR_BITS>(evaluation_->cells, evaluation_->softening, sources, nullptr,
+                                probes);
+    for (Probe& probe : probes) {
+      const int lane = __builtin_ctz(std::exchange(lanes, lanes & (lanes - 1)));
+      Field& field = probe.field;
+      for (int i = 0; i < 4; ++i) field[i] += sum.far()[i][lane];
+      store(group.first_place + lane, field, probe.met_itself ? 0 : group.mass[lane]);
+      strength.set(lane, std::clamp<double>(std::hypot(field[1], field[2], field[3]),
+                                            evaluation_->least_strength, 1e37));
+    }
+    evaluation_->work.close_points += probes.size();
   }
 
   /// Compares the accelerations found with the one that the tolerances assumed.

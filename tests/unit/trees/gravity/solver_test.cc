@@ -456,16 +456,10 @@ TEST(Solver, APointWalkOverTheWholeTreeSeldomWaitsAndStaysInItsMemory) {
   SlowTree tree(generated(Distribution::uniform, 300'000), {16, tree_shape().summarizer});
   tree.delivers_with_each_wait = true;
   std::vector<std::byte> memory(CellCache::memory_bytes());
-  const auto expand = [](const Cell& leaf, std::span<const SourcePoint>, const Units&, Cell* cells,
-                         Group*) {
-    cells[0] = leaf;  // All of its mass at its centre.
-    cells[0].radius = 0;
-    cells[1] = {.node = leaf.node};
-  };
-  CellCache cells(tree, {}, expand, memory);
-  const Softening softening = cells.softening_for(0);
-  PointWalk walk(cells, 0, {2, 2, 2}, softening, /*tolerance=*/0);
-  walk.add_tree(cells.start());
+  CellCache cells(tree, {}, /*expander=*/nullptr, memory);
+  Probe probe{0, {2, 2, 2}, /*tolerance=*/0};
+  point_walker_for(instruction_sets().back())(
+      cells, cells.softening_for(0), whole_tree(cells, cells.start()), nullptr, {&probe, 1});
   EXPECT_GT(tree.blocks_here(), 400);
   EXPECT_LT(tree.waits, tree.blocks_here() / 3);
   EXPECT_EQ(cells.overflow_bytes(), 0);

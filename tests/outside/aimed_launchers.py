@@ -146,8 +146,7 @@ def begin_a_new_job_after_one_died_in_a_recovery(cluster, killed, silent, late, 
     for host in (killed, silent, *others):
         host.start()
     late.boot()
-    late.launch(program=["sh", "-c", f'sleep {2 * TIMEOUT}; exec "$@"', "slow",
-                         *cluster.client(cluster.run)])
+    late.launch(delay_s=2 * TIMEOUT)
 
 
 def pause_two_members_after_one_commit(cluster, committed):

@@ -80,7 +80,10 @@ class Host:
             ip -n {name} address add {self.address}/{mask} dev eth0
             ip -n {name} link set eth0 up; ip -n {name} link set lo up""")
 
-    def launch(self, *options, program=None, secret="secret"):
+    def launch(self, *options, program=None, secret="secret", delay_s=0):
+        """`delay_s` holds up each start of the client. All hosts of a job need the same words."""
+        client = ["sh", "-c", '[ "$OUTSIDE_DELAY" = 0 ] || sleep "$OUTSIDE_DELAY"; exec "$@"', "slow",
+                  *self.cluster.client(self.cluster.run)]
         settings = self.cluster.settings
         command = shlex.join(map(str, [
             "unshare", "--time", f"--monotonic={self.clock_offset}",
@@ -88,12 +91,13 @@ class Host:
             "--hosts", self.cluster.listed, "--start-timeout", settings["start_timeout"],
             "--unavailable-timeout", settings["unavailable_timeout"],
             "--dir", self.disk / "store", "--secret-file", self.cluster.folder / secret, *options,
-            "--", *(program or self.cluster.client(self.cluster.run))]))
+            "--", *(program or client)]))
         script = (f"mount --bind {self.boot_id} /proc/sys/kernel/random/boot_id; "
                   f"ulimit -Sn 1024; ulimit -Hn {DESCRIPTORS}; exec {command}")
         environment = os.environ | {"OUTSIDE_SLEEP": str(self.sleep),
                                     "OUTSIDE_BAD_READS": str(self.bad_reads),
-                                    "EPOCHARRAY_MAY_DIFFER": "OUTSIDE_SLEEP,OUTSIDE_BAD_READS"}
+                                    "OUTSIDE_DELAY": str(delay_s),
+                                    "EPOCHARRAY_MAY_DIFFER": "OUTSIDE_SLEEP,OUTSIDE_BAD_READS,OUTSIDE_DELAY"}
         if sh(f"stat --file-system --format=%T {self.cluster.folder}").strip() == "overlayfs":
             environment["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"  # Or it is refused.
         if not self.uses_io_uring:

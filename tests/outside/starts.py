@@ -18,12 +18,11 @@ def blackout_at_the_start(cluster):
 
 def late_programs(cluster):
     """All launchers are there, but on every host but one the program is slow to call `join`."""
-    slow = ["sh", "-c", f'sleep {LATE}; exec "$@"', "slow", *cluster.client(cluster.run)]
     first = cluster.random.choice(cluster.hosts)
     with cluster.setting(start_timeout=TIMEOUT):
         for host in cluster.hosts:
             host.boot()
-            host.launch(program=None if host is first else slow)
+            host.launch(delay_s=0 if host is first else LATE)
 
 
 def late_launchers(cluster):

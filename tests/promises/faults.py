@@ -375,8 +375,7 @@ class Faults(Means):
         """The disk still accepts writes. Its workers must leave the job, and stay out of it."""
         job, host, marker = self._job, self._host(), self._job.folder / "reads-fail"
         job.crash(host)
-        job.launch(host, options=["--may-differ", "LD_PRELOAD,FAILING_READS,ASAN_OPTIONS"],
-                   wrapper=["env", f"LD_PRELOAD={TEST_PROGRAMS}/libfailing_reads.so",
+        job.launch(host, wrapper=["env", f"LD_PRELOAD={TEST_PROGRAMS}/libfailing_reads.so",
                                   f"FAILING_READS={marker}", "EPOCHARRAY_NO_IO_URING=1",
                                   "ASAN_OPTIONS=verify_asan_link_order=0"])
         job.is_whole()

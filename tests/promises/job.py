@@ -1,5 +1,6 @@
 """A job of promise-client on pretend hosts, with the etcd that its launchers keep."""
 import dataclasses
+import shlex
 import shutil
 
 import check
@@ -11,6 +12,9 @@ from progress import Progress
 
 CLIENT = BUILD / "bin" / "promise-client"
 PATIENCE_S = 150
+
+# All hosts of a job need the same words, so each host's wrapper is in a file.
+THROUGH_WRAPPER = '[ ! -e "$0-$EPOCHARRAY_MACHINE" ] || . "$0-$EPOCHARRAY_MACHINE"; exec "$@"'
 
 
 @dataclasses.dataclass
@@ -72,13 +76,13 @@ class Job:
         self._commands.append(Command(log, arguments, wrapper=wrapper, env=env))
         return self._commands[-1]
 
-    def _options(self, host, records, wrapper=()):
+    def _options(self, host, records):
         shape = self.shape
         return ["--host", self.hosts.addresses[host], "--workers-per-host", shape.workers_per_host,
                 "--threads", shape.threads, "--cache", f"{shape.cache_mib}MiB",
                 "--block-size", "16KiB", "--failure-timeout", shape.failure_timeout_s,
                 "--unavailable-timeout", shape.unavailable_timeout_s, "--max-restarts", 1000,
-                *["--tls"] * shape.tls, "--", *wrapper,
+                *["--tls"] * shape.tls, "--", "sh", "-c", THROUGH_WRAPPER, self.folder / "wrapper",
                 CLIENT, "--records", records, "--style", shape.style, "--seconds", 10**6,
                 "--stop-file", self.folder / "stop", "--array-mib", shape.array_mib,
                 *shape.client_options]
@@ -87,7 +91,9 @@ class Job:
         """`options` are the launcher's, and `wrapper` is a command that starts the client."""
         for host in hosts:
             arguments = ["--resume"] * resume + ["--rebuild-ledger"] * rebuild + [*options]
-            arguments += self._options(host, self.records, wrapper)
+            arguments += self._options(host, self.records)
+            (self.folder / f"wrapper-{self.hosts.addresses[host]}").write_text(
+                f'set -- {shlex.join(map(str, wrapper))} "$@"')
             self.launchers[host] = self.hosts.launch(host, *arguments, among=self.machines)
 
     def launch_without_secret(self, host, records):

@@ -37,6 +37,7 @@ Each rule is about the machines that made one commit. If those lie in fewer than
 | 2 to 4 | none | 2 | 582,628 | `check.sh opening.pml -DPAIRS=0` begins with this search |
 | 2 to 5 | none | 2 | 6,541,363 | `-DHOSTS=5 -DPAIRS=0` |
 | 2 to 5 | two of two hosts | 2 | 7,423,642 | `-DHOSTS=5 -DPAIRS=2` |
+| 2 to 4 | one of two hosts | 3 | 65,781,660 | `-DSTEPS=3`, in eight minutes |
 
 The rules hold in all of these. The search also asserts that these open with no operator: a store whose hosts all answer;
 one with a rack wiped; and one with a rack silent, if it is sturdy without that rack or its marks are intact.

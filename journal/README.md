@@ -39,6 +39,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
 | [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
+| [reach-of-the-ledger.md](reach-of-the-ledger.md) | Finding a host that is cut off from the ledger, without a read by every host in every sync |
 | [scrubbing.md](scrubbing.md) | Finding damage before the other copy is needed |
 | [launcher.md](launcher.md) | Starting, restarting and ending workers |
 | [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |

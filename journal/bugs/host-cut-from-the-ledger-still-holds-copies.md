@@ -18,6 +18,8 @@ On two machines there is no check, since neither can be spared.
 **Cost.** One read of the ledger for each machine and commit, beside the prepare's fsyncs. That was not measured on hundreds of hosts.
 A commit waits for the slowest of those reads. Two hosts that are cut from the ledger at once now stop the job at once, and not at its next fault.
 
+On 100 hosts those reads doubled the time of a sync, so the check has since moved to the background: see [reach-of-the-ledger.md](../reach-of-the-ledger.md).
+
 **Independent check.** Two of seven hosts were cut from etcd's ports at once, briefly and for good. The array was small, so the job did without both,
 and gave the right answer. With data on both it would wait, and end as after any two losses. That is left so: the only other course is to commit while
 the next single fault would stop the job, which is this bug.

@@ -45,6 +45,11 @@ class Ledger {
   virtual ~Ledger() = default;
 
   virtual void read(Version known, std::function<void(Reading)> done) = 0;
+  /// Whether the servers that a read would ask answer at all. That says nothing of the record, nor
+  /// of their quorum, and may cost them far less than a read.
+  virtual void ping(std::function<void(bool)> done) {
+    read(0, [done = std::move(done)](const Reading& reading) { done(reading.error.empty()); });
+  }
   /// Replaces the record if it is still at `expected`.
   virtual void swap(Version expected, std::string record, std::function<void(Swap)> done) = 0;
 

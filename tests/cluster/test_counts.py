@@ -2,6 +2,8 @@
 that lowers a count lowers its bound here. One that raises it needs a reason in the journal."""
 import pytest
 
+from harness import EPOCHARRAY
+
 # Leases are renewed by the clock, and a starved worker must not cause a second attempt.
 PATIENT = ("--failure-timeout", 60, "--json")
 
@@ -23,3 +25,14 @@ def test_a_sync_keeps_to_its_fsyncs_and_ledger_calls(start, machines):
     assert 1 <= figures["ledger_calls_per_sync"] <= 1.5
     # Each machine records the prepare once and the commit twice. Two store the changed block.
     assert machines <= figures["fsyncs_per_sync"] <= 3 * machines + 3
+
+
+@pytest.mark.parametrize("count", [4, 12])
+def test_a_sync_calls_etcd_no_more_often_on_more_hosts(make_hosts, count):
+    launchers = make_hosts(count).launch_all(
+        "--workers-per-host", 1, "--cache", "16MiB", "--failure-timeout", 60, "--",
+        EPOCHARRAY, "bench", "sync", "--blocks", 5000, "--syncs", 100, "--json").values()
+    outputs = [launcher.succeeds() for launcher in launchers]
+    figures, = [output.result() for output in outputs if "ledger_calls" in output.stdout]
+    assert figures["ok"] and figures["machines"] == count
+    assert 1 <= figures["ledger_calls_per_sync"] <= 1.5

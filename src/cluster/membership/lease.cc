@@ -10,6 +10,9 @@ constexpr int kRenewalsPerLease = 10;
 constexpr int kOtherMachinesAsked = 2;
 constexpr int kMachinesToSpareOne = 3;
 constexpr int kTimeoutsForRoot = 4;
+/// The least time between two machines' pings of the ledger, so that its load has a bound.
+constexpr Duration kGapBetweenPings = std::chrono::milliseconds(4);
+constexpr int kPingsPerRead = 256;
 constexpr Duration kQuietWait = std::chrono::seconds(5);
 
 double seconds_in(Duration time) { return std::chrono::duration<double>(time).count(); }
@@ -33,12 +36,13 @@ Lease::Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
 }
 
 void Lease::start(Time confirmed) {
-  ledger_asked_at_ = confirmed;
+  ledger_asked_at_ = ledger_reached_at_ = confirmed;
   extend(confirmed, length_);
   const std::optional<WorkerId> parent = peers_.roster().parent(peers_.self());
   if (parent) scope_.spawn(renew_from_parent(*parent));
   scope_.spawn(renew_from_ledger(!parent));
   scope_.spawn(limit_lapses());
+  if (watches_reach_of_ledger()) scope_.spawn(watch_reach_of_ledger());
 }
 
 /// A grant may lie in the socket of a stopped process, so it counts from when it was asked for.
@@ -79,18 +83,44 @@ bool Lease::can_spare_machine() const {
          context_.settings.ledger_folder.empty();
 }
 
-Task<> Lease::check_reach_of_ledger() {
+/// The root writes to the ledger in every sync anyway.
+bool Lease::watches_reach_of_ledger() const {
   const Roster& roster = peers_.roster();
-  // The root writes to the ledger anyway.
-  if (roster.place_on_machine(peers_.self()) != 0 || !roster.parent(peers_.self()) ||
-      !can_spare_machine()) {
-    co_return;
+  return roster.place_on_machine(peers_.self()) == 0 && roster.parent(peers_.self()) &&
+         can_spare_machine();
+}
+
+Duration Lease::ping_period() const {
+  return std::max(length_ / kRenewalsPerLease, kGapBetweenPings * peers_.roster().machines());
+}
+
+/// A read settles what a ping leaves in doubt, since it tries all of the ledger's members. A rare
+/// one also finds members that answer pings but serve no reads. The machines take turns.
+Task<> Lease::watch_reach_of_ledger() {
+  const Roster& roster = peers_.roster();
+  const int machine = roster.member(peers_.self()).machine;
+  co_await sleep(context_.loop, ping_period() * machine / roster.machines());
+  bool reached = true;
+  for (int turn = machine % kPingsPerRead;; turn = (turn + 1) % kPingsPerRead) {
+    const bool ping_will_do = reached && turn != 0;
+    reached = false;
+    if (ping_will_do) reached = co_await ledger_.ping();
+    if (!reached) reached = co_await ledger_.try_refresh();
+    if (reached) ledger_reached_at_ = context_.loop.now();
+    co_await sleep(context_.loop, ping_period());
   }
+}
+
+Task<> Lease::check_reach_of_ledger() {
+  if (!watches_reach_of_ledger()) co_return;
   std::optional<Time> failing_since;
-  for (;;) {
+  while (context_.loop.now() - ledger_reached_at_ > 2 * ping_period()) {
     const Time asked = context_.loop.now();
     const bool reached = co_await ledger_.try_refresh();
-    if (reached) co_return;
+    if (reached) {
+      ledger_reached_at_ = context_.loop.now();
+      co_return;
+    }
     if (has_failed_for_long(asked, failing_since)) throw EpochAborted(describe_trouble());
     co_await sleep(context_.loop, length_ / kRenewalsPerLease);
   }

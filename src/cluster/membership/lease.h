@@ -32,8 +32,10 @@ class Lease {
   Task<> hear_from_another_machine();
 
   /// Every machine needs the ledger in a view change. One that went on without it would be lost at
-  /// the same moment as the next machine that fails. So in each sync one worker of each machine
-  /// reads the ledger. If it can't, this aborts, and the job goes on without that machine.
+  /// the same moment as the next machine that fails. So one worker of each machine pings the ledger
+  /// in the background, and each sync awaits this. It returns at once if the ledger has answered
+  /// lately. Otherwise it reads the ledger. If it can't, it throws EpochAborted, and the job goes
+  /// on without this machine.
   Task<> check_reach_of_ledger();
 
   Time until() const { return until_; }
@@ -46,6 +48,9 @@ class Lease {
   Task<> ping_other_machine(size_t index);
   void extend_from_ledger();
   bool can_spare_machine() const;
+  bool watches_reach_of_ledger() const;
+  Duration ping_period() const;
+  Task<> watch_reach_of_ledger();
   bool has_failed_for_long(Time asked, std::optional<Time>& failing_since) const;
   std::string describe_trouble() const;
   Task<> limit_lapses();
@@ -70,6 +75,7 @@ class Lease {
   // When the latest read of the ledger, and the latest ping that was answered, were sent.
   Time ledger_asked_at_{};
   std::optional<Time> other_machine_asked_at_;
+  Time ledger_reached_at_{};  // When it last answered a check of its reach.
   Time until_{};
   Duration lapse_{};                     // For how long there has been no valid lease.
   Duration ledger_delay_{};              // Of this worker's latest read.

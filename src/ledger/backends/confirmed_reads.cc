@@ -38,11 +38,15 @@ Task<Found> read_ranges(EtcdClient& client, std::vector<Json> ranges) {
   co_return found_in(reply);
 }
 
+bool ConfirmedReads::knows_second_member() const {
+  return first_.endpoint_count() >= (is_ours_ ? 2 : kSiteEndpointsToConfirm);
+}
+
 /// A lone voter may have gained others at any time. Its list of members comes from its log, and not
 /// from its database.
 Task<bool> ConfirmedReads::has_second_member() {
-  if (!is_ours_) co_return first_.endpoint_count() >= kSiteEndpointsToConfirm;
-  if (first_.endpoint_count() > 1) co_return true;
+  if (knows_second_member()) co_return true;
+  if (!is_ours_) co_return false;
   const Json list = co_await first_.call("cluster/member/list", Json::object());
   std::vector<std::string> voters;
   for (const Json& member : list.at("members")) {
@@ -99,6 +103,13 @@ Task<Found> ConfirmedReads::ask_other_than(uint64_t member, std::vector<Json> ra
     second_.move_past(second_.current_endpoint());
   }
   throw std::runtime_error("only one of its members answers");
+}
+
+Task<bool> ConfirmedReads::ping() {
+  const bool has_answered = co_await first_.ping();
+  if (!has_answered || !knows_second_member()) co_return has_answered;
+  second_.move_past(first_.current_endpoint());
+  co_return co_await second_.ping();
 }
 
 void ConfirmedReads::change_members() {

@@ -31,10 +31,13 @@ class ConfirmedReads {
   Task<Found> read(std::vector<Json> ranges);
   /// The same read, on the word of any one member but `member`.
   Task<Found> ask_other_than(uint64_t member, std::vector<Json> ranges);
+  /// Whether the members that the next read would ask are within reach.
+  Task<bool> ping();
   /// After two members have disagreed. Which of them is damaged is unknown, so pairs take turns.
   void change_members();
 
  private:
+  bool knows_second_member() const;
   Task<bool> is_confirmed(const Found& found, std::vector<Json> ranges);
 
   EtcdClient& first_;

@@ -85,6 +85,21 @@ Task<> EtcdClient::try_to_return_to(std::string host) {
   }
 }
 
+/// Any status will do. etcd's is 405, since it serves this path only for GET.
+Task<bool> EtcdClient::ping() {
+  if (endpoints_.empty()) co_return false;
+  const Url url = endpoints_[cursor_ % endpoints_.size()];
+  const std::string path = "/version";
+  const std::string body;
+  const HttpClient::Limits limits{first_try(), first_try()};
+  try {
+    co_await http_.post(url, path, body, limits);
+    co_return true;
+  } catch (const std::runtime_error&) {
+    co_return false;
+  }
+}
+
 Json EtcdClient::parse_own_reply(const HttpResponse& response, uint64_t revision_seen) {
   Json reply = etcd::parse_reply(response);
   if (cluster_id_ == 0 && keeps_to_one_cluster_)
@@ -113,9 +128,8 @@ Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, boo
                                          Size size) {
   const Time deadline = loop_.now() + kCallLimit;
   Duration& try_limit = size == Size::large ? large_try_limit_ : small_try_limit_;
-  const Duration shortest = std::min(kShortestTry + extra_timeout_, kLongestFirstTry);
   while (true) {
-    const Duration limit = std::clamp(try_limit, shortest, longest_try(size));
+    const Duration limit = std::clamp(try_limit, first_try(), longest_try(size));
     if (endpoints_.empty()) throw std::runtime_error("no member of etcd is known");
     const size_t cursor = cursor_;
     const Url url = endpoints_[cursor % endpoints_.size()];
@@ -137,6 +151,10 @@ Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, boo
     }
     co_await sleep(loop_, kPauseBetweenTries + extra_timeout_ / kTimeoutsPerPause);
   }
+}
+
+Duration EtcdClient::first_try() const {
+  return std::min(kShortestTry + extra_timeout_, kLongestFirstTry);
 }
 
 /// A client with no extra time is one that commits depend on, so its small calls must leave a

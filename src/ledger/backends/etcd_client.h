@@ -56,6 +56,9 @@ class EtcdClient {
   /// Goes back to the endpoint on this host, if that serves a read. No call waits for this.
   Task<> try_to_return_to(std::string host);
 
+  /// Whether the current endpoint answers. Its HTTP server does that alone, without the gateway,
+  /// Raft or the database. Never throws, and stays with that endpoint.
+  Task<bool> ping();
   /// For a request that is harmless to repeat. `method` is such as "kv/range".
   Task<Json> call(std::string method, const Json& request, Size size = Size::small);
   /// Never sends the request twice. After an exception it may or may not take effect.
@@ -63,6 +66,7 @@ class EtcdClient {
 
  private:
   Task<Json> try_each_endpoint(std::string path, std::string body, bool repeatable, Size size);
+  Duration first_try() const;
   Duration longest_try(Size size) const;
   Json parse_own_reply(const HttpResponse& response, uint64_t revision_seen);
   void move_on_from(size_t cursor);

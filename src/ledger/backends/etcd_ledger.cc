@@ -120,6 +120,9 @@ class EtcdLedger final : public Ledger {
   void read(Version known, std::function<void(Reading)> done) override {
     calls_.start(catching(read(known)), std::move(done));
   }
+  void ping(std::function<void(bool)> done) override {
+    calls_.start(confirmed_.ping(), std::move(done));
+  }
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override {
     calls_.start(catching(swap(expected, split_.split(expected, record, loop_.random()))),
                  std::move(done));

@@ -82,6 +82,12 @@ Task<> LedgerClient::refresh() {
   }
 }
 
+Task<bool> LedgerClient::ping() {
+  Future<bool> future(context_.loop);
+  ledger_.ping(future.callback());
+  co_return co_await future.get();
+}
+
 Task<> LedgerClient::update(Change change) {
   for (;;) {
     wire::LedgerRecord changed = record_;

@@ -38,6 +38,8 @@ class LedgerClient {
   void refuse_answers_slower_than(Duration delay, std::string why);
   /// The same, for as long as it takes.
   Task<> refresh();
+  /// As Ledger::ping.
+  Task<bool> ping();
 
   /// Calls `change` on the current record and swaps the result in, until that wins or `change`
   /// returns false. A swap whose reply was lost may have won, so `change` must recognize its own

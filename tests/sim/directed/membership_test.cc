@@ -240,6 +240,23 @@ TEST(Membership, NoCommitCountsOnAMachineThatCannotReachTheLedger) {
   });
 }
 
+TEST(Membership, ShortEpochsSoonStopCountingOnAMachineThatCannotReachTheLedger) {
+  with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    std::vector<Body> bodies(100, computing_for(5ms));
+    bodies.front() = create_and_fill;
+    Script script(scenario, bodies);
+    script.run_to_epoch(2 + scenario.seed);
+    Machine& cut = script.machine(1 + scenario.seed % 3);
+    cut.is_crippled = true;
+    script.faults.cut({cut.id}, {kLedgerMachine}, kForEver);
+    script.cluster.world.run_for(script.timeout() / 10);
+    // One sync may have passed its check by now.
+    script.run_to_epoch(raw(script.cluster.oracle.last_commit().stamp.epoch) + 2);
+    EXPECT_EQ(script.cluster.oracle.ledger().members_size(), 3);
+    return script.finish();
+  });
+}
+
 TEST(Membership, AWorkerThatTheJobNeedsEndsItsBackOffBeforeTheJobGivesUp) {
   with_many_seeds({1, 1}, [](Scenario scenario) {
     scenario.failure_timeout = 60s;

@@ -1,6 +1,6 @@
 # Work in memory: it needs no job.
 ea_numeric_library(gravity_kernels FAST
-  SOURCES cell.cc cell_cache.cc direct.cc ewald.cc far_images.cc images.cc kinds.cc
+  SOURCES cell_cache.cc direct.cc ewald.cc far_images.cc images.cc kinds.cc
           multipole.cc point_walk.cc reference.cc solver.cc target_cells.cc
           mesh/choice.cc mesh/mesh.cc mesh/mesh_solver.cc mesh/shape.cc
           mesh/split.cc mesh/stages.cc

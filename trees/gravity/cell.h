@@ -80,9 +80,6 @@ struct Cell {
   double coarseness() const {
     return 0x1p-29 * std::max({std::abs(centre[0]), std::abs(centre[1]), std::abs(centre[2])});
   }
-
-  /// Sets the members that follow from the mass, the radius, `group` and the moments.
-  void complete(const float* moments);
 };
 
 /// Starts to bring a cell's children, if it has any, into the processor's cache.

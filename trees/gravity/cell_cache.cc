@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "epocharray/errors.hpp"
+#include "trees/gravity/cell_shape.h"
 #include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
@@ -60,7 +61,8 @@ Cell cell_from(const Node& node, const Part& part, int kind, const Units& units)
             .is_heap = multipole.residual.has_value(),
             .node = &node};
   for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = multipole.centre[axis] * units.length;
-  cell.complete(multipole.moments.data());
+  cell.divisible = cell.radius > 0;
+  set_shape(cell, multipole.moments.data(), [](float x) { return std::sqrt(x); });
   return cell;
 }
 

@@ -20,12 +20,12 @@ EA_INLINE inline T dot(const T (&a)[3], const T (&b)[3]) {
   return a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
 }
 
-/// A source cell as seen from a target's centre.
-template <class T>
+/// A source cell as seen from a target's centre. Either of them may be a vector of lanes.
+template <class T, class Source = Cell>
 class Sighting {
  public:
   /// `separation` is the target's position minus the source's, and `inverse` is 1 / r.
-  EA_INLINE Sighting(const Cell& source, const T (&separation)[3], const T& inverse)
+  EA_INLINE Sighting(const Source& source, const T (&separation)[3], const T& inverse)
       : source_(source), potential_(source.mass * inverse), angle_(source.radius * inverse) {
     pull = potential_ * inverse;
     unroll<0, 3>([&](auto i) EA_INLINE { u[i] = separation[i] * inverse; });
@@ -43,7 +43,7 @@ class Sighting {
     const T twice[2] = {u[0] + u[0], u[1] + u[1]};
     const T pairs[6] = {u[0] * u[0], twice[0] * u[1], twice[0] * u[2],
                         u[1] * u[1], twice[1] * u[2], u[2] * u[2]};
-    const float* traces = source_.third_traces;
+    const auto* traces = source_.third_traces;
     T ouu[3];
     unroll<0, 3>([&](auto i) EA_INLINE {
       ouu[i] = traces[i] + moment(kMoment<i, 0, 0>) * pairs[0] +
@@ -83,9 +83,9 @@ class Sighting {
   T pull;  ///< mass / r^2
 
  private:
-  EA_INLINE float moment(int index) const { return source_.weighted[index]; }
+  EA_INLINE auto moment(int index) const { return source_.weighted[index]; }
 
-  const Cell& source_;
+  const Source& source_;
   T potential_;
   T angle_;  // The source's radius / r.
   T angle_squared_;

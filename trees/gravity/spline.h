@@ -43,11 +43,11 @@ struct SplineFactors {
 };
 
 /// Like Sighting, with the spline's softening.
-template <class T>
+template <class T, class Source = Cell>
 class SplineSighting {
  public:
   /// `inverse` is 1 / r, and `q` the distance over r.
-  EA_INLINE SplineSighting(const Cell& source, const T (&separation)[3], const T& inverse,
+  EA_INLINE SplineSighting(const Source& source, const T (&separation)[3], const T& inverse,
                            const T& q)
       : factors(q),
         source_(source),
@@ -65,7 +65,7 @@ class SplineSighting {
 
   EA_INLINE void add_field(T* field) const {
     const T* f = factors.of;
-    const float* traces = source_.third_traces;
+    const auto* traces = source_.third_traces;
     T ouu[3];
     unroll<0, 3>([&](auto i) EA_INLINE {
       ouu[i] = u[0] * (moment(kMoment<i, 0, 0>) * u[0] +
@@ -106,9 +106,9 @@ class SplineSighting {
   T pull;
 
  private:
-  EA_INLINE float moment(int index) const { return source_.weighted[index]; }
+  EA_INLINE auto moment(int index) const { return source_.weighted[index]; }
 
-  const Cell& source_;
+  const Source& source_;
   T potential_;
   T angle_;
   T qu_[3];

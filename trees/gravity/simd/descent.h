@@ -137,8 +137,9 @@ class Descent final : public Kernels {
     // A first cut by geometry alone is fine enough to estimate the accelerations from.
     opening_test_.classify<false>(pack, sources);
     if (!opening_test_.is_complete()) return;
-    scratch.assign(opening_test_.far());
-    scratch.append(opening_test_.close());
+    scratch.clear();
+    opening_test_.far().append_to(scratch);
+    opening_test_.close().append_to(scratch);
     pack.set_tolerance(scratch.all(), share, evaluation);
     opening_test_.classify<false>(pack, sources);
   }
@@ -246,7 +247,6 @@ class Descent final : public Kernels {
     collect(*parent.cell, evaluation.wanted, most_points, /*may_wait=*/true, parts);
     opening_test_.set_may_wait(true);
     InteractionList seen, kept;
-    LaneFilter close;
     for (std::size_t first = 0; first < parts.size(); first += kLanes) {
       const std::size_t count = std::min<std::size_t>(kLanes, parts.size() - first);
       Pack pack({&parts[first], count}, parent, *parts[first], evaluation.softening);
@@ -256,12 +256,12 @@ class Descent final : public Kernels {
         evaluation.must_be_split = true;
       }
       if (evaluation.must_be_split) return;
-      pack.add_fields(opening_test_.far(), true);
-      evaluation.work.far_interactions += opening_test_.far().size();
-      kept.assign(opening_test_.close());
-      close.assign(kept.all());
+      evaluation.work.far_interactions += pack.add_fields(opening_test_.far(), true, series_sum_);
+      kept.clear();
+      opening_test_.close().append_to(kept);
       for (int lane = 0; lane < pack.size() && !evaluation.must_be_split; ++lane) {
-        visit(pack.target(lane), close.of(lane));
+        seen.assign_for(lane, kept.all());
+        visit(pack.target(lane), seen.all());
       }
     }
   }
@@ -294,7 +294,8 @@ class Descent final : public Kernels {
   TargetCells target_cells_{&Expander::expand};
   Prefetcher prefetcher_{cells_};
   OpeningTest opening_test_{cells_};
-  LeafSolver leaf_solver_{cells_};
+  SeriesSum series_sum_;
+  LeafSolver leaf_solver_{cells_, series_sum_};
   std::vector<PlannedLeaf> leaves_;
   InteractionList leaf_sources_;
   std::vector<Interaction> everything_;  // The roots, and their near images.

@@ -1,27 +1,37 @@
 // Opens a leaf: halves it down to groups, as node.h describes, and gives every part its moments.
 #pragma once
 
-#include "trees/gravity/simd/lanes.h"
+#include "trees/gravity/cell_shape.h"
+#include "trees/gravity/simd/cell_columns.h"
 
 namespace epocharray::trees::gravity {
 namespace {
 
+/// Sums over points have the points in the lanes. All else is done for 16 cells side by side, so
+/// that no cell waits for its own divisions and square roots.
 class Expander {
  public:
   /// A LeafExpander.
   static void expand(const Cell& leaf, std::span<const SourcePoint> points, const Units& units,
                      Cell* cells, Group* groups) {
     Expander expander(leaf, cells, groups);
-    expander.load(points, units);
+    const std::span<const std::byte> bytes = std::as_bytes(points);
+    for (std::size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
     expander.make_children(0, groups_for(points.size()));
+    expander.load_points(points, units);
+    for (int first = 0; first < expander.count_; first += kLanes)
+      expander.describe(first, std::min(kLanes, expander.count_ - first));
   }
 
  private:
-  enum Column { kX, kY, kZ, kMass, kColumns };
-  using Offset = std::array<float, 3>;
+  enum Column { kMass, kX, kColumns = kX + 3 };
+  /// The places of a cell's points, with the padding of the last group.
+  struct Part {
+    int begin, end;
+  };
 
   Expander(const Cell& leaf, Cell* cells, Group* groups)
-      : leaf_(leaf), resolution_(resolution_of(leaf)), next_cell_(cells), groups_(groups) {}
+      : leaf_(leaf), resolution_(resolution_of(leaf)), cells_(cells), groups_(groups) {}
 
   /// Far from the origin, the float64 centres of its cells are coarser than the float32 offsets.
   static float resolution_of(const Cell& leaf) {
@@ -29,118 +39,175 @@ class Expander {
                              leaf.radius);
   }
 
-  Lanes column(int which, int group) const { return Lanes::load(&columns_[which][group * kLanes]); }
+  EA_INLINE Register column(int which, int place) const {
+    return load_register(&columns_[which][place]);
+  }
 
-  void load(std::span<const SourcePoint> points, const Units& units) {
-    const double length = units.length, mass = units.mass;
-    const double centre[3] = {leaf_.centre[0], leaf_.centre[1], leaf_.centre[2]};
-    const int count = points.size();
+  void load_points(std::span<const SourcePoint> points, const Units& units) {
+    const FourDoubles scale{units.mass, units.length, units.length, units.length};
+    const FourDoubles centre{0, leaf_.centre[0], leaf_.centre[1], leaf_.centre[2]};
+    const int count = points.size(), padded = groups_for(count) * kLanes;
+    FourFloats rows[kLeafPoints];
     for (int i = 0; i < count; ++i) {
-      unroll<0, 3>([&](auto axis) EA_INLINE {
-        columns_[axis][i] = points[i].position[axis] * length - centre[axis];
+      static_assert(offsetof(SourcePoint, position) == sizeof(double));
+      FourDoubles row = load<FourDoubles>(&points[i]);
+      row[kMass] = points[i].mass;  // In place of the id.
+      rows[i] = __builtin_convertvector(row * scale - centre, FourFloats);
+    }
+    FourFloats padding = rows[count - 1];
+    padding[kMass] = 0;
+    std::fill(rows + count, rows + padded, padding);
+    for (int place = 0; place < padded; place += kWidth) {
+      Register some[kColumns];
+      load_columns([&](int lane) EA_INLINE { return &rows[place + lane]; }, some);
+      unroll<0, kColumns>([&](auto i) EA_INLINE {
+        __builtin_memcpy(&columns_[i][place], &some[i], sizeof(Register));
       });
-      columns_[kMass][i] = points[i].mass * mass;
-    }
-    for (int i = count; i < groups_for(count) * kLanes; ++i) {
-      for (int axis = 0; axis < 3; ++axis) columns_[axis][i] = columns_[axis][count - 1];
-      columns_[kMass][i] = 0;
     }
   }
 
-  /// The two cells that share the groups from `first` to `last`.
+  /// Links the two cells that share the groups from `first` to `last`, and all below them.
   Cell* make_children(int first, int last) {
-    Cell* children = std::exchange(next_cell_, next_cell_ + 2);
+    const int index = std::exchange(count_, count_ + 2);
     const int middle = first + first_half((last - first) * kLanes) / kLanes;
-    make_cell(first, middle, children[0]);
-    make_cell(middle, last, children[1]);
-    return children;
+    link(index, first, middle);
+    link(index + 1, middle, last);
+    return &cells_[index];
   }
 
-  /// Computes the moments from the points at every level. With vectors that is faster than shifting
-  /// the children's moments.
-  void make_cell(int first, int last, Cell& cell) {
-    const int points = std::min<int>(last * kLanes, leaf_.leaf_points) - first * kLanes;
-    cell = {.leaf_points = static_cast<std::uint16_t>(std::max(points, 0)), .node = leaf_.node};
-    const Offset centre = weigh(first, last, cell);
-    float moments[kMoments];
-    take_moments(first, last, centre, cell, moments);
-    if (last - first == 1) {
-      cell.group = make_group(first, centre);
-    } else {
-      cell.children = make_children(first, last);
+  EA_INLINE void link(int index, int first, int last) {
+    const auto [begin, end] = parts_[index] = {first * kLanes, last * kLanes};
+    const bool is_group = last - first == 1;
+    Cell& cell = cells_[index];
+    cell.leaf_points = std::max(std::min<int>(end, leaf_.leaf_points) - begin, 0);
+    cell.stored = cell.neighbours_requested = cell.is_heap = false;
+    cell.kind = 0;
+    cell.last_use = 0;
+    cell.node = leaf_.node;
+    cell.group = is_group ? &groups_[first] : nullptr;
+    cell.children = is_group ? nullptr : make_children(first, last);
+  }
+
+  /// Gives `count` linked cells their centres and moments. Those come from the points at every
+  /// level, which with vectors is as fast as shifting the children's moments.
+  void describe(int first, int count) {
+    const std::span<const Part> parts(parts_ + first, count);
+    Lanes centre[3], moments[kLanes];
+    const Lanes mass = weigh(parts, centre);
+    const Lanes farthest = take_moments(parts, centre, mass, moments);
+    for (int part = 0; part < slices_for(count); ++part) {
+      const int lane = part * kWidth;
+      CellColumns some;
+      shape(mass.part[part], farthest.part[part], moments + lane, some);
+      some.store({cells_ + first + lane, cells_ + first + std::min(count, lane + kWidth)});
     }
-    cell.complete(moments);
+    for (int lane = 0; lane < count; ++lane) {
+      Cell& cell = cells_[first + lane];
+      unroll<0, 3>([&](auto i) EA_INLINE { cell.centre[i] = leaf_.centre[i] + centre[i][lane]; });
+      cell.divisible = (cell.group == nullptr) & (cell.radius > 0);
+      if (cell.group != nullptr) make_group(parts[lane].begin, centre, lane);
+    }
+  }
+
+  /// Returns the masses, and sets the centres as seen from the leaf's.
+  EA_INLINE Lanes weigh(std::span<const Part> parts, Lanes (&centre)[3]) const {
+    Register sums[kColumns][kLanes];
+    unroll<0, 3>([&](auto axis) EA_INLINE { centre[axis] = 0.0f; });
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      Register sum[kColumns] = {};
+      if (lane < parts.size()) {
+        // Relative to one of the points, so that identical ones get exactly their own position.
+        const auto [begin, end] = parts[lane];
+        for (int place = begin; place < end; place += kWidth) {
+          const Register mass = column(kMass, place);
+          sum[kMass] += mass;
+          unroll<kX, kColumns>([&, begin = begin](auto i) EA_INLINE {
+            sum[i] += mass * (column(i, place) - columns_[i][begin]);
+          });
+        }
+        for (int i = 0; i < 3; ++i) centre[i].set(lane, columns_[kX + i][begin]);
+      }
+      unroll<0, kColumns>([&](auto i) EA_INLINE { sums[i][lane] = sum[i]; });
+    }
+    const Lanes mass = fold_rows(sums[kMass], kAdd), per_mass = reciprocal(mass);
+    for (int i = 0; i < 3; ++i) centre[i] = centre[i] + fold_rows(sums[kX + i], kAdd) * per_mass;
+    return mass;
+  }
+
+  /// Sets a row of `moments` for each cell, and returns the squared distances of their farthest
+  /// points. Both are in units of the leaf's radius.
+  EA_INLINE Lanes take_moments(std::span<const Part> parts, const Lanes (&centre)[3],
+                               const Lanes& mass, Lanes* moments) const {
+    const Lanes per_mass = reciprocal(mass);
+    const float scale = -reciprocal(leaf_.radius);
+    Register farthest[kLanes];
+    for (std::size_t lane = 0; lane < parts.size(); ++lane) {
+      Register sums[kMoments] = {}, offset[3], most{};
+      for (int place = parts[lane].begin; place < parts[lane].end; place += kWidth) {
+        unroll<0, 3>([&](auto axis) EA_INLINE {
+          offset[axis] = (column(kX + axis, place) - centre[axis][lane]) * scale;
+        });
+        most = kLarger(squared_length(offset, Register{}), most);
+        const Register share = column(kMass, place) * per_mass[lane];
+        unroll<0, kMoments>([&](auto i) EA_INLINE {
+          constexpr int axis = powers_at(kFirstMoment + i).first_axis();
+          constexpr int rest = (powers_at(kFirstMoment + i) - along(axis)).index();
+          sums[i] += (share * offset[axis]) * monomial<rest>(offset);
+        });
+      }
+      moments[lane] = fold_rows(sums, kAdd);
+      farthest[lane] = most;
+    }
+    for (std::size_t lane = parts.size(); lane < kLanes; ++lane) {
+      moments[lane] = moments[0];
+      farthest[lane] = farthest[0];
+    }
+    return fold_rows(farthest, kLarger);
+  }
+
+  /// From the results of `take_moments`.
+  EA_INLINE void shape(Register mass, Register farthest, const Lanes* rows,
+                       CellColumns& cells) const {
+    // No cell claims to be smaller than what float32 could resolve about the leaf's centre.
+    cells.radius = kLarger(square_root(farthest) * leaf_.radius, splat(resolution_));
+    cells.mass = mass;
+    const Register scale = leaf_.radius * reciprocal(cells.radius);
+    Register moments[kMoments];
+    unroll<0, kMoments / 4>([&](auto i) EA_INLINE {
+      const auto row_of = [&](int lane) EA_INLINE {
+        return reinterpret_cast<const FourFloats*>(&rows[lane]) + i;
+      };
+      load_columns(row_of, moments + 4 * i);
+    });
+    unroll<0, kMoments>(
+        [&](auto i) EA_INLINE { moments[i] *= power<powers_at(kFirstMoment + i).rank()>(scale); });
+    set_shape(cells, moments, [](Register x) EA_INLINE { return square_root(x); });
     // Even if the cell's points seem to coincide, rounding has moved them, so its multipole must
     // not be taken as exact.
-    cell.spread = std::max(cell.spread, resolution_);
+    cells.spread = kLarger(cells.spread, splat(resolution_));
   }
 
-  EA_INLINE void away_from(const Offset& centre, int group, Lanes (&away)[3]) const {
-    unroll<0, 3>([&](auto axis) EA_INLINE { away[axis] = column(axis, group) - centre[axis]; });
-  }
-
-  /// Sets the mass, the centre and the radius. Returns the centre as seen from the leaf's.
-  EA_INLINE Offset weigh(int first, int last, Cell& cell) const {
-    // Relative to one of the points, so that identical ones get exactly their own position.
-    const int some = first * kLanes;
-    Offset centre{columns_[kX][some], columns_[kY][some], columns_[kZ][some]};
-    Lanes mass = 0.0f, lever[3] = {0.0f, 0.0f, 0.0f}, away[3], farthest = 0.0f;
-    for (int group = first; group < last; ++group) {
-      away_from(centre, group, away);
-      mass = mass + column(kMass, group);
-      unroll<0, 3>([&](auto i) EA_INLINE { lever[i] = lever[i] + column(kMass, group) * away[i]; });
-    }
-    cell.mass = fold(mass, kAdd);
+  /// `lane` is that of the group's centre.
+  EA_INLINE void make_group(int place, const Lanes (&centre)[3], int lane) {
+    Group& group = groups_[place / kLanes];
     unroll<0, 3>([&](auto axis) EA_INLINE {
-      centre[axis] += fold(lever[axis], kAdd) * reciprocal(cell.mass);
-      cell.centre[axis] = leaf_.centre[axis] + centre[axis];
+      const Lanes away = Lanes::load(&columns_[kX + axis][place]) - centre[axis][lane];
+      __builtin_memcpy(group.position[axis], &away, sizeof away);
     });
-    for (int group = first; group < last; ++group) {
-      away_from(centre, group, away);
-      farthest = max(squared_length(away, Lanes(0.0f)), farthest);
-    }
-    // No cell claims to be smaller than what float32 could resolve about the leaf's centre.
-    cell.radius = std::max(std::sqrt(fold(farthest, kLarger)), resolution_);
-    return centre;
-  }
-
-  EA_INLINE void take_moments(int first, int last, const Offset& centre, const Cell& cell,
-                              float* moments) const {
-    Register sums[kMoments] = {}, offset[3];
-    const float per_mass = reciprocal(cell.mass), scale = -reciprocal(cell.radius);
-    for (int place = first * kLanes; place < last * kLanes; place += kWidth) {
-      unroll<0, 3>([&](auto axis) EA_INLINE {
-        offset[axis] = (load_register(&columns_[axis][place]) - centre[axis]) * scale;
-      });
-      const Register share = load_register(&columns_[kMass][place]) * per_mass;
-      unroll<0, kMoments>([&](auto i) EA_INLINE {
-        constexpr int axis = powers_at(kFirstMoment + i).first_axis();
-        constexpr int rest = (powers_at(kFirstMoment + i) - along(axis)).index();
-        sums[i] += (share * offset[axis]) * monomial<rest>(offset);
-      });
-    }
-    const Lanes totals = fold_rows(sums, kAdd);
-    __builtin_memcpy(moments, &totals, sizeof totals);
-  }
-
-  EA_INLINE const Group* make_group(int index, const Offset& centre) {
-    Group& group = groups_[index];
-    Lanes away[3];
-    away_from(centre, index, away);
-    __builtin_memcpy(group.position, away, sizeof away);
-    __builtin_memcpy(group.mass, &columns_[kMass][index * kLanes], sizeof group.mass);
-    group.first_place = index * kLanes;
+    const Lanes mass = Lanes::load(&columns_[kMass][place]);
+    __builtin_memcpy(group.mass, &mass, sizeof mass);
+    group.first_place = place;
     group.resolution = resolution_;
-    const Lanes mass = column(kMass, index);
     group.lightest = fold(select(at_most(mass, 0.0f), INFINITY, mass), kSmaller);
     group.unit_masses = (at_most(mass, 1.0f) & at_most(1.0f, mass)) == kAllLanes;
-    return &group;
   }
 
   const Cell& leaf_;
   const float resolution_;
-  Cell* next_cell_;
+  Cell* cells_;
   Group* groups_;
+  int count_ = 0;  // Of the cells that are linked.
+  Part parts_[2 * groups_for(kLeafPoints)];
   alignas(64) float columns_[kColumns][kLeafPoints];  // Positions are from the leaf's centre.
 };
 

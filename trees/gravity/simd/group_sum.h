@@ -90,15 +90,15 @@ class GroupSum {
 
   /// The sources in `far` act by their multipoles, and those in `close` point by point. A close
   /// source that is not a group has a radius of 0, and counts as one point.
-  void add(Interactions far, Interactions close, bool refined) {
+  void add(Sources far, Sources close, bool refined) {
     with_law(softening_, refined, [&]<class Law>(const Law& law) {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
       const std::size_t cells = Law::kRefined || Law::kSpline ? SplineSplit::kMost : far.size();
       const std::size_t groups = Law::kRefined ? 8 : close.size();
       for (int part = 0; part < slices_for(cell_.leaf_points); ++part) {
-        in_chunks(far, cells, [&](Interactions some) { add_far(law, part, some); });
-        in_chunks(close, groups, [&](Interactions some) { add_points(law, part, some); });
+        in_chunks(far, cells, [&](Sources some) { add_far(law, part, some); });
+        in_chunks(close, groups, [&](Sources some) { add_points(law, part, some); });
       }
     });
   }
@@ -156,18 +156,18 @@ class GroupSum {
   }
 
   template <class Law>
-  EA_INLINE void add_far(const Law& law, int part, Interactions sources) {
+  EA_INLINE void add_far(const Law& law, int part, Sources sources) {
     if constexpr (Law::kSpline) {
       const SplineSplit split(sources, view_.slice(part).position, softening_);
       add_cells(law, part, split.beyond());
-      if (!split.within().empty()) add_cells_within_spline(part, split.within());
+      if (split.within().size() > 0) add_cells_within_spline(part, split.within());
     } else {
       add_cells(law, part, sources);
     }
   }
 
   template <class Law>
-  [[gnu::noinline]] void add_cells(const Law& law, int part, Interactions sources) {
+  [[gnu::noinline]] void add_cells(const Law& law, int part, Sources sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {};
     for (const Interaction& interaction : sources) {
@@ -179,7 +179,7 @@ class GroupSum {
     add_to_near<Law::kRefined>(part, sum);
   }
 
-  [[gnu::noinline]] void add_cells_within_spline(int part, Interactions sources) {
+  [[gnu::noinline]] void add_cells_within_spline(int part, Sources sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {};
     for (const Interaction& interaction : sources) {
@@ -193,7 +193,7 @@ class GroupSum {
   }
 
   template <class Law>
-  [[gnu::noinline]] void add_points(const Law& law, int part, Interactions sources) {
+  [[gnu::noinline]] void add_points(const Law& law, int part, Sources sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {}, blur{};
     Mask apart = first_lanes(kWidth);

@@ -1,7 +1,7 @@
 // Lists of the sources that some targets have to deal with.
 #pragma once
 
-#include "trees/gravity/simd/lanes.h"
+#include "trees/gravity/simd/cell_columns.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -38,14 +38,7 @@ struct Interaction {
 
 using Interactions = std::span<const Interaction>;
 
-EA_INLINE inline void in_chunks(Interactions interactions, std::size_t most, const auto& visit) {
-  for (std::size_t first = 0; first < interactions.size(); first += most) {
-    visit(interactions.subspan(first, std::min(most, interactions.size() - first)));
-  }
-}
-
-/// A list that can be appended to without branches: write past the end, and then move the end only
-/// if the entry is wanted.
+/// A list whose room is made once for many entries.
 class InteractionList {
  public:
   Interactions all() const { return {slots_.data(), size_}; }
@@ -59,6 +52,14 @@ class InteractionList {
   }
   void set_end(const Interaction* end) { size_ = end - slots_.data(); }
 
+  /// The entries, followed by a register's worth that apply to no target. It must not be empty.
+  EA_INLINE const Interaction* padded() {
+    Interaction idle = slots_[0];
+    idle.lanes = 0;
+    std::fill_n(end_with_room(kWidth), kWidth, idle);
+    return slots_.data();
+  }
+
   void append(Interactions interactions) {
     set_end(
         std::copy(interactions.begin(), interactions.end(), end_with_room(interactions.size())));
@@ -67,6 +68,17 @@ class InteractionList {
   void assign(Interactions interactions) {
     clear();
     append(interactions);
+  }
+
+  /// Copies those that apply to the target in that lane.
+  void assign_for(int lane, Interactions interactions) {
+    clear();
+    Interaction* end = end_with_room(interactions.size());
+    for (const Interaction& interaction : interactions) {
+      *end = interaction;
+      end += interaction.lanes >> lane & 1;
+    }
+    set_end(end);
   }
 
   /// Copies the interactions, for `lanes` targets with another origin.
@@ -86,39 +98,138 @@ class InteractionList {
   std::size_t room_ = 0;
 };
 
-/// Gives each lane the interactions that apply to it.
-class LaneFilter {
+/// Some entries of a list, by their places in it.
+struct Sources {
+  struct Iterator {
+    const Interaction* list;
+    const std::uint32_t* place;
+
+    EA_INLINE const Interaction& operator*() const { return list[*place]; }
+    EA_INLINE void operator++() { ++place; }
+    EA_INLINE bool operator!=(const Iterator& other) const { return place != other.place; }
+  };
+
+  const Interaction* list;
+  std::span<const std::uint32_t> places;
+
+  std::size_t size() const { return places.size(); }
+  EA_INLINE const Interaction& operator[](std::size_t i) const { return list[places[i]]; }
+  Iterator begin() const { return {list, places.data()}; }
+  Iterator end() const { return {list, places.data() + size()}; }
+};
+
+EA_INLINE inline void in_chunks(Sources sources, std::size_t most, const auto& visit) {
+  for (std::size_t first = 0; first < sources.size(); first += most) {
+    visit(Sources{sources.list,
+                  sources.places.subspan(first, std::min(most, sources.size() - first))});
+  }
+}
+
+/// Some entries of a list, each with the targets for which it was selected. The two are columns,
+/// so that a register of them is filed or filtered at once.
+class Selection {
  public:
-  /// `interactions` must stay as they are while this is used.
-  void assign(Interactions interactions) {
-    interactions_ = interactions;
-    if (masks_.size() < interactions.size() + kWord) masks_.resize(2 * interactions.size() + kWord);
-    std::uint16_t* mask = masks_.data();
-    for (const Interaction& interaction : interactions) *mask++ = interaction.lanes;
-    std::fill_n(mask, kWord, 0);
+  /// `list` must outlive this.
+  explicit Selection(const InteractionList& list) : list_(list) {}
+
+  std::size_t size() const { return size_; }
+  void clear() { size_ = 0; }
+
+  EA_INLINE void make_room(std::size_t more) {
+    if (size_ + more + kWidth <= places_.size()) return;
+    places_.resize(2 * (size_ + more + kWidth));
+    lanes_.resize(places_.size());
+  }
+  /// Appends those `places` whose `lanes` are not 0. There must be room.
+  EA_INLINE void add(Integers places, Integers lanes) {
+    const Mask kept = sharing(lanes, lanes);
+    const std::size_t end = size_;
+    store_compressed(kept, places, &places_[end]);
+    store_compressed(kept, lanes, &lanes_[end]);
+    size_ = end + __builtin_popcount(kept);
+  }
+  void push_back(std::uint32_t place, Mask lanes) {
+    make_room(1);
+    places_[size_] = place;
+    lanes_[size_++] = lanes;
+  }
+  /// Call it after the last addition. Whole registers can then be read, in which the entries past
+  /// the end apply to no target.
+  void pad() {
+    make_room(0);
+    std::fill_n(&places_[size_], kWidth, 0);
+    std::fill_n(&lanes_[size_], kWidth, 0);
   }
 
-  /// Valid until the next call.
-  Interactions of(int lane) {
-    chosen_.clear();
-    Interaction* end = chosen_.end_with_room(interactions_.size());
-    const Interactions interactions = interactions_;
-    const std::uint16_t* masks = masks_.data();
-    for (std::size_t first = 0; first < interactions.size(); first += kWord) {
-      std::uint64_t left =
-          having(masks + first, lane) | std::uint64_t{having(masks + first + 32, lane)} << 32;
-      for (; left != 0; left &= left - 1) *end++ = interactions[first + __builtin_ctzll(left)];
+  Sources all() const { return {list_.all().data(), {places_.data(), size_}}; }
+  EA_INLINE const Interaction& operator[](std::size_t i) const {
+    return list_.all().data()[places_[i]];
+  }
+  EA_INLINE Mask lanes_of(std::size_t i) const { return lanes_[i]; }
+  EA_INLINE Integers lanes_from(std::size_t first) const { return load<Integers>(&lanes_[first]); }
+
+  /// The entries for the target in that lane. They are valid as long as `places` is unchanged.
+  Sources of(int lane, std::vector<std::uint32_t>& places) const {
+    if (places.size() < places_.size()) places.resize(places_.size());
+    const std::uint32_t *from = places_.data(), *lanes = lanes_.data();
+    std::uint32_t* end = places.data();
+    for (std::size_t first = 0, size = size_; first < size; first += kWidth) {
+      const Mask chosen = sharing(load<Integers>(lanes + first), Integers{} + (1 << lane));
+      store_compressed(chosen, load<Integers>(from + first), end);
+      end += __builtin_popcount(chosen);
     }
-    chosen_.set_end(end);
-    return chosen_.all();
+    return {list_.all().data(), {places.data(), end}};
+  }
+
+  /// `other` is not the list that the entries are in.
+  void append_to(InteractionList& other) const {
+    Interaction* end = other.end_with_room(size_);
+    const std::uint32_t* lanes = lanes_.data();
+    for (const Interaction& interaction : all()) {
+      *end = interaction;
+      end++->lanes = *lanes++;
+    }
+    other.set_end(end);
   }
 
  private:
-  static constexpr std::size_t kWord = 64;
+  const InteractionList& list_;
+  std::vector<std::uint32_t> places_, lanes_;
+  std::size_t size_ = 0;
+};
 
-  Interactions interactions_;
-  std::vector<std::uint16_t> masks_;
-  InteractionList chosen_;
+/// What an opening test needs of a register of sources.
+struct Candidates {
+  EA_INLINE explicit Candidates(const Interaction* first) {
+    static_assert(offsetof(Interaction, lanes) == offsetof(Interaction, offset) + 12);
+    static_assert(offsetof(Cell, divisible) == offsetof(Cell, leaf_points) + 2 &&
+                  offsetof(Cell, stored) == offsetof(Cell, leaf_points) + 3 &&
+                  std::endian::native == std::endian::little);
+    const auto cell_of = [&](int lane) EA_INLINE -> const Cell& { return *first[lane].source; };
+    Register words[4];
+    load_columns([&](int lane) EA_INLINE { return &first[lane].offset; }, words);
+    unroll<0, 3>([&](auto i) EA_INLINE { offset[i] = words[i]; });
+    targets = Integers(words[3]) & static_cast<int>(kAllLanes);
+    cells.load_sizes(cell_of);
+    load_columns([&](int lane) EA_INLINE { return &cell_of(lane).leaf_points; }, words);
+    traits = Integers(words[0]);
+  }
+
+  // Each of these is -1 where it holds, and else 0.
+  EA_INLINE Integers above_leaves() const { return (traits & 0xffff) == 0; }
+  EA_INLINE Integers divisible() const { return (traits & 1 << 16) != 0; }
+  EA_INLINE Integers stored() const { return (traits & 1 << 24) != 0; }
+
+  Register offset[3];
+  Integers targets;   ///< Interaction::lanes.
+  Integers traits;    ///< Cell::leaf_points, `divisible` and `stored`.
+  CellColumns cells;  ///< Without the moments.
+};
+
+/// For each of the Candidates, the targets that take its multipole, those that it is too close to,
+/// and those that get its children.
+struct Verdict {
+  Integers far, close, opening;
 };
 
 }  // namespace

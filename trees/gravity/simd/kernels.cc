@@ -2,7 +2,9 @@
 #include "trees/gravity/kernels.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <cstddef>
 #include <vector>
 
 #include "trees/gravity/point_walk.h"

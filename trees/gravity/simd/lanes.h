@@ -16,13 +16,18 @@ using Integers = std::int32_t __attribute__((vector_size(EA_VECTOR_BITS / 8)));
 constexpr int kWidth = EA_VECTOR_BITS / 32;
 constexpr int kRegisters = kLanes / kWidth;
 
+constexpr int slices_for(int lanes) { return kRegisters == 1 ? 1 : (lanes + kWidth - 1) / kWidth; }
+
 using Mask = std::uint32_t;  // One bit for each lane.
 constexpr Mask kAllLanes = (1 << kLanes) - 1;
 constexpr Mask first_lanes(int count) { return count >= kLanes ? kAllLanes : (1u << count) - 1; }
 
 /// A reciprocal for dividing by a mass or a radius. It returns 0 for 0, since whatever is divided
 /// is then 0 too.
-constexpr float reciprocal(float value) { return value > 1e-37f ? 1 / value : 0; }
+template <class T>
+EA_INLINE inline T reciprocal(const T& value) {
+  return value > 1e-37f ? 1 / value : T{};
+}
 
 EA_INLINE inline Register splat(float value) { return value - Register{}; }
 
@@ -48,7 +53,12 @@ struct Lanes {
   void set(int lane, float value) {
     __builtin_memcpy(reinterpret_cast<char*>(part) + lane * sizeof value, &value, sizeof value);
   }
-  float operator[](int lane) const { return part[lane / kWidth][lane % kWidth]; }
+  EA_INLINE float operator[](int lane) const {
+    float value;
+    __builtin_memcpy(&value, reinterpret_cast<const char*>(part) + lane * sizeof value,
+                     sizeof value);
+    return value;
+  }
 };
 
 template <class Operation>
@@ -73,6 +83,9 @@ EA_INLINE inline Lanes operator*(const Lanes& a, const Lanes& b) {
 }
 EA_INLINE inline Lanes min(const Lanes& a, const Lanes& b) { return zip(a, b, kSmaller); }
 EA_INLINE inline Lanes max(const Lanes& a, const Lanes& b) { return zip(a, b, kLarger); }
+EA_INLINE inline Lanes reciprocal(const Lanes& a) {
+  return zip(a, a, [](Register x, Register) EA_INLINE { return reciprocal(x); });
+}
 EA_INLINE inline Lanes abs(const Lanes& a) { return max(a, 0.0f - a); }
 
 /// The lanes where a <= b, which is false if either is not a number.
@@ -112,6 +125,16 @@ EA_INLINE inline Lanes select(Mask mask, const Lanes& a, const Lanes& b) {
   return result;
 }
 
+EA_INLINE inline Register square_root(Register x) {
+#if EA_VECTOR_BITS == 512
+  return _mm512_maskz_sqrt_ps(kAllLanes, x);
+#elif EA_VECTOR_BITS == 256
+  return _mm256_sqrt_ps(x);
+#else
+  return Register{std::sqrt(x[0]), std::sqrt(x[1]), std::sqrt(x[2]), std::sqrt(x[3])};
+#endif
+}
+
 /// 1 / sqrt(x), to 12 bits or more; or to all of them if `kRefined`.
 template <bool kRefined = false>
 EA_INLINE inline Register inverse_root(Register x) {
@@ -120,8 +143,7 @@ EA_INLINE inline Register inverse_root(Register x) {
 #elif EA_VECTOR_BITS == 256
   const Register y = _mm256_rsqrt_ps(x);
 #else
-  const Register y =
-      1 / Register{std::sqrt(x[0]), std::sqrt(x[1]), std::sqrt(x[2]), std::sqrt(x[3])};
+  const Register y = 1 / square_root(x);
 #endif
   return kRefined && EA_VECTOR_BITS > 128 ? y * (1.5f - 0.5f * x * y * y) : y;
 }
@@ -179,27 +201,10 @@ EA_INLINE inline Lanes fold_rows(Register (&rows)[kLanes], auto operation) {
   return result;
 }
 
-/// One bit for each of 32 masks, which tells whether it has `lane`.
-EA_INLINE inline std::uint32_t having(const std::uint16_t* masks, int lane) {
-#if EA_VECTOR_BITS == 512
-  return _mm512_test_epi16_mask(_mm512_loadu_si512(masks), _mm512_set1_epi16(1 << lane));
-#elif EA_VECTOR_BITS == 256
-  const auto signs = [&](int first) EA_INLINE {
-    const __m256i some = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(masks + first));
-    return _mm256_slli_epi16(some, 15 - lane);
-  };
-  return _mm256_movemask_epi8(
-      _mm256_permute4x64_epi64(_mm256_packs_epi16(signs(0), signs(16)), 0b11011000));
-#else
-  std::uint32_t bits = 0;
-  for (int i = 0; i < 32; ++i) bits |= (masks[i] >> lane & 1u) << i;
-  return bits;
-#endif
-}
-
 /// Kahan's sum: `lost` keeps what rounding has taken from `sum`, for the next addition.
-EA_INLINE inline void add_compensated(Register& sum, Register& lost, Register term) {
-  const Register before = sum;
+template <class T>
+EA_INLINE inline void add_compensated(T& sum, T& lost, T term) {
+  const T before = sum;
   term += lost;
   sum += term;
   lost = term - (sum - before);

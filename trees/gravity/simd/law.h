@@ -26,6 +26,11 @@ class Law {
     return kForm == Form::plummer_with_kinds ? splat(power<2>(softening.with(source))) : common_;
   }
 
+  /// The same for sources whose pairs have these lengths.
+  EA_INLINE Register added(Register lengths) const {
+    return kForm == Form::plummer_with_kinds ? lengths * lengths : common_;
+  }
+
   const Softening& softening;
 
  private:
@@ -48,12 +53,13 @@ EA_INLINE inline void with_law(const Softening& softening, bool refined, const a
 }
 
 EA_INLINE inline float spline_reach(float length) { return float{kSplineReach} * length; }
+EA_INLINE inline Register spline_reach(Register length) { return float{kSplineReach} * length; }
 
 /// A squared distance in the terms of spline.h.
 struct SplineDistance {
-  EA_INLINE SplineDistance(Register squared, float reach) {
+  EA_INLINE SplineDistance(Register squared, auto reach) {
     squared += 1e-30f;
-    const Register root = inverse_root<true>(squared), per_reach = splat(1 / reach);
+    const Register root = inverse_root<true>(squared), per_reach = 1 / reach - Register{};
     inverse = kSmaller(per_reach, root);
     q = squared * root * per_reach;
   }
@@ -67,26 +73,28 @@ class SplineSplit {
  public:
   static constexpr std::size_t kMost = 48;
 
-  EA_INLINE SplineSplit(Interactions interactions, const Register (&position)[3],
-                        const Softening& softening) {
-    for (const Interaction& interaction : interactions) {
+  EA_INLINE SplineSplit(Sources sources, const Register (&position)[3], const Softening& softening)
+      : list_(sources.list) {
+    for (const std::uint32_t place : sources.places) {
+      const Interaction& interaction = list_[place];
       Register away[3];
       unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - interaction.offset[i]; });
       const Mask within =
           at_most(squared_length(away, Register{}),
                   splat(power<2>(spline_reach(softening.with(*interaction.source)))));
       const bool softened = within != 0;
-      beyond_[beyond_count_] = within_[within_count_] = interaction;
+      beyond_[beyond_count_] = within_[within_count_] = place;
       beyond_count_ += !softened;
       within_count_ += softened;
     }
   }
 
-  Interactions beyond() const { return {beyond_, beyond_count_}; }
-  Interactions within() const { return {within_, within_count_}; }
+  Sources beyond() const { return {list_, {beyond_, beyond_count_}}; }
+  Sources within() const { return {list_, {within_, within_count_}}; }
 
  private:
-  Interaction beyond_[kMost], within_[kMost];
+  const Interaction* list_;
+  std::uint32_t beyond_[kMost], within_[kMost];
   std::size_t beyond_count_ = 0, within_count_ = 0;
 };
 

@@ -10,7 +10,8 @@ namespace {
 
 class LeafSolver {
  public:
-  explicit LeafSolver(CellCache& cells) : group_opening_test_(cells), point_opening_test_(cells) {}
+  LeafSolver(CellCache& cells, SeriesSum& series_sum)
+      : series_sum_(series_sum), group_opening_test_(cells), point_opening_test_(cells) {}
 
   /// Stores the forces on the leaf's points, and unpins what was pinned briefly. If `may_wait` is
   /// false and some sources are not cached, it only requests them, and returns false.
@@ -100,10 +101,8 @@ class LeafSolver {
     if (!group_opening_test_.is_complete() || !point_opening_test_.is_complete())
       return Outcome::incomplete;
 
-    pack.add_fields(group_opening_test_.far(), evaluation.refined);
-    evaluation.work.near_interactions += group_opening_test_.far().size();
-    far_.assign(point_opening_test_.far());
-    close_.assign(point_opening_test_.close());
+    evaluation.work.near_interactions +=
+        pack.add_fields(group_opening_test_.far(), evaluation.refined, series_sum_);
     for (int lane = 0; lane < pack.size(); ++lane) solve_group(pack.target(lane), lane);
     return Outcome::solved;
   }
@@ -167,7 +166,8 @@ class LeafSolver {
     if (is_beside_heap_) return leave_to_lone_walks(target);
     const Cell& cell = *target.cell;
     GroupSum sum(target, *leaf_, scattered_indices(cell), evaluation_->softening);
-    const Interactions far = far_.of(group_lane), close = close_.of(group_lane);
+    const Sources far = point_opening_test_.far().of(group_lane, far_);
+    const Sources close = point_opening_test_.close().of(group_lane, close_);
     const bool cancels = evaluation_->far_images && target.discount < tuning::kFineDiscount;
     sum.add(far, close, evaluation_->refined || cancels);
     if (evaluation_->far_images) add_far_images_to(sum, target);
@@ -176,11 +176,7 @@ class LeafSolver {
 
     Lanes total[4];
     for (int i = 0; i < 4; ++i) total[i] = sum.far()[i] + sum.near()[i];
-    for (int lane = 0; lane < cell.leaf_points; ++lane) {
-      store(cell.group->first_place + lane,
-            {total[0][lane], total[1][lane], total[2][lane], total[3][lane]},
-            sum.met_itself() >> lane & 1 ? 0 : cell.group->mass[lane]);
-    }
+    store_group(cell, total, sum.met_itself());
     Lanes strength = max(evaluation_->least_strength, rough_length(total + 1));
     const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare) +
                           tuning::kMeanTide * evaluation_->mean_density * leaf_->radius * 0x1p-23f;
@@ -236,10 +232,8 @@ class LeafSolver {
       probes.push_back({body.index, body.position, tolerance, allowed / tuning::kRoundingOfCells});
     }
     std::vector<CellImage> sources;
-    for (const Interaction& interaction : group_opening_test_.close()) {
-      if (interaction.lanes >> group_lane & 1)
-        sources.push_back({interaction.source, interaction.image});
-    }
+    for (const Interaction& interaction : group_opening_test_.close().of(group_lane, close_))
+      sources.push_back({interaction.source, interaction.image});
     walk_points<EA_VECTOR_BITS>(evaluation_->cells, evaluation_->softening, sources, nullptr,
                                 probes);
     for (Probe& probe : probes) {
@@ -270,11 +264,40 @@ class LeafSolver {
     return index < evaluation_->forces.size() ? &evaluation_->forces[index] : nullptr;
   }
 
+  /// What `store` does, for a whole group.
+  EA_INLINE void store_group(const Cell& cell, const Lanes (&field)[4], Mask met_itself) {
+    const Units& units = evaluation_->cells.units();
+    const double per_potential = units.length * units.per_mass;
+    const FourDoubles lengths{units.length, units.length, units.length, -1};
+    const int first = cell.group->first_place, count = cell.leaf_points;
+    Rows rows[kRegisters];
+    unroll<0, kRegisters>([&](auto i) EA_INLINE {
+      const Register columns[] = {field[1].part[i], field[2].part[i], field[3].part[i],
+                                  field[0].part[i]};
+      rows[i] = Rows(columns);
+    });
+    const std::span<Force> forces = evaluation_->forces;
+    const std::uint64_t start = leaf_->node->points.begin + first - evaluation_->wanted.begin;
+    for (int lane = 0; lane < count; ++lane) {
+      if (start + lane >= forces.size()) continue;
+      const FourDoubles row =
+          __builtin_convertvector(rows[lane / kWidth].of(lane % kWidth), FourDoubles);
+      forces[start + lane] =
+          std::bit_cast<Force>(__builtin_convertvector(row * per_potential * lengths, FourFloats));
+    }
+    for (Mask left = first_lanes(count) & ~met_itself; left != 0; left &= left - 1) {
+      const int lane = __builtin_ctz(left);
+      store(first + lane, {field[0][lane], field[1][lane], field[2][lane], field[3][lane]},
+            cell.group->mass[lane]);
+    }
+  }
+
   EA_INLINE void store(int place, const Field& field, float own_mass) {
     if (Force* force = force_at(place))
       *force = force_of(field, own_mass, evaluation_->softening, evaluation_->cells.units());
   }
 
+  SeriesSum& series_sum_;
   Evaluation* evaluation_ = nullptr;
   const Cell* leaf_ = nullptr;
   bool is_beside_heap_ = false;
@@ -284,7 +307,7 @@ class LeafSolver {
   std::vector<WeakPoint> weak_;
   InteractionList sources_;
   OpeningTest group_opening_test_, point_opening_test_;
-  LaneFilter far_, close_;
+  std::vector<std::uint32_t> far_, close_;
 };
 
 }  // namespace

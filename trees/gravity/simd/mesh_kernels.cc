@@ -1,5 +1,6 @@
 // Compiled once for each instruction set.
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <complex>
 #include <numbers>

@@ -6,9 +6,9 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// The boxes around the groups of a leaf, one in each lane. They tell which groups may evaluate a
-/// source's multipole at their points. A box is nearer to a source than its nearest point is, which
-/// costs a tenth more pairs of points, but one test then serves all groups.
+/// The boxes around the groups of a leaf. They tell which groups may evaluate a source's multipole
+/// at their points. A box is nearer to a source than its nearest point is, which costs a tenth more
+/// pairs of points, but one test then serves all of a group's points.
 class GroupBoxes {
  public:
   /// `groups` are the cells of `pack`, whose tolerances have been set.
@@ -16,7 +16,7 @@ class GroupBoxes {
       : pack_(pack),
         groups_(groups),
         small_(pack.radius() * tuning::kSmallBesideBox),
-        softening_squared_(pack.view().softening_squared),
+        softening_squared_(pack.view().softening_squared.part[0]),
         strictness_(pack.strictness() * std::sqrt(tuning::kGroupShare / tuning::kBoxShare)),
         blur_(groups[0]->group->resolution) {
     for (int axis = 0; axis < 3; ++axis) {
@@ -34,62 +34,74 @@ class GroupBoxes {
 
   const Cell& origin() const { return pack_.origin(); }
 
-  EA_INLINE Mask far_enough(const Interaction& interaction) const {
-    Lanes away[3];
-    unroll<0, 3>([&](auto i) EA_INLINE {
-      const Lanes at = interaction.offset[i];
-      away[i] = min(max(at, low_[i]), high_[i]) - at;
-    });
-    const Mask far = far_enough(*interaction.source, away, strictness_);
-    const Mask unsure = interaction.lanes & ~far & at_most(interaction.source->radius, small_);
-    return unsure == 0 ? far : far | far_from_points(interaction, unsure);
+  /// A source is opened only for the groups that it is too close to.
+  EA_INLINE Verdict judge(const Candidates& sources) const {
+    const CellColumns& cells = sources.cells;
+    const Register need = cells.error_coefficient * (cells.spread + blur_) * (cells.radius + blur_);
+    const Register rim = kRimMargin * cells.radius + blur_;
+    Integers far{}, small{}, bit = Integers{} + 1;
+    for (std::size_t lane = 0; lane < groups_.size(); ++lane, bit += bit) {
+      Register away[3];
+      unroll<0, 3>([&](auto i) EA_INLINE {
+        const Register at = sources.offset[i];
+        away[i] = kSmaller(kLarger(at, splat(low_[i][lane])), splat(high_[i][lane])) - at;
+      });
+      const Register squared = squared_length(away, softening_squared_);
+      mark_at_most(need * strictness_[lane], Viewpoints::room(squared, softening_squared_, rim),
+                   bit, far);
+      mark_at_most(cells.radius, splat(small_[lane]), bit, small);
+    }
+    const Integers unsure = sources.targets & ~far;
+    if (sharing(unsure, small) != 0) far |= far_from_points(sources, unsure & small, need, rim);
+    far &= sources.targets;
+    const Integers close = sources.targets & ~far, opening = sources.divisible() ? close : 0;
+    return {far, close & ~opening, opening};
   }
 
  private:
-  EA_INLINE Mask far_enough(const Cell& source, const Lanes (&away)[3],
-                            const Lanes& strictness) const {
-    const float need = source.error_coefficient * (source.spread + blur_) * (source.radius + blur_);
-    return Viewpoints::far_enough(squared_length(away, softening_squared_), softening_squared_,
-                                  Lanes(kRimMargin * source.radius + blur_), strictness * need);
-  }
-
   /// Tests against the groups' points instead. The box of a few scattered points may hold any
   /// number of sources that none of those points is near.
-  [[gnu::noinline]] Mask far_from_points(const Interaction& interaction, Mask lanes) const {
-    Mask far = 0;
-    for (; lanes != 0; lanes &= lanes - 1) {
-      const int lane = __builtin_ctz(lanes);
-      Lanes away[3];
-      unroll<0, 3>([&](auto i) EA_INLINE {
-        away[i] = Lanes::load(groups_[lane]->group->position[i]) + pack_.view().position[i][lane] -
-                  interaction.offset[i];
-      });
-      const Lanes strictness =
-          strictness_[lane] * std::sqrt(tuning::kBoxShare / tuning::kPointShare);
-      far |= Mask{far_enough(*interaction.source, away, strictness) == kAllLanes} << lane;
+  [[gnu::noinline]] Integers far_from_points(const Candidates& sources, Integers unsure,
+                                             Register need, Register rim) const {
+    need *= std::sqrt(tuning::kBoxShare / tuning::kPointShare);
+    const Lanes& softening_squared = pack_.view().softening_squared;
+    std::uint32_t far[kWidth] = {};
+    for (Mask left = sharing(unsure, unsure); left != 0; left &= left - 1) {
+      const int source = __builtin_ctz(left);
+      for (Mask lanes = unsure[source]; lanes != 0; lanes &= lanes - 1) {
+        const int lane = __builtin_ctz(lanes);
+        Lanes away[3];
+        unroll<0, 3>([&](auto i) EA_INLINE {
+          away[i] = Lanes::load(groups_[lane]->group->position[i]) +
+                    pack_.view().position[i][lane] - sources.offset[i][source];
+        });
+        const Mask passed =
+            Viewpoints::far_enough(squared_length(away, softening_squared), softening_squared,
+                                   Lanes(rim[source]), Lanes(strictness_[lane] * need[source]));
+        far[source] |= Mask{passed == kAllLanes} << lane;
+      }
     }
-    return far;
+    return load<Integers>(far);
   }
 
   const Pack& pack_;
   std::span<const Cell* const> groups_;
   Lanes small_;
   Lanes low_[3], high_[3];
-  Lanes softening_squared_;
+  Register softening_squared_;
   Lanes strictness_;
   float blur_;
 };
 
-/// Goes down the source tree one level at a time. Within a level, no step branches on a test or
-/// waits for another step: one loop runs the vector tests, and a scalar loop then sorts the results
-/// into lists.
+/// Goes down the source tree one level at a time, with a source in each lane. No step branches on
+/// a test: each source gets a mask of targets for each list, and is appended where that is not 0.
 class OpeningTest {
  public:
   explicit OpeningTest(CellCache& cells) : cells_(cells) {}
 
   /// The results, which are valid until the next `classify`.
-  Interactions far() const { return lists_[kFar].all(); }
-  Interactions close() const { return lists_[kClose].all(); }
+  const Selection& far() const { return far_; }
+  const Selection& close() const { return close_; }
 
   /// If `may_wait` is false, `classify` skips the sources that are not cached, and requests them.
   /// Its results are then incomplete.
@@ -100,112 +112,95 @@ class OpeningTest {
   void set_limits(const CellCounts& limits) { limits_ = limits; }
   bool is_too_wide() const { return is_too_wide_; }
 
-  /// For target cells. A source that is too close to a target smaller than itself is opened. The
-  /// targets that could have taken it whole then get its children too, which costs nothing more. A
-  /// source that is too close to a larger target is instead handed down whole to that target's
-  /// children. Its parts might each pass the test, and yet their errors would add up.
+  /// For target cells.
   template <bool kOpensLeaves>
   [[gnu::noinline]] void classify(const Pack& pack, Interactions sources) {
-    for (start(); !sources.empty(); sources = next_generation(pack.origin())) {
-      Test* test = prepare(sources.size());
-      for (const Interaction& interaction : sources) {
-        test->far = pack.far_enough(interaction);
-        test++->large = pack.large_beside(*interaction.source);
-      }
-      file_for_cells<kOpensLeaves>(sources);
-    }
+    seen_.assign(sources);
+    descend(pack.origin(), [&](const Candidates& some) EA_INLINE {
+      return pack.judge(some, kOpensLeaves ? some.divisible() : some.above_leaves());
+    });
   }
 
-  /// For the points of groups. A source is opened only for the lanes that it is too close to.
-  [[gnu::noinline]] void classify(const GroupBoxes& boxes, Interactions sources) {
-    for (start(); !sources.empty(); sources = next_generation(boxes.origin())) {
-      Test* test = prepare(sources.size());
-      for (const Interaction& interaction : sources) test++->far = boxes.far_enough(interaction);
-      file_for_points(sources);
-    }
+  /// For the points of groups.
+  [[gnu::noinline]] void classify(const GroupBoxes& boxes, const Selection& sources) {
+    seen_.clear();
+    sources.append_to(seen_);
+    descend(boxes.origin(), [&](const Candidates& some) EA_INLINE { return boxes.judge(some); });
   }
 
  private:
-  enum Outcome { kFar, kClose, kOpen, kOutcomes };
-  struct Test {
-    std::uint16_t far, large;  // Masks.
-  };
-
-  void start() {
+  EA_INLINE void descend(const Cell& origin, const auto& judge) {
     is_complete_ = true;
     is_too_wide_ = false;
-    for (InteractionList& list : lists_) list.clear();
-  }
-
-  EA_INLINE Test* prepare(std::size_t count) {
-    if (tests_.size() < count) tests_.resize(2 * count);
-    for (int outcome = 0; outcome < kOutcomes; ++outcome) {
-      ends_[outcome] = lists_[outcome].end_with_room(count);
+    far_.clear();
+    close_.clear();
+    for (std::size_t first = 0; first < seen_.size();) {
+      file(first, judge);
+      first = seen_.size();
+      open_parts_of_leaves(origin);
+      if (stored_.size() > 0) open_nodes(origin);
     }
-    return tests_.data();
+    far_.pad();
+    close_.pad();
   }
 
-  EA_INLINE static void file(const Interaction& interaction, Mask lanes, Interaction*& end) {
-    __builtin_memcpy(end, &interaction, sizeof interaction);
-    end->lanes = lanes;
-    end += lanes != 0;
-  }
-
-  template <bool kOpensLeaves>
-  [[gnu::noinline]] void file_for_cells(Interactions sources) {
-    Interaction *far_end = ends_[kFar], *close_end = ends_[kClose], *open_end = ends_[kOpen];
-    const Test* test = tests_.data();
-    for (const Interaction& interaction : sources) {
-      const Cell& source = *interaction.source;
-      const bool divisible = kOpensLeaves ? source.divisible : source.leaf_points == 0;
-      const Mask lanes = interaction.lanes, far = lanes & test->far;
-      const Mask opening = lanes & ~far & ~Mask{test++->large} & -Mask{divisible};
-      const Mask going_on = (far | opening) & -Mask{opening != 0};
-      file(interaction, far & ~going_on, far_end);
-      file(interaction, lanes & ~(far | opening), close_end);
-      file(interaction, going_on, open_end);
+  /// Tests the sources from `first` on.
+  EA_INLINE void file(std::size_t first, const auto& judge) {
+    const std::size_t end = seen_.size();
+    const Interaction* seen = seen_.padded();
+    stored_.clear();
+    parts_.clear();
+    for (Selection* list : {&far_, &close_, &stored_, &parts_}) list->make_room(end - first);
+    for (; first < end; first += kWidth) {
+      const Candidates sources(seen + first);
+      const Verdict verdict = judge(sources);
+      const Integers places = lane_numbers() + static_cast<int>(first);
+      far_.add(places, verdict.far);
+      close_.add(places, verdict.close);
+      stored_.add(places, sources.stored() ? verdict.opening : 0);
+      parts_.add(places, sources.stored() ? 0 : verdict.opening);
     }
-    ends_ = {far_end, close_end, open_end};
   }
 
-  [[gnu::noinline]] void file_for_points(Interactions sources) {
-    Interaction *far_end = ends_[kFar], *close_end = ends_[kClose], *open_end = ends_[kOpen];
-    const Test* test = tests_.data();
-    for (const Interaction& interaction : sources) {
-      const Mask far = interaction.lanes & test++->far, close = interaction.lanes & ~far;
-      const Mask opening = close & -Mask{interaction.source->divisible};
-      file(interaction, far, far_end);
-      file(interaction, close & ~opening, close_end);
-      file(interaction, opening, open_end);
+  EA_INLINE static void add_children(const Cell* children, const Cell& origin, Mask lanes,
+                                     std::uint16_t image, Shifts shifts, Interaction*& end) {
+    *end++ = Interaction::of(children[0], origin, lanes, image, shifts);
+    *end++ = Interaction::of(children[1], origin, lanes, image, shifts);
+  }
+
+  /// Their leaves are open and pinned already.
+  [[gnu::noinline]] void open_parts_of_leaves(const Cell& origin) {
+    const Shifts shifts = cells_.shifts();
+    Interaction* end = seen_.end_with_room(2 * parts_.size());
+    const Sources parents = parts_.all();
+    for (std::size_t i = 0; i < parents.size(); ++i) {
+      const Interaction& parent = parents[i];
+      add_children(parent.source->children, origin, parts_.lanes_of(i), parent.image, shifts, end);
     }
-    ends_ = {far_end, close_end, open_end};
+    seen_.set_end(end);
   }
 
-  EA_INLINE Interactions next_generation(const Cell& origin) {
-    for (int outcome = 0; outcome < kOutcomes; ++outcome) lists_[outcome].set_end(ends_[outcome]);
-    children_.clear();
-    for (const Interaction& parent : lists_[kOpen].all()) {  // So that any misses overlap.
+  [[gnu::noinline]] void open_nodes(const Cell& origin) {
+    Interaction* end = seen_.end_with_room(2 * stored_.size());
+    const Sources parents = stored_.all();
+    for (const Interaction& parent : parents) {  // So that any misses overlap.
       prefetch_children(*parent.source);
-      if (parent.source->children != nullptr || cells_.is_resident(*parent.source)) continue;
+      if (cells_.is_resident(*parent.source)) continue;
       cells_.fetch(*parent.source);
       is_complete_ = may_wait_;
     }
     const Shifts shifts = cells_.shifts();
-    Interaction* end = children_.end_with_room(2 * lists_[kOpen].size());
-    for (const Interaction& parent : lists_[kOpen].all()) {
+    for (std::size_t i = 0; i < parents.size(); ++i) {
+      const Interaction& parent = parents[i];
       if (cells_.pinned().nodes > limits_.nodes || cells_.pinned().leaves > limits_.leaves) {
         is_too_wide_ = true;
-        lists_[kClose].append({&parent, 1});
-        continue;
+        close_.push_back(parents.places[i], stored_.lanes_of(i));
+      } else if (is_complete_ || cells_.is_resident(*parent.source)) {
+        add_children(cells_.open(*parent.source), origin, stored_.lanes_of(i), parent.image, shifts,
+                     end);
       }
-      if (!is_complete_ && !cells_.is_resident(*parent.source)) continue;
-      const Cell* children = cells_.open(*parent.source);
-      *end++ = Interaction::of(children[0], origin, parent.lanes, parent.image, shifts);
-      *end++ = Interaction::of(children[1], origin, parent.lanes, parent.image, shifts);
     }
-    lists_[kOpen].clear();
-    children_.set_end(end);
-    return children_.all();
+    seen_.set_end(end);
   }
 
   CellCache& cells_;
@@ -213,11 +208,10 @@ class OpeningTest {
   bool is_too_wide_ = false;
   bool may_wait_ = true;
   bool is_complete_ = true;
-  std::vector<Test> tests_;
-  InteractionList lists_[kOutcomes], children_;
-  std::array<Interaction*, kOutcomes> ends_{};
+  InteractionList seen_;  // Every source that has been tested, and then the next generation.
+  Selection far_{seen_}, close_{seen_};
+  Selection stored_{seen_}, parts_{seen_};  // To be opened: nodes, and cells within leaves.
 };
 
 }  // namespace
-
 }  // namespace epocharray::trees::gravity

@@ -1,10 +1,8 @@
-// Up to 16 target cells, one in each lane, which interact with each source together.
-//
-// A source's numbers are broadcast, so nothing is ever gathered, transposed or summed across lanes.
+// Up to 16 target cells, which go down the source tree together.
 #pragma once
 
 #include "trees/gravity/simd/evaluation.h"
-#include "trees/gravity/simd/law.h"
+#include "trees/gravity/simd/series_sum.h"
 #include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
@@ -33,8 +31,6 @@ struct Slice {
     return squared_length(away, softening_squared);
   }
 };
-
-constexpr int slices_for(int lanes) { return kRegisters == 1 ? 1 : (lanes + kWidth - 1) / kWidth; }
 
 /// Where the lanes are: cells, or the points of a group.
 struct Viewpoints {
@@ -73,8 +69,13 @@ struct Viewpoints {
   template <class T>
   EA_INLINE static Mask far_enough(const T& squared, const T& softening_squared, const T& radii,
                                    const T& need) {
+    return at_most(need, room(squared, softening_squared, radii));
+  }
+  /// The left-hand side.
+  template <class T>
+  EA_INLINE static T room(const T& squared, const T& softening_squared, const T& radii) {
     const T gap = squared * inverse_root(squared) - radii;
-    return at_most(need, (squared - softening_squared * tuning::kSofteningDiscount) * gap);
+    return (squared - softening_squared * tuning::kSofteningDiscount) * gap;
   }
 };
 
@@ -109,7 +110,9 @@ class Pack {
     Lanes offset[3];
     view_.separate(Interaction::of(around, origin, kAllLanes), offset);
     for (Lanes& part : offset) part = part * per_radius;
-    shift_local<kOrder>(parent.local, around.radius, offset, radius_ * per_radius, local_);
+    Lanes terms[kLocalTerms];
+    shift_local<kOrder>(parent.local, around.radius, offset, radius_ * per_radius, terms);
+    set_series(terms);
   }
 
   int size() const { return cells_.size(); }
@@ -121,7 +124,7 @@ class Pack {
   /// Sets the error that one interaction may have to `share` of an estimate of each lane's
   /// acceleration, from the field so far and the masses of the `sources` that are left.
   void set_tolerance(Interactions sources, float share, const Evaluation& evaluation) {
-    Lanes pull[3] = {local_[1], local_[2], local_[3]};
+    Lanes pull[3] = {inherited_pull_[0], inherited_pull_[1], inherited_pull_[2]};
     if (evaluation.far_images) {
       add_far_images(*evaluation.far_images, origin_, view_, far_images_);
       for (int axis = 0; axis < 3; ++axis) pull[axis] = pull[axis] + far_images_[1 + axis];
@@ -159,38 +162,47 @@ class Pack {
         inverse_root(evaluation.tolerance * share * strength_ * discount_ + kLeastTolerance);
   }
 
-  EA_INLINE Mask far_enough(const Interaction& interaction) const {
-    const Cell& source = *interaction.source;
-    Lanes away[3];
-    const Lanes squared = view_.separate(interaction, away), size = reach_ + source.spread;
-    // A clump may arrive in dozens of parts. The lane's own series errs alike for all of them.
-    const Mask is_clump = at_most(source.spread, tuning::kClumpSize * radius_) &
-                          at_most(tuning::kClumpPull * strength_ * squared, source.mass);
-    const Lanes weight = select(is_clump, tuning::kClumpWeight, 1.0f) * source.error_coefficient;
-    const Lanes need = strictness_ * weight * size * (reach_ + source.radius);
-    return Viewpoints::far_enough(squared, view_.softening_squared,
-                                  reach_ + kRimMargin * source.radius, need);
-  }
-  /// The lanes that are too large for it to pay to open the source.
-  EA_INLINE Mask large_beside(const Cell& source) const {
-    return at_most(source.radius, radius_ * (1 / tuning::kOpeningRatio));
+  /// A source that is too close to a target smaller than itself is opened, where `may_open` is not
+  /// 0. The targets that could have taken it whole then get its children too, which costs little
+  /// more. A source that is too close to a larger target is instead handed down whole to that
+  /// target's children. Its parts might each pass the test, and yet their errors would add up.
+  EA_INLINE Verdict judge(const Candidates& sources, Integers may_open) const {
+    const CellColumns& cells = sources.cells;
+    const Register softening_squared = view_.softening_squared.part[0];
+    const Register rim = kRimMargin * cells.radius, opened = tuning::kOpeningRatio * cells.radius;
+    const Register clump_size = cells.spread * (1 / tuning::kClumpSize);
+    const Register clump_mass = cells.mass * (1 / tuning::kClumpPull);
+    const Register clump_weight = cells.error_coefficient * tuning::kClumpWeight;
+    Integers far{}, large{}, bit = Integers{} + 1;
+    for (int lane = 0; lane < size(); ++lane, bit += bit) {
+      Register away[3];
+      unroll<0, 3>([&](auto i)
+                       EA_INLINE { away[i] = sources.offset[i] - view_.position[i][lane]; });
+      const Register squared = squared_length(away, softening_squared), radii = rim + reach_[lane];
+      // A clump may arrive in dozens of parts. The target's series errs alike for all of them.
+      const Register weight =
+          (clump_size <= radius_[lane]) & (strength_[lane] * squared <= clump_mass)
+              ? clump_weight
+              : cells.error_coefficient;
+      const Register need = strictness_[lane] * weight * (cells.spread + reach_[lane]) * radii;
+      mark_at_most(need, Viewpoints::room(squared, softening_squared, radii), bit, far);
+      mark_at_most(opened, splat(radius_[lane]), bit, large);
+    }
+    far &= sources.targets;
+    const Integers opening = sources.targets & ~far & ~large & may_open;
+    const Integers going_on = opening != 0 ? far | opening : 0;
+    return {far & ~going_on, sources.targets & ~(far | opening), going_on};
   }
 
-  /// Multipole to local.
-  void add_fields(Interactions interactions, bool refined) {
-    with_law(softening_, refined, [&]<class Law>(const Law& law) {
-      in_chunks(interactions, kStaged, [&](Interactions some) {
-        for (int part = 0; part < slices_for(size()); ++part) {
-          if constexpr (Law::kSpline) {
-            const SplineSplit split(some, view_.slice(part).position, softening_);
-            if (!split.beyond().empty()) add_in_stages(law, part, split.beyond());
-            if (!split.within().empty()) add_within_spline(part, split.within());
-          } else {
-            add_in_stages(law, part, some);
-          }
-        }
-      });
-    });
+  /// Multipole to local. Returns the number of interactions, as Work counts them.
+  std::uint64_t add_fields(const Selection& sources, bool refined, SeriesSum& sum) {
+    SeriesSum::Series targets[kLanes];
+    for (int lane = 0; lane < size(); ++lane) {
+      const Lanes* at = view_.position;
+      targets[lane] = {{at[0][lane], at[1][lane], at[2][lane]}, radius_[lane], local_[lane]};
+    }
+    sum.add(sources, {targets, cells_.size()}, softening_, refined);
+    return (sources.size() * size() + kLanes - 1) / kLanes;
   }
 
   Target target(int lane) const {
@@ -198,7 +210,7 @@ class Pack {
                   .strength = strength_[lane],
                   .discount = discount_[lane],
                   .assumed = std::max(assumed_, strength_[lane])};
-    for (int i = 0; i < kLocalTerms; ++i) result.local[i] = local_[i][lane];
+    std::copy_n(local_[lane], kLocalTerms, result.local);
     // In a periodic box, the discounts of large cells make up for part of an overestimate.
     float slack = is_periodic_ ? std::sqrt(discount_[lane]) : 1;
     // That share of the strength only lowers the tolerance, and is no part of the estimate.
@@ -209,11 +221,25 @@ class Pack {
   }
 
  private:
-  static constexpr std::size_t kStaged = SplineSplit::kMost;
-  struct Staged {
-    Register u[3];
-    Register weight[2];  // For ranks 3 and 4.
-  };
+  static constexpr int kLocalRows = (kLocalTerms + 3) / 4;
+
+  /// Gives each lane its row of `local_`.
+  EA_INLINE void set_series(const Lanes* terms) {
+    unroll<0, 3>([&](auto axis) EA_INLINE { inherited_pull_[axis] = terms[1 + axis]; });
+    for (int part = 0; part < slices_for(size()); ++part) {
+      for (int row = 0; row < kLocalRows; ++row) {
+        Register columns[4];
+        unroll<0, 4>([&](auto i) EA_INLINE {
+          columns[i] = terms[std::min(4 * row + i, kLocalTerms - 1)].part[part];
+        });
+        const Rows rows(columns);
+        unroll<0, kWidth>([&](auto lane) EA_INLINE {
+          const FourFloats four = rows.of(lane);
+          __builtin_memcpy(&local_[part * kWidth + lane][4 * row], &four, sizeof four);
+        });
+      }
+    }
+  }
 
   /// In a box that is nearly uniform, the pulls cancel to far less than the estimate shows, so use
   /// the accelerations of the last run.
@@ -224,77 +250,6 @@ class Pack {
       const float cancelling = tuning::kCancellingShare * gross[lane];
       if (strength < cancelling) discount_.set(lane, std::sqrt(strength / cancelling));
     }
-  }
-
-  /// In three loops, whose sums each fit in the registers.
-  template <class Law>
-  EA_INLINE void add_in_stages(const Law& law, int part, Interactions interactions) {
-    Staged staged[kStaged];
-    add_low_ranks(law, part, interactions, staged);
-    add_rank<3>(part, {staged, interactions.size()});
-    add_rank<4>(part, {staged, interactions.size()});
-  }
-
-  [[gnu::noinline]] void add_within_spline(int part, Interactions interactions) {
-    const Slice slice = view_.slice(part);
-    Register sum[kLocalTerms] = {};
-    PowerSums<3, Register> third;
-    PowerSums<4, Register> fourth;
-    for (const Interaction& interaction : interactions) {
-      Register away[3];
-      const SplineDistance distance(slice.separate(interaction, away),
-                                    spline_reach(softening_.with(*interaction.source)));
-      const Register inverse =
-          select(interaction.lanes >> part * kWidth, distance.inverse, Register{});
-      const SplineSighting<Register> seen(*interaction.source, away, inverse, distance.q);
-      const Register angle = radius_.part[part] * inverse, weight = seen.pull * angle;
-      seen.add_field(sum);
-      seen.add_tide(weight, sum + terms_through(1));
-      const Register* factors = seen.factors.of;
-      third.add_weighted([&](int j) EA_INLINE { return weight * angle * factors[j]; }, seen.u);
-      fourth.add_weighted([&](int j) EA_INLINE { return weight * angle * angle * factors[j]; },
-                          seen.u);
-    }
-    const auto add = [&](int term, Register value) EA_INLINE { sum[term] += value; };
-    third.for_each_term(add);
-    fourth.for_each_term(add);
-    for (int i = 0; i < kLocalTerms; ++i) local_[i].part[part] += sum[i];
-  }
-
-  template <class Law>
-  [[gnu::noinline]] void add_low_ranks(const Law& law, int part, Interactions interactions,
-                                       Staged* staged) {
-    constexpr bool kRefined = Law::kRefined;
-    const Slice slice = view_.slice(part);
-    const Register radius = radius_.part[part];
-    Register sum[terms_through(2)] = {}, isotropic{};
-    for (const Interaction& interaction : interactions) {
-      Register away[3];
-      const Register root =
-          inverse_root<kRefined>(slice.separate(interaction, away, law.added(*interaction.source)));
-      const Register inverse = select(interaction.lanes >> part * kWidth, root, Register{});
-      const Sighting<Register> seen(*interaction.source, away, inverse);
-      const Register angle = radius * inverse, weight = seen.pull * angle;
-      *staged++ = {{seen.u[0], seen.u[1], seen.u[2]}, {weight * angle, weight * angle * angle}};
-      seen.add_tide(weight, sum + terms_through(1), isotropic);
-      seen.add_field(sum);
-    }
-    unroll<0, 3>([&](auto i) EA_INLINE { sum[kTerm<i, i>] = 2 * sum[kTerm<i, i>] + isotropic; });
-    unroll<0, terms_through(2)>([&](auto i) EA_INLINE {
-      if constexpr (kRefined && i < 4) {
-        add_compensated(local_[i].part[part], lost_[i].part[part], sum[i]);
-      } else {
-        local_[i].part[part] += sum[i];
-      }
-    });
-  }
-
-  template <int Rank>
-  [[gnu::noinline]] void add_rank(int part, std::span<const Staged> staged) {
-    PowerSums<Rank, Register> sums;
-    for (const Staged& source : staged) sums.add(source.weight[Rank - 3], source.u);
-    sums.for_each_term([&](int term, Register value)
-                           EA_INLINE { local_[term].part[part] += value; });
   }
 
   std::span<const Cell* const> cells_;
@@ -310,8 +265,8 @@ class Pack {
   Lanes discount_ = 1.0f;
   Lanes far_images_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   Lanes strictness_ = 0.0f;  // 1 / sqrt(tolerance). Until it is set, only geometry counts.
-  Lanes local_[kLocalTerms];
-  Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};  // Of the potential and the acceleration.
+  Lanes inherited_pull_[3];
+  float local_[kLanes][4 * kLocalRows];
 };
 
 }  // namespace

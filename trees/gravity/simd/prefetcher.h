@@ -76,7 +76,7 @@ class Prefetcher {
       likely_.resize(generation_.size());
       for (std::size_t i = 0; i < likely_.size(); ++i) likely_[i] = likely_opened(*generation_[i]);
       std::size_t kept = 0;
-      // Without branches, as in OpeningTest.
+      // Without branches.
       for (std::size_t i = 0; i < generation_.size(); ++i) {
         generation_[kept] = generation_[i];
         kept += likely_[i] != 0;

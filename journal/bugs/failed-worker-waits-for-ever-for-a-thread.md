@@ -5,11 +5,10 @@
 **Cause.** The launcher stopped a job only once some worker had exited. The package ended a process by itself only if `/proc` showed that nothing could wake its threads.
 
 **Fix.** The launcher fails the job 5 s after a worker has reported a failure and stayed, and kills the workers 5 s later. An uncaught exception is reported at once. That replaces the
-package's own timer, and its reading of `/proc` ([exit-waits-for-threads-that-nothing-can-wake.md](exit-waits-for-threads-that-nothing-can-wake.md)), which was a guess.
+package's own timer.
 
 **Test.** `test_a_job_ends_though_a_thread_waits_for_ever_after_the_main_one` in tests/python/test_python.py.
 
-**Cost.** A plain `sys.exit` reports nothing. So after it a job now waits also for a thread that nothing can wake, as any Python program does: tests/known_bugs/exit-waits-for-ever-for-a-thread.
-A program has 10 s for its work after `job.fail`, where it had no limit if all workers called that.
+**Cost.** A program has 10 s for its work after `job.fail`, where it had no limit if all workers called that.
 
 **Found by** an independent check.

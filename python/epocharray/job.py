@@ -1,4 +1,5 @@
 """Joining a job, its arrays and phases, and how it ends with the interpreter."""
+import _thread
 import atexit
 import contextlib
 import io
@@ -14,7 +15,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _native, _units, _views
+from . import _deadlock, _native, _units, _views
 from ._records import Row
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -40,6 +41,7 @@ def join() -> "Job":
         _joined = Job(_native.Job.join())
         if _has_launcher():
             _fail_at_uncaught_errors(_joined)
+            _fail_at_deadlock_at_exit(_joined)
         if _is_at_prompt():
             _joined._job.make_interactive()
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
@@ -76,18 +78,44 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
         os._exit(1)
 
 
+def _awaited_threads() -> str:
+    return ", ".join(thread.name for thread in threading.enumerate()
+                     if not thread.daemon and thread is not threading.main_thread())
+
+
 def _fail_at_uncaught_errors(job: "Job") -> None:
     """Python waits for all threads that are no daemons before it runs `atexit`, perhaps for ever.
     Once the launcher has heard of the failure, it ends a worker that stays."""
-    report, main = sys.excepthook, threading.main_thread()
+    report = sys.excepthook
 
     def report_and_fail(kind: type[BaseException], error: BaseException, trace: Any) -> None:
         report(kind, error, trace)
         is_uncaught = error is getattr(sys, "last_value", None)  # A program may call the hook too.
-        others = (each for each in threading.enumerate() if each is not main)
-        if is_uncaught and any(not each.daemon for each in others):
+        if is_uncaught and _awaited_threads():
             job._fail_for(error)
     sys.excepthook = report_and_fail
+
+
+def _fail_at_deadlock_at_exit(job: "Job") -> None:
+    """After any other end of the main thread, the rest may work for as long as they like. They are
+    given up only when none of them can ever run again."""
+    process = os.getpid()
+
+    def watch() -> None:
+        _deadlock.await_deadlock(lambda: job._job.calls() > 0)
+        if names := _awaited_threads():
+            job._fail_for(UsageError(
+                f"the main thread has ended, and the threads {names} wait for ever. End them in a "
+                "`finally`, or make them daemons"))
+
+    def start_watching() -> None:
+        if os.getpid() == process and _awaited_threads():
+            with contextlib.suppress(RuntimeError):
+                _thread.start_new_thread(watch, ())  # The program must not count it as its own.
+
+    # No public hook runs before Python waits for the threads.
+    with contextlib.suppress(AttributeError, RuntimeError):
+        getattr(threading, "_register_atexit")(start_watching)
 
 
 def _let_daemons_end_quietly() -> None:

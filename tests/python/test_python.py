@@ -134,6 +134,17 @@ def test_a_thread_may_finish_its_output_after_sys_exit(run):
     assert job.wait(60) == 2 and "the output is whole" in job.stdout
 
 
+def test_so_it_may_in_a_program_that_is_named_like_the_librarys_threads(run):
+    job = run("exit_while_a_thread_of_a_namesake_writes")
+    assert job.wait(60) == 2 and "the output is whole" in job.stdout
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/self/syscall"), reason="the kernel shows no waits")
+def test_a_job_ends_after_sys_exit_if_nothing_can_wake_its_threads(run):
+    job = run("exit_while_nothing_can_wake_a_thread")
+    assert job.wait(60) == 1 and "the threads server wait for ever" in job.cause
+
+
 @pytest.mark.parametrize("end, cause", [("exit", "SystemExit"), ("fail", "bad input")])
 def test_a_job_ends_though_a_thread_waits_for_ever_after_the_main_one(run, end, cause):
     job = run("exit_while_a_thread_waits_for_work", end)

@@ -886,6 +886,17 @@ def exit_while_a_thread_writes(job):
         sys.exit(2)
 
 
+def exit_while_a_thread_of_a_namesake_writes(job):
+    pathlib.Path("/proc/self/comm").write_text("ea-reduce.py")  # As for a script of that name.
+    exit_while_a_thread_writes(job)
+
+
+def exit_while_nothing_can_wake_a_thread(job):
+    threading.Thread(target=queue.Queue().get, name="server").start()
+    job.phase("first", lambda _: None)
+    sys.exit(3)
+
+
 def exit_while_a_thread_waits_for_work(job):
     def poll():
         while True:
@@ -901,6 +912,7 @@ def exit_while_a_thread_waits_for_work(job):
 
 
 def exit_while_a_thread_waits_for_news(job):
+    """The news comes later than a deadlock would be noticed."""
     has_come = threading.Event()
     job.phase("first", lambda _: None)
     if job.rank == 0:

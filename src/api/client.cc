@@ -179,7 +179,13 @@ wire::Outcome Client::phase(std::string_view name, const std::function<void(Phas
     contribution_.add(given_before);
     rules_.enter_phase();
     Phase phase(this);
-    body(phase);
+    try {
+      body(phase);
+    } catch (const UsageError&) {
+      // A body in C hands on only the status of another thread's call, and not its message.
+      runtime_.attempts().check_all_were_named();
+      throw;
+    }
     runtime_.attempts().close();
     runtime_.attempts().check_all_were_named();
     rules_.check_no_items_skipped();

@@ -217,6 +217,17 @@ TEST(Attempts, RecoverRollsBackAfterAnOldHandlesAbort) {
   EXPECT_EQ(array.get(0), 1);
 }
 
+TEST(Attempts, ABodyInCThatReturnsAThreadsRefusalShowsTheRemedy) {
+  ea_job* job = nullptr;
+  const ea_phase_body body = [](ea_phase*, void* job) {
+    return on_own_thread([&] { return ea_set_attribute(static_cast<ea_job*>(job), "a", "b"); });
+  };
+  ASSERT_EQ(ea_join(&job), EA_OK);
+  EXPECT_NE(ea_run_phase(job, "set", body, job), EA_OK);
+  EXPECT_THAT(ea_last_error(), HasSubstr("ea_open_reductions"));
+  ea_leave(job);
+}
+
 TEST(Attempts, HandlesInC) {
   struct State {
     ea_job* job = nullptr;

@@ -12,3 +12,6 @@ A column of objects that may hold the points is refused, unless the points are n
 **Test.** `test_coordinates_are_not_passed_over_for_another_vector` and the four tests after it, in tests/python/test_libraries.py.
 
 **Found by** trying the product as its users would.
+
+**Independent check.** With astropy 8, twenty tables with one or two columns of coordinates, named or not, beside `ra`, `RA`, `x` or `Coordinates`, were matched with a catalogue in reverse order.
+Each gave the rows of the named coordinates, or of the only SkyCoord, or was refused. A name in the wrong case is refused with a message that does not help.

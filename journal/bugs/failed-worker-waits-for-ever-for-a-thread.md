@@ -12,3 +12,6 @@ package's own timer.
 **Cost.** A program has 10 s for its work after `job.fail`, where it had no limit if all workers called that.
 
 **Found by** an independent check.
+
+**Independent check.** The fix had also removed the reading of `/proc`, as a guess. A job then hung after a plain `sys.exit` beside a thread that nothing could wake, and the test of that
+had been changed to use `with job:`. Nothing else can tell such a thread from one that still writes an output, and in any doubt that reading ends nothing. So it is back, with its two tests.

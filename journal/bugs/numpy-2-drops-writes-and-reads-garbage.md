@@ -14,3 +14,7 @@ which can't be parsed. A column of `StringDType` fits in no record.
 **Test.** tests/python/test_libraries.py. `scripts/run-tests` runs it, the other tests that use these libraries, and the examples of docs/ on conda-forge's current versions as well.
 
 **Found by** trying the product as its users would.
+
+**Independent check.** On NumPy 1.24 and 2.4, 26 dtypes (dates, both byte orders, nested, padded, titled) were written and read with 14 kinds of index, from strided, swapped and unaligned values, beside a NumPy model.
+Nothing differed; fields out of order are refused. Views that were written back over their own rows kept their values. Where a memoryview, a masked array, a window or the like was left behind, the write was refused.
+`view.base.base` now offers the cache's bytes as a buffer, and a write does not notice an array made from that; the sync does. No older test was changed.

@@ -18,3 +18,4 @@ A unit of unyt or pint becomes astropy's of the same size, and no number changes
 **Independent check.** Positions in `Mpc/h` and `code_length`, mixed with pint's and astropy's units, gave the groups, pairs and orbits of plain numbers. Their scales survived HDF5, FITS, CSV and .npy outputs;
 astropy itself reads such a scale in FITS as an unknown unit. Without astropy, plain numbers work and units are refused. Two faults are mended: `job.parameter` took 3 kpc and 3 Mpc of unyt for the same value, and
 [a FITS output dropped the `µ` of a kept column](fits-output-drops-the-micro-of-a-unit.md).
+The one changed test, of the spelling of units, is as strict.

@@ -115,7 +115,7 @@ def _fail_at_deadlock_at_exit(job: "Job") -> None:
 
     # No public hook runs before Python waits for the threads.
     with contextlib.suppress(AttributeError, RuntimeError):
-        getattr(threading, "_register_atexit")(start_watching)
+        threading._register_atexit(start_watching)  # type: ignore
 
 
 def _let_daemons_end_quietly() -> None:

@@ -105,8 +105,7 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
       "The length of a step, in ln a if comoving; by default the accelerations choose each");
   app.add_option("--step-accuracy", task.step_accuracy,
                  "A chosen step is the least sqrt(2 x this x softening / acceleration)")
-      ->default_str(fmt::format("{}", gravity::Physics().step_accuracy))
-      ->excludes("--dt");
+      ->default_str(fmt::format("{}", gravity::Physics().step_accuracy));
   // This gains plain Newtonian steps in a box with a cosmology (not measured). It is off since such
   // a header means an expanding universe. Use it if yours does not (journal/comoving-steps.md).
   app.add_flag("--static", task.is_static,

@@ -87,23 +87,41 @@ int run_among_hosts(const HostOptions& given, JobOptions options) {
   return run_on_host(list, std::move(options));
 }
 
+bool is_same_folder(const std::filesystem::path& one, const std::filesystem::path& other) {
+  const auto resolved = [](const std::filesystem::path& folder) {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(folder) / "") / "";
+  };
+  return !one.empty() && !other.empty() && resolved(one) == resolved(other);
+}
+
+/// Whether the job is not what this option asks for, in a way that changes the store that is acted
+/// on, the result, or who can read the data. The other options only size or watch a job.
+bool contradicts(const JobOptions& job, std::string_view name, const std::string& value) {
+  if (name == "--dir") return !is_same_folder(value, job.folder);
+  if (name == "--run") return value != job.worker.command.name;
+  if (name == "--tls") return !job.worker.tls;
+  const bool is_start = name == "--resume" || name == "--resume-changed" || name == "--start-over";
+  return is_start && job.worker.start == Start::plain;
+}
+
 /// One of our own commands takes a job's options only if it starts that job itself. As the program
-/// of `run` it would ignore them: `drop --dir other` would drop an array of this store.
-void refuse_job_options_in(const std::vector<std::string>& program, const CLI::App& root) {
+/// of `run` it ignores them, so `drop --dir other` would drop an array of this store.
+void refuse_contradictions(const JobOptions& job, const CLI::App& root) {
   const auto is_command = [&](const std::filesystem::path& file, const std::string& name) {
     const auto has_name = [&](const CLI::App* each) { return each->check_name(name); };
     return file.filename() == "epocharray" && !root.get_subcommands(has_name).empty() &&
            name != "run" && name != "status" && name != "report";
   };
-  const auto command = std::adjacent_find(program.begin(), program.end(), is_command);
-  CLI::App launcher;
-  launcher.set_help_flag();
-  const auto unused = add_job_options(launcher, {});
-  for (auto word = command; word != program.end() && *word != "--"; ++word) {
-    const std::string name = word->substr(0, word->find('='));
-    if (!name.starts_with("--") || launcher.get_option_no_throw(name) == nullptr) continue;
-    throw UsageError(
-        fmt::format("{} is an option of the job, so give it to `run`, before --", name));
+  const auto end = job.program.end();
+  for (auto word = std::adjacent_find(job.program.begin(), end, is_command);
+       word != end && *word != "--"; ++word) {
+    const size_t equals = word->find('=');
+    const std::string name = word->substr(0, equals);
+    const std::string next = word + 1 == end ? "" : word[1];
+    if (contradicts(job, name, equals == std::string::npos ? next : word->substr(equals + 1))) {
+      throw UsageError(
+          fmt::format("{} is an option of the job, so give it to `run`, before --", name));
+    }
   }
 }
 
@@ -155,7 +173,7 @@ Action define_run(CLI::App& app) {
   add_words(app, "PROGRAM", options->program, "After --: what each worker runs");
   app.footer(kExamples);
   return [&app, options, hosts] {
-    refuse_job_options_in(options->program, *app.get_parent());
+    refuse_contradictions(*options, *app.get_parent());
     name_command(*options);
     // Another kind of start is the answer to what that option asks.
     if (options->worker.start != Start::plain) options->worker.ask_after_epoch = UINT64_MAX;

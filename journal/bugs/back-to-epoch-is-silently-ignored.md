@@ -13,3 +13,7 @@ its like without `--reference` gave a search of the input against itself. `--ste
 **Test.** tests/cluster/test_ignored_options.py.
 
 **Cost.** A script that gave such an option must leave it out. `run` sees only its own command line, so it can't refuse what a shell script passes on.
+
+**Independent check.** The fix went too far. The last release documented that a command under `run` ignores the job's options, so scripts with `--workers` or `--cache`
+there broke for no gain, and so did the commands of their stopped runs. Now only a contradiction is refused: another `--dir` or `--run`, or a `--tls` or kind of start that `run` lacks.
+`--step-accuracy` is accepted beside `--dt` again. The test's case for that was replaced by one that compares the outputs with and without the harmless options.

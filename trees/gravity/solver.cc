@@ -126,20 +126,21 @@ Reference Solver::reference() {
 
 bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
   Reference right = reference();
-  double errors = 0, measured = 0;
-  const auto error_with = [&](std::uint64_t more) {
+  std::uint64_t more = std::max({tuning::kLeastSample, forces.size() / tuning::kPointsPerSample,
+                                 tuning::kWholeSample * forces.size() / tree_points_});
+  std::uint64_t measured = 0;
+  double errors = 0;
+  for (const double passing_share : tuning::kPassingShares) {
     std::vector<Reference::Body> sample =
-        bodies_at(draw_sample(forces.size(), more, body_at(0).index + more), body_at, forces);
+        bodies_at(draw_sample(forces.size(), more, body_at(0).index + measured), body_at, forces);
     for (const double squared_error : right.refine(sample)) errors += squared_error;
-    measured += sample.size();
     work_.measured_points += sample.size();
-    return std::sqrt(errors / measured);
-  };
-  const std::uint64_t count =
-      std::max({tuning::kLeastSample, forces.size() / tuning::kPointsPerSample,
-                tuning::kWholeSample * forces.size() / tree_points_});
-  return error_with(count) <= tuning::kClearShare ||
-         error_with(tuning::kSecondSample * count) <= tuning::kPassingShare;
+    more = measured += sample.size();
+    const double error = std::sqrt(errors / measured);
+    if (error <= passing_share) return true;
+    if (measured > sample.size() && error > tuning::kFailingShare) break;
+  }
+  return false;
 }
 
 void Solver::mend_mesh(const auto& body_at, std::span<Force> forces) {

@@ -107,14 +107,14 @@ inline constexpr double kWalkShares[] = {0x1p-2, 0x1p-5, 0x1p-8, 0x1p-11, 0x1p-1
 inline constexpr double kAgreement = 0.7;
 /// A call's first sample has one point in kPointsPerSample, but at least kLeastSample, and at least
 /// the call's share of kWholeSample.
-inline constexpr std::uint64_t kPointsPerSample = 1024;
-inline constexpr std::uint64_t kLeastSample = 4;
-inline constexpr std::uint64_t kWholeSample = 128;
-/// An rms error below this share of the accuracy settles it. Otherwise a sample that is
-/// kSecondSample times as large is added, and kPassingShare decides.
-inline constexpr double kClearShare = 0.6;
-inline constexpr std::uint64_t kSecondSample = 4;
-inline constexpr double kPassingShare = 0.8;
+inline constexpr std::uint64_t kPointsPerSample = 680;
+inline constexpr std::uint64_t kLeastSample = 6;
+inline constexpr std::uint64_t kWholeSample = 192;
+/// The sample doubles until its rms error is below these shares of the accuracy, of which there is
+/// one for each size: journal/gravity-reference.md.
+inline constexpr double kPassingShares[] = {0.7, 0.75, 0.8, 0.8};
+/// From the second size on, an error of this many times the accuracy needs no more evidence.
+inline constexpr double kFailingShare = 2;
 /// Factors on the tolerance, for the tries of a call. After the last, every point gets a walk.
 inline constexpr float kTries[] = {1, 1.0f / 8, 1.0f / 64};
 /// In a tree of up to so many points, one between two heavy neighbours can break the rms with the
@@ -131,8 +131,10 @@ inline constexpr double kNeutralShare = 0.25;
 /// A mesh is measured once, on so many points, against one whose reach is so many cells.
 inline constexpr std::uint64_t kMeshSample = 256;
 inline constexpr double kWitnessReach = 13;
-/// Unless its error is below kClearShare, so many finer ones are tried. The last may use
-/// kPassingShare.
+/// Unless its error is below kClearShare of the accuracy, so many finer ones are tried. The last
+/// may use kPassingShare.
+inline constexpr double kClearShare = 0.6;
+inline constexpr double kPassingShare = 0.8;
 inline constexpr int kMostFinerMeshes = 2;
 
 // In a periodic box. Precisions are errors of the acceleration, in units of the mean density times

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "trees/simd/fold.h"
+#include "trees/simd/reals.h"
 
 namespace epocharray::trees {
 namespace {
@@ -11,32 +12,63 @@ namespace {
 constexpr std::size_t kWidth = EA_VECTOR_BITS / 32;
 using Floats = float __attribute__((vector_size(EA_VECTOR_BITS / 8), aligned(EA_VECTOR_BITS / 8)));
 using Bits = std::uint32_t __attribute__((vector_size(EA_VECTOR_BITS / 8)));
-/// One position, and a fourth number that means nothing.
-using Triple = float __attribute__((vector_size(16)));
+/// A vector in memory, of which single lanes are read. Indexing a Floats would load all of it.
+struct alignas(Floats) StoredFloats {
+  Floats get() const { return std::bit_cast<Floats>(*this); }
+  void set(Floats floats) { __builtin_memcpy(lanes, &floats, sizeof floats); }
+
+  float lanes[kWidth];
+};
 
 inline Floats splat(float value) { return value - Floats{}; }
 
-constexpr auto kLesser = [](auto a, auto b) { return a < b ? a : b; };
-constexpr auto kGreater = [](auto a, auto b) { return a > b ? a : b; };
-
-/// Uses an intrinsic, since the compiler would emit a comparison and a blend.
-inline Floats at_least_zero(Floats a) {
+// These use intrinsics, since the compiler would often emit a comparison and a blend.
+inline Floats lesser(Floats a, Floats b) {
 #if EA_VECTOR_BITS == 512
-  return _mm512_maskz_max_ps(0xffff, a, Floats{});
+  return _mm512_maskz_min_ps(0xffff, a, b);
 #elif EA_VECTOR_BITS == 256
-  return _mm256_max_ps(a, Floats{});
+  return _mm256_min_ps(a, b);
 #else
-  return kGreater(a, Floats{});
+  return a < b ? a : b;
+#endif
+}
+inline Floats greater(Floats a, Floats b) {
+#if EA_VECTOR_BITS == 512
+  return _mm512_maskz_max_ps(0xffff, a, b);
+#elif EA_VECTOR_BITS == 256
+  return _mm256_max_ps(a, b);
+#else
+  return a > b ? a : b;
 #endif
 }
 
-inline Floats square_plus(Floats a, Floats plus) {
+/// For `fold`, which also takes shorter vectors.
+constexpr auto kLesser = [](auto a, auto b) { return a < b ? a : b; };
+constexpr auto kGreater = [](auto a, auto b) { return a > b ? a : b; };
+
+/// Fused where the processor can.
+inline Floats product_plus(Floats a, Floats b, Floats plus) {
 #if EA_VECTOR_BITS == 512
-  return _mm512_fmadd_ps(a, a, plus);
+  return _mm512_fmadd_ps(a, b, plus);
 #elif EA_VECTOR_BITS == 256
-  return _mm256_fmadd_ps(a, a, plus);
+  return _mm256_fmadd_ps(a, b, plus);
 #else
-  return a * a + plus;
+  return a * b + plus;
+#endif
+}
+inline Floats less_product(Floats from, Floats a, Floats b) { return product_plus(-a, b, from); }
+inline Floats square_plus(Floats a, Floats plus) { return product_plus(a, a, plus); }
+
+/// Rounds two vectors of float64, and joins them.
+inline Floats narrowed(Reals first, Reals second) {
+#if EA_VECTOR_BITS == 512
+  return _mm512_maskz_insertf32x8(0xffff,
+                                  _mm512_castps256_ps512(_mm512_maskz_cvtpd_ps(0xff, first)),
+                                  _mm512_maskz_cvtpd_ps(0xff, second), 1);
+#elif EA_VECTOR_BITS == 256
+  return _mm256_set_m128(_mm256_cvtpd_ps(second), _mm256_cvtpd_ps(first));
+#else
+  return Floats{float(first[0]), float(first[1]), float(second[0]), float(second[1])};
 #endif
 }
 
@@ -52,13 +84,15 @@ inline std::uint32_t below(Floats a, Floats b) {
 #endif
 }
 
-/// Sets `bits` in the lanes in which a < b.
-inline Bits marked(Bits marks, Floats a, Floats b, std::uint32_t bits) {
+/// One bit for each lane whose highest bit is set.
+inline std::uint32_t signs_of(Bits bits) {
 #if EA_VECTOR_BITS == 512
-  return Bits(
-      _mm512_mask_or_epi32(__m512i(marks), below(a, b), __m512i(marks), _mm512_set1_epi32(bits)));
+  return _mm512_movepi32_mask(__m512i(bits));
+#elif EA_VECTOR_BITS == 256
+  return _mm256_movemask_ps(Floats(bits));
 #else
-  return marks | (Bits(a < b) & bits);
+  const Bits signs = bits >> 31;
+  return signs[0] | signs[1] << 1 | signs[2] << 2 | signs[3] << 3;
 #endif
 }
 

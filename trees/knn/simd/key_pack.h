@@ -35,23 +35,25 @@ class KeyPack {
   /// Beyond any distance that the search deals with.
   static constexpr float kEmpty = 0x1p120f;
 
-  /// Lanes beyond `positions` repeat the last of them. The arrays have the sizes of `shape`.
-  KeyPack(std::span<const Triple> positions, const ListShape& shape, Floats* keys,
+  /// Takes one vector of the group's points. The arrays have the sizes of `shape`.
+  KeyPack(const FloatGroup& group, std::size_t vector, const ListShape& shape, Floats* keys,
           SourceLeaves::GroupNumber* groups)
       : keys_(keys), groups_(groups) {
-    for (std::size_t lane = 0; lane < kWidth; ++lane) {
-      const Triple& position = positions[std::min(lane, positions.size() - 1)];
-      for (int axis = 0; axis < 3; ++axis) position_[axis][lane] = position[axis];
+    for (int axis = 0; axis < 3; ++axis) {
+      position_[axis] = FloatGroup::vector(group.position[axis], vector);
     }
     std::fill_n(keys, shape.places, bound_);
   }
 
   /// The queries as seen from the centre of a source leaf.
   struct View {
-    Floats at[3];
+    StoredFloats at[3];
   };
-  View view(Triple offset) const {
-    return {{position_[0] + offset[0], position_[1] + offset[1], position_[2] + offset[2]}};
+  View view(const Triple& offset) const {
+    View view;
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) view.at[axis].set(position_[axis] + offset[axis]);
+    return view;
   }
 
   /// For each lane, the squared distance at and beyond which no point can matter.
@@ -60,9 +62,9 @@ class KeyPack {
     Floats sum{};
 #pragma GCC unroll 3
     for (int axis = 0; axis < 3; ++axis) {
-      const Floats nearest =
-          kLesser(kGreater(view.at[axis], splat(box.low[axis])), splat(box.high[axis]));
-      sum = square_plus(nearest - view.at[axis], sum);
+      const Floats at = view.at[axis].get();
+      const Floats nearest = lesser(greater(at, splat(box.low[axis])), splat(box.high[axis]));
+      sum = square_plus(nearest - at, sum);
     }
     return below(sum, bound_) != 0;
   }
@@ -78,25 +80,29 @@ class KeyPack {
   }
 
   /// Offers a group of candidates. If any is of use, `keep()` must give the number of their copy.
-  void offer(const View& view, const Triple* candidates, const ListShape& shape, auto keep) {
-    Floats distances[kGroupPoints];
-    const std::uint32_t useful = measure(view, candidates, distances);
+  void offer(const View& view, const FloatGroup& candidates, const ListShape& shape, auto keep) {
+    const std::uint32_t useful = within_bounds(view, candidates);
     if (useful == 0) return;
     const SourceLeaves::GroupNumber copy = keep();
     if (copy == SourceLeaves::kNoCopy || used_groups_ == shape.groups) return give_up();
-    const std::uint32_t first_label = used_groups_ * kGroupPoints;
+    const std::uint32_t first_label = used_groups_ * kGroupPoints, mask = shape.label_mask();
     groups_[used_groups_++] = copy;
 
-    constexpr std::size_t kStretch = ListShape::kStretch;
-    std::uint32_t mask = shape.label_mask();
-    for (std::size_t place = 0; place < shape.places; place += 2 * kStretch, mask = 0) {
-      if (place + kStretch < shape.places) {
-        insert<2 * kStretch>(keys_ + place, distances, useful, mask, first_label);
-      } else {
-        insert<kStretch>(keys_ + place, distances, useful, mask, first_label);
+    const auto key_of = [&](std::uint32_t i) {
+      Floats sum = splat(kLeastKey);
+#pragma GCC unroll 3
+      for (int axis = 0; axis < 3; ++axis) {
+        sum = square_plus(view.at[axis].get() - candidates.position[axis][i], sum);
       }
+      return Floats((Bits(sum) & ~mask) | (first_label + i));
+    };
+    Floats pushed_off[kGroupPoints];
+    const auto pushed_key = [&](std::uint32_t i) { return pushed_off[i]; };
+    insert(0, shape, useful, key_of, pushed_off);
+    for (std::size_t place = kLongStretch; place < shape.places; place += kLongStretch) {
+      insert(place, shape, useful, pushed_key, pushed_off);
     }
-    bound_ = kLesser(keys_[shape.wanted], keys_[shape.wanted - 1] * kLookBeyond);
+    bound_ = lesser(bound_, lesser(keys_[shape.wanted], keys_[shape.wanted - 1] * kLookBeyond));
   }
 
   void give_up() { bound_ = Floats{}; }
@@ -111,12 +117,18 @@ class KeyPack {
     return below(inside + 4 * slack * distance, outside * (1 - 0x1p-17f));
   }
 
-  /// The point at a place of one lane's list.
-  const SourcePoint& point(std::size_t lane, std::size_t place, const ListShape& shape,
-                           const SourceLeaves& leaves) const {
-    const std::uint32_t label =
-        std::bit_cast<std::uint32_t>(keys_[place][lane]) & shape.label_mask();
-    return leaves.point(groups_[label / kGroupPoints], label % kGroupPoints);
+  /// The points at one place of the lists of kLanes lanes. Only for decided lanes do they mean
+  /// anything.
+  [[gnu::always_inline]] PointsInLanes points(std::size_t first_lane, std::size_t place,
+                                              const ListShape& shape,
+                                              const SourceLeaves& leaves) const {
+    const auto* keys = reinterpret_cast<const char*>(&keys_[place]) + first_lane * sizeof(float);
+    return load_points([&](std::size_t lane) {
+      std::uint32_t key;
+      std::memcpy(&key, keys + lane * sizeof key, sizeof key);
+      const std::size_t label = key & shape.label_mask();
+      return leaves.points_of(groups_[label / kGroupPoints]) + label % kGroupPoints;
+    });
   }
 
  private:
@@ -125,40 +137,65 @@ class KeyPack {
   /// Is added to each squared distance. A processor may be set to take subnormal keys for 0.
   static constexpr float kLeastKey = 0x1p-120f;
 
-  /// Returns the candidates that are within some lane's bound. Marking them first costs one
-  /// misprediction, and not one for each.
-  std::uint32_t measure(const View& view, const Triple* candidates, Floats* distances) const {
-    Bits marks{};
-#pragma GCC unroll 16
-    for (std::size_t i = 0; i < kGroupPoints; ++i) {
-      Floats sum = splat(kLeastKey);
+  static constexpr std::size_t kLongStretch = 2 * ListShape::kStretch;
+
+  /// All candidates that are within some lane's bound, and rarely some more. A third of the
+  /// candidates are, so this test must be cheap: |q - c|^2 < bound is taken as
+  /// c^2 / 2 + (q^2 - bound) / 2 - q.c < 0, with the candidates in the lanes.
+  std::uint32_t within_bounds(const View& view, const FloatGroup& candidates) const {
+    Floats square{};
 #pragma GCC unroll 3
-      for (int axis = 0; axis < 3; ++axis)
-        sum = square_plus(view.at[axis] - candidates[i][axis], sum);
-      distances[i] = sum;
-      marks = marked(marks, sum, bound_, 1u << i);
+    for (int axis = 0; axis < 3; ++axis) square = square_plus(view.at[axis].get(), square);
+    StoredFloats excess;
+    excess.set(square * ((1 - kDotRounding) / 2) - bound_ * ((1 + kDotRounding) / 2));
+    // Memory can broadcast a lane for free. The compiler would rather shuffle registers.
+    __asm__("" : "+m"(excess) : "r"(&view) : "memory");
+
+    Bits signs[kVectorsPerGroup] = {};
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kWidth; ++lane) {
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < kVectorsPerGroup; ++i) {
+        Floats sum = FloatGroup::vector(candidates.half_square, i) + excess.lanes[lane];
+#pragma GCC unroll 3
+        for (int axis = 0; axis < 3; ++axis) {
+          sum = less_product(sum, FloatGroup::vector(candidates.position[axis], i),
+                             splat(view.at[axis].lanes[lane]));
+        }
+        signs[i] |= Bits(sum);
+      }
     }
-    return fold(marks, [](auto a, auto b) { return a | b; });
+    std::uint32_t useful = 0;
+    for (std::size_t i = 0; i < kVectorsPerGroup; ++i) useful |= signs_of(signs[i]) << i * kWidth;
+    return useful;
   }
 
-  /// Inserts the `useful` keys into one stretch of the lists. Each is replaced in `keys` by the key
-  /// that it pushes off the end of the stretch. First, the bits of `mask` in each key are replaced
-  /// by its label.
+  /// Inserts the key of each `useful` candidate into the one or two stretches that begin at
+  /// `place`, and notes the key that it pushes off their end.
+  [[gnu::always_inline]] void insert(std::size_t place, const ListShape& shape,
+                                     std::uint32_t useful, auto key_of, Floats* pushed_off) {
+    if (place + kLongStretch <= shape.places) {
+      insert<kLongStretch>(keys_ + place, useful, key_of, pushed_off);
+    } else {
+      insert<ListShape::kStretch>(keys_ + place, useful, key_of, pushed_off);
+    }
+  }
+
   template <std::size_t kPlaces>
-  static void insert(Floats* stretch, Floats* keys, std::uint32_t useful, std::uint32_t mask,
-                     std::uint32_t first_label) {
+  [[gnu::always_inline]] static void insert(Floats* stretch, std::uint32_t useful, auto key_of,
+                                            Floats* pushed_off) {
     Floats places[kPlaces];
 #pragma GCC unroll 10
     for (std::size_t i = 0; i < kPlaces; ++i) places[i] = stretch[i];
     for (; useful != 0; useful &= useful - 1) {
       const std::uint32_t i = std::countr_zero(useful);
-      const Floats key = Floats((Bits(keys[i]) & ~mask) | ((first_label + i) & mask));
-      keys[i] = kGreater(places[kPlaces - 1], key);
+      const Floats key = key_of(i);
+      pushed_off[i] = greater(places[kPlaces - 1], key);
 #pragma GCC unroll 10
       for (std::size_t place = kPlaces - 1; place > 0; --place) {
-        places[place] = kLesser(places[place], kGreater(places[place - 1], key));
+        places[place] = lesser(places[place], greater(places[place - 1], key));
       }
-      places[0] = kLesser(places[0], key);
+      places[0] = lesser(places[0], key);
     }
 #pragma GCC unroll 10
     for (std::size_t i = 0; i < kPlaces; ++i) stretch[i] = places[i];

@@ -13,6 +13,7 @@
 #include "trees/simd/target_begin.h"
 
 #include "trees/knn/simd/key_pack.h"
+#include "trees/simd/metric.h"
 
 namespace epocharray::trees {
 namespace {
@@ -36,6 +37,7 @@ class ShortlistRule final : public Shortlist {
     space_ = sources.space();
     scale_ = scale_for(sources);
     sources_.start(scale_);
+    measured_ = {};
     make_packs();
     traversal_.run(nodes, sources, *this);
     list_undecided();
@@ -44,11 +46,20 @@ class ShortlistRule final : public Shortlist {
   std::span<const std::uint32_t> undecided() const override { return undecided_; }
 
   std::span<const Neighbour> neighbours(std::size_t point) override {
-    const auto in_open_space = [](const Position& a, const Position& b) {
-      return squared_distance(a, b);
-    };
-    if (!space_.periodic()) return measure_exactly(point, in_open_space);
-    return measure_exactly(point, std::bind_front(&Space::squared_distance, &space_));
+    if (point - measured_.begin >= measured_.size()) measure_around(point);
+    const std::size_t lane = point - measured_.begin;
+    const std::size_t first = settings_.exclude_self, k = settings_.k;
+    if (lanes_in_order_ >> lane & 1) [[likely]] {
+      for (std::size_t i = 0; i < k; ++i) found_[i] = exact_[first + i].of(lane);
+      return {found_.data(), k};
+    }
+    Neighbour* end = found_.data();
+    for (const Measured& place : std::span(exact_).first(shape_.wanted)) {
+      *end = place.of(lane);
+      end += !settings_.exclude_self || end->id != points_[point].id;
+    }
+    std::sort(found_.data(), end);
+    return {found_.data(), k};
   }
 
   Verdict score(std::uint32_t query, const Source& source) const {
@@ -95,7 +106,6 @@ class ShortlistRule final : public Shortlist {
   bool can_wait(std::uint32_t query) const { return leaves_[query].bound < kInfinity; }
 
  private:
-  static constexpr std::size_t kPacksPerGroup = kGroupPoints / kWidth;
   /// A leaf gives up after this many times `ListShape::groups` offers for each pack. Only ties need
   /// so many, because this pass can't prune them by id.
   static constexpr int kOffersPerPack = 2;
@@ -158,8 +168,7 @@ class ShortlistRule final : public Shortlist {
     leaf.centre = node.box.centre();
     leaf.diagonal = diagonal_of(node.box);
     leaf.slack = 0;
-    positions_.resize(std::max(positions_.size(), points.size()));
-    leaf.boxes.assign(points, leaf.centre, scale_, positions_.data());
+    leaf.boxes.assign(points, leaf.centre, scale_, query_groups_.data());
     leaf.first_group = group_bounds_.size();
     group_bounds_.resize(leaf.first_group + leaf.boxes.size(), KeyPack::kEmpty);
     leaf.first_pack = packs_.size();
@@ -168,7 +177,7 @@ class ShortlistRule final : public Shortlist {
     }
     for (std::size_t i = 0; i < points.size(); i += kWidth) {
       const std::size_t pack = packs_.size();
-      packs_.emplace_back(std::span(positions_).subspan(i, points.size() - i), shape_,
+      packs_.emplace_back(query_groups_[i / kGroupPoints], i % kGroupPoints / kWidth, shape_,
                           &keys_[pack * shape_.places].lanes,
                           &labelled_groups_[pack * shape_.groups]);
     }
@@ -219,8 +228,8 @@ class ShortlistRule final : public Shortlist {
   }
 
   static Range packs_of(const Leaf& leaf, std::size_t group) {
-    const std::size_t first = leaf.first_pack + group * kPacksPerGroup;
-    return {first, std::min<std::size_t>(first + kPacksPerGroup, leaf.end_pack)};
+    const std::size_t first = leaf.first_pack + group * kVectorsPerGroup;
+    return {first, std::min<std::size_t>(first + kVectorsPerGroup, leaf.end_pack)};
   }
 
   GroupSet groups_near(const Leaf& leaf, const FloatBox& box) const {
@@ -245,17 +254,23 @@ class ShortlistRule final : public Shortlist {
   /// insertions for the next.
   void search_leaf(Leaf& leaf, std::size_t group, const Interaction& interaction) {
     const FloatBoxes& boxes = interaction.source.boxes;
-    const FloatBox own{leaf.boxes[group].low + interaction.offset,
-                       leaf.boxes[group].high + interaction.offset};
+    FloatBox own = leaf.boxes[group];
+    for (int axis = 0; axis < 3; ++axis) {
+      own.low[axis] += interaction.offset[axis];
+      own.high[axis] += interaction.offset[axis];
+    }
     const auto within = [&](const FloatBox& box, float bound) {
       return boxes.near(box, [&](std::size_t) { return splat(bound); });
     };
     float& bound = group_bounds_[leaf.first_group + group];
     GroupSet done = 0;
     if (bound == KeyPack::kEmpty) {
-      const Triple centre = (own.low + own.high) / 2;
-      const Triple size = (own.high - own.low) * (own.high - own.low);
-      const float squared_diagonal = size[0] + size[1] + size[2];
+      Triple centre;
+      float squared_diagonal = 0;
+      for (int axis = 0; axis < 3; ++axis) {
+        centre[axis] = (own.low[axis] + own.high[axis]) / 2;
+        squared_diagonal += (own.high[axis] - own.low[axis]) * (own.high[axis] - own.low[axis]);
+      }
       for (const float share : kFirstReaches) {
         const GroupSet next = within({centre, centre}, share * squared_diagonal) & ~done;
         bound = offer(leaf, group, next, interaction);
@@ -275,10 +290,10 @@ class ShortlistRule final : public Shortlist {
       for (; left != 0; left &= left - 1) {
         const std::size_t source = std::countr_zero(left);
         --leaf.offers_left;
-        pack.offer(view, &interaction.source.positions[source * kGroupPoints], shape_,
+        pack.offer(view, interaction.source.groups[source], shape_,
                    [&] { return sources_.copy(interaction.source, source, interaction.points); });
       }
-      bound = kGreater(bound, pack.bound());
+      bound = greater(bound, pack.bound());
     }
     return fold(bound, kGreater);
   }
@@ -298,26 +313,50 @@ class ShortlistRule final : public Shortlist {
     std::ranges::sort(undecided_);
   }
 
-  /// The float32 keys nearly always give the right order already, so the sort is seldom needed.
-  std::span<const Neighbour> measure_exactly(std::size_t point, auto squared_distance) {
-    const KeyPack& pack = packs_[lane_of_[point] / kWidth];
-    const std::size_t lane = lane_of_[point] % kWidth;
-    const ListShape shape = shape_;
-    const Position position = points_[point].position;
-    const std::uint64_t excluded = settings_.exclude_self ? points_[point].id : ~std::uint64_t{0};
-    Neighbour* end = found_.data();
-    double previous = -1;
-    bool is_ascending = true;
-    for (std::size_t place = 0; place < shape.wanted; ++place) {
-      const SourcePoint& source = pack.point(lane, place, shape, sources_);
-      if (source.id == excluded) continue;
-      const double distance = squared_distance(position, source.where());
-      *end++ = {distance, source.id};
-      is_ascending &= distance > std::exchange(previous, distance);
-    }
-    if (!is_ascending) std::sort(found_.data(), end);
-    return {found_.data(), static_cast<std::size_t>(settings_.k)};
+  /// Measures in float64 for `point` and for the other queries in its half of a pack.
+  void measure_around(std::size_t point) {
+    const std::size_t lane = lane_of_[point], first = point - lane % kLanes;
+    std::size_t count = std::min(kLanes, points_.size() - first);
+    while (lane_of_[first + count - 1] != lane_of_[first] + count - 1) --count;  // A leaf ends.
+    measured_ = {first, first + count};
+    if (space_.periodic()) return measure_exactly(PeriodicMetric{space_.lengths()});
+    measure_exactly(OpenMetric{});
   }
+
+  /// The float32 keys nearly always give the right order already, with the query itself first.
+  void measure_exactly(const auto& metric) {
+    const std::size_t lane = lane_of_[measured_.begin];
+    const KeyPack& pack = packs_[lane / kWidth];
+    const ListShape shape = shape_;
+    const PointsInLanes queries = load_points(
+        [&](std::size_t i) { return &points_[std::min(measured_.begin + i, measured_.end - 1)]; });
+    Reals previous = broadcast(-1);
+    unsigned disordered = 0;
+    for (std::size_t place = 0; place < shape.wanted; ++place) {
+      const PointsInLanes sources = pack.points(lane % kWidth, place, shape, sources_);
+      Reals sum{};
+#pragma GCC unroll 3
+      for (int axis = 0; axis < 3; ++axis) {
+        const Reals apart = metric.apart(queries.position[axis] - sources.position[axis], axis);
+        sum += apart * apart;
+      }
+      std::memcpy(exact_[place].squared_distances, &sum, sizeof sum);
+      std::memcpy(exact_[place].ids, &sources.id, sizeof sources.id);
+      disordered |= bits_of(at_most(sum, std::exchange(previous, sum)));
+    }
+    for (std::size_t i = 0; settings_.exclude_self && i < kLanes; ++i) {
+      disordered |= unsigned{exact_[0].ids[i] != std::uint64_t(queries.id[i])} << i;
+    }
+    lanes_in_order_ = ~disordered;
+  }
+
+  /// One place of the lists of kLanes queries.
+  struct alignas(Reals) Measured {
+    Neighbour of(std::size_t lane) const { return {squared_distances[lane], ids[lane]}; }
+
+    double squared_distances[kLanes];
+    std::uint64_t ids[kLanes];
+  };
 
   struct Keys {
     Floats lanes;
@@ -338,8 +377,11 @@ class ShortlistRule final : public Shortlist {
   std::vector<SourceLeaves::GroupNumber> labelled_groups_;
   std::vector<std::uint32_t> lane_of_;  // Each point's lane, counted through all packs.
   std::vector<std::uint32_t> undecided_;
-  std::vector<Triple> positions_;
+  std::array<FloatGroup, kMaxGroups> query_groups_;
   std::vector<std::byte> summary_;
+  Range measured_;  // The points whose neighbours are in `exact_`, one in each lane.
+  std::array<Measured, kMaxK + 1> exact_;
+  unsigned lanes_in_order_ = 0;
   std::array<Neighbour, kMaxK + 1> found_;
 };
 

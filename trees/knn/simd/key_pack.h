@@ -48,12 +48,17 @@ class KeyPack {
   /// The queries as seen from the centre of a source leaf.
   struct View {
     StoredFloats at[3];
+    StoredFloats excess;  ///< Slightly less than (at^2 - bound) / 2.
   };
-  View view(const Triple& offset) const {
-    View view;
+  void look_from(const Triple& offset, View& view) const {
+    Floats square{};
 #pragma GCC unroll 3
-    for (int axis = 0; axis < 3; ++axis) view.at[axis].set(position_[axis] + offset[axis]);
-    return view;
+    for (int axis = 0; axis < 3; ++axis) {
+      const Floats at = position_[axis] + offset[axis];
+      view.at[axis].set(at);
+      square = square_plus(at, square);
+    }
+    view.excess.set(square * ((1 - kDotRounding) / 2) - bound_ * ((1 + kDotRounding) / 2));
   }
 
   /// For each lane, the squared distance at and beyond which no point can matter.
@@ -68,22 +73,33 @@ class KeyPack {
     }
     return below(sum, bound_) != 0;
   }
-  /// The groups in which some lane may find a nearer point. Testing all groups before offering any
-  /// saves branch mispredictions.
-  GroupSet wanted(const View& view, const FloatBoxes& boxes, GroupSet groups) const {
-    GroupSet chosen = 0;
-    for (; groups != 0; groups &= groups - 1) {
-      const int group = std::countr_zero(groups);
-      chosen |= GroupSet{wants(view, boxes[group])} << group;
+
+  /// All candidates that are within some lane's bound, and rarely some more. A third of the
+  /// candidates are, so this test must be cheap: |q - c|^2 < bound is taken as
+  /// c^2 / 2 + (q^2 - bound) / 2 - q.c < 0, with the candidates in the lanes.
+  static std::uint32_t within_bounds(const View& view, const FloatGroup& candidates) {
+    Bits signs[kVectorsPerGroup] = {};
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kWidth; ++lane) {
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < kVectorsPerGroup; ++i) {
+        Floats sum = FloatGroup::vector(candidates.half_square, i) + view.excess.lanes[lane];
+#pragma GCC unroll 3
+        for (int axis = 0; axis < 3; ++axis) {
+          sum = less_product(sum, FloatGroup::vector(candidates.position[axis], i),
+                             splat(view.at[axis].lanes[lane]));
+        }
+        signs[i] |= Bits(sum);
+      }
     }
-    return chosen;
+    std::uint32_t useful = 0;
+    for (std::size_t i = 0; i < kVectorsPerGroup; ++i) useful |= signs_of(signs[i]) << i * kWidth;
+    return useful;
   }
 
-  /// Offers a group of candidates. If any is of use, `keep()` must give the number of their copy.
-  void offer(const View& view, const FloatGroup& candidates, const ListShape& shape, auto keep) {
-    const std::uint32_t useful = within_bounds(view, candidates);
-    if (useful == 0) return;
-    const SourceLeaves::GroupNumber copy = keep();
+  /// Inserts the `useful` candidates of a group. `copy` is the number of the group's copy.
+  void take(const View& view, const FloatGroup& candidates, std::uint32_t useful,
+            SourceLeaves::GroupNumber copy, const ListShape& shape) {
     if (copy == SourceLeaves::kNoCopy || used_groups_ == shape.groups) return give_up();
     const std::uint32_t first_label = used_groups_ * kGroupPoints, mask = shape.label_mask();
     groups_[used_groups_++] = copy;
@@ -138,37 +154,6 @@ class KeyPack {
   static constexpr float kLeastKey = 0x1p-120f;
 
   static constexpr std::size_t kLongStretch = 2 * ListShape::kStretch;
-
-  /// All candidates that are within some lane's bound, and rarely some more. A third of the
-  /// candidates are, so this test must be cheap: |q - c|^2 < bound is taken as
-  /// c^2 / 2 + (q^2 - bound) / 2 - q.c < 0, with the candidates in the lanes.
-  std::uint32_t within_bounds(const View& view, const FloatGroup& candidates) const {
-    Floats square{};
-#pragma GCC unroll 3
-    for (int axis = 0; axis < 3; ++axis) square = square_plus(view.at[axis].get(), square);
-    StoredFloats excess;
-    excess.set(square * ((1 - kDotRounding) / 2) - bound_ * ((1 + kDotRounding) / 2));
-    // Memory can broadcast a lane for free. The compiler would rather shuffle registers.
-    __asm__("" : "+m"(excess) : "r"(&view) : "memory");
-
-    Bits signs[kVectorsPerGroup] = {};
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < kWidth; ++lane) {
-#pragma GCC unroll 4
-      for (std::size_t i = 0; i < kVectorsPerGroup; ++i) {
-        Floats sum = FloatGroup::vector(candidates.half_square, i) + excess.lanes[lane];
-#pragma GCC unroll 3
-        for (int axis = 0; axis < 3; ++axis) {
-          sum = less_product(sum, FloatGroup::vector(candidates.position[axis], i),
-                             splat(view.at[axis].lanes[lane]));
-        }
-        signs[i] |= Bits(sum);
-      }
-    }
-    std::uint32_t useful = 0;
-    for (std::size_t i = 0; i < kVectorsPerGroup; ++i) useful |= signs_of(signs[i]) << i * kWidth;
-    return useful;
-  }
 
   /// Inserts the key of each `useful` candidate into the one or two stretches that begin at
   /// `place`, and notes the key that it pushes off their end.

@@ -8,6 +8,7 @@
 #include "trees/knn/shortlist.h"
 #include "trees/memory/leaf_cache.h"
 #include "trees/space.h"
+#include "trees/tiles.h"
 #include "trees/traversal.h"
 
 #include "trees/simd/target_begin.h"
@@ -88,9 +89,7 @@ class ShortlistRule final : public Shortlist {
     if (groups == 0) return;
     const Interaction interaction{sources_.get(source, points), points,
                                   relative(*origin, box.centre(), scale_)};
-    for (GroupSet left = groups; left != 0; left &= left - 1) {
-      search_leaf(leaf, std::countr_zero(left), interaction);
-    }
+    search_leaf(leaf, groups, interaction);
     if (leaf.offers_left < 0) return give_up(leaf);
     const float bound =
         std::ranges::max(std::span(group_bounds_).subspan(leaf.first_group, leaf.boxes.size()));
@@ -113,6 +112,11 @@ class ShortlistRule final : public Shortlist {
   /// it. These are the two squared radii, as shares of the group's squared diagonal.
   static constexpr float kFirstReaches[] = {0x1p-20f, 0.1f};
 
+  /// Testing a group's candidates costs less than inserting into this many places.
+  static constexpr std::size_t kRetestPlaces = 100;
+  static constexpr std::size_t kMaxPacks = kMaxLeafPoints / kWidth;
+  static_assert(kMaxPacks <= 256);
+
   struct Leaf {
     double bound;  // A squared distance, beyond which none of the queries has any interest.
     Position centre;
@@ -121,6 +125,12 @@ class ShortlistRule final : public Shortlist {
     int offers_left;
     std::uint32_t first_group, first_pack, end_pack;
     FloatBoxes boxes;
+  };
+
+  /// A group of sources for a pack. Both count within their leaves.
+  struct Offer {
+    std::uint8_t pack, source;
+    std::uint16_t useful = 0;  // One bit for each candidate.
   };
 
   struct Interaction {
@@ -244,58 +254,96 @@ class ShortlistRule final : public Shortlist {
     for (GroupSet near = groups_near(leaf, box); near != 0; near &= near - 1) {
       const Range packs = packs_of(leaf, std::countr_zero(near));
       for (std::size_t i = packs.begin; i < packs.end; ++i) {
-        if (packs_[i].wants(packs_[i].view(Triple{}), box)) return true;
+        KeyPack::View view;
+        packs_[i].look_from({}, view);
+        if (packs_[i].wants(view, box)) return true;
       }
     }
     return false;
   }
 
-  /// Takes the source's nearest groups first, since each tightens the bounds and so saves
-  /// insertions for the next.
-  void search_leaf(Leaf& leaf, std::size_t group, const Interaction& interaction) {
+  /// Groups that have no bound yet take the source's nearest groups first, since each tightens the
+  /// bounds and so saves insertions for the next.
+  void search_leaf(Leaf& leaf, GroupSet groups, const Interaction& interaction) {
     const FloatBoxes& boxes = interaction.source.boxes;
-    FloatBox own = leaf.boxes[group];
-    for (int axis = 0; axis < 3; ++axis) {
-      own.low[axis] += interaction.offset[axis];
-      own.high[axis] += interaction.offset[axis];
-    }
     const auto within = [&](const FloatBox& box, float bound) {
       return boxes.near(box, [&](std::size_t) { return splat(bound); });
     };
-    float& bound = group_bounds_[leaf.first_group + group];
-    GroupSet done = 0;
-    if (bound == KeyPack::kEmpty) {
-      Triple centre;
-      float squared_diagonal = 0;
-      for (int axis = 0; axis < 3; ++axis) {
-        centre[axis] = (own.low[axis] + own.high[axis]) / 2;
-        squared_diagonal += (own.high[axis] - own.low[axis]) * (own.high[axis] - own.low[axis]);
-      }
-      for (const float share : kFirstReaches) {
-        const GroupSet next = within({centre, centre}, share * squared_diagonal) & ~done;
-        bound = offer(leaf, group, next, interaction);
-        done |= next;
-      }
+    const float* const bounds = &group_bounds_[leaf.first_group];
+    GroupSet unbounded = 0, done[kMaxGroups];
+    for_each_bit(groups, [&](std::size_t group) {
+      unbounded |= GroupSet{bounds[group] == KeyPack::kEmpty} << group;
+      done[group] = 0;
+    });
+    for (const float share : kFirstReaches) {
+      if (unbounded == 0) break;
+      offer(leaf, unbounded, interaction, [&](std::size_t group) {
+        const FloatBox own = leaf.boxes[group].shifted(interaction.offset);
+        const GroupSet next = within(own.middle(), share * own.squared_diagonal()) & ~done[group];
+        done[group] |= next;
+        return next;
+      });
     }
-    bound = offer(leaf, group, within(own, bound) & ~done, interaction);
+    offer(leaf, groups, interaction, [&](std::size_t group) {
+      return within(leaf.boxes[group].shifted(interaction.offset), bounds[group]) & ~done[group];
+    });
   }
 
-  /// Returns the bound of the queries' group afterwards.
-  float offer(Leaf& leaf, std::size_t group, GroupSet sources, const Interaction& interaction) {
-    Floats bound{};
-    const Range packs = packs_of(leaf, group);
-    for (KeyPack& pack : std::span(packs_).subspan(packs.begin, packs.size())) {
-      const KeyPack::View view = pack.view(interaction.offset);
-      GroupSet left = pack.wanted(view, interaction.source.boxes, sources);
-      for (; left != 0; left &= left - 1) {
-        const std::size_t source = std::countr_zero(left);
-        --leaf.offers_left;
-        pack.offer(view, interaction.source.groups[source], shape_,
-                   [&] { return sources_.copy(interaction.source, source, interaction.points); });
+  /// Offers the groups `sources_of(group)` to each of the query leaf's `groups`. Each stage is one
+  /// loop over all offers that are left, so that they overlap and few branches are mispredicted.
+  void offer(Leaf& leaf, GroupSet groups, const Interaction& interaction, auto sources_of) {
+    SourceLeaves::Leaf& source = interaction.source;
+    KeyPack* const packs = &packs_[leaf.first_pack];
+    Offer* end = offers_.data();
+    for_each_bit(groups, [&](std::size_t group) {
+      const GroupSet sources = sources_of(group);
+      const Range own = packs_of(leaf, group);
+      for (std::size_t i = own.begin - leaf.first_pack; i < own.end - leaf.first_pack; ++i) {
+        packs[i].look_from(interaction.offset, views_[i]);
+        for_each_bit(sources, [&](std::size_t j) { *end++ = {std::uint8_t(i), std::uint8_t(j)}; });
       }
-      bound = greater(bound, pack.bound());
+    });
+    const auto keep = [&](auto test) {
+      for (Offer offer : std::span(offers_.data(), std::exchange(end, offers_.data()))) {
+        const bool stays = test(offer);
+        *end = offer;
+        end += stays;
+      }
+    };
+    keep([&](Offer& offer) {
+      return packs[offer.pack].wants(views_[offer.pack], source.boxes[offer.source]);
+    });
+    leaf.offers_left -= end - offers_.data();
+    keep([&](Offer& offer) {
+      offer.useful = KeyPack::within_bounds(views_[offer.pack], source.groups[offer.source]);
+      return offer.useful != 0;
+    });
+    take({offers_.data(), end}, packs, interaction);
+    for_each_bit(groups, [&](std::size_t group) {
+      Floats bound{};
+      const Range own = packs_of(leaf, group);
+      for (std::size_t i = own.begin; i < own.end; ++i) bound = greater(bound, packs_[i].bound());
+      group_bounds_[leaf.first_group + group] = fold(bound, kGreater);
+    });
+  }
+
+  /// An offer with many useful candidates is tested again if its pack's bounds have shrunk since.
+  void take(std::span<const Offer> offers, KeyPack* packs, const Interaction& interaction) {
+    const ListShape shape = shape_;
+    int previous = -1;
+    for (Offer offer : offers) {
+      KeyPack& pack = packs[offer.pack];
+      KeyPack::View& view = views_[offer.pack];
+      const FloatGroup& candidates = interaction.source.groups[offer.source];
+      if ((std::exchange(previous, offer.pack) == offer.pack) &
+          (std::popcount(offer.useful) * shape.places > kRetestPlaces)) {
+        pack.look_from(interaction.offset, view);
+        offer.useful = KeyPack::within_bounds(view, candidates);
+        if (offer.useful == 0) continue;
+      }
+      pack.take(view, candidates, offer.useful,
+                sources_.copy(interaction.source, offer.source, interaction.points), shape);
     }
-    return fold(bound, kGreater);
   }
 
   void list_undecided() {
@@ -378,6 +426,8 @@ class ShortlistRule final : public Shortlist {
   std::vector<std::uint32_t> lane_of_;  // Each point's lane, counted through all packs.
   std::vector<std::uint32_t> undecided_;
   std::array<FloatGroup, kMaxGroups> query_groups_;
+  std::array<KeyPack::View, kMaxPacks> views_;
+  std::array<Offer, kMaxPacks * kMaxGroups> offers_;
   std::vector<std::byte> summary_;
   Range measured_;  // The points whose neighbours are in `exact_`, one in each lane.
   std::array<Measured, kMaxK + 1> exact_;

@@ -179,7 +179,7 @@ class MainJob {
                                  std::span<trees::ActivePoint> active) {
     const Stopwatch watch;
     trees::NeighbourSearch& found = search.of(batch);
-    for (auto& [i, state] : active) state.neighbourhood = neighbourhood_of(found.neighbours(i));
+    for (auto& [i, state] : active) state.neighbourhood = found.neighbourhood(i);
     batch.phase.sum("search seconds", watch.seconds());
   }
 

@@ -83,7 +83,7 @@ void store_neighbourhoods(Job& job, Tree& tree, int k) {
   find_neighbours(job, tree, tree, {.k = k}, [&](const Batch& batch, NeighbourSearch& found) {
     std::vector<Neighbourhood> neighbourhoods(batch.points.size());
     for (std::size_t i = 0; i < neighbourhoods.size(); ++i) {
-      neighbourhoods[i] = neighbourhood_of(found.neighbours(i));
+      neighbourhoods[i] = found.neighbourhood(i);
     }
     Phase::repeatable([&] { results.put(batch.first, neighbourhoods); });
   });

@@ -3,19 +3,16 @@
 #include <cmath>
 
 #include "base/check.h"
-#include "dataflow/passes/integers.h"
 #include "trees/knn/shortlist.h"
 
 namespace epocharray::trees {
 
 Neighbourhood neighbourhood_of(std::span<const Neighbour> neighbours) {
-  constexpr std::uint64_t kIdFactor = 64;  // Part of the main job's definition.
-  std::uint64_t sum = 0;
+  std::uint32_t sum = 0;
   for (std::uint64_t rank = 0; const Neighbour& neighbour : neighbours) {
-    sum += mix(neighbour.id * kIdFactor + rank++);
+    sum += checksum_term(neighbour.id, rank++);
   }
-  return {static_cast<float>(std::sqrt(neighbours.back().squared_distance)),
-          static_cast<std::uint32_t>(sum)};
+  return {static_cast<float>(std::sqrt(neighbours.back().squared_distance)), sum};
 }
 
 template <InstructionSet Set>

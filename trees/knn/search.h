@@ -4,6 +4,7 @@
 #include <compare>
 #include <memory>
 
+#include "dataflow/passes/integers.h"
 #include "trees/node.h"
 #include "trees/simd/instruction_set.h"
 
@@ -20,6 +21,10 @@ struct Neighbour {
   friend auto operator<=>(const Neighbour&, const Neighbour&) = default;
 };
 
+/// What a neighbour adds to the checksum of a Neighbourhood. Part of the main job's definition.
+constexpr std::uint32_t checksum_term(std::uint64_t id, std::uint64_t rank) {
+  return static_cast<std::uint32_t>(mix(id * 64 + rank));
+}
 /// What the main job stores of a point's neighbours. The checksum depends on their order.
 Neighbourhood neighbourhood_of(std::span<const Neighbour> neighbours);
 
@@ -45,6 +50,10 @@ class NeighbourSearch {
   /// The k neighbours of one point of the last run, whose `points` must still exist. They come
   /// nearest first, and are valid until the next call.
   virtual std::span<const Neighbour> neighbours(std::size_t point) = 0;
+  /// `neighbourhood_of` those. Both calls are fastest if the points are taken in order.
+  virtual Neighbourhood neighbourhood(std::size_t point) {
+    return neighbourhood_of(neighbours(point));
+  }
 
  private:
   template <InstructionSet Set>

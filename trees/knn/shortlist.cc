@@ -31,13 +31,23 @@ class TwoPassSearch final : public NeighbourSearch {
   }
 
   std::span<const Neighbour> neighbours(std::size_t point) override {
-    if (second_place_.empty()) return exact_->neighbours(point);
-    const std::uint32_t place = second_place_[point];
-    return place == kDecided ? shortlist_->neighbours(point) : exact_->neighbours(place);
+    const auto [search, place] = answerer(point);
+    return search->neighbours(place);
+  }
+  Neighbourhood neighbourhood(std::size_t point) override {
+    const auto [search, place] = answerer(point);
+    return search->neighbourhood(place);
   }
 
  private:
   static constexpr std::uint32_t kDecided = ~std::uint32_t{0};
+
+  /// The search that has the point's neighbours, and the point's index in that search.
+  std::pair<NeighbourSearch*, std::size_t> answerer(std::size_t point) const {
+    if (second_place_.empty()) return {exact_.get(), point};
+    if (second_place_[point] == kDecided) return {shortlist_.get(), point};
+    return {exact_.get(), second_place_[point]};
+  }
 
   void search_undecided(std::span<const Node> nodes, std::span<const Point> points,
                         TreeReader& sources) {

@@ -57,6 +57,8 @@ void expect_exact(MemoryTree& queries, MemoryTree& references, const SearchSetti
       ASSERT_EQ(std::vector(found.begin(), found.end()),
                 brute_force(queries.points()[i], references.points(), references.space(), settings))
           << "k " << settings.k << ", vectors of " << int(set) << " bits, point " << i;
+      const Neighbourhood expected = neighbourhood_of(found);
+      ASSERT_EQ(search->neighbourhood(i), expected);
     }
   }
 }

@@ -32,20 +32,6 @@ inline Triple relative(const Position& position, const Position& origin, double 
 }
 
 struct FloatBox {
-  FloatBox shifted(const Triple& by) const {
-    return {{low[0] + by[0], low[1] + by[1], low[2] + by[2]},
-            {high[0] + by[0], high[1] + by[1], high[2] + by[2]}};
-  }
-  /// The box around its centre alone.
-  FloatBox middle() const {
-    const Triple at{(low[0] + high[0]) / 2, (low[1] + high[1]) / 2, (low[2] + high[2]) / 2};
-    return {at, at};
-  }
-  float squared_diagonal() const {
-    const float x = high[0] - low[0], y = high[1] - low[1], z = high[2] - low[2];
-    return x * x + y * y + z * z;
-  }
-
   Triple low, high;
 };
 

@@ -40,25 +40,23 @@ class KeyPack {
           SourceLeaves::GroupNumber* groups)
       : keys_(keys), groups_(groups) {
     for (int axis = 0; axis < 3; ++axis) {
-      position_[axis] = FloatGroup::vector(group.position[axis], vector);
+      position_.at[axis].set(FloatGroup::vector(group.position[axis], vector));
     }
     std::fill_n(keys, shape.places, bound_);
   }
 
-  /// The queries as seen from the centre of a source leaf.
+  /// The queries as seen from the centre of their own leaf, or of a source leaf.
   struct View {
     StoredFloats at[3];
-    StoredFloats excess;  ///< Slightly less than (at^2 - bound) / 2.
   };
-  void look_from(const Triple& offset, View& view) const {
-    Floats square{};
+  const View& own_view() const { return position_; }
+  View view(const Triple& offset) const {
+    View view;
 #pragma GCC unroll 3
     for (int axis = 0; axis < 3; ++axis) {
-      const Floats at = position_[axis] + offset[axis];
-      view.at[axis].set(at);
-      square = square_plus(at, square);
+      view.at[axis].set(position_.at[axis].get() + offset[axis]);
     }
-    view.excess.set(square * ((1 - kDotRounding) / 2) - bound_ * ((1 + kDotRounding) / 2));
+    return view;
   }
 
   /// For each lane, the squared distance at and beyond which no point can matter.
@@ -73,33 +71,22 @@ class KeyPack {
     }
     return below(sum, bound_) != 0;
   }
-
-  /// All candidates that are within some lane's bound, and rarely some more. A third of the
-  /// candidates are, so this test must be cheap: |q - c|^2 < bound is taken as
-  /// c^2 / 2 + (q^2 - bound) / 2 - q.c < 0, with the candidates in the lanes.
-  static std::uint32_t within_bounds(const View& view, const FloatGroup& candidates) {
-    Bits signs[kVectorsPerGroup] = {};
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < kWidth; ++lane) {
-#pragma GCC unroll 4
-      for (std::size_t i = 0; i < kVectorsPerGroup; ++i) {
-        Floats sum = FloatGroup::vector(candidates.half_square, i) + view.excess.lanes[lane];
-#pragma GCC unroll 3
-        for (int axis = 0; axis < 3; ++axis) {
-          sum = less_product(sum, FloatGroup::vector(candidates.position[axis], i),
-                             splat(view.at[axis].lanes[lane]));
-        }
-        signs[i] |= Bits(sum);
-      }
+  /// The groups in which some lane may find a nearer point. Testing all groups before offering any
+  /// saves branch mispredictions.
+  GroupSet wanted(const View& view, const FloatBoxes& boxes, GroupSet groups) const {
+    GroupSet chosen = 0;
+    for (; groups != 0; groups &= groups - 1) {
+      const int group = std::countr_zero(groups);
+      chosen |= GroupSet{wants(view, boxes[group])} << group;
     }
-    std::uint32_t useful = 0;
-    for (std::size_t i = 0; i < kVectorsPerGroup; ++i) useful |= signs_of(signs[i]) << i * kWidth;
-    return useful;
+    return chosen;
   }
 
-  /// Inserts the `useful` candidates of a group. `copy` is the number of the group's copy.
-  void take(const View& view, const FloatGroup& candidates, std::uint32_t useful,
-            SourceLeaves::GroupNumber copy, const ListShape& shape) {
+  /// Offers a group of candidates. If any is of use, `keep()` must give the number of their copy.
+  void offer(const View& view, const FloatGroup& candidates, const ListShape& shape, auto keep) {
+    const std::uint32_t useful = within_bounds(view, candidates);
+    if (useful == 0) return;
+    const SourceLeaves::GroupNumber copy = keep();
     if (copy == SourceLeaves::kNoCopy || used_groups_ == shape.groups) return give_up();
     const std::uint32_t first_label = used_groups_ * kGroupPoints, mask = shape.label_mask();
     groups_[used_groups_++] = copy;
@@ -155,6 +142,37 @@ class KeyPack {
 
   static constexpr std::size_t kLongStretch = 2 * ListShape::kStretch;
 
+  /// All candidates that are within some lane's bound, and rarely some more. Only a quarter
+  /// of the candidates are, so this test must be cheap: |q - c|^2 < bound is taken as
+  /// c^2 / 2 + (q^2 - bound) / 2 - q.c < 0, with the candidates in the lanes.
+  std::uint32_t within_bounds(const View& view, const FloatGroup& candidates) const {
+    Floats square{};
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) square = square_plus(view.at[axis].get(), square);
+    StoredFloats excess;
+    excess.set(square * ((1 - kDotRounding) / 2) - bound_ * ((1 + kDotRounding) / 2));
+    // Memory can broadcast a lane for free. The compiler would rather shuffle registers.
+    __asm__("" : "+m"(excess) : "r"(&view) : "memory");
+
+    Bits signs[kVectorsPerGroup] = {};
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kWidth; ++lane) {
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < kVectorsPerGroup; ++i) {
+        Floats sum = FloatGroup::vector(candidates.half_square, i) + excess.lanes[lane];
+#pragma GCC unroll 3
+        for (int axis = 0; axis < 3; ++axis) {
+          sum = less_product(sum, FloatGroup::vector(candidates.position[axis], i),
+                             splat(view.at[axis].lanes[lane]));
+        }
+        signs[i] |= Bits(sum);
+      }
+    }
+    std::uint32_t useful = 0;
+    for (std::size_t i = 0; i < kVectorsPerGroup; ++i) useful |= signs_of(signs[i]) << i * kWidth;
+    return useful;
+  }
+
   /// Inserts the key of each `useful` candidate into the one or two stretches that begin at
   /// `place`, and notes the key that it pushes off their end.
   [[gnu::always_inline]] void insert(std::size_t place, const ListShape& shape,
@@ -186,7 +204,7 @@ class KeyPack {
     for (std::size_t i = 0; i < kPlaces; ++i) stretch[i] = places[i];
   }
 
-  Floats position_[3];
+  View position_;
   Floats bound_ = splat(kEmpty);
   Floats* keys_;
   SourceLeaves::GroupNumber* groups_;  // The copies that labels refer to.

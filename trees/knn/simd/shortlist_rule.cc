@@ -8,13 +8,11 @@
 #include "trees/knn/shortlist.h"
 #include "trees/memory/leaf_cache.h"
 #include "trees/space.h"
-#include "trees/tiles.h"
 #include "trees/traversal.h"
 
 #include "trees/simd/target_begin.h"
 
-#include "trees/knn/simd/key_pack.h"
-#include "trees/simd/metric.h"
+#include "trees/knn/simd/measured_lists.h"
 
 namespace epocharray::trees {
 namespace {
@@ -47,20 +45,10 @@ class ShortlistRule final : public Shortlist {
   std::span<const std::uint32_t> undecided() const override { return undecided_; }
 
   std::span<const Neighbour> neighbours(std::size_t point) override {
-    if (point - measured_.begin >= measured_.size()) measure_around(point);
-    const std::size_t lane = point - measured_.begin;
-    const std::size_t first = settings_.exclude_self, k = settings_.k;
-    if (lanes_in_order_ >> lane & 1) [[likely]] {
-      for (std::size_t i = 0; i < k; ++i) found_[i] = exact_[first + i].of(lane);
-      return {found_.data(), k};
-    }
-    Neighbour* end = found_.data();
-    for (const Measured& place : std::span(exact_).first(shape_.wanted)) {
-      *end = place.of(lane);
-      end += !settings_.exclude_self || end->id != points_[point].id;
-    }
-    std::sort(found_.data(), end);
-    return {found_.data(), k};
+    return lists_.neighbours(measured_lane(point));
+  }
+  Neighbourhood neighbourhood(std::size_t point) override {
+    return lists_.neighbourhood(measured_lane(point));
   }
 
   Verdict score(std::uint32_t query, const Source& source) const {
@@ -89,7 +77,9 @@ class ShortlistRule final : public Shortlist {
     if (groups == 0) return;
     const Interaction interaction{sources_.get(source, points), points,
                                   relative(*origin, box.centre(), scale_)};
-    search_leaf(leaf, groups, interaction);
+    for (GroupSet left = groups; left != 0; left &= left - 1) {
+      search_leaf(leaf, std::countr_zero(left), interaction);
+    }
     if (leaf.offers_left < 0) return give_up(leaf);
     const float bound =
         std::ranges::max(std::span(group_bounds_).subspan(leaf.first_group, leaf.boxes.size()));
@@ -112,11 +102,6 @@ class ShortlistRule final : public Shortlist {
   /// it. These are the two squared radii, as shares of the group's squared diagonal.
   static constexpr float kFirstReaches[] = {0x1p-20f, 0.1f};
 
-  /// Testing a group's candidates costs less than inserting into this many places.
-  static constexpr std::size_t kRetestPlaces = 100;
-  static constexpr std::size_t kMaxPacks = kMaxLeafPoints / kWidth;
-  static_assert(kMaxPacks <= 256);
-
   struct Leaf {
     double bound;  // A squared distance, beyond which none of the queries has any interest.
     Position centre;
@@ -125,12 +110,6 @@ class ShortlistRule final : public Shortlist {
     int offers_left;
     std::uint32_t first_group, first_pack, end_pack;
     FloatBoxes boxes;
-  };
-
-  /// A group of sources for a pack. Both count within their leaves.
-  struct Offer {
-    std::uint8_t pack, source;
-    std::uint16_t useful = 0;  // One bit for each candidate.
   };
 
   struct Interaction {
@@ -254,96 +233,58 @@ class ShortlistRule final : public Shortlist {
     for (GroupSet near = groups_near(leaf, box); near != 0; near &= near - 1) {
       const Range packs = packs_of(leaf, std::countr_zero(near));
       for (std::size_t i = packs.begin; i < packs.end; ++i) {
-        KeyPack::View view;
-        packs_[i].look_from({}, view);
-        if (packs_[i].wants(view, box)) return true;
+        if (packs_[i].wants(packs_[i].own_view(), box)) return true;
       }
     }
     return false;
   }
 
-  /// Groups that have no bound yet take the source's nearest groups first, since each tightens the
-  /// bounds and so saves insertions for the next.
-  void search_leaf(Leaf& leaf, GroupSet groups, const Interaction& interaction) {
+  /// Takes the source's nearest groups first, since each tightens the bounds and so saves
+  /// insertions for the next.
+  void search_leaf(Leaf& leaf, std::size_t group, const Interaction& interaction) {
     const FloatBoxes& boxes = interaction.source.boxes;
+    FloatBox own = leaf.boxes[group];
+    for (int axis = 0; axis < 3; ++axis) {
+      own.low[axis] += interaction.offset[axis];
+      own.high[axis] += interaction.offset[axis];
+    }
     const auto within = [&](const FloatBox& box, float bound) {
       return boxes.near(box, [&](std::size_t) { return splat(bound); });
     };
-    const float* const bounds = &group_bounds_[leaf.first_group];
-    GroupSet unbounded = 0, done[kMaxGroups];
-    for_each_bit(groups, [&](std::size_t group) {
-      unbounded |= GroupSet{bounds[group] == KeyPack::kEmpty} << group;
-      done[group] = 0;
-    });
-    for (const float share : kFirstReaches) {
-      if (unbounded == 0) break;
-      offer(leaf, unbounded, interaction, [&](std::size_t group) {
-        const FloatBox own = leaf.boxes[group].shifted(interaction.offset);
-        const GroupSet next = within(own.middle(), share * own.squared_diagonal()) & ~done[group];
-        done[group] |= next;
-        return next;
-      });
+    float& bound = group_bounds_[leaf.first_group + group];
+    GroupSet done = 0;
+    if (bound == KeyPack::kEmpty) {
+      Triple centre;
+      float squared_diagonal = 0;
+      for (int axis = 0; axis < 3; ++axis) {
+        centre[axis] = (own.low[axis] + own.high[axis]) / 2;
+        squared_diagonal += (own.high[axis] - own.low[axis]) * (own.high[axis] - own.low[axis]);
+      }
+      for (const float share : kFirstReaches) {
+        const GroupSet next = within({centre, centre}, share * squared_diagonal) & ~done;
+        bound = offer(leaf, group, next, interaction);
+        done |= next;
+      }
     }
-    offer(leaf, groups, interaction, [&](std::size_t group) {
-      return within(leaf.boxes[group].shifted(interaction.offset), bounds[group]) & ~done[group];
-    });
+    bound = offer(leaf, group, within(own, bound) & ~done, interaction);
   }
 
-  /// Offers the groups `sources_of(group)` to each of the query leaf's `groups`. Each stage is one
-  /// loop over all offers that are left, so that they overlap and few branches are mispredicted.
-  void offer(Leaf& leaf, GroupSet groups, const Interaction& interaction, auto sources_of) {
-    SourceLeaves::Leaf& source = interaction.source;
-    KeyPack* const packs = &packs_[leaf.first_pack];
-    Offer* end = offers_.data();
-    for_each_bit(groups, [&](std::size_t group) {
-      const GroupSet sources = sources_of(group);
-      const Range own = packs_of(leaf, group);
-      for (std::size_t i = own.begin - leaf.first_pack; i < own.end - leaf.first_pack; ++i) {
-        packs[i].look_from(interaction.offset, views_[i]);
-        for_each_bit(sources, [&](std::size_t j) { *end++ = {std::uint8_t(i), std::uint8_t(j)}; });
+  /// Returns the bound of the queries' group afterwards.
+  float offer(Leaf& leaf, std::size_t group, GroupSet sources, const Interaction& interaction) {
+    Floats bound{};
+    const Range packs = packs_of(leaf, group);
+    for (KeyPack& pack : std::span(packs_).subspan(packs.begin, packs.size())) {
+      const KeyPack::View view = pack.view(interaction.offset);
+      GroupSet left = pack.wanted(view, interaction.source.boxes, sources);
+      for (; left != 0; left &= left - 1) {
+        const std::size_t source = std::countr_zero(left);
+        --leaf.offers_left;
+        pack.offer(view, interaction.source.groups[source], shape_,
+                   [&] { return sources_.copy(interaction.source, source, interaction.points); });
       }
-    });
-    const auto keep = [&](auto test) {
-      for (Offer offer : std::span(offers_.data(), std::exchange(end, offers_.data()))) {
-        const bool stays = test(offer);
-        *end = offer;
-        end += stays;
-      }
-    };
-    keep([&](Offer& offer) {
-      return packs[offer.pack].wants(views_[offer.pack], source.boxes[offer.source]);
-    });
-    leaf.offers_left -= end - offers_.data();
-    keep([&](Offer& offer) {
-      offer.useful = KeyPack::within_bounds(views_[offer.pack], source.groups[offer.source]);
-      return offer.useful != 0;
-    });
-    take({offers_.data(), end}, packs, interaction);
-    for_each_bit(groups, [&](std::size_t group) {
-      Floats bound{};
-      const Range own = packs_of(leaf, group);
-      for (std::size_t i = own.begin; i < own.end; ++i) bound = greater(bound, packs_[i].bound());
-      group_bounds_[leaf.first_group + group] = fold(bound, kGreater);
-    });
-  }
-
-  /// An offer with many useful candidates is tested again if its pack's bounds have shrunk since.
-  void take(std::span<const Offer> offers, KeyPack* packs, const Interaction& interaction) {
-    const ListShape shape = shape_;
-    int previous = -1;
-    for (Offer offer : offers) {
-      KeyPack& pack = packs[offer.pack];
-      KeyPack::View& view = views_[offer.pack];
-      const FloatGroup& candidates = interaction.source.groups[offer.source];
-      if ((std::exchange(previous, offer.pack) == offer.pack) &
-          (std::popcount(offer.useful) * shape.places > kRetestPlaces)) {
-        pack.look_from(interaction.offset, view);
-        offer.useful = KeyPack::within_bounds(view, candidates);
-        if (offer.useful == 0) continue;
-      }
-      pack.take(view, candidates, offer.useful,
-                sources_.copy(interaction.source, offer.source, interaction.points), shape);
+      bound = greater(bound, pack.bound());
     }
+    return fold(bound, kGreater);
   }
 
   void list_undecided() {
@@ -361,50 +302,25 @@ class ShortlistRule final : public Shortlist {
     std::ranges::sort(undecided_);
   }
 
+  std::size_t measured_lane(std::size_t point) {
+    if (point - measured_.begin >= measured_.size()) measure_around(point);
+    return point - measured_.begin;
+  }
+
   /// Measures in float64 for `point` and for the other queries in its half of a pack.
   void measure_around(std::size_t point) {
     const std::size_t lane = lane_of_[point], first = point - lane % kLanes;
     std::size_t count = std::min(kLanes, points_.size() - first);
     while (lane_of_[first + count - 1] != lane_of_[first] + count - 1) --count;  // A leaf ends.
     measured_ = {first, first + count};
-    if (space_.periodic()) return measure_exactly(PeriodicMetric{space_.lengths()});
-    measure_exactly(OpenMetric{});
+    const auto chosen = [&pack = packs_[lane / kWidth], first_lane = lane_of_[first] % kWidth,
+                         shape = shape_, this](std::size_t place) {
+      return pack.points(first_lane, place, shape, sources_);
+    };
+    const std::span queries = points_.subspan(first, count);
+    if (!space_.periodic()) return lists_.measure(queries, OpenMetric{}, chosen);
+    lists_.measure(queries, PeriodicMetric{space_.lengths()}, chosen);
   }
-
-  /// The float32 keys nearly always give the right order already, with the query itself first.
-  void measure_exactly(const auto& metric) {
-    const std::size_t lane = lane_of_[measured_.begin];
-    const KeyPack& pack = packs_[lane / kWidth];
-    const ListShape shape = shape_;
-    const PointsInLanes queries = load_points(
-        [&](std::size_t i) { return &points_[std::min(measured_.begin + i, measured_.end - 1)]; });
-    Reals previous = broadcast(-1);
-    unsigned disordered = 0;
-    for (std::size_t place = 0; place < shape.wanted; ++place) {
-      const PointsInLanes sources = pack.points(lane % kWidth, place, shape, sources_);
-      Reals sum{};
-#pragma GCC unroll 3
-      for (int axis = 0; axis < 3; ++axis) {
-        const Reals apart = metric.apart(queries.position[axis] - sources.position[axis], axis);
-        sum += apart * apart;
-      }
-      std::memcpy(exact_[place].squared_distances, &sum, sizeof sum);
-      std::memcpy(exact_[place].ids, &sources.id, sizeof sources.id);
-      disordered |= bits_of(at_most(sum, std::exchange(previous, sum)));
-    }
-    for (std::size_t i = 0; settings_.exclude_self && i < kLanes; ++i) {
-      disordered |= unsigned{exact_[0].ids[i] != std::uint64_t(queries.id[i])} << i;
-    }
-    lanes_in_order_ = ~disordered;
-  }
-
-  /// One place of the lists of kLanes queries.
-  struct alignas(Reals) Measured {
-    Neighbour of(std::size_t lane) const { return {squared_distances[lane], ids[lane]}; }
-
-    double squared_distances[kLanes];
-    std::uint64_t ids[kLanes];
-  };
 
   struct Keys {
     Floats lanes;
@@ -426,13 +342,9 @@ class ShortlistRule final : public Shortlist {
   std::vector<std::uint32_t> lane_of_;  // Each point's lane, counted through all packs.
   std::vector<std::uint32_t> undecided_;
   std::array<FloatGroup, kMaxGroups> query_groups_;
-  std::array<KeyPack::View, kMaxPacks> views_;
-  std::array<Offer, kMaxPacks * kMaxGroups> offers_;
   std::vector<std::byte> summary_;
-  Range measured_;  // The points whose neighbours are in `exact_`, one in each lane.
-  std::array<Measured, kMaxK + 1> exact_;
-  unsigned lanes_in_order_ = 0;
-  std::array<Neighbour, kMaxK + 1> found_;
+  Range measured_;  // The points that are in `lists_`.
+  MeasuredLists lists_{settings_};
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "storage/codec/bit_planes.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 namespace epocharray::codec {
 namespace {
@@ -13,6 +15,28 @@ constexpr size_t kVectorBytes = sizeof(Vector);
 constexpr size_t kMaxGroups = kMaxColumns / kLanes;
 /// One group of columns of one tile: a vector for each row or, transposed, for each bit.
 using Square = Vector[kTileRows];
+/// The same columns of two consecutive tiles, for processors whose vectors hold both. The loops
+/// below take either as their `Words`.
+using Twin [[gnu::vector_size(2 * kVectorBytes)]] = uint32_t;
+template <class Words>
+constexpr size_t kTilesIn = sizeof(Words) / kVectorBytes;
+
+/// `get(tile, vector)` gives the part of each tile, and `put` takes it.
+void join(Vector& words, auto get) { get(0, words); }
+void split(Vector& words, auto put) { put(0, words); }
+void join(Twin& words, auto get) {
+  Vector first, second;
+  get(0, first);
+  get(1, second);
+  words =
+      __builtin_shufflevector(first, second, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+}
+void split(const Twin& words, auto put) {
+  Vector first = __builtin_shufflevector(words, words, 0, 1, 2, 3, 4, 5, 6, 7);
+  Vector second = __builtin_shufflevector(words, words, 8, 9, 10, 11, 12, 13, 14, 15);
+  put(0, first);
+  put(1, second);
+}
 
 void load(Vector& into, const void* from) { std::memcpy(&into, from, sizeof into); }
 void store(void* into, const Vector& from) { std::memcpy(into, &from, sizeof from); }
@@ -55,10 +79,19 @@ void swap_halves(Vector& first, Vector& second) {
   second ^= difference;
 }
 
+/// Such processors also choose bits from two vectors in one instruction.
+template <uint32_t bits>
+void swap_halves(Twin& first, Twin& second) {
+  constexpr uint32_t kLowerHalves = UINT32_MAX / ((uint32_t{1} << bits) + 1);
+  const Twin before = first;
+  first ^= (first ^ second << bits) & ~kLowerHalves;
+  second ^= (second ^ before >> bits) & kLowerHalves;
+}
+
 /// Applies `swap_halves` to the pairs of `vectors` that lie `distance` apart. Then it halves both
 /// `bits` and `distance` and repeats, down to adjacent vectors.
-template <uint32_t bits, size_t distance, size_t count>
-void swap_all_halves(Vector (&vectors)[count]) {
+template <uint32_t bits, size_t distance, class Words, size_t count>
+void swap_all_halves(Words (&vectors)[count]) {
 #pragma GCC unroll 8
   for (size_t index = 0; index < count; ++index) {
     if ((index & distance) == 0) swap_halves<bits>(vectors[index], vectors[index + distance]);
@@ -68,10 +101,11 @@ void swap_all_halves(Vector (&vectors)[count]) {
 
 /// Transposes 32 x 32 bits in each lane: `get(index, vector)` gives the input, and `put` takes the
 /// result. Bytes are moved first and then bits, so that each step fits in the registers.
+template <class Words>
 void transpose(auto get, auto put) {
-  Square half_done;
+  Words half_done[kTileRows];
   for (size_t first = 0; first < 8; ++first) {
-    Vector four[4];
+    Words four[4];
 #pragma GCC unroll 4
     for (size_t index = 0; index < 4; ++index) get(first + 8 * index, four[index]);
     swap_all_halves<16, 2>(four);
@@ -79,7 +113,7 @@ void transpose(auto get, auto put) {
     for (size_t index = 0; index < 4; ++index) half_done[first + 8 * index] = four[index];
   }
   for (size_t first = 0; first < kTileRows; first += 8) {
-    Vector eight[8];
+    Words eight[8];
 #pragma GCC unroll 8
     for (size_t index = 0; index < 8; ++index) eight[index] = half_done[first + index];
     swap_all_halves<4, 4>(eight);
@@ -96,16 +130,22 @@ struct Plan {
   };
 
   explicit Plan(const Columns& columns) : groups(columns.count / kLanes) {
+    constexpr uint64_t kLowestBits = 0x0101'0101'0101'0101, kGather = 0x0102'0408'1020'4080;
+    size_t offset = 0;
     for (size_t group = 0; group < groups; ++group) {
-      for (size_t bit = 0; bit < kTileRows; ++bit) {
-        uint32_t lanes = 0;
+      for (size_t first = 0; first < kTileRows; first += 8) {
+        uint64_t bytes = 0;  // One of each lane's mask.
         for (size_t lane = 0; lane < kLanes; ++lane) {
-          lanes |= (columns.masks[group * kLanes + lane] >> bit & 1) << lane;
+          bytes |= uint64_t{columns.masks[group * kLanes + lane] >> first & 0xff} << 8 * lane;
         }
-        bits[group][bit] = {static_cast<uint16_t>(packed_bytes), static_cast<uint8_t>(lanes)};
-        packed_bytes += std::popcount(lanes) * kWordBytes;
+        for (size_t bit = first; bit < first + 8; ++bit, bytes >>= 1) {
+          const uint64_t lanes = (bytes & kLowestBits) * kGather >> 56;
+          bits[group][bit] = {static_cast<uint16_t>(offset), static_cast<uint8_t>(lanes)};
+          offset += std::popcount(lanes) * kWordBytes;
+        }
       }
     }
+    packed_bytes = offset;
   }
 
   size_t groups;
@@ -113,8 +153,28 @@ struct Plan {
   Bit bits[kMaxGroups][kTileRows];
 };
 
-/// Room for a tile, so that unpacking in place does not overwrite what it has yet to read.
-using TileCopy = std::array<std::byte, kTileRows * kMaxColumns * kWordBytes>;
+constexpr size_t kMaxTileBytes = kTileRows * kMaxColumns * kWordBytes;
+
+/// A block is rarely in the processor's cache, and the loops stride through its tiles in ways that
+/// the hardware doesn't foresee. So they fetch the next tiles, in one portion for each group.
+class Lookahead {
+ public:
+  Lookahead() = default;
+  Lookahead(const std::byte* start, size_t bytes, size_t portions)
+      : next_(start), lines_((bytes + portions * kLineBytes - 1) / (portions * kLineBytes)) {}
+
+  void fetch_portion() {
+    for (size_t left = lines_; left > 0; --left, next_ += kLineBytes) {
+      __builtin_prefetch(next_, /*rw=*/0, /*locality=*/2);
+    }
+  }
+
+ private:
+  static constexpr size_t kLineBytes = 64;
+
+  const std::byte* next_ = nullptr;
+  size_t lines_ = 0;
+};
 
 /// The share of a row's bits that are the same in each of the block's first rows.
 double constant_share(const std::byte* block, size_t groups) {
@@ -186,66 +246,96 @@ void measure(const std::byte* block, size_t tiles, Columns& columns) {
 
 /// Each vector is stored whole, and the next vector overwrites the lanes that are not kept. No
 /// vector starts later than it would if all lanes were kept, so no store goes beyond the size of an
-/// unpacked tile.
-void pack_tile(const std::byte* tile, const Columns& columns, const Plan& plan, std::byte* into) {
-  const size_t row_bytes = plan.groups * kVectorBytes;
+/// unpacked tile. But the first tile's would run into the second's, which are thus made aside.
+template <class Words>
+void pack_tiles(const std::byte* tiles, const Columns& columns, const Plan& plan, std::byte* into,
+                Lookahead ahead = {}) {
+  const size_t row_bytes = plan.groups * kVectorBytes, tile_bytes = kTileRows * row_bytes;
+  alignas(kVectorBytes) std::byte aside[kMaxTileBytes];
   for (size_t group = 0; group < plan.groups; ++group) {
-    Vector base;
-    load(base, &columns.bases[group * kLanes]);
-    const auto get_row = [&](size_t row, Vector& words) {
-      load(words, tile + row * row_bytes + group * kVectorBytes);
+    ahead.fetch_portion();
+    Words base;
+    join(base, [&](size_t, Vector& part) { load(part, &columns.bases[group * kLanes]); });
+    const auto get_row = [&](size_t row, Words& words) {
+      const std::byte* const from = tiles + row * row_bytes + group * kVectorBytes;
+      join(words, [&](size_t tile, Vector& part) { load(part, from + tile * tile_bytes); });
       words -= base;
     };
-    const auto put_planes = [&](size_t bit, Vector& planes) {
+    const auto put_planes = [&](size_t bit, Words& words) {
       const Plan::Bit kept = plan.bits[group][bit];
-      reorder(planes, kOrders.to_front[kept.lanes]);
-      store(into + kept.offset, planes);
+      split(words, [&](size_t tile, Vector& planes) {
+        reorder(planes, kOrders.to_front[kept.lanes]);
+        store((tile == 0 ? into : aside) + kept.offset, planes);
+      });
     };
-    transpose(get_row, put_planes);
+    transpose<Words>(get_row, put_planes);
   }
+  if (kTilesIn<Words> == 2) std::memcpy(into + plan.packed_bytes, aside, plan.packed_bytes);
 }
 
-void unpack_tile(const std::byte* packed, const Columns& columns, const Plan& plan,
-                 std::byte* tile) {
-  const size_t row_bytes = plan.groups * kVectorBytes;
+template <class Words>
+void unpack_tiles(const std::byte* packed, const Columns& columns, const Plan& plan,
+                  std::byte* tiles, std::array<Lookahead, 2> aheads) {
+  const size_t row_bytes = plan.groups * kVectorBytes, tile_bytes = kTileRows * row_bytes;
+  const size_t packed_bytes = plan.packed_bytes;
   for (size_t group = 0; group < plan.groups; ++group) {
-    Vector base, mask;
-    load(base, &columns.bases[group * kLanes]);
-    load(mask, &columns.masks[group * kLanes]);
-    const auto get_planes = [&](size_t bit, Vector& planes) {
+    for (Lookahead& ahead : aheads) ahead.fetch_portion();
+    Words base, mask;
+    join(base, [&](size_t, Vector& part) { load(part, &columns.bases[group * kLanes]); });
+    join(mask, [&](size_t, Vector& part) { load(part, &columns.masks[group * kLanes]); });
+    const auto get_planes = [&](size_t bit, Words& words) {
       const Plan::Bit kept = plan.bits[group][bit];
-      load(planes, packed + kept.offset);
-      reorder(planes, kOrders.back[kept.lanes]);  // The mask clears the other lanes' garbage.
+      join(words, [&](size_t tile, Vector& planes) {
+        load(planes, packed + tile * packed_bytes + kept.offset);
+        reorder(planes, kOrders.back[kept.lanes]);  // The mask clears the other lanes' garbage.
+      });
     };
-    const auto put_row = [&](size_t row, Vector& words) {
+    const auto put_row = [&](size_t row, Words& words) {
       words = (words & mask) + base;
-      store(tile + row * row_bytes + group * kVectorBytes, words);
+      std::byte* const to = tiles + row * row_bytes + group * kVectorBytes;
+      split(words, [&](size_t tile, Vector& part) { store(to + tile * tile_bytes, part); });
     };
-    transpose(get_planes, put_row);
+    transpose<Words>(get_planes, put_row);
   }
 }
 
+template <class Words>
 void pack(const std::byte* block, size_t tiles, const Columns& columns, std::byte* into) {
   const Plan plan(columns);
   const size_t tile_bytes = columns.tile_bytes();
-  for (size_t tile = 0; tile < tiles; ++tile) {
-    pack_tile(block + tile * tile_bytes, columns, plan, into + tile * plan.packed_bytes);
+  size_t tile = 0;
+  for (; tile + kTilesIn<Words> <= tiles; tile += kTilesIn<Words>) {
+    const size_t next = tile + kTilesIn<Words>, count = std::min(kTilesIn<Words>, tiles - next);
+    pack_tiles<Words>(block + tile * tile_bytes, columns, plan, into + tile * plan.packed_bytes,
+                      {into + next * plan.packed_bytes, count * plan.packed_bytes, plan.groups});
   }
+  if (kTilesIn<Words> == 1 || tile == tiles) return;
+  pack_tiles<Vector>(block + tile * tile_bytes, columns, plan, into + tile * plan.packed_bytes);
 }
 
 /// Goes from the last tile to the first, so that it can work in place: unpacking moves each tile
-/// towards the end of the block.
+/// towards the end of the block. Tiles that would overwrite their own planes read a copy.
+template <class Words>
 void unpack(const std::byte* planes, size_t tiles, const Columns& columns, std::byte* block) {
   const Plan plan(columns);
   const size_t tile_bytes = columns.tile_bytes();
-  alignas(kVectorBytes) TileCopy copy;
-  for (size_t tile = tiles; tile-- > 0;) {
-    const std::byte* packed = planes + tile * plan.packed_bytes;
-    if (planes == block && (tile + 1) * plan.packed_bytes > tile * tile_bytes) {
-      packed = static_cast<std::byte*>(std::memcpy(copy.data(), packed, tile_bytes));
+  alignas(kVectorBytes) std::byte copy[kTilesIn<Words> * kMaxTileBytes + kVectorBytes];
+  const auto unpack_last = [&]<class Some>(std::type_identity<Some>) {
+    const size_t end = std::exchange(tiles, tiles - kTilesIn<Some>);
+    const std::byte* packed = planes + tiles * plan.packed_bytes;
+    if (planes == block && end * plan.packed_bytes > tiles * tile_bytes) {
+      std::memcpy(copy, packed, kTilesIn<Some> * plan.packed_bytes);
+      packed = copy;
     }
-    unpack_tile(packed, columns, plan, block + tile * tile_bytes);
-  }
+    const auto ahead = [&](const std::byte* start, size_t bytes_each) {
+      const size_t count = std::min(kTilesIn<Words>, tiles);
+      return Lookahead(start + (tiles - count) * bytes_each, count * bytes_each, plan.groups);
+    };
+    unpack_tiles<Some>(packed, columns, plan, block + tiles * tile_bytes,
+                       {ahead(planes, plan.packed_bytes), ahead(block, tile_bytes)});
+  };
+  if (tiles % kTilesIn<Words> != 0) unpack_last(std::type_identity<Vector>{});
+  while (tiles > 0) unpack_last(std::type_identity<Words>{});
 }
 
 /// `flatten` inlines all that `kernel` calls, and so compiles it for this function's processors.
@@ -259,6 +349,12 @@ template <auto kernel, class... Arguments>
 [[gnu::flatten, gnu::target("avx2,popcnt")]] auto with_avx2(Arguments... arguments) {
   return kernel(arguments...);
 }
+
+template <auto kernel, class... Arguments>
+[[gnu::flatten, gnu::target("avx512f,avx512dq,avx512vl,popcnt")]] auto with_avx512(
+    Arguments... arguments) {
+  return kernel(arguments...);
+}
 #endif
 
 }  // namespace
@@ -269,19 +365,23 @@ size_t Columns::packed_tile_bytes() const {
   return planes * kWordBytes;
 }
 
-const Kernels& portable_kernels() {
-  static constexpr Kernels kPortable{for_any_processor<guess_columns>, for_any_processor<measure>,
-                                     for_any_processor<pack>, for_any_processor<unpack>};
-  return kPortable;
+std::vector<Kernels> supported_kernels() {
+  std::vector<Kernels> sets{{for_any_processor<guess_columns>, for_any_processor<measure>,
+                             for_any_processor<pack<Vector>>, for_any_processor<unpack<Vector>>}};
+#ifdef __x86_64__
+  if (!__builtin_cpu_supports("avx2")) return sets;
+  sets.push_back({with_avx2<guess_columns>, with_avx2<measure>, with_avx2<pack<Vector>>,
+                  with_avx2<unpack<Vector>>});
+  if (!__builtin_cpu_supports("avx512dq") || !__builtin_cpu_supports("avx512vl")) return sets;
+  sets.push_back({with_avx2<guess_columns>, with_avx2<measure>, with_avx512<pack<Twin>>,
+                  with_avx512<unpack<Twin>>});
+#endif
+  return sets;
 }
 
 const Kernels& fastest_kernels() {
-#ifdef __x86_64__
-  static constexpr Kernels kAvx2{with_avx2<guess_columns>, with_avx2<measure>, with_avx2<pack>,
-                                 with_avx2<unpack>};
-  if (__builtin_cpu_supports("avx2")) return kAvx2;
-#endif
-  return portable_kernels();
+  static const Kernels kFastest = supported_kernels().back();
+  return kFastest;
 }
 
 }  // namespace epocharray::codec

@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace epocharray::codec {
 
@@ -43,7 +44,8 @@ struct Kernels {
   void (*unpack)(const std::byte* planes, size_t tiles, const Columns& columns, std::byte* block);
 };
 
-const Kernels& portable_kernels();
+/// The sets that this processor can run: the portable one first, and the fastest last.
+std::vector<Kernels> supported_kernels();
 const Kernels& fastest_kernels();
 
 }  // namespace epocharray::codec

@@ -21,13 +21,13 @@ void perhaps_flip(uint64_t& left, std::byte* output) {
 
 void faulty_pack(const std::byte* block, size_t tiles, const codec::Columns& columns,
                  std::byte* into) {
-  codec::portable_kernels().pack(block, tiles, columns, into);
+  codec::supported_kernels().front().pack(block, tiles, columns, into);
   if (columns.packed_tile_bytes() > 0) perhaps_flip(faults.packs_left, into);
 }
 
 void faulty_unpack(const std::byte* planes, size_t tiles, const codec::Columns& columns,
                    std::byte* block) {
-  codec::portable_kernels().unpack(planes, tiles, columns, block);
+  codec::supported_kernels().front().unpack(planes, tiles, columns, block);
   perhaps_flip(faults.unpacks_left, block);
 }
 
@@ -65,8 +65,8 @@ TEST(Codec, ABlockThatIsUnpackedWronglyIsReadFromTheOtherCopy) {
 const epocharray::codec::Kernels& faulty_kernels() __asm__("__wrap_" FASTEST_KERNELS);
 const epocharray::codec::Kernels& faulty_kernels() {
   using namespace epocharray;
-  static const codec::Kernels kFaulty{codec::portable_kernels().guess_columns,
-                                      codec::portable_kernels().measure, sim::faulty_pack,
+  static const codec::Kernels kFaulty{codec::supported_kernels().front().guess_columns,
+                                      codec::supported_kernels().front().measure, sim::faulty_pack,
                                       sim::faulty_unpack};
   return kFaulty;
 }

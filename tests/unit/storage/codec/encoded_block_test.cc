@@ -118,8 +118,10 @@ TEST(BitPlanes, AreTheSameWithEveryInstructionSet) {
   };
   for (size_t record_bytes = 4; record_bytes < 100; record_bytes += 3) {
     const std::string block = records(record_bytes, record_bytes * 2 / 3);
-    EXPECT_TRUE(planes_by(codec::portable_kernels(), block) ==
-                planes_by(codec::fastest_kernels(), block));
+    const std::vector<codec::Kernels> sets = codec::supported_kernels();
+    for (const codec::Kernels& kernels : sets) {
+      EXPECT_TRUE(planes_by(sets.front(), block) == planes_by(kernels, block));
+    }
   }
 }
 

@@ -82,14 +82,19 @@ struct Cell {
   }
 };
 
-/// Starts to bring a cell's children, if it has any, into the processor's cache.
-[[gnu::always_inline]] inline void prefetch_children(const Cell& cell) {
-  const auto first = reinterpret_cast<std::uintptr_t>(cell.children ? cell.children : &cell);
-#pragma GCC unroll 5
-  for (std::size_t at = 0; at < 2 * sizeof(Cell); at += 64) {
+/// Starts to bring `bytes` into the processor's cache. `from` may be null.
+template <std::size_t kBytes>
+[[gnu::always_inline]] inline void prefetch(const void* from) {
+#pragma GCC unroll 8
+  for (std::size_t at = 0; at < kBytes; at += 64) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer may not leave its object.
-    __builtin_prefetch(reinterpret_cast<const void*>(first + at));
+    __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(from) + at));
   }
+}
+
+/// The same for a cell's children, if it has any.
+[[gnu::always_inline]] inline void prefetch_children(const Cell& cell) {
+  prefetch<2 * sizeof(Cell)>(cell.children ? cell.children : &cell);
 }
 
 /// How many groups a leaf is cut into. It is at least two, since a cell has two children or none.

@@ -20,15 +20,32 @@ EA_INLINE inline T dot(const T (&a)[3], const T (&b)[3]) {
   return a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
 }
 
+/// The direction from a source to a target, and 1 / r.
+template <class T>
+struct Bearing {
+  Bearing() = default;
+  /// `separation` is the target's position minus the source's.
+  EA_INLINE Bearing(const T (&separation)[3], const T& inverse)
+      : u{separation[0] * inverse, separation[1] * inverse, separation[2] * inverse},
+        inverse(inverse) {}
+
+  T u[3];
+  T inverse;
+};
+
 /// A source cell as seen from a target's centre. Either of them may be a vector of lanes.
 template <class T, class Source = Cell>
 class Sighting {
  public:
   /// `separation` is the target's position minus the source's, and `inverse` is 1 / r.
   EA_INLINE Sighting(const Source& source, const T (&separation)[3], const T& inverse)
-      : source_(source), potential_(source.mass * inverse), angle_(source.radius * inverse) {
-    pull = potential_ * inverse;
-    unroll<0, 3>([&](auto i) EA_INLINE { u[i] = separation[i] * inverse; });
+      : Sighting(source, Bearing<T>(separation, inverse)) {}
+  EA_INLINE Sighting(const Source& source, const Bearing<T>& bearing)
+      : u{bearing.u[0], bearing.u[1], bearing.u[2]},
+        source_(source),
+        potential_(source.mass * bearing.inverse),
+        angle_(source.radius * bearing.inverse) {
+    pull = potential_ * bearing.inverse;
     unroll<0, 3>([&](auto i) EA_INLINE {
       qu_[i] = moment(kMoment<i, 0>) * u[0] + moment(kMoment<i, 1>) * u[1] +
                moment(kMoment<i, 2>) * u[2];

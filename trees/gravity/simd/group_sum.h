@@ -35,8 +35,8 @@ class Pairs {
 
  private:
   EA_INLINE void add_at(float x, float y, float z, auto mass, Register added) {
-    const Register toward[3] = {x - at[0], y - at[1], z - at[2]};
-    const Register squared = squared_length(toward, added);
+    const Register away[3] = {at[0] - x, at[1] - y, at[2] - z};
+    const Register squared = squared_length(away, added);
     Register potential, pull;
     if (Law::kSpline && at_most(squared, splat(reach_ * reach_)) != 0) {
       const SplineDistance distance(squared, reach_);
@@ -51,7 +51,7 @@ class Pairs {
     }
     tide += pull;
     sum_[0] += potential;
-    unroll<0, 3>([&](auto axis) EA_INLINE { sum_[1 + axis] += pull * toward[axis]; });
+    unroll<0, 3>([&](auto axis) EA_INLINE { sum_[1 + axis] -= pull * away[axis]; });
   }
 
   Register (&sum_)[4];
@@ -94,10 +94,9 @@ class GroupSum {
     with_law(softening_, refined, [&]<class Law>(const Law& law) {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
-      const std::size_t cells = Law::kRefined || Law::kSpline ? SplineSplit::kMost : far.size();
       const std::size_t groups = Law::kRefined ? 8 : close.size();
       for (int part = 0; part < slices_for(cell_.leaf_points); ++part) {
-        in_chunks(far, cells, [&](Sources some) { add_far(law, part, some); });
+        in_chunks(far, kMostCells, [&](Sources some) { add_far(law, part, some); });
         in_chunks(close, groups, [&](Sources some) { add_points(law, part, some); });
       }
     });
@@ -117,6 +116,8 @@ class GroupSum {
   const Lanes* near() const { return near_; }
 
  private:
+  static constexpr std::size_t kMostCells = SplineSplit::kMost;
+
   EA_INLINE std::uint64_t index_of(const Cell& source, int point) const {
     const Group& group = *source.group;
     return source.node->points.begin +
@@ -170,12 +171,17 @@ class GroupSum {
   [[gnu::noinline]] void add_cells(const Law& law, int part, Sources sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {};
-    for (const Interaction& interaction : sources) {
+    // In two loops. In one, too long a chain of operations would wait for each square root.
+    Bearing<Register> bearings[kMostCells];
+    for (Bearing<Register>* bearing = bearings; const Interaction& interaction : sources) {
+      __builtin_prefetch(interaction.source->weighted);
+      __builtin_prefetch(&interaction.source->third_traces[2]);
       Register away[3];
-      const Register inverse = inverse_root<Law::kRefined>(
-          slice.separate(interaction, away, law.added(*interaction.source)));
-      Sighting<Register>(*interaction.source, away, inverse).add_field(sum);
+      const Register squared = slice.separate(interaction, away, law.added(*interaction.source));
+      *bearing++ = Bearing(away, inverse_root<Law::kRefined>(squared));
     }
+    for (const Bearing<Register>* bearing = bearings; const Interaction& interaction : sources)
+      Sighting(*interaction.source, *bearing++).add_field(sum);
     add_to_near<Law::kRefined>(part, sum);
   }
 
@@ -197,7 +203,9 @@ class GroupSum {
     const Slice slice = view_.slice(part);
     Register sum[4] = {}, blur{};
     Mask apart = first_lanes(kWidth);
-    for (const Interaction& interaction : sources) {
+    for (std::size_t next = 0; next < sources.size();) {
+      const Interaction& interaction = sources[next++];
+      prefetch<sizeof(Group)>(sources[std::min(next, sources.size() - 1)].source->group);
       const Cell& source = *interaction.source;
       const Group* group = source.group;
       Pairs<Law> pairs(law, source, sum);
@@ -215,7 +223,8 @@ class GroupSum {
         for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, 1.0f);
       } else {
 #pragma GCC unroll 4
-        for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, group->mass[i]);
+        for (int i = 0; i < (source.leaf_points + 3) / 4 * 4; ++i)
+          pairs.add(*group, i, group->mass[i]);
       }
       const Register tide = pairs.tide;
       const float resolution = cell_.group->resolution + (group ? group->resolution : 0);

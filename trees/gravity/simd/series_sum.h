@@ -42,7 +42,7 @@ class SeriesSum {
   };
   using Blocks = std::span<const Block* const>;
   struct Staged {
-    Register u[3];
+    Bearing<Register> bearing;
     Register weight[2];  // For ranks 3 and 4.
   };
 
@@ -123,15 +123,19 @@ class SeriesSum {
   template <class Law>
   [[gnu::noinline]] static void sum_low_ranks(const Law& law, const Series target, Integers bit,
                                               Blocks blocks, Staged* staged, Register* sums) {
-    Register sum[terms_through(2)] = {}, isotropic{};
-    for (const Block* block : blocks) {
+    for (Staged* next = staged; const Block* block : blocks) {
       Register away[3];
       const Register root =
           inverse_root<Law::kRefined>(separate(target, *block, away, law.added(block->softening)));
-      const Register inverse = (block->targets & bit) != 0 ? root : Register{};
-      const Sighting seen(block->cells, away, inverse);
-      const Register angle = target.radius * inverse, weight = seen.pull * angle;
-      *staged++ = {{seen.u[0], seen.u[1], seen.u[2]}, {weight * angle, weight * angle * angle}};
+      next++->bearing = Bearing(away, (block->targets & bit) != 0 ? root : Register{});
+    }
+    Register sum[terms_through(2)] = {}, isotropic{};
+    for (const Block* block : blocks) {
+      Staged& source = *staged++;
+      const Sighting seen(block->cells, source.bearing);
+      const Register angle = target.radius * source.bearing.inverse, weight = seen.pull * angle;
+      source.weight[0] = weight * angle;
+      source.weight[1] = weight * angle * angle;
       seen.add_tide(weight, sum + terms_through(1), isotropic);
       seen.add_field(sum);
     }
@@ -142,7 +146,7 @@ class SeriesSum {
   template <int Rank>
   [[gnu::noinline]] static void sum_rank(std::span<const Staged> staged, Register* sums) {
     PowerSums<Rank, Register> powers;
-    for (const Staged& source : staged) powers.add(source.weight[Rank - 3], source.u);
+    for (const Staged& source : staged) powers.add(source.weight[Rank - 3], source.bearing.u);
     unroll<terms_through(Rank - 1), terms_through(Rank)>([&](auto i)
                                                              EA_INLINE { sums[i] = Register{}; });
     powers.for_each_term([&](int term, Register value) EA_INLINE { sums[term] += value; });

@@ -85,12 +85,6 @@ inline constexpr float kClumpPull = 0.01f;
 /// A source is opened, rather than handed down, for targets below this share of its radius.
 inline constexpr float kOpeningRatio = 0.7f;
 
-/// Squared distances to a group's points are multiplied out if none is below this share of its
-/// radius. They then err about as much as the processor's estimate of a square root does.
-inline constexpr float kLeastProductDistance = 1.0f / 32;
-/// The sum of the pulls proves that only if no point has a tiny share of the group's mass.
-inline constexpr float kMostMassOverLightest = 1024;
-
 /// A point's near field is summed in float64 if rounding may have used this share of the accuracy.
 inline constexpr float kRoundingShare = 0.2f;
 /// A point is redone if its acceleration was overestimated by this factor.

@@ -28,48 +28,12 @@ class Pairs {
            select(same, Register{}, splat(group.mass[i])), select(same, splat(1e37f), added_));
   }
 
-  /// Adds all points of a group, whose masses are `mass_of(i)`.
-  EA_INLINE void add_all(const Cell& source, int count, const auto& mass_of) {
-    if (!Law::kRefined && !Law::kSpline && add_by_products(source, count, mass_of)) return;
-#pragma GCC unroll 4
-    for (int i = 0; i < count; ++i) add(*source.group, i, mass_of(i));
-  }
-
   EA_INLINE void add_at_centre(float mass) { add_at(0, 0, 0, mass, added_); }
 
   Register at[3];   ///< Where the targets are, from the source's centre.
   Register tide{};  ///< The sum of the pulls over the distances.
 
  private:
-  /// Multiplied out, a squared distance takes four operations in place of six. But it then loses
-  /// digits between close points, so this adds nothing, and returns false, if there may be any.
-  EA_INLINE bool add_by_products(const Cell& source, int count, const auto& mass_of) {
-    const Group& group = *source.group;
-    if (source.mass > tuning::kMostMassOverLightest * group.lightest) return false;
-    const Lanes points[3] = {Lanes::load(group.position[0]), Lanes::load(group.position[1]),
-                             Lanes::load(group.position[2])};
-    const Lanes squares = squared_length(points, Lanes(0.0f));
-    const Register base = squared_length(at, added_),
-                   twice[3] = {at[0] + at[0], at[1] + at[1], at[2] + at[2]};
-    Register sum[4] = {sum_[0], sum_[1], sum_[2], sum_[3]}, pulls{};
-#pragma GCC unroll 4
-    for (int i = 0; i < count; ++i) {
-      const float point[3] = {group.position[0][i], group.position[1][i], group.position[2][i]};
-      const Register inverse = inverse_root(base + squares[i] - twice[0] * point[0] -
-                                            twice[1] * point[1] - twice[2] * point[2]);
-      const Register potential = mass_of(i) * inverse, pull = potential * (inverse * inverse);
-      pulls += pull;
-      sum[0] += potential;
-      unroll<0, 3>([&](auto axis) EA_INLINE { sum[1 + axis] += pull * point[axis]; });
-    }
-    const float least_cube = power<3>(source.radius * tuning::kLeastProductDistance);
-    if (at_most(pulls * least_cube, splat(group.lightest)) != first_lanes(kWidth)) return false;
-    tide = pulls;
-    sum_[0] = sum[0];
-    unroll<0, 3>([&](auto axis) EA_INLINE { sum_[1 + axis] = sum[1 + axis] - pulls * at[axis]; });
-    return true;
-  }
-
   EA_INLINE void add_at(float x, float y, float z, auto mass, Register added) {
     const Register away[3] = {at[0] - x, at[1] - y, at[2] - z};
     const Register squared = squared_length(away, added);
@@ -255,10 +219,12 @@ class GroupSum {
           pairs.add_but_to(same >> part * kWidth, *group, i);
         }
       } else if (group->unit_masses) {
-        pairs.add_all(source, kLanes, [](int) EA_INLINE { return 1.0f; });
+#pragma GCC unroll 4
+        for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, 1.0f);
       } else {
-        pairs.add_all(source, (source.leaf_points + 3) / 4 * 4,
-                      [&](int i) EA_INLINE { return group->mass[i]; });
+#pragma GCC unroll 4
+        for (int i = 0; i < (source.leaf_points + 3) / 4 * 4; ++i)
+          pairs.add(*group, i, group->mass[i]);
       }
       const Register tide = pairs.tide;
       const float resolution = cell_.group->resolution + (group ? group->resolution : 0);

@@ -42,7 +42,12 @@ class Descent final : public Kernels {
     if (!points.empty() && roots.size() == 1 && !cells_.images()) rehearse(roots, points);
   }
   void expect(const Targets& targets) override {
-    prefetcher_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
+    if (targets.indices.empty()) return;
+    // A wrong match costs only time.
+    const std::array key{targets.indices.front(), targets.indices.back(), targets.indices.size()};
+    if (std::ranges::find(explored_, key) != explored_.end()) return;
+    if (prefetcher_.explore(cells_.start(), target_cells_.outline(targets, cells_.units())))
+      explored_ = {key, explored_[0]};
   }
 
   void evaluate(Range points, float share, std::span<Force> forces, Work& work) override {
@@ -63,6 +68,16 @@ class Descent final : public Kernels {
     Target target;
     Range sources;                                       // In leaf_sources_.
     std::optional<double> overestimates = std::nullopt;  // Once it is solved.
+  };
+
+  /// The regions of a call, or the leaves of a region. Its lists are kept to reuse their memory.
+  struct Level {
+    std::uint64_t most_points;  // Of a target that is not a leaf.
+    float share;                // Of the tolerance.
+    OpeningTest opening_test;
+    std::vector<const Cell*> targets = {};
+    InteractionList sources = {}, first_cut = {};
+    std::vector<std::uint32_t> places = {};
   };
 
   /// What stays the same if a call is split.
@@ -124,24 +139,23 @@ class Descent final : public Kernels {
         evaluation_of(roots, {roots[0], nullptr, 0, 1, unused}, points, {});
     Pack pack(regions, Target{&roots[0]}, *regions[0], evaluation.softening);
     const Interaction root{.source = &roots[0]};
-    InteractionList seen, kept;
-    seen.assign_from({&root, 1}, pack.origin(), pack.size(), cells_.shifts());
-    opening_test_.set_may_wait(false);
-    classify_upper(evaluation, pack, seen.all(), tuning::kRegionShare, kept);
+    regions_.opening_test.set_may_wait(false);
+    classify_upper(evaluation, regions_, pack, Interactions(&root, 1));
   }
 
-  /// Leaves the results in `opening_test_`. `scratch` is only for its memory.
-  void classify_upper(const Evaluation& evaluation, Pack& pack, Interactions sources, float share,
-                      InteractionList& scratch) {
-    opening_test_.set_limits(evaluation.upper_limits);
+  /// Leaves the results in the level's `opening_test`.
+  void classify_upper(const Evaluation& evaluation, Level& level, Pack& pack, const auto& sources) {
+    OpeningTest& test = level.opening_test;
+    level.sources.assign_from(sources, pack.origin(), pack.size(), cells_.shifts());
+    test.set_limits(evaluation.upper_limits);
     // A first cut by geometry alone is fine enough to estimate the accelerations from.
-    opening_test_.classify<false>(pack, sources);
-    if (!opening_test_.is_complete()) return;
-    scratch.clear();
-    opening_test_.far().append_to(scratch);
-    opening_test_.close().append_to(scratch);
-    pack.set_tolerance(scratch.all(), share, evaluation);
-    opening_test_.classify<false>(pack, sources);
+    test.classify<false>(pack, level.sources.all());
+    if (!test.is_complete()) return;
+    level.first_cut.clear();
+    test.far().append_to(level.first_cut);
+    test.close().append_to(level.first_cut);
+    pack.set_tolerance(level.first_cut.all(), level.share, evaluation);
+    test.classify<false>(pack, level.sources.all());
   }
 
   void solve_open(Evaluation& evaluation) {
@@ -201,13 +215,12 @@ class Descent final : public Kernels {
       for (const Cell& root : evaluation.roots)
         everything_.push_back({.source = &root, .image = image});
     }
-    const auto plan_region = [&](const Target& region, Interactions sources) {
-      descend(evaluation, region, sources, 0, tuning::kLeafShare,
-              [&](const Target& leaf, Interactions closer) { plan(evaluation, leaf, closer); });
+    const auto plan_region = [&](const Target& region, Sources sources) {
+      descend(evaluation, region_leaves_, region, sources,
+              [&](const Target& leaf, Sources closer) { plan(evaluation, leaf, closer); });
     };
     cells_.pin_for_call();
-    descend(evaluation, Target{&evaluation.target_root}, everything_, kRegionPoints,
-            tuning::kRegionShare, plan_region);
+    descend(evaluation, regions_, Target{&evaluation.target_root}, everything_, plan_region);
     if (evaluation.must_be_split) return 0;
 
     // The prefetcher skips the regions that it has explored already.
@@ -239,30 +252,25 @@ class Descent final : public Kernels {
     leaf_sources_.clear();
   }
 
-  /// Splits `parent` into wanted cells that are leaves or have at most `most_points`, and calls
-  /// `visit` for each, with the sources that it has to deal with further down.
-  void descend(Evaluation& evaluation, const Target& parent, Interactions sources,
-               std::uint64_t most_points, float share, const auto& visit) {
-    std::vector<const Cell*> parts;
-    collect(*parent.cell, evaluation.wanted, most_points, /*may_wait=*/true, parts);
-    opening_test_.set_may_wait(true);
-    InteractionList seen, kept;
+  /// Splits `parent` into the wanted cells of that level, and calls `visit` for each, with the
+  /// sources that it has to deal with further down.
+  void descend(Evaluation& evaluation, Level& level, const Target& parent, const auto& sources,
+               const auto& visit) {
+    std::vector<const Cell*>& parts = level.targets;
+    parts.clear();
+    collect(*parent.cell, evaluation.wanted, level.most_points, /*may_wait=*/true, parts);
+    OpeningTest& test = level.opening_test;
+    test.set_may_wait(true);
     for (std::size_t first = 0; first < parts.size(); first += kLanes) {
       const std::size_t count = std::min<std::size_t>(kLanes, parts.size() - first);
       Pack pack({&parts[first], count}, parent, *parts[first], evaluation.softening);
-      seen.assign_from(sources, pack.origin(), pack.size(), cells_.shifts());
-      classify_upper(evaluation, pack, seen.all(), share, kept);
-      if (opening_test_.is_too_wide() && evaluation.wanted.size() > kLeafPoints) {
+      classify_upper(evaluation, level, pack, sources);
+      if (test.is_too_wide() && evaluation.wanted.size() > kLeafPoints)
         evaluation.must_be_split = true;
-      }
       if (evaluation.must_be_split) return;
-      evaluation.work.far_interactions += pack.add_fields(opening_test_.far(), true, series_sum_);
-      kept.clear();
-      opening_test_.close().append_to(kept);
-      for (int lane = 0; lane < pack.size() && !evaluation.must_be_split; ++lane) {
-        seen.assign_for(lane, kept.all());
-        visit(pack.target(lane), seen.all());
-      }
+      evaluation.work.far_interactions += pack.add_fields(test.far(), true, series_sum_);
+      for (int lane = 0; lane < pack.size() && !evaluation.must_be_split; ++lane)
+        visit(pack.target(lane), test.close().of(lane, level.places));
     }
   }
 
@@ -277,7 +285,7 @@ class Descent final : public Kernels {
     collect(children[1], wanted, most_points, may_wait, parts);
   }
 
-  void plan(Evaluation& evaluation, const Target& leaf, Interactions sources) {
+  void plan(Evaluation& evaluation, const Target& leaf, Sources sources) {
     if (leaf_sources_.size() + sources.size() > kMostPlannedSources) {
       solve_leaves(evaluation);
       cells_.pin_for_call();
@@ -293,13 +301,17 @@ class Descent final : public Kernels {
   CellCache cells_;
   TargetCells target_cells_{&Expander::expand};
   Prefetcher prefetcher_{cells_};
-  OpeningTest opening_test_{cells_};
+  Level regions_{kRegionPoints, tuning::kRegionShare, OpeningTest(cells_)};
+  Level region_leaves_{0, tuning::kLeafShare, OpeningTest(cells_)};
   SeriesSum series_sum_;
   LeafSolver leaf_solver_{cells_, series_sum_};
   std::vector<PlannedLeaf> leaves_;
   InteractionList leaf_sources_;
   std::vector<Interaction> everything_;  // The roots, and their near images.
   std::vector<float> weaknesses_;
+  /// The last scattered targets whose surroundings have all been requested: those of this call and
+  /// of the next.
+  std::array<std::array<std::uint64_t, 3>, 2> explored_{};
 };
 
 }  // namespace

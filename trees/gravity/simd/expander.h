@@ -15,10 +15,12 @@ class Expander {
   static void expand(const Cell& leaf, std::span<const SourcePoint> points, const Units& units,
                      Cell* cells, Group* groups) {
     Expander expander(leaf, cells, groups);
-    const std::span<const std::byte> bytes = std::as_bytes(points);
-    for (std::size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
-    expander.make_children(0, groups_for(points.size()));
+    const int count = groups_for(points.size());
+    request(std::as_bytes(points));
+    request(std::as_bytes(std::span(cells, 2 * count - 2)));
     expander.load_points(points, units);
+    request(std::as_bytes(std::span(groups, count)));
+    expander.make_children(0, count);
     for (int first = 0; first < expander.count_; first += kLanes)
       expander.describe(first, std::min(kLanes, expander.count_ - first));
   }
@@ -32,6 +34,11 @@ class Expander {
 
   Expander(const Cell& leaf, Cell* cells, Group* groups)
       : leaf_(leaf), resolution_(resolution_of(leaf)), cells_(cells), groups_(groups) {}
+
+  /// Neither the points nor the slot are likely to be in the processor's cache.
+  EA_INLINE static void request(std::span<const std::byte> bytes) {
+    for (std::size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at], 0, 2);
+  }
 
   /// Far from the origin, the float64 centres of its cells are coarser than the float32 offsets.
   static float resolution_of(const Cell& leaf) {
@@ -76,7 +83,8 @@ class Expander {
   }
 
   EA_INLINE void link(int index, int first, int last) {
-    const auto [begin, end] = parts_[index] = {first * kLanes, last * kLanes};
+    const int begin = first * kLanes, end = last * kLanes;
+    parts_[index] = {begin, end};
     const bool is_group = last - first == 1;
     Cell& cell = cells_[index];
     cell.leaf_points = std::max(std::min<int>(end, leaf_.leaf_points) - begin, 0);

@@ -60,9 +60,10 @@ class InteractionList {
     return slots_.data();
   }
 
-  void append(Interactions interactions) {
-    set_end(
-        std::copy(interactions.begin(), interactions.end(), end_with_room(interactions.size())));
+  void append(const auto& interactions) {
+    Interaction* end = end_with_room(interactions.size());
+    for (const Interaction& interaction : interactions) *end++ = interaction;
+    set_end(end);
   }
 
   void assign(Interactions interactions) {
@@ -70,19 +71,8 @@ class InteractionList {
     append(interactions);
   }
 
-  /// Copies those that apply to the target in that lane.
-  void assign_for(int lane, Interactions interactions) {
-    clear();
-    Interaction* end = end_with_room(interactions.size());
-    for (const Interaction& interaction : interactions) {
-      *end = interaction;
-      end += interaction.lanes >> lane & 1;
-    }
-    set_end(end);
-  }
-
   /// Copies the interactions, for `lanes` targets with another origin.
-  void assign_from(Interactions interactions, const Cell& origin, int lanes, Shifts shifts) {
+  void assign_from(const auto& interactions, const Cell& origin, int lanes, Shifts shifts) {
     clear();
     Interaction* end = end_with_room(interactions.size());
     for (const Interaction& interaction : interactions) {
@@ -213,6 +203,11 @@ struct Candidates {
     cells.load_sizes(cell_of);
     load_columns([&](int lane) EA_INLINE { return &cell_of(lane).leaf_points; }, words);
     traits = Integers(words[0]);
+  }
+
+  /// Those that any of the sources applies to.
+  EA_INLINE Mask all_targets() const {
+    return trees::fold(targets, [](auto a, auto b) EA_INLINE { return a | b; });
   }
 
   // Each of these is -1 where it holds, and else 0.

@@ -39,8 +39,10 @@ class GroupBoxes {
     const CellColumns& cells = sources.cells;
     const Register need = cells.error_coefficient * (cells.spread + blur_) * (cells.radius + blur_);
     const Register rim = kRimMargin * cells.radius + blur_;
-    Integers far{}, small{}, bit = Integers{} + 1;
-    for (std::size_t lane = 0; lane < groups_.size(); ++lane, bit += bit) {
+    Integers far{}, small{};
+    for (Mask left = sources.all_targets(); left != 0; left &= left - 1) {
+      const int lane = __builtin_ctz(left);
+      const Integers bit = Integers{} + (1 << lane);
       Register away[3];
       unroll<0, 3>([&](auto i) EA_INLINE {
         const Register at = sources.offset[i];
@@ -98,6 +100,7 @@ class GroupBoxes {
 class OpeningTest {
  public:
   explicit OpeningTest(CellCache& cells) : cells_(cells) {}
+  OpeningTest(const OpeningTest&) = delete;
 
   /// The results, which are valid until the next `classify`.
   const Selection& far() const { return far_; }

@@ -20,12 +20,12 @@ class Prefetcher {
   }
 
   /// For scattered targets it explores around their groups, since their leaves are too thin and
-  /// wide to be a good guide.
-  void explore(std::span<const Cell> roots, std::span<const Cell> groups) {
+  /// wide to be a good guide. Returns whether it finished.
+  bool explore(std::span<const Cell> roots, std::span<const Cell> groups) {
     roots_ = roots;
     leaves_.clear();
     for (const Cell& group : groups) leaves_.push_back(&group);
-    explore_around_leaves();
+    return explore_around_leaves();
   }
 
  private:

@@ -23,7 +23,7 @@ resumed afterwards, provided that it no longer uses these arrays.
 
 With --lost the arrays stay, and only the records that `verify` finds without a sound copy are
 given up, for good. They then read as zeros, and the last run can't be resumed. Name every array
-that has such records, or drop the others first.
+that has such records, or drop the others first. Name every absent host with --gone.
 
 Examples:
   epocharray drop --lost stars --dir store
@@ -103,13 +103,16 @@ void approve_loss(const Names& patterns, const Job& job, const std::vector<LostR
                   fmt::join(others, "', '")));
 }
 
-int drop_lost(const Names& patterns) {
-  const std::vector<LostRange> lost = give_up_lost_records(
-      *settings_from_launcher(),
+int drop_lost(const Names& patterns, const Names& gone) {
+  const GivenUp given_up = give_up_lost_records(
+      *settings_from_launcher(), gone,
       [&](const Job& job, const auto& ranges) { approve_loss(patterns, job, ranges); });
   std::string text;
-  for (const LostRange& range : lost) text += fmt::format("gave up {}\n", describe(range));
-  report_result(text + (lost.empty() ? "no records are lost" : "those records now read as zeros"));
+  for (const LostRange& range : given_up.ranges) {
+    text += fmt::format("gave up {}\n", describe(range));
+  }
+  report_result(text + (given_up.has_committed ? "the lost records now read as zeros"
+                                               : "no records are lost, so nothing was changed"));
   return 0;
 }
 
@@ -123,9 +126,12 @@ Action define_drop(CLI::App& app) {
   // (journal/bugs/intact-array-is-held-hostage.md).
   auto only_lost = std::make_shared<bool>();
   app.add_flag("--lost", *only_lost, "Only give up the records that have no sound copy");
+  auto gone = std::make_shared<Names>();
+  add_names_option(app, "--gone", *gone, "The absent hosts, whose disks are gone for good");
+  app.get_option("--gone")->needs("--lost");
   app.footer(kExamples);
   return worker_program(app, {.threads = 1, .needs_store = true},
-                        [=] { return *only_lost ? drop_lost(*patterns) : drop(*patterns); });
+                        [=] { return *only_lost ? drop_lost(*patterns, *gone) : drop(*patterns); });
 }
 
 }  // namespace epocharray::cli

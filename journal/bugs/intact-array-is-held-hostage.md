@@ -24,3 +24,14 @@ listed workers are there and all damaged arrays are named. That commit replaces 
 **Test.** tests/cluster/test_lost_records.py, and tests/sim/directed/lost_extents_test.cc.
 
 **Cost.** Two options. `drop --lost` reads the whole store, as `verify` does. A program that uses only whole arrays still waits for the operator.
+
+**Independent check.** It found three faults in `drop --lost`, all mended.
+
+- The command counted workers to learn whether a listed host was late. Two added hosts made up the count, and the records of two late hosts were given up with exit code 0.
+  A host that had joined later was not counted at all.
+- With more workers on one host than on the others, the count could never be reached.
+- If rank 0 was killed just after the commit, the command said `no records are lost`, although it had just zeroed some.
+
+The count is gone. Every absent machine that has blocks must now be named with `--gone`, and the ranges are logged before the commit. The test of the late host was replaced
+by one that also adds hosts. These held: a kill at each sync of rank 0 and of another worker, hosts that come in the middle of a command, stores with one copy, a saved tree, a site's etcd, disks that return after the commit, which are set aside,
+and a second rebuild with the hosts that `--allow-missing-data` had left out.

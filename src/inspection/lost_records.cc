@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
+#include "base/log.h"
 #include "base/run_list.h"
 #include "commit/commit_plan.h"
 #include "epocharray/errors.hpp"
@@ -11,12 +14,23 @@
 namespace epocharray {
 namespace {
 
-void require_all_workers(const Job& job, const Settings& worker) {
-  if (job.size() >= static_cast<int>(worker.expected_workers)) return;
+/// A machine that has blocks and is absent may only be late. Nobody but the operator can tell.
+void require_word_on_absent_machines(const LastCommit& commit,
+                                     const std::vector<std::string>& gone) {
+  std::set<uint32_t> members;
+  for (const wire::Member& member : commit.ledger.members()) members.insert(member.worker());
+  std::set<std::string> absent;
+  uint32_t worker = 0;
+  for (const wire::Identity& identity : commit.ledger.identities()) {
+    const bool has_blocks = commit.metadata.map().tally().held(static_cast<WorkerId>(++worker)) > 0;
+    if (has_blocks && !members.contains(worker)) absent.insert(identity.machine());
+  }
+  const auto is_gone = [&](const std::string& name) { return std::ranges::count(gone, name) > 0; };
+  if (std::ranges::all_of(absent, is_gone)) return;
   throw DataUnavailable(
-      fmt::format("nothing is given up, since only {} of {} workers are here, and the others may "
-                  "have a copy. Start them, or leave hosts that are gone for good out of --hosts",
-                  job.size(), worker.expected_workers));
+      fmt::format("nothing is given up, since workers that may have a copy are not here. Start "
+                  "them, or if their disks are gone for good, give `drop` the option --gone {}",
+                  fmt::join(absent, ",")));
 }
 
 /// The run list of `blocks` without those of the run list `extents`.
@@ -50,8 +64,9 @@ std::string describe(const LostRange& range) {
                      range.records.end);
 }
 
-std::vector<LostRange> give_up_lost_records(Settings worker, const ApproveLoss& approve) {
-  std::vector<LostRange> given_up;
+GivenUp give_up_lost_records(Settings worker, const std::vector<std::string>& gone,
+                             const ApproveLoss& approve) {
+  GivenUp given_up;
   worker.start = Start::over;
   look_after_store(worker, [&](Job& job) {
     wait_for_repairs();
@@ -60,12 +75,17 @@ std::vector<LostRange> give_up_lost_records(Settings worker, const ApproveLoss& 
     const std::string corrupt = outside_extents(find_lost_blocks(worker, commit), unavailable);
     const auto lost = records_in(merge_runs(corrupt, blocks_of(unavailable)), commit.metadata);
     if (lost.empty()) {
-      if (!has_job_committed()) given_up.clear();
+      given_up.has_committed = has_job_committed();
+      if (!given_up.has_committed) given_up.ranges.clear();
       return;
     }
-    require_all_workers(job, worker);
+    require_word_on_absent_machines(commit, gone);
     approve(job, lost);
-    given_up = lost;
+    given_up = {.has_committed = true, .ranges = lost};
+    // After the commit nothing tells which they were, and this process may not live to report them.
+    for (const LostRange& range : lost) {
+      if (job.rank() == 0) write_log_line(LogLevel::warning, "giving up " + describe(range));
+    }
     give_up_unavailable_extents();
     for (const LostRange& range : records_in(corrupt, commit.metadata)) {
       if (job.rank() == 0) job.open(range.array).discard(range.records);

@@ -24,11 +24,17 @@ std::string describe(const LostRange& range);
 /// Throws to keep these ranges.
 using ApproveLoss = std::function<void(const Job&, const std::vector<LostRange>&)>;
 
+struct GivenUp {
+  bool has_committed = false;
+  std::vector<LostRange> ranges;  ///< Empty also in a worker that was restarted after the commit.
+};
+
 /// A job's program. It audits every disk, and sets all records that have no sound copy to zeros, in
-/// one commit. Returns those records. If there are none, it commits nothing.
+/// one commit. If there are none, it commits nothing.
 ///
 /// That commit replaces the store's last run, since a resume would take the zeros for saved work.
-/// Throws DataUnavailable if a worker that the job was started with is missing: it may have a copy.
-std::vector<LostRange> give_up_lost_records(Settings worker, const ApproveLoss& approve);
+/// Throws DataUnavailable if a worker that has blocks is absent, unless its machine is in `gone`.
+GivenUp give_up_lost_records(Settings worker, const std::vector<std::string>& gone,
+                             const ApproveLoss& approve);
 
 }  // namespace epocharray

@@ -1,5 +1,6 @@
 """A store that has lost both copies of some records: what can still be read, and the ways on."""
 
+import itertools
 import json
 import shutil
 import sys
@@ -7,7 +8,8 @@ import sys
 import numpy as np
 import pytest
 
-from harness import BUILD, EPOCHARRAY, wait_until
+from harness import BUILD, EPOCHARRAY, copy_folder, wait_until
+from test_rebuild_ledger import die_at_fsync
 from test_store_files import rot
 
 ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
@@ -97,8 +99,8 @@ def reads_what_is_whole(store, lost, folder):
     assert not (folder / "large.npy").exists()
 
 
-def gives_up(store, lost, folder):
-    said = store("drop", "--lost", *lost).succeeds().stdout
+def gives_up(store, lost, folder, *options):
+    said = store("drop", "--lost", *lost, *options).succeeds().stdout
     expected = np.arange(ROWS) + 1
     for rows in lost["large"]:
         assert f"gave up array 'large', records [{rows.start}, {rows.stop})" in said
@@ -186,16 +188,46 @@ def test_records_whose_copies_are_corrupt_are_given_up_too(store, folder):
     gives_up(store, lost, folder)
 
 
-def test_nothing_is_given_up_while_a_listed_host_is_late(make_hosts, folder):
-    hosts = make_hosts(5)
-    OnHosts(hosts).fill().succeeds()
+@pytest.mark.parametrize("added", [(), (5, 6)])
+def test_nothing_is_given_up_while_a_listed_host_is_late(make_hosts, folder, added):
+    """Hosts that are added make up the number of workers, but have none of the data."""
+    hosts, listed = make_hosts(5 + len(added)), range(5)
+    store, late = OnHosts(hosts, listed), [hosts.addresses[1], hosts.addresses[4]]
+    store.fill().succeeds()
+    words = *SMALL[:-1], 3, "--", EPOCHARRAY, "drop", "--lost", "*", "--gone", late[0]
     early = [
-        hosts.launch(host, *SMALL[:-1], 3, "--", EPOCHARRAY, "drop", "--lost", "*")
-        for host in (0, 2, 3)
+        hosts.launch(host, "--host", hosts.addresses[host], *words, among=listed)
+        for host in (0, 2, 3, *added)
     ]
-    said = [(launcher.wait(120), launcher.stdout, launcher.cause) for launcher in early]
-    assert all(code == 1 and "only 3 of 5 workers" in cause for code, _, cause in said), said
-    assert np.array_equal(exported(OnHosts(hosts), "large", folder), np.arange(ROWS) + 1)
+    said = [(launcher.wait(120), launcher.stdout, launcher.cause) for launcher in early[:3]]
+    assert all(code == 1 and not printed for code, printed, _ in said), said
+    assert any(f"--gone {','.join(late)}" in cause for _, _, cause in said), said
+    hosts.crash(*added)
+    assert np.array_equal(exported(store, "large", folder), np.arange(ROWS) + 1)
+
+
+def test_a_worker_that_is_restarted_after_the_commit_does_not_deny_the_loss(store, start, folder):
+    take_away(store, folder, 1, 3)
+    lost = lost_in(store)["large"]
+    copy_folder(store.path, folder / "before")
+    for count in itertools.count(13):  # The earlier syncs are those of the start and the repairs.
+        variables = " ".join(f"{name}={value}" for name, value in die_at_fsync(count).items())
+        once = f"[ $EPOCHARRAY_MACHINE = machine-0 ] && mkdir {count} && export {variables}"
+        drop = start(
+            *("run", *SMALL, "--failure-timeout", 1, "--dir", store.path, "--"),
+            *("sh", "-c", f'{once}; exec "$@"', "sh", EPOCHARRAY, "drop", "--lost", "*"),
+            env={"EPOCHARRAY_NO_IO_URING": "1"},
+        ).succeeds()
+        assert "now read as zeros" in drop.stdout
+        assert all(f"[{rows.start}, {rows.stop})" in drop.stderr for rows in lost)
+        if "gave up" not in drop.stdout or "restarting it" not in drop.stderr:
+            break
+        shutil.rmtree(store.path)
+        copy_folder(folder / "before", store.path)
+    expected = np.arange(ROWS) + 1
+    for rows in lost:
+        expected[rows] = 0
+    assert np.array_equal(exported(store, "large", folder), expected)
 
 
 @pytest.mark.parametrize("count", [4, 5])
@@ -210,7 +242,8 @@ def test_two_hosts_are_gone_for_good(make_hosts, folder, count):
         store.run("--rebuild-ledger", "--allow-missing-data", "--", EPOCHARRAY, "ls").succeeds()
     lost = lost_in(store)
     reads_what_is_whole(store, lost, folder)
-    gives_up(store, lost, folder)
+    assert store("drop", "--lost", *lost).wait() == 1
+    gives_up(store, lost, folder, "--gone", ",".join(hosts.addresses[:2]))
     store.fill().succeeds()
 
 

@@ -23,3 +23,9 @@ The launchers' search for a second folder stays. It also keeps a folder that is 
 **Cost.** A host that misses the end of one job and comes back in another keeps its old share until somebody discards it. If its disk is more than half full, it stays out until then.
 
 **Found by** an independent check.
+
+**Independent check.** The old script still reports its bug as it stands, since it does not put the folders back. With that documented step it passes.
+Also sound: four workers to a machine, `discard` in a loop beside the moves, and a power cut with `--resume`, which set nothing aside in six tries.
+A worker's folder that was a mount point could not be renamed, so that worker never joined again. One that was a link was itself moved, and the refill went to the wrong disk.
+Both now keep the old files within them. Those move one by one, and the next start completes a move that a crash has interrupted; a kill at each sync showed that.
+The tests that the fix changed are as strict as before, or stricter.

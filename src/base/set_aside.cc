@@ -14,6 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// A folder that is being filled file by file has this name until it is whole.
+constexpr const char* kUnfinishedName = "moving";
+
 /// Other processes may move or remove folders meanwhile, so this never throws for one that is gone.
 std::vector<fs::path> entries_of(const fs::path& folder, std::string_view prefix = "") {
   std::vector<fs::path> entries;
@@ -29,43 +32,85 @@ uint64_t allocated_bytes_in(const fs::path& folder) {
   uint64_t bytes = 0;
   for (const fs::path& file : entries_of(folder)) {
     struct stat status {};
-    if (stat(file.c_str(), &status) == 0 && status.st_size > 0) {
+    if (stat(file.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size > 0) {
       bytes += status.st_blocks * kStatBlockBytes;
     }
   }
   return bytes;
 }
 
-void add_set_aside(const fs::path& machine_folder, std::vector<SetAsideFolder>& found) {
-  for (const fs::path& epoch : entries_of(machine_folder / kSetAsideName, "epoch-")) {
+void add_set_aside(const fs::path& home, std::vector<SetAsideFolder>& found) {
+  for (const fs::path& epoch : entries_of(home / kSetAsideName, "epoch-")) {
     for (const fs::path& worker : entries_of(epoch, "worker-")) {
       found.push_back({worker, allocated_bytes_in(worker)});
     }
   }
 }
 
+/// Where this worker's `set-aside` is. A link or a mount point gives a worker a disk of its own. It
+/// must stay where it is, so there the old files are kept inside it.
+fs::path home_of(const fs::path& data_folder) {
+  struct statx status {};
+  const bool must_stay =
+      statx(AT_FDCWD, data_folder.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) == 0 &&
+      (S_ISLNK(status.stx_mode) || (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
+  return must_stay ? data_folder : data_folder.parent_path();
+}
+
+dev_t device_of(const fs::path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+}
+
 }  // namespace
 
-fs::path move_folder_aside(const fs::path& data_folder, uint64_t epoch) {
-  const fs::path first = data_folder.parent_path() / kSetAsideName / fmt::format("epoch-{}", epoch);
+fs::path move_folder_aside(const fs::path& data_folder, std::span<const std::string> file_names,
+                           uint64_t epoch) {
+  const fs::path home = home_of(data_folder);
+  const fs::path first = home / kSetAsideName / fmt::format("epoch-{}", epoch);
   fs::path group = first;
   for (int number = 2; fs::exists(fs::symlink_status(group / data_folder.filename())); ++number) {
     group = fmt::format("{}.{}", first.string(), number);
   }
+  if (home == data_folder) {
+    make_private_folder(group / kUnfinishedName);
+    finish_moving_aside(data_folder, file_names);
+    return group / data_folder.filename();
+  }
   make_private_folder(group);
   // Another worker may have made these folders, and not yet synced their names.
   sync_folder(group.parent_path());
-  sync_folder(data_folder.parent_path());
+  sync_folder(home);
   fs::rename(data_folder, group / data_folder.filename());
   sync_folder(group);
-  sync_folder(data_folder.parent_path());
+  sync_folder(home);
   return group / data_folder.filename();
+}
+
+void finish_moving_aside(const fs::path& data_folder, std::span<const std::string> file_names) {
+  for (const fs::path& group : entries_of(data_folder / kSetAsideName, "epoch-")) {
+    const fs::path unfinished = group / kUnfinishedName;
+    if (!fs::exists(unfinished)) continue;
+    for (const fs::path& folder : {data_folder, group.parent_path(), group}) sync_folder(folder);
+    for (const std::string& name : file_names) {
+      if (fs::exists(data_folder / name) && !fs::exists(unfinished / name)) {
+        fs::rename(data_folder / name, unfinished / name);
+      }
+    }
+    sync_folder(unfinished);
+    sync_folder(data_folder);
+    fs::rename(unfinished, group / data_folder.filename());
+    sync_folder(group);
+  }
 }
 
 std::vector<SetAsideFolder> find_set_aside(const fs::path& folder) {
   std::vector<SetAsideFolder> found;
   add_set_aside(folder, found);
-  for (const fs::path& part : entries_of(folder)) add_set_aside(part, found);
+  for (const fs::path& part : entries_of(folder)) {
+    add_set_aside(part, found);
+    for (const fs::path& worker : entries_of(part, "worker-")) add_set_aside(worker, found);
+  }
   std::ranges::sort(found, {}, &SetAsideFolder::path);
   return found;
 }
@@ -78,20 +123,22 @@ void discard(const SetAsideFolder& folder) {
 
 std::string why_no_room_to_refill(const fs::path& data_folder) {
   if (allocated_bytes_in(data_folder) > 0) return "";
-  const fs::path machine_folder = data_folder.parent_path();
+  const fs::path home = home_of(data_folder);
   std::vector<SetAsideFolder> kept;
-  add_set_aside(machine_folder, kept);
+  add_set_aside(home, kept);
   std::erase_if(kept, [&](const SetAsideFolder& each) {
     return fs::path(each.path).filename() != data_folder.filename();
   });
   if (kept.empty()) return "";
 
-  // The machine's other workers most likely come back with this one, and need as much each.
-  std::vector<fs::path> others = entries_of(machine_folder, "worker-");
-  std::erase(others, data_folder);
+  // The disk's other workers most likely come back with this one, and need as much each.
+  std::vector<fs::path> others = entries_of(data_folder.parent_path(), "worker-");
+  std::erase_if(others, [&](const fs::path& other) {
+    return other == data_folder || device_of(other) != device_of(home);
+  });
   const SetAsideFolder& largest = *std::ranges::max_element(kept, {}, &SetAsideFolder::bytes);
   const uint64_t need_bytes = largest.bytes * (others.size() + 1);
-  const Descriptor opened(open(machine_folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Descriptor opened(open(home.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const std::optional<FreeSpace> space = free_space_at(opened.get());
   if (!space || space->available_bytes >= space->headroom_bytes + need_bytes) return "";
   return fmt::format(

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,8 +19,15 @@ struct SetAsideFolder {
 };
 
 /// Durably moves a worker's folder, and returns its new path. A crash leaves all of the folder in
-/// one of the two places. Throws std::system_error.
-std::filesystem::path move_folder_aside(const std::filesystem::path& data_folder, uint64_t epoch);
+/// one of the two places. But a link or a mount point stays, and only its `file_names` move, into a
+/// `set-aside` within it. Throws std::system_error.
+std::filesystem::path move_folder_aside(const std::filesystem::path& data_folder,
+                                        std::span<const std::string> file_names, uint64_t epoch);
+
+/// Completes such a move of single files, if a crash has interrupted one. Call it before opening
+/// them. Throws std::system_error.
+void finish_moving_aside(const std::filesystem::path& data_folder,
+                         std::span<const std::string> file_names);
 
 /// Those of a --dir, or of one host's or machine's part of it, in the order of their paths.
 std::vector<SetAsideFolder> find_set_aside(const std::filesystem::path& folder);

@@ -217,3 +217,33 @@ def test_a_worker_stays_out_until_there_is_room_beside_its_old_folder(
     assert contents(kept) == contents(original) and not worker.exists()
     store.command("discard").succeeds()
     assert "[  PASSED  ] 1 test" in job.succeeds().stdout
+
+
+def files_of_store(worker):
+    return {name: (worker / name).read_bytes() for name in ("blocks", "manifest.0", "manifest.1")}
+
+
+@pytest.mark.parametrize("kind", ["link", "mount point", "link, after a crash in the move"])
+def test_a_worker_with_a_disk_of_its_own_keeps_its_old_files_there(
+        mount, start, folder, kind):  # noqa: F811
+    store, disk = Store(start, folder / "store", workers=2, machines=2), folder / "disk"
+    worker, original = with_an_old_folder(store, folder)
+    shutil.rmtree(worker)
+    if kind == "mount point":
+        disk = mount("ext4", worker)
+    else:
+        worker.symlink_to("../../disk")
+    copy_folder(original, disk)
+    (disk / "notes").write_text("the user's own")
+    if "crash" in kind:
+        (disk / "set-aside/epoch-3/moving").mkdir(parents=True)
+        (disk / "blocks").rename(disk / "set-aside/epoch-3/moving/blocks")
+
+    store.passes(PROGRAM, expect=2, words=WORDS)
+    kept, = disk.glob("set-aside/*/*")
+    assert worker.samefile(disk) and files_of_store(kept) == files_of_store(original)
+    assert f"{worker}/set-aside/" in store.command("status").succeeds().stdout
+    store.command("discard").succeeds()
+    assert not kept.exists() and (disk / "notes").exists()
+    shutil.rmtree(store.path / "machine-0")
+    store.passes(PROGRAM, expect=2, words=WORDS)

@@ -92,6 +92,11 @@ Descriptor DataFolder::lock_for_reading(const fs::path& path) {
 std::error_code DataFolder::open(const std::vector<std::string>& names, bool try_direct) {
   other_writers_.reset();
   files_.clear();
+  try {
+    finish_moving_aside(path_, names);
+  } catch (const std::system_error& error) {
+    return error.code();
+  }
   for (const std::string& name : names) {
     if (const std::error_code error = open_file(name, try_direct)) return error;
   }
@@ -130,7 +135,9 @@ void DataFolder::watch_for_other_writers() {
 Disk::SetAside DataFolder::set_aside(uint64_t epoch) {
   Disk::SetAside result;
   try {
-    result.path = move_folder_aside(path_, epoch);
+    std::vector<std::string> names;
+    for (const File& file : files_) names.push_back(file.name);
+    result.path = move_folder_aside(path_, names, epoch);
     make_and_lock();
     earlier_writers_ += other_writers_->count().value_or(0);
     other_writers_.reset();

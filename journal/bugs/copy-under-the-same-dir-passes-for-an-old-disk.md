@@ -15,3 +15,7 @@
 **Cost.** In a rebuild whose first host is empty, it asks each host whose `--dir` differs twice more.
 
 **Found by** an independent check.
+
+**Independent check.** The old script's second case passes, and its first does once the folder that was set aside is put back.
+A folder that joins before the copy's first commit loses nothing by itself: its twin in the copy has the same bytes and is untouched, and the original opened whole from such twins.
+Only an operator who has deleted the twin too has then run a job on the one folder that was left.

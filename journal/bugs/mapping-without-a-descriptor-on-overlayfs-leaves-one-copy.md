@@ -15,3 +15,6 @@
 **Cost.** Containers of a job on several hosts need a volume.
 
 **Found by** an independent check.
+
+**Independent check.** The old script passes, and the changed test is stricter. But the case above is real: with a mapping from before the worker's start, a sync returned with one sound copy,
+and a second loss lost the block. It is [listed as open](../../tests/known_bugs/older-mapping-on-overlayfs-leaves-one-copy).

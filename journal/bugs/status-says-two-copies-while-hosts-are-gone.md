@@ -14,3 +14,5 @@ answer, `copies` is 0 and `copies_known` is false.
 tests/unit/monitoring/monitoring_test.cc.
 
 **Cost.** The metric dips to 0 in every recovery. A launcher's own figures still lag a silent host by up to the failure timeout.
+
+**Independent check.** Its test on four hosts passed under load. With two of three hosts paused, `status --hosts` said 0 copies from its first call on. The metrics were not tried.

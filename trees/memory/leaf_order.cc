@@ -1,87 +1,221 @@
+// Compiled once for each instruction set.
 #include "trees/memory/leaf_order.h"
 
-#include <utility>
+#include <bit>
+#include <cstring>
+
+#include "trees/simd/target_begin.h"
+
+#include "trees/simd/fold.h"
+#include "trees/simd/points_in_lanes.h"
 
 namespace epocharray::trees {
 namespace {
 
-/// A point as one word: its three coordinates on a grid over the leaf, and its index. The grid is
-/// precise enough, since the order only serves speed. The fields are signed, because SSE2 has no
-/// minimum of unsigned 16-bit numbers.
-using Packed = std::int16_t __attribute__((vector_size(8)));
-constexpr int kIndexField = 3;
-constexpr std::uint32_t kBins = 32;
+constexpr int kWidth = EA_VECTOR_BITS / 32;
+using Integers = std::int32_t __attribute__((vector_size(EA_VECTOR_BITS / 8)));
 
-struct Span {
-  int axis;
-  std::uint32_t low;
-  std::uint32_t width;
+/// A point has a *key* for each axis: its coordinate on a grid over the leaf, followed by its
+/// index. So no two keys of an axis are equal. The grid is precise enough, since the order only
+/// serves speed.
+constexpr int kIndexBits = 10;
+constexpr double kGridCells = 1 << 20;
+static_assert(kMaxLeafPoints <= 1 << kIndexBits);
+
+/// Rows have room for a whole vector after their last key.
+struct Keys {
+  alignas(Integers) std::int32_t along[3][kMaxLeafPoints + kGroupPoints];
 };
 
-Span widest_span(std::span<const Packed> points) {
-  Packed low = points[0], high = low;
-  for (const Packed point : points) {
-    low = point < low ? point : low;
-    high = point > high ? point : high;
-  }
-  const Packed width = high - low;
-  int axis = width[1] > width[0] ? 1 : 0;
-  axis = width[2] > width[axis] ? 2 : axis;
-  return {axis, std::uint32_t(low[axis]), std::uint32_t(width[axis])};
+Integers load(const std::int32_t* from) {
+  Integers keys;
+  std::memcpy(&keys, from, sizeof keys);
+  return keys;
 }
 
-/// Copies the points so that the `count` lowest on the widest axis come first. A counting sort puts
-/// them into bins without a branch that could be mispredicted. Only the bin that holds the cut then
-/// needs comparisons.
-void select_lowest(std::span<const Packed> points, std::size_t count, std::span<Packed> into) {
-  const auto [axis, low, width] = widest_span(points);
-  const std::uint32_t scale = (kBins << 16) / (width + 1);
-  const auto bin_of = [=](const Packed& point) { return (point[axis] - low) * scale >> 16; };
-
-  std::array<std::uint32_t, kBins> next{};
-  for (const Packed& point : points) ++next[bin_of(point)];
-  std::uint32_t start = 0, cut_bin = 0;
-  for (std::uint32_t& place : next) {
-    start += std::exchange(place, start);
-    cut_bin += start <= count;
-  }
-  const std::uint32_t cut_start = next[cut_bin];
-  for (const Packed& point : points) into[next[bin_of(point)]++] = point;
-  if (cut_start == count) return;
-  std::nth_element(&into[cut_start], &into[count], into.data() + next[cut_bin],
-                   [=](const Packed& a, const Packed& b) { return a[axis] < b[axis]; });
+Integers lane_numbers() {
+  Integers numbers;
+  for (int lane = 0; lane < kWidth; ++lane) numbers[lane] = lane;
+  return numbers;
 }
 
-/// `packed` stands for some of `points`, and `scratch` is as long.
-void split_into_groups(std::span<Packed> packed, std::span<Packed> scratch, const Point* points,
-                       Point* into) {
-  if (packed.size() <= kGroupPoints) {
-    for (const Packed point : packed) *into++ = points[point[kIndexField]];
-    return;
-  }
-  const std::size_t half = first_half(packed.size());
-  select_lowest(packed, half, scratch);
-  split_into_groups(scratch.first(half), packed.first(half), points, into);
-  split_into_groups(scratch.subspan(half), packed.subspan(half), points, into + half);
+/// One bit for each lane whose key is below `limit`.
+unsigned below(Integers keys, std::int32_t limit) {
+#if EA_VECTOR_BITS == 512
+  return _mm512_cmplt_epi32_mask(__m512i(keys), _mm512_set1_epi32(limit));
+#elif EA_VECTOR_BITS == 256
+  return _mm256_movemask_ps(__m256(keys < limit));
+#else
+  const Integers bits = (keys < limit) & Integers{1, 2, 4, 8};
+  return bits[0] | bits[1] | bits[2] | bits[3];
+#endif
 }
 
-}  // namespace
+/// For each set of eight lanes, the numbers of those lanes.
+[[maybe_unused]] constexpr auto kLanesOf = [] {
+  std::array<std::array<std::uint8_t, 8>, 256> table{};
+  for (unsigned lanes = 0; lanes < table.size(); ++lanes) {
+    for (unsigned left = lanes, i = 0; left != 0; left &= left - 1) {
+      table[lanes][i++] = std::countr_zero(left);
+    }
+  }
+  return table;
+}();
 
-void order_leaf(std::span<const Point> points, const Box& box, std::span<Point> into) {
-  const double scale = INT16_MAX / box.width(box.widest_axis());
+/// Stores the chosen `lanes` side by side. It may overwrite a whole vector's room.
+void store_chosen(Integers keys, unsigned lanes, std::int32_t* to) {
+#if EA_VECTOR_BITS == 512
+  const __m512i chosen = _mm512_maskz_compress_epi32(lanes, __m512i(keys));
+#elif EA_VECTOR_BITS == 256
+  const __m256i order = _mm256_cvtepu8_epi32(_mm_loadu_si64(kLanesOf[lanes].data()));
+  const __m256i chosen = _mm256_permutevar8x32_epi32(__m256i(keys), order);
+#else
+  const auto& order = kLanesOf[lanes];
+  const Integers chosen{keys[order[0]], keys[order[1]], keys[order[2]], keys[order[3]]};
+#endif
+  std::memcpy(to, &chosen, sizeof chosen);
+}
+
+/// Some consecutive points, from `first` on, which is a multiple of kGroupPoints.
+struct Part {
+  int first, count;
+  int side;  ///< Which of two sets of Keys holds them.
+
+  /// Calls `visit(place, inside)` for each vector of keys. `inside` tells which lanes are the
+  /// part's.
+  [[gnu::always_inline]] void for_each_vector(auto visit) const {
+    int at = first;
+    for (; at + kWidth <= first + count; at += kWidth) visit(at, Integers{} == 0);
+    if (at < first + count) visit(at, lane_numbers() < first + count - at);
+  }
+};
+
+struct Span {
+  int axis = 0;
+  std::int32_t low = 0, high = -1;
+};
+
+Span widest_span(const Keys& keys, const Part& part) {
+  Span widest;
+#pragma GCC unroll 3
+  for (int axis = 0; axis < 3; ++axis) {
+    Integers low = load(&keys.along[axis][part.first]), high = low;
+    part.for_each_vector([&](int at, Integers inside) {
+      const Integers some = inside ? load(&keys.along[axis][at]) : low;
+      low = some < low ? some : low;
+      high = some > high ? some : high;
+    });
+    const Span span{axis, fold(low, [](auto a, auto b) { return a < b ? a : b; }),
+                    fold(high, [](auto a, auto b) { return a > b ? a : b; })};
+    const bool is_wider = span.high - span.low > widest.high - widest.low;
+    widest = {is_wider ? axis : widest.axis, is_wider ? span.low : widest.low,
+              is_wider ? span.high : widest.high};
+  }
+  return widest;
+}
+
+/// A limit below which exactly `count` of the part's keys lie. It is found by bisection, which has
+/// no branch but its end.
+std::int32_t limit_for(const std::int32_t* keys, const Part& part, Span span, int count) {
+  while (true) {
+    const std::int32_t limit = span.high - (span.high - span.low) / 2;
+    int found = 0;
+    part.for_each_vector([&](int at, Integers inside) {
+      found += std::popcount(below(inside ? load(keys + at) : Integers{} + limit, limit));
+    });
+    if (found == count) return limit;
+    const std::int32_t is_too_low = -(found < count);
+    span.low += (limit - span.low) & is_too_low;
+    span.high += (limit - span.high) & ~is_too_low;
+  }
+}
+
+/// Copies the part's keys so that the `count` lowest points on its widest axis come first. For two
+/// groups, one row is enough: only their indices are needed.
+template <int kRows>
+void select_lowest(const Keys& keys, const Part& part, int count, Keys& into) {
+  const Span span = widest_span(keys, part);
+  const std::int32_t limit = limit_for(keys.along[span.axis], part, span, count);
+  int place = part.first;
+  // The lower half goes first, since its last vector runs into the upper half.
+  for (const unsigned flip : {0u, (1u << kWidth) - 1}) {
+    part.for_each_vector([&](int at, Integers inside) {
+      const unsigned lanes =
+          (below(load(&keys.along[span.axis][at]), limit) ^ flip) & below(inside, 0);
+#pragma GCC unroll 3
+      for (int row = 0; row < kRows; ++row) {
+        store_chosen(load(&keys.along[row][at]), lanes, &into.along[row][place]);
+      }
+      place += std::popcount(lanes);
+    });
+  }
+}
+
+void make_keys(std::span<const Point> points, const Position low, double scale, Keys& keys) {
+  using Halves = std::int32_t __attribute__((vector_size(EA_VECTOR_BITS / 16)));
+  Halves index;
+  for (std::size_t lane = 0; lane < kLanes; ++lane) index[lane] = lane;
+  for (std::size_t first = 0; first < points.size(); first += kLanes, index += int{kLanes}) {
+    const PointsInLanes some =
+        load_points([&](std::size_t i) { return &points[std::min(first + i, points.size() - 1)]; });
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) {
+      const Halves cells =
+          __builtin_convertvector((some.position[axis] - low[axis]) * scale, Halves);
+      const Halves key = cells << kIndexBits | index;
+      std::memcpy(&keys.along[axis][first], &key, sizeof key);
+    }
+  }
+}
+
+/// A part's stores may run into the next part. So all parts of one level are split from left to
+/// right, and a group is copied out before the next level begins.
+void split_into_groups(std::span<const Point> points, Keys (&keys)[2], Point* into) {
+  Part parts[2 * kMaxLeafPoints / kGroupPoints] = {{0, static_cast<int>(points.size()), 0}};
+  for (std::size_t next = 0, end = 1; next < end; ++next) {
+    const Part part = parts[next];
+    const auto copy_out = [&](const Keys& from) {
+      for (int i = part.first; i < part.first + part.count; ++i) {
+        into[i] = points[from.along[0][i] & ((1 << kIndexBits) - 1)];
+      }
+    };
+    const int half = first_half(part.count);
+    if (part.count <= int{kGroupPoints}) {
+      copy_out(keys[part.side]);
+    } else if (half == kGroupPoints) {
+      select_lowest<1>(keys[part.side], part, half, keys[!part.side]);
+      copy_out(keys[!part.side]);
+    } else {
+      select_lowest<3>(keys[part.side], part, half, keys[!part.side]);
+      parts[end++] = {part.first, half, !part.side};
+      parts[end++] = {part.first + half, part.count - half, !part.side};
+    }
+  }
+}
+
+void order(std::span<const Point> points, const Box& box, std::span<Point> into) {
+  const double scale = kGridCells / box.width(box.widest_axis());
   if (points.size() <= kGroupPoints || scale == kInfinity) {
     std::ranges::copy(points, into.begin());
     return;
   }
-  std::array<Packed, kMaxLeafPoints> packed, scratch;
-  for (std::size_t i = 0; i < points.size(); ++i) {
-    const auto field = [&](int axis) {
-      return static_cast<std::int16_t>((points[i].position[axis] - box.low[axis]) * scale);
-    };
-    packed[i] = Packed{field(0), field(1), field(2), static_cast<std::int16_t>(i)};
-  }
-  split_into_groups(std::span(packed).first(points.size()), std::span(scratch).first(points.size()),
-                    points.data(), into.data());
+  Keys keys[2];
+  make_keys(points, box.low, scale, keys[0]);
+  split_into_groups(points, keys, into.data());
 }
+
+}  // namespace
+}  // namespace epocharray::trees
+
+#include "trees/simd/target_end.h"
+
+namespace epocharray::trees {
+
+template <InstructionSet Set>
+void order_leaf_with(std::span<const Point> points, const Box& box, std::span<Point> into) {
+  order(points, box, into);
+}
+template void order_leaf_with<InstructionSet{EA_VECTOR_BITS}>(std::span<const Point>, const Box&,
+                                                              std::span<Point>);
 
 }  // namespace epocharray::trees

@@ -22,4 +22,9 @@ inline std::vector<InstructionSet> instruction_sets() {
   return sets;
 }
 
+inline InstructionSet fastest_instruction_set() {
+  static const InstructionSet kFastest = instruction_sets().back();
+  return kFastest;
+}
+
 }  // namespace epocharray::trees

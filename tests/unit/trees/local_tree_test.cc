@@ -6,6 +6,7 @@
 #include <set>
 
 #include "shapes.h"
+#include "trees/memory/leaf_order.h"
 #include "trees/memory/planes.h"
 #include "trees/memory_tree.h"
 
@@ -126,6 +127,27 @@ TEST_P(ShapeTest, APlaneLiesBetweenTheHalvesOfALeaf) {
   MemoryTree tree(make_shape(GetParam(), 1000), {});
   const Box& box = tree.nodes()[0].box;
   expect_planes_between_halves(tree.points(), 1e-4 * box.width(box.widest_axis()));
+}
+
+TEST_P(ShapeTest, ALeafHasTheSameOrderWithEveryInstructionSet) {
+  const auto ids_of = [](std::span<const Point> points) {
+    std::vector<std::uint64_t> ids;
+    for (const Point& point : points) ids.push_back(point.id);
+    return ids;
+  };
+  const std::vector<Point> all = make_shape(GetParam(), kMaxLeafPoints);
+  for (std::size_t count = kMaxLeafPoints; count > 0; count -= count > 100 ? 21 : 1) {
+    const std::span points = std::span(all).first(count);
+    const Box box = box_of(points);
+    std::vector<Point> plain(count), other(count);
+    order_leaf(points, box, plain, InstructionSet::plain);
+    expect_planes_between_halves(plain, 1e-5 * box.width(box.widest_axis()));
+    ASSERT_TRUE(std::ranges::is_permutation(ids_of(plain), ids_of(points))) << count;
+    for (const InstructionSet set : instruction_sets()) {
+      order_leaf(points, box, other, set);
+      ASSERT_EQ(ids_of(other), ids_of(plain)) << count;
+    }
+  }
 }
 
 TEST(Planes, GraftedTreesRouteAsTheTwoLevelsDo) {

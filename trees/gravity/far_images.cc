@@ -28,30 +28,126 @@ struct Series {
   std::vector<Matrix> terms;
 };
 
-void add_scaled(Row& sum, double factor, const Row& row) {
-  for (int i = 0; i < kSize; ++i) sum[i] += factor * row[i];
+template <std::size_t kCount>
+EA_INLINE inline void add_scaled(std::array<double, kCount>& sum, double factor,
+                                 const std::array<double, kCount>& row) {
+#pragma GCC unroll 24
+  for (std::size_t i = 0; i < kCount; ++i) sum[i] += factor * row[i];
 }
+
+/// The moments of the masses in one of kSectors^3 equal parts of the box, about its centre. The far
+/// images' field is so smooth that a few ranks serve there, where the whole box needs over twenty.
+/// Lengths are in halves of the box's sides.
+class Sector {
+ public:
+  static constexpr int kSectors = 6;
+
+  /// `cell` lies at `offset` from the sector's centre, and has that `radius` along each axis.
+  void add(const Multipole& cell, double mass, const Position& offset, const Position& radius) {
+    const Derivatives along[3] = {derivatives(offset[0], -radius[0]),
+                                  derivatives(offset[1], -radius[1]),
+                                  derivatives(offset[2], -radius[2])};
+    const int ranks = cell.radius > 0 ? kOrder : 1;
+    Line lines[kOrder][kOrder] = {};  // Summed over the power of z, for each of x and y.
+    unroll<0, terms_through(kOrder - 1)>([&](auto term) {
+      constexpr Powers k = powers_at(term);
+      if constexpr (k.rank() != 1) {
+        const double moment = k.rank() == 0 ? 1 : cell.moments[std::max(term - kFirstMoment, 0)];
+        add_scaled(lines[k.of[0]][k.of[1]], mass * moment, along[2][k.of[2]]);
+      }
+    });
+    for (int j = 0; j < kRanks; ++j) {
+      Line planes[kOrder] = {};
+      for (int x = 0; x < ranks; ++x) {
+        for (int y = 0; x + y < ranks; ++y) add_scaled(planes[x], along[1][y][j], lines[x][y]);
+      }
+      for (int i = 0; i + j < kRanks; ++i) {
+        for (int x = 0; x < ranks; ++x) add_scaled(moments_[i][j], along[0][x][i], planes[x]);
+      }
+    }
+  }
+
+  /// Adds the sum over its masses of each product of Chebyshev polynomials.
+  void add_to(Series& sums, const Position& centre) const {
+    if (moments_[0][0][0] == 0) return;
+    const Taylor along[3] = {taylor(centre[0]), taylor(centre[1]), taylor(centre[2])};
+    for (int x = 0; x < kRanks; ++x) {
+      Matrix plane{};
+      for (int y = 0; x + y < kRanks; ++y) {
+        Row line{};
+        for (int z = 0; x + y + z < kRanks; ++z) add_scaled(line, moments_[x][y][z], along[2][z]);
+        for (int j = y; j < sums.size; ++j) add_scaled(plane[j], along[1][y][j], line);
+      }
+      for (int i = x; i < sums.size; ++i) {
+        for (int j = 0; i + j < sums.size; ++j)
+          add_scaled(sums.terms[i][j], along[0][x][i], plane[j]);
+      }
+    }
+  }
+
+ private:
+  static constexpr int kRanks = 10;
+  using Line = std::array<double, kRanks>;
+  using Derivatives = std::array<Line, kOrder>;
+  using Taylor = std::array<Row, kRanks>;
+
+  /// The coefficients of each (x + step t)^n, as a polynomial in t.
+  static Derivatives derivatives(double x, double step) {
+    Derivatives result{};
+    result[0][0] = 1;
+    for (int n = 1; n < kRanks; ++n) {
+      result[0][n] = x * result[0][n - 1];
+      for (int rank = 1; rank < kOrder; ++rank)
+        result[rank][n] = x * result[rank][n - 1] + step * result[rank - 1][n - 1];
+    }
+    return result;
+  }
+
+  /// The Taylor series of each Chebyshev polynomial about `x`.
+  static Taylor taylor(double x) {
+    Taylor result{};
+    result[0][0] = result[1][1] = 1;
+    result[0][1] = x;
+    for (int n = 2; n < kSize; ++n) {
+      for (int rank = 0; rank < kRanks; ++rank) {
+        const double lower = rank > 0 ? result[rank - 1][n - 1] : 0;
+        result[rank][n] = 2 * (x * result[rank][n - 1] + lower) - result[rank][n - 2];
+      }
+    }
+    return result;
+  }
+
+  Line moments_[kRanks][kRanks] = {};
+};
 
 /// The sum over the points of one kind of their masses times each product of polynomials.
 class Moments {
  public:
   /// A cell whose radius is at most `largest_cell` is represented by its multipole.
   Moments(TreeReader& tree, const Kinds& kinds, int kind, const Units& units, const Position& scale,
-          int size, double largest_cell)
+          double largest_cell)
       : tree_(tree),
         kinds_(kinds),
         kind_(kind),
         units_(units),
         scale_(scale),
         largest_cell_(largest_cell),
-        sums_(size) {
+        sectors_(power<3>(Sector::kSectors)) {
     add_nodes(0, 1);
   }
 
-  const Series& sums() const { return sums_; }
+  Series sums(int size) const {
+    constexpr int kSide = Sector::kSectors;
+    Series sums(size);
+    for (int i = 0; i < std::ssize(sectors_); ++i) {
+      sectors_[i].add_to(
+          sums, {centre_of(i / kSide / kSide), centre_of(i / kSide % kSide), centre_of(i % kSide)});
+    }
+    return sums;
+  }
 
  private:
-  using Derivatives = std::array<Row, kOrder>;
+  static double centre_of(int sector) { return (2.0 * sector + 1) / Sector::kSectors - 1; }
 
   void add_nodes(std::uint64_t first, std::size_t count) {
     Node nodes[2];
@@ -92,45 +188,18 @@ class Moments {
     return cell.mass == 0 || cell.radius * units_.length <= largest_cell_;
   }
 
-  /// The terms of a Taylor series about the cell's centre, each without the moment that multiplies
-  /// it.
-  Derivatives derivatives(const Multipole& cell, int axis) const {
-    const double x = cell.centre[axis] * units_.length * scale_[axis] - 1;
-    const double step = -cell.radius * units_.length * scale_[axis];
-    Derivatives result{};
-    result[0][0] = 1;
-    result[0][1] = x;
-    result[1][1] = step;
-    for (int n = 2; n < sums_.size; ++n) {
-      for (int rank = 0; rank < kOrder; ++rank) {
-        const double lower = rank > 0 ? step * result[rank - 1][n - 1] : 0;
-        result[rank][n] = 2 * (x * result[rank][n - 1] + lower) - result[rank][n - 2];
-      }
-    }
-    return result;
-  }
-
   void add(const Multipole& cell) {
     if (cell.mass == 0) return;
-    const Derivatives along[3] = {derivatives(cell, 0), derivatives(cell, 1), derivatives(cell, 2)};
-    const int ranks = cell.radius > 0 ? kOrder : 1;
-    Row lines[kOrder][kOrder] = {};  // Summed over the power of z, for each of x and y.
-    unroll<0, terms_through(kOrder - 1)>([&](auto term) {
-      constexpr Powers k = powers_at(term);
-      if constexpr (k.rank() != 1) {
-        const double moment = k.rank() == 0 ? 1 : cell.moments[std::max(term - kFirstMoment, 0)];
-        add_scaled(lines[k.of[0]][k.of[1]], cell.mass * units_.mass * moment, along[2][k.of[2]]);
-      }
-    });
-    for (int j = 0; j < sums_.size; ++j) {
-      Row planes[kOrder] = {};
-      for (int x = 0; x < ranks; ++x) {
-        for (int y = 0; x + y < ranks; ++y) add_scaled(planes[x], along[1][y][j], lines[x][y]);
-      }
-      for (int i = 0; i + j < sums_.size; ++i) {
-        for (int x = 0; x < ranks; ++x) add_scaled(sums_.terms[i][j], along[0][x][i], planes[x]);
-      }
+    Position offset, radius;
+    int index = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double x = cell.centre[axis] * units_.length * scale_[axis];
+      const int sector = std::clamp<int>(x / 2 * Sector::kSectors, 0, Sector::kSectors - 1);
+      index = index * Sector::kSectors + sector;
+      offset[axis] = x - 1 - centre_of(sector);
+      radius[axis] = cell.radius * units_.length * scale_[axis];
     }
+    sectors_[index].add(cell, cell.mass * units_.mass, offset, radius);
   }
 
   TreeReader& tree_;
@@ -139,7 +208,7 @@ class Moments {
   const Units& units_;
   const Position& scale_;
   double largest_cell_;
-  Series sums_;
+  std::vector<Sector> sectors_;
 };
 
 /// exp(-t^2 x^2), summed over the images of x from -near to near.
@@ -275,9 +344,9 @@ FarImages::FarImages(TreeReader& tree, const Kinds& kinds, const Units& units,
   const double largest_cell = tuning::far_cell_for(precision) * lattice.longest();
   Series potential(degree_ + 1);
   for (int kind = 0; kind < kinds.count(); ++kind) {
-    const Moments moments(tree, kinds, kind, units, scale_, degree_ + 1, largest_cell);
+    const Moments moments(tree, kinds, kind, units, scale_, largest_cell);
     const double length = softening.kernel == Kernel::plummer ? softening.with_kind[kind] : 0;
-    add_potential(moments.sums(), lattice, length, potential);
+    add_potential(moments.sums(degree_ + 1), lattice, length, potential);
   }
   auto& [rounded, exact] = coefficients_;
   for (int i = degree_; i >= 0; --i) {

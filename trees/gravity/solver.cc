@@ -144,7 +144,7 @@ bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
 }
 
 void Solver::mend_mesh(const auto& body_at, std::span<Force> forces) {
-  const std::vector<std::size_t>& places = mesh_solver_->neutral_points();
+  const std::vector<std::size_t> places = mesh_solver_->neutral_points();
   if (places.empty()) return;
   if (places.size() > tuning::kFewNeutralPoints) {
     std::vector<std::uint64_t> chosen = draw_sample(places.size(), tuning::kNeutralSample, 0);

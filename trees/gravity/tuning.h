@@ -123,8 +123,12 @@ inline constexpr std::uint64_t kFewPoints = 1 << 14;
 /// Near a lump of mass, a mesh errs by a share of the lump's pull. A point is redone if that pull
 /// is this many times its acceleration.
 inline constexpr double kMeshNeutralRatio = 10;
-/// If a call has more of them, as on the node of a plane wave, they are redone only if a sample
-/// shows that they would add over kNeutralShare of the squared accuracy to its mean squared error.
+/// Its error is typically 0.15 of the accuracy times that ratio, and at worst 2.3. So the mildest
+/// stay as they are, while the squares of their ratios add up to this share of the call's points.
+inline constexpr double kMildNeutralShare = 0.1;
+/// If a call has more of the others, as on the node of a plane wave, they are redone only if a
+/// sample shows that they would add over kNeutralShare of the squared accuracy to its mean squared
+/// error.
 inline constexpr std::size_t kFewNeutralPoints = 128;
 inline constexpr std::uint64_t kNeutralSample = 8;
 inline constexpr double kNeutralShare = 0.25;

@@ -9,6 +9,9 @@
 namespace epocharray::trees::gravity {
 namespace {
 
+/// Probes that follow each other in the tree share most of their sources.
+constexpr std::uint64_t kProbesTogether = 4;
+
 /// Infinite if no point could be measured.
 double rms_error(std::span<const MeshProbe> found, std::span<const MeshProbe> right) {
   double squares = 0, count = 0;
@@ -34,14 +37,27 @@ std::vector<MeshProbe> probe_mesh(TreeReader& tree, const Mesh& mesh, const Sett
   const std::vector<std::uint64_t> sample = draw_sample(shape.points, tuning::kMeshSample, 0);
   MeshSolver solver(tree, mesh, settings);
   std::vector<MeshProbe> probes(which.size());
-  for (std::size_t i = 0; i < probes.size(); ++i) {
-    const Point point = point_in(tree, sample[which.begin + i]);
-    const Range leaf{0, 1};
-    Force force;
+  std::vector<Point> points;
+  for (std::uint64_t i = which.begin; i < which.end; ++i)
+    points.push_back(point_in(tree, sample[i]));
+  const auto measure = [&](Range some) {
+    const Range leaf{0, some.size()};
+    std::vector<Force> forces(some.size());
     Work unused;
-    if (!solver.evaluate({&point, 1}, {&leaf, 1}, {&force, 1}, unused)) continue;
-    const auto [x, y, z] = force.acceleration;
-    probes[i] = {{x, y, z}, std::max(least, std::hypot(double{x}, y, z))};
+    if (!solver.evaluate(std::span(points).subspan(some.begin, some.size()), {&leaf, 1}, forces,
+                         unused))
+      return false;
+    for (std::size_t i = 0; i < forces.size(); ++i) {
+      const auto [x, y, z] = forces[i].acceleration;
+      probes[some.begin + i] = {{x, y, z}, std::max(least, std::hypot(double{x}, y, z))};
+    }
+    return true;
+  };
+  for (std::uint64_t first = 0; first < points.size(); first += kProbesTogether) {
+    const Range some{first, std::min<std::uint64_t>(first + kProbesTogether, points.size())};
+    if (measure(some)) continue;
+    // Some of them are too crowded for the mesh.
+    for (std::uint64_t i = some.begin; i < some.end; ++i) measure({i, i + 1});
   }
   return probes;
 }

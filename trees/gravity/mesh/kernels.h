@@ -56,9 +56,16 @@ class MeshKernels {
                        const Position& scale, double per_mass, Block& block) const = 0;
   /// The value and its gradient for each cell, at a place that is given in cells.
   virtual std::array<float, 4> interpolate(Block& block, const Position& place) const = 0;
+  /// Appends (position - origin) x scale and mass x per_mass. `points` are those of a leaf, and
+  /// `to` must have room for them and its padding. Its lengths are left as they are.
+  virtual void append(std::span<const SourcePoint> points, const Position& origin, double scale,
+                      double per_mass, FloatPoints& to) const = 0;
   /// For the group of `targets` that starts at `first`.
   virtual ShortRange sum_pairs(const PairLaw& law, const FloatPoints& targets, std::size_t first,
                                const FloatPoints& sources) const = 0;
+  /// The same, one target at a time, which is faster if they share few of their sources.
+  virtual ShortRange sum_lone_pairs(const PairLaw& law, const FloatPoints& targets,
+                                    std::size_t first, const FloatPoints& sources) const = 0;
 
  protected:
   ~MeshKernels() = default;

@@ -34,13 +34,22 @@ std::int64_t wrapped(std::int64_t index, std::int64_t period) {
 
 std::unique_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
                                            InstructionSet instructions) {
+  // The witness has the cells of the first mesh, so the masses' waves are the same for both.
+  std::optional<std::pair<Index3, MemoryStore>> waves;
   const auto make = [&](const MeshShape& shape) {
     const MeshStages stages(shape, instructions);
-    auto store = std::make_unique<MemoryStore>(stages.store_cells());
-    for (int stage = 0; stage < MeshStages::kStages; ++stage) {
-      for (std::uint64_t item = 0; item < stages.items(stage); ++item)
-        stages.run(stage, item, tree, *store);
+    const auto run = [&](int first, int end, MemoryStore& store) {
+      for (int stage = first; stage < end; ++stage) {
+        for (std::uint64_t item = 0; item < stages.items(stage); ++item)
+          stages.run(stage, item, tree, store);
+      }
+    };
+    if (!waves || waves->first != shape.bricks) {
+      waves.emplace(shape.bricks, stages.store_cells());
+      run(0, MeshStages::kStagesOfMasses, waves->second);
     }
+    auto store = std::make_unique<MemoryStore>(waves->second);
+    run(MeshStages::kStagesOfMasses, MeshStages::kStages, *store);
     return std::make_unique<Mesh>(stages, std::move(store));
   };
   const auto probe = [&](const Mesh& mesh) {

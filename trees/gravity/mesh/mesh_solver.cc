@@ -14,6 +14,8 @@ constexpr double kWidestTargetSet = 2.5;
 constexpr double kClose = 0.1;
 /// Bounds the memory for a target set's sources, to 5 MiB.
 constexpr std::size_t kMostLeaves = 1024;
+/// Targets with so many sources for each are too few or too far apart to share a register.
+constexpr std::size_t kLeastSourcesOfLone = 1000;
 
 void make_room(FloatPoints& points, std::size_t more) {
   if (points.count + more + kGroupPoints <= points.mass.size()) return;
@@ -109,6 +111,7 @@ bool MeshSolver::evaluate(std::span<const Point> points, std::span<const Range> 
                           std::span<Force> forces, Work& work) {
   target_sets_.clear();
   neutral_points_.clear();
+  call_points_ = points.size();
   for (const Range leaf : leaves) add_target_sets(points, leaf);
   double budget = tuning::kMostCrowding * points.size();
   const bool is_cheap =
@@ -126,6 +129,17 @@ bool MeshSolver::evaluate(std::span<const Point> points, std::span<const Range> 
           work);
     return true;
   });
+}
+
+std::vector<std::size_t> MeshSolver::neutral_points() {
+  std::ranges::sort(neutral_points_);
+  double allowance = tuning::kMildNeutralShare * call_points_;
+  std::vector<std::size_t> places;
+  for (const auto& [ratio, place] : neutral_points_) {
+    if ((allowance -= ratio * ratio) < 0) places.push_back(place);
+  }
+  std::ranges::sort(places);
+  return places;
 }
 
 /// Positions are relative to the target set's centre. A target is rounded exactly as its own copy
@@ -150,12 +164,14 @@ void MeshSolver::gather(const TargetSet& target_set, std::span<const Point> targ
     const Position from{centre[0] - leaf.shift[0], centre[1] - leaf.shift[1],
                         centre[2] - leaf.shift[2]};
     make_room(sources_, leaf.node.points.size());
-    std::size_t count = sources_.count;
-    for (const SourcePoint& source : tree_.read_sources(leaf.node)) {
-      set(sources_, count++, offset(source.where(), from), source.mass * per_mass,
-          length_of(source.id));
+    const std::span<const SourcePoint> points = tree_.read_sources(leaf.node);
+    stages_.kernels().append(points, from, scale, per_mass, sources_);
+    float* lengths = &sources_.length[sources_.count - points.size()];
+    if (lengths_.size() == 1) {
+      std::fill_n(lengths, points.size(), lengths_[0]);
+    } else {
+      for (const SourcePoint& source : points) *lengths++ = length_of(source.id);
     }
-    sources_.count = count;
   }
   for (std::size_t i = 0; i < kGroupPoints; ++i)
     set(sources_, sources_.count + i, {1e6, 0, 0}, 0, 0);
@@ -230,11 +246,13 @@ void MeshSolver::solve(const TargetSet& target_set, std::span<const NodeImage> l
       tuning::kLeastPull *
       std::pow(shape_.points * std::pow(shape_.reach, 3) / shape_.volume(), 2.0 / 3);
   const double per_potential = mean_mass_ / shape_.reach;
-  const double neutral = pull_of_lumps() / tuning::kMeshNeutralRatio;
+  const double lumps = pull_of_lumps();
+  const bool are_lone = targets.size() * kLeastSourcesOfLone < sources_.count;
+  const auto sum_pairs = are_lone ? &MeshKernels::sum_lone_pairs : &MeshKernels::sum_pairs;
   ShortRange near;
   for (std::size_t i = 0; i < targets.size(); ++i) {
     const std::size_t lane = i % kGroupPoints;
-    if (lane == 0) near = stages_.kernels().sum_pairs(law_, targets_, i, sources_);
+    if (lane == 0) near = (stages_.kernels().*sum_pairs)(law_, targets_, i, sources_);
     const Field far = long_range(targets[i]);
     Field field;
     for (int k = 0; k < 4; ++k) field[k] = far[k] + near.field[k][lane];
@@ -245,7 +263,8 @@ void MeshSolver::solve(const TargetSet& target_set, std::span<const NodeImage> l
       std::ranges::transform(far, sum_in_float64(targets[i], leaves), field.begin(), std::plus());
       ++work.close_points;
     }
-    if (strength < neutral) neutral_points_.push_back(target_set.points.begin + i);
+    if (strength * tuning::kMeshNeutralRatio < lumps)
+      neutral_points_.push_back({lumps / strength, target_set.points.begin + i});
     forces[i].potential = -field[0] * per_potential;
     for (int axis = 0; axis < 3; ++axis)
       forces[i].acceleration[axis] = field[1 + axis] * per_potential / shape_.reach;

@@ -19,8 +19,9 @@ class MeshSolver {
   bool evaluate(std::span<const Point> points, std::span<const Range> leaves,
                 std::span<Force> forces, Work& work);
   /// The places among the last call's points at which strong pulls cancel. The mesh is too coarse
-  /// for them, and they are too few for its sample.
-  const std::vector<std::size_t>& neutral_points() const { return neutral_points_; }
+  /// for them, and they are too few for its sample. The mildest are left out, as long as their
+  /// errors together could not matter to the call.
+  std::vector<std::size_t> neutral_points();
 
  private:
   /// Targets that share one list of sources.
@@ -29,6 +30,11 @@ class MeshSolver {
     Box box;
   };
   using Field = std::array<double, 4>;
+  struct NeutralPoint {
+    double ratio;  ///< The pull of nearby lumps over its acceleration.
+    std::size_t place;
+    auto operator<=>(const NeutralPoint&) const = default;
+  };
 
   void add_target_sets(std::span<const Point> points, Range range);
   /// Calls visit(target set, the leaves within its reach) for each set. If a call returns false,
@@ -57,7 +63,8 @@ class MeshSolver {
   double mean_potential_;  // The constant that the mesh and the pairs lack of the mean potential.
   std::vector<float> lengths_;
   PairLaw law_;
-  std::vector<std::size_t> neutral_points_;
+  std::size_t call_points_ = 0;
+  std::vector<NeutralPoint> neutral_points_;
 
   // Scratch space, kept to reuse its memory.
   std::vector<TargetSet> target_sets_;

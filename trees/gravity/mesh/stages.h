@@ -51,6 +51,8 @@ class MeshStore {
 class MeshStages {
  public:
   static constexpr int kStages = 6;
+  /// So many of them depend only on the points and the cells, and not on the split.
+  static constexpr int kStagesOfMasses = 3;
 
   MeshStages(const MeshShape& shape, InstructionSet instructions);
 

@@ -1,7 +1,7 @@
-// Registers of float64, and softened distances in either precision, for simd/point_walk.cc.
+// Registers of float64, and softened distances in either precision.
 #pragma once
 
-#include "trees/gravity/simd/lanes.h"
+#include "trees/gravity/simd/columns.h"
 #include "trees/gravity/spline.h"
 
 namespace epocharray::trees::gravity {
@@ -55,6 +55,30 @@ EA_INLINE inline double total(Doubles values) {
   unroll<1, kDoubles>([&](auto lane) EA_INLINE { sum += values[int{lane}]; });
   return sum;
 }
+
+EA_INLINE inline void store_rounded(Doubles values, float* to) {
+  using Floats = float __attribute__((vector_size(sizeof(Doubles) / 2)));
+  const Floats rounded = __builtin_convertvector(values, Floats);
+  __builtin_memcpy(to, &rounded, sizeof rounded);
+}
+
+/// The points of a leaf as columns, padded to a whole Register with massless copies of the last.
+template <class Real>
+struct PointColumns {
+  EA_INLINE void assign(std::span<const SourcePoint> points) {
+    const auto set = [&](int place, const SourcePoint& point, Real point_mass) EA_INLINE {
+      unroll<0, 3>([&](auto i) EA_INLINE { position[i][place] = point.position[i]; });
+      mass[place] = point_mass;
+    };
+    EA_CHECK(points.size() <= kLeafPoints);
+    count = points.size();
+    for (int place = 0; place < count; ++place) set(place, points[place], points[place].mass);
+    for (int place = count; place % kWidth != 0; ++place) set(place, points.back(), 0);
+  }
+
+  int count;
+  alignas(64) Real position[3][kLeafPoints], mass[kLeafPoints];
+};
 
 /// The softened distances of a register of pairs.
 template <class Vector>

@@ -9,6 +9,7 @@
 #include <cmath>
 #include <vector>
 
+#include "base/check.h"
 #include "trees/gravity/tuning.h"
 
 #include "trees/simd/target_begin.h"

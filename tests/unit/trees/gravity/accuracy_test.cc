@@ -278,6 +278,17 @@ TEST(Accuracy, APlaneWaveIsLeftToTheMesh) {
   EXPECT_EQ(outcome.work.weak_points, 0);
 }
 
+/// A few of its points feel little force by chance. Walks for those would need the far images.
+TEST(Accuracy, MildlyNeutralPointsAreLeftToTheMesh) {
+  Dice dice(3);
+  Catalogue catalogue{.space = Space::cube(1)};
+  add_lattice(catalogue, 27, 0.5, 0.3, 1, dice);
+  const Outcome outcome = solve(catalogue);
+  EXPECT_LT(outcome.error, 1);
+  EXPECT_EQ(outcome.work.mesh_points, catalogue.points.size());
+  EXPECT_EQ(outcome.work.weak_points, 0);
+}
+
 TEST(Accuracy, AStarAmongDustOfAlmostNoMass) {
   for (const double dust : {1e-15, 1e-18, 1e-24}) {
     Dice dice(1);

@@ -4,7 +4,8 @@ ea_numeric_library(gravity_kernels FAST
           multipole.cc point_walk.cc reference.cc solver.cc target_cells.cc
           mesh/choice.cc mesh/mesh.cc mesh/mesh_solver.cc mesh/shape.cc
           mesh/split.cc mesh/stages.cc
-  KERNELS simd/direct_kernel.cc simd/kernels.cc simd/mesh_kernels.cc simd/point_walk.cc
+  KERNELS simd/direct_kernel.cc simd/kernels.cc simd/mesh_kernels.cc
+          simd/multipole_kernel.cc simd/point_walk.cc
   DEPENDS ea_tree_memory absl::cleanup Boost::headers fmt::fmt)
 
 ea_numeric_library(gravity

@@ -6,42 +6,10 @@
 
 #include "base/check.h"
 #include "trees/gravity/operators.h"
+#include "trees/simd/instruction_set.h"
 
 namespace epocharray::trees::gravity {
 namespace {
-
-double largest_coordinate(const Position& position) {
-  return std::max({std::abs(position[0]), std::abs(position[1]), std::abs(position[2])});
-}
-
-/// Works on four points at a time, which every processor's vectors can hold.
-std::array<float, kMoments> moments_of(std::span<const Point> points, const Multipole& cell) {
-  using Floats = float __attribute__((vector_size(16)));
-  const double per_radius = 1 / cell.radius, per_mass = 1 / cell.mass;
-  const Position residual = cell.residual.value_or(Position{});
-  Floats sums[kMoments] = {};
-  for (std::size_t first = 0; first < points.size(); first += 4) {
-    const auto each = [&](auto value) EA_INLINE {
-      const auto at = [&](std::size_t i) { return static_cast<float>(value(first + i)); };
-      return Floats{at(0), at(1), at(2), at(3)};
-    };
-    Floats offset[3];
-    unroll<0, 3>([&](auto axis) EA_INLINE {
-      offset[axis] = each([&](std::size_t i) {
-        return (cell.centre[axis] - points[std::min(i, points.size() - 1)].position[axis] +
-                residual[axis]) *
-               per_radius;
-      });
-    });
-    const Floats share =
-        each([&](std::size_t i) { return i < points.size() ? points[i].mass * per_mass : 0; });
-    unroll<0, kMoments>([&](auto i)
-                            EA_INLINE { sums[i] += share * monomial<kFirstMoment + i>(offset); });
-  }
-  std::array<float, kMoments> moments;
-  for (int i = 0; i < kMoments; ++i) moments[i] = sums[i][0] + sums[i][1] + sums[i][2] + sums[i][3];
-  return moments;
-}
 
 double distance_to_farthest_corner(const Position& from, const Box& box) {
   Position corner;
@@ -148,27 +116,11 @@ Part merge(const Part& a, const Part& b, const Box& box) {
 }  // namespace
 
 Multipole multipole_of(std::span<const Point> points) {
-  // Sums are relative to one of the points, so that identical ones get a radius of exactly zero.
-  const Position& origin = points.front().position;
-  double mass = 0, first_moment[3] = {}, farthest = 0;
-  for (const Point& point : points) {
-    mass += point.mass;
-    unroll<0, 3>([&](auto a) { first_moment[a] += point.mass * (point.position[a] - origin[a]); });
-  }
-  Multipole result{.centre = origin, .mass = mass};
-  for (int a = 0; a < 3 && mass > 0; ++a) result.centre[a] += first_moment[a] / mass;
-  for (const Point& point : points) {
-    farthest = std::max(farthest, squared_distance(result.centre, point.position));
-  }
-  result.radius = std::sqrt(farthest);
-  if (result.radius == 0) return result;
-  if (result.radius <= kHeapSize * largest_coordinate(result.centre)) {
-    Position& residual = result.residual.emplace();
-    for (int a = 0; a < 3 && mass > 0; ++a)
-      residual[a] = (origin[a] - result.centre[a]) + first_moment[a] / mass;
-  }
-  if (mass > 0) result.moments = moments_of(points, result);
-  return result;
+#ifdef __x86_64__
+  if (fastest_instruction_set() == InstructionSet::avx512) return multipole_with<512>(points);
+  if (fastest_instruction_set() == InstructionSet::avx2) return multipole_with<256>(points);
+#endif
+  return multipole_with<128>(points);
 }
 
 void read_parts(TreeReader& tree, int kind, std::uint64_t first, std::span<Node> nodes,

@@ -25,8 +25,15 @@ inline constexpr double kHeapSize = 0x1p-29;
 /// A stored residual leaves this share of the centre's rounding.
 inline constexpr double kResidualRounding = 0x1p-13;
 
+inline double largest_coordinate(const Position& position) {
+  return std::max({std::abs(position[0]), std::abs(position[1]), std::abs(position[2])});
+}
+
 /// `points` must not be empty.
 Multipole multipole_of(std::span<const Point> points);
+/// The same, with vectors of that width. kernels.h tells which widths exist.
+template <int VectorBits>
+Multipole multipole_with(std::span<const Point> points);
 
 /// The most points that a leaf of the tree may hold, and also the best size. The solver makes finer
 /// cells from the points when it needs them, which is cheaper than storing and fetching them.

@@ -39,31 +39,33 @@ class Grid {
     return kCellsPerAxis / box.width(box.widest_axis()) < kInfinity;
   }
 
-  explicit Grid(const Box& box) : low_(box.low) {
+  explicit Grid(const Box& box) {
     const double widest = box.width(box.widest_axis());
-    for (int axis = 0; axis < 3; ++axis) {
-      const double cells = std::ceil(box.width(axis) / widest * kCellsPerAxis);
-      if (cells > 1) scale_[axis] = (std::bit_ceil(unsigned(cells)) - 0.001) / box.width(axis);
-      if (scale_[axis] == kInfinity) scale_[axis] = 0;
+    for (int index = 0; Axis & axis : axes_) {
+      const double width = box.width(index), cells = std::ceil(width / widest * kCellsPerAxis);
+      axis = {index, box.low[index]};
+      if (cells > 1) axis.scale = (std::bit_ceil(unsigned(cells)) - 0.001) / width;
+      if (axis.scale == kInfinity) axis.scale = 0;
+      ++index;
     }
-    std::array<int, 3> axes{0, 1, 2};
-    std::ranges::sort(axes, {}, [&](int axis) { return std::pair(-scale_[axis], axis); });
-    for (int place = 0; place < 3; ++place) shift_[axes[place]] = place;
+    std::ranges::sort(axes_, {},
+                      [](const Axis& axis) { return std::pair(-axis.scale, axis.index); });
   }
 
   std::uint64_t key(const Position& position) const {
-    std::uint32_t key = 0;
-    for (int axis = 0; axis < 3; ++axis) {
-      key |= kSpread[static_cast<int>((position[axis] - low_[axis]) * scale_[axis])]
-             << shift_[axis];
-    }
-    return key;
+    const auto bits = [&](const Axis& axis) {
+      return kSpread[static_cast<std::int64_t>((position[axis.index] - axis.low) * axis.scale)];
+    };
+    return bits(axes_[0]) + 2 * bits(axes_[1]) + 4 * bits(axes_[2]);
   }
 
  private:
-  Position low_;
-  std::array<double, 3> scale_{};
-  std::array<int, 3> shift_{};  // The axis with the longest cells has the highest bit of three.
+  struct Axis {
+    int index = 0;
+    double low = 0, scale = 0;
+  };
+
+  std::array<Axis, 3> axes_;  // The last has the longest cells, and the highest bit of three.
 };
 
 /// A Box that grows in registers: (x, y) and (y, z), each in one load.
@@ -96,7 +98,7 @@ int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std:
                       std::vector<std::uint32_t>& next) {
   const int left = std::max(0, bits - std::clamp<int>(std::bit_width(entries.size()) - 3, 3, 15));
   const std::uint32_t mask = (1u << (bits - left)) - 1;
-  const auto digit = [=](std::uint64_t entry) { return key_of(entry) >> left & mask; };
+  const auto digit = [=](std::uint64_t entry) { return entry >> (32 + left) & mask; };
   next.assign(mask + 1, 0);
   for (const std::uint64_t entry : entries) ++next[digit(entry)];
   std::exclusive_scan(next.begin(), next.end(), next.begin(), 0u);

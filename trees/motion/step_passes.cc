@@ -43,7 +43,7 @@ class Kicker {
 
   /// Returns the points for which `is_active` holds, kicked. Valid until the next call.
   std::span<const ActivePoint> run(const Batch& batch, auto is_active) {
-    active_.resize(batch.points.size());
+    active_.resize(std::max(active_.size(), batch.points.size()));  // Growing fills with zeros.
     std::size_t count = 0;
     for (std::uint32_t place = 0; const Point& point : batch.points) {
       active_[count] = {place++, state_of(point)};

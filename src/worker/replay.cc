@@ -81,6 +81,8 @@ void Replay::committed(const wire::Outcome& outcome) {
   deferred_.clear();
   if (outcome.step().kind() == wire::Step::PHASE) pass_phases_through(ordinal_);
   if (outcome.step().edits().empty() && outcome.attributes().empty()) return;
+  // If the two still shared their memory, a change of one attribute would copy all the others.
+  if (!is_frozen_) catalogue_ = {};
   at_last_sync_.apply(outcome);
   roll_back();
 }

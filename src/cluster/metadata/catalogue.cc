@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "base/malformed.h"
 #include "base/run_list.h"
@@ -22,16 +23,14 @@ Geometry::Geometry(const wire::Array& array, uint32_t block_bytes) : id(ArrayId{
 
 Catalogue::Catalogue(const wire::Catalogue& encoded) : last_id_(encoded.last_id()) {
   for (const wire::Array& array : encoded.arrays()) put(array);
-  for (const wire::Attribute& attribute : encoded.attributes()) {
-    attributes_[attribute.name()] = attribute.value();
-  }
+  for (const wire::Attribute& attribute : encoded.attributes()) put(attribute);
 }
 
 wire::Catalogue Catalogue::encode() const {
   wire::Catalogue encoded;
   encoded.set_last_id(last_id_);
-  for (const auto& [id, array] : arrays_) *encoded.add_arrays() = array;
-  for (const auto& [name, value] : attributes_) {
+  for (const auto& [id, array] : *arrays_) *encoded.add_arrays() = array;
+  for (const auto& [name, value] : *attributes_) {
     wire::Attribute& attribute = *encoded.add_attributes();
     attribute.set_name(name);
     attribute.set_value(value);
@@ -41,51 +40,66 @@ wire::Catalogue Catalogue::encode() const {
 
 size_t Catalogue::bytes() const {
   constexpr size_t kFramingBytes = 16;
-  size_t total = kFramingBytes;
-  for (const auto& [id, array] : arrays_) total += kFramingBytes + array.ByteSizeLong();
-  for (const auto& [name, value] : attributes_) total += kFramingBytes + name.size() + value.size();
+  size_t total = kFramingBytes * (1 + attributes_->size()) + attribute_bytes_;
+  for (const auto& [id, array] : *arrays_) total += kFramingBytes + array.ByteSizeLong();
   return total;
 }
 
 const wire::Array* Catalogue::find(ArrayId id) const {
-  const auto found = arrays_.find(id);
-  return found == arrays_.end() ? nullptr : &found->second;
+  const auto found = arrays_->find(id);
+  return found == arrays_->end() ? nullptr : &found->second;
 }
 
 const wire::Array* Catalogue::find(std::string_view name) const {
-  const auto found = std::find_if(arrays_.begin(), arrays_.end(),
+  const auto found = std::find_if(arrays_->begin(), arrays_->end(),
                                   [&](const auto& entry) { return entry.second.name() == name; });
-  return found == arrays_.end() ? nullptr : &found->second;
+  return found == arrays_->end() ? nullptr : &found->second;
 }
 
 std::optional<std::string> Catalogue::attribute(std::string_view name) const {
-  const auto found = attributes_.find(name);
-  if (found == attributes_.end()) return std::nullopt;
+  const auto found = attributes_->find(name);
+  if (found == attributes_->end()) return std::nullopt;
   return found->second;
 }
 
 void Catalogue::put(const wire::Array& array) {
-  arrays_[ArrayId{array.id()}] = array;
+  arrays_.to_change()[ArrayId{array.id()}] = array;
   last_id_ = std::max(last_id_, array.id());
+}
+
+void Catalogue::put(const wire::Attribute& attribute) {
+  erase_attribute(attribute.name());
+  attributes_.to_change().emplace(attribute.name(), attribute.value());
+  attribute_bytes_ += attribute.name().size() + attribute.value().size();
+}
+
+void Catalogue::erase_attribute(const std::string& name) {
+  if (!attributes_->contains(name)) return;
+  const auto erased = attributes_.to_change().extract(name);
+  attribute_bytes_ -= name.size() + erased.mapped().size();
 }
 
 void Catalogue::drop_attributes_of(const std::string& array_name, bool with_colons) {
   const std::string prefix = array_name + ':';
-  std::erase_if(attributes_, [&](const auto& entry) {
-    const std::string_view name = entry.first;
-    if (!name.starts_with(prefix)) return false;
+  const auto is_its_own = [&](std::string_view name) {
     for (size_t end = prefix.size(); (end = name.find(':', end)) != name.npos; ++end) {
       if (!with_colons || find(name.substr(0, end)) != nullptr) return false;
     }
     return true;
-  });
+  };
+  std::vector<std::string> dropped;
+  for (auto entry = attributes_->lower_bound(prefix);
+       entry != attributes_->end() && entry->first.starts_with(prefix); ++entry) {
+    if (is_its_own(entry->first)) dropped.push_back(entry->first);
+  }
+  for (const std::string& name : dropped) erase_attribute(name);
 }
 
 void Catalogue::apply(const wire::Edit& edit) {
   if (edit.kind() == wire::Edit::DROP) {
     if (const wire::Array* array = find(ArrayId{edit.array().id()}))
       drop_attributes_of(array->name(), edit.drops_all_attributes());
-    arrays_.erase(ArrayId{edit.array().id()});
+    arrays_.to_change().erase(ArrayId{edit.array().id()});
   } else {
     put(edit.array());
   }
@@ -95,9 +109,9 @@ void Catalogue::apply(const wire::Outcome& outcome) {
   for (const wire::Edit& edit : outcome.step().edits()) apply(edit);
   for (const wire::Attribute& attribute : outcome.attributes()) {
     if (attribute.value().empty()) {
-      attributes_.erase(attribute.name());
+      erase_attribute(attribute.name());
     } else {
-      attributes_[attribute.name()] = attribute.value();
+      put(attribute);
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "cluster/metadata/copy_on_write.h"
 #include "rpc/wire/records.pb.h"
 
 namespace epocharray {
@@ -23,6 +24,8 @@ struct Geometry {
   ExtentId end_extent() const { return ExtentId{raw(first_extent()) + extents}; }
 };
 
+/// Each attempt and each rollback makes a copy, so that costs nothing until the copy is changed. A
+/// change ends the life of all pointers and references into this catalogue.
 class Catalogue {
  public:
   Catalogue() = default;
@@ -32,11 +35,11 @@ class Catalogue {
   /// About as many as it takes when encoded, and no fewer.
   size_t bytes() const;
 
-  const std::map<ArrayId, wire::Array>& arrays() const { return arrays_; }
+  const std::map<ArrayId, wire::Array>& arrays() const { return *arrays_; }
   const wire::Array* find(ArrayId id) const;
   const wire::Array* find(std::string_view name) const;
   std::optional<std::string> attribute(std::string_view name) const;
-  const auto& attributes() const { return attributes_; }
+  const auto& attributes() const { return *attributes_; }
   ArrayId unused_id() const { return ArrayId{last_id_ + 1}; }
 
   void apply(const wire::Edit& edit);
@@ -49,9 +52,12 @@ class Catalogue {
   /// longest name that fits.
   void drop_attributes_of(const std::string& array_name, bool with_colons);
   void put(const wire::Array& array);
+  void put(const wire::Attribute& attribute);
+  void erase_attribute(const std::string& name);
 
-  std::map<ArrayId, wire::Array> arrays_;
-  std::map<std::string, std::string, std::less<>> attributes_;
+  CopyOnWrite<std::map<ArrayId, wire::Array>> arrays_;
+  CopyOnWrite<std::map<std::string, std::string, std::less<>>> attributes_;
+  size_t attribute_bytes_ = 0;  // Of their names and values.
   uint32_t last_id_ = 0;
 };
 

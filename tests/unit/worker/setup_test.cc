@@ -17,6 +17,22 @@ wire::Edit creation(const std::string& name, uint32_t id) {
   return edit;
 }
 
+TEST(Replay, APhaseThatSetsOneAttributeCopiesNoOther) {
+  Replay replay(kRun, Metadata(4096), [](const Catalogue&) {});
+  const auto set = [&](const char* name) {
+    wire::Outcome outcome;
+    outcome.add_attributes()->set_name(name);
+    outcome.mutable_attributes(0)->set_value("1");
+    replay.committed(outcome);
+  };
+  set("old");
+  const std::string* old = &replay.catalogue().attributes().at("old");
+  set("new");
+  replay.roll_back();
+  EXPECT_EQ(&replay.catalogue().attributes().at("old"), old);
+  EXPECT_EQ(replay.catalogue().attribute("new"), "1");
+}
+
 /// A creation is worked out in one visit to the loop, and passed over in the next. Between the two,
 /// another thread may ask for an attribute.
 TEST(SavedSetup, ACreationThatACatchUpOvertakesIsStillPassedOver) {

@@ -40,6 +40,46 @@ wire::Delta moving(wire::Delta delta, uint64_t begin, uint64_t end, Placement to
   return delta;
 }
 
+wire::Outcome setting(const std::string& name, const std::string& value) {
+  wire::Outcome outcome = phase_named("set");
+  wire::Attribute& attribute = *outcome.add_attributes();
+  attribute.set_name(name);
+  attribute.set_value(value);
+  return outcome;
+}
+
+TEST(Catalogue, ACopySharesWhatNeitherHasChanged) {
+  Catalogue original;
+  original.apply(editing(wire::Edit::CREATE, 1).outcome());
+  original.apply(setting("b:key", "1"));
+
+  Catalogue copy = original;
+  EXPECT_EQ(&copy.arrays(), &original.arrays());
+  copy.apply(editing(wire::Edit::DROP, 0).outcome());
+  EXPECT_EQ(&copy.attributes(), &original.attributes());
+  copy.apply(setting("b:key", "2"));
+
+  EXPECT_EQ(copy.find("a"), nullptr);
+  EXPECT_EQ(copy.attribute("b:key"), "2");
+  EXPECT_NE(original.find("a"), nullptr);
+  EXPECT_EQ(original.attribute("b:key"), "1");
+}
+
+TEST(Catalogue, ItsBytesFollowTheAttributesThatComeAndGo) {
+  Catalogue catalogue;
+  catalogue.apply(editing(wire::Edit::CREATE, 1).outcome());
+  for (const char* name : {"a:key", "gone", "kept"}) catalogue.apply(setting(name, "long value"));
+  catalogue.apply(setting("kept", "short"));
+  catalogue.apply(setting("gone", ""));
+  catalogue.apply(editing(wire::Edit::DROP, 0).outcome());
+
+  Catalogue expected;
+  expected.apply(setting("kept", "short"));
+  EXPECT_EQ(catalogue.attributes(), expected.attributes());
+  EXPECT_EQ(catalogue.bytes(), expected.bytes());
+  EXPECT_GE(catalogue.bytes(), catalogue.encode().ByteSizeLong());
+}
+
 class MetadataTest : public testing::Test {
  protected:
   MetadataTest() {

@@ -71,11 +71,7 @@ class Counters {
   }
   uint64_t operator[](Counter counter) const { return values_[static_cast<size_t>(counter)]; }
 
-  std::map<std::string, uint64_t> by_name() const {
-#define EA_PAIR(name) {#name, (*this)[Counter::name]},
-    return {EA_COUNTERS(EA_PAIR)};
-#undef EA_PAIR
-  }
+  std::map<std::string, uint64_t> by_name() const;
 
  private:
   std::array<uint64_t, static_cast<size_t>(Counter::end)> values_{};

@@ -36,6 +36,37 @@ more. Four machines read 32 MiB/s, which in 30 s is 1 GB. The job itself moves a
 its disk traffic, and checksumming it takes a tenth of a second of CPU time. One pair of runs on 8 two-core VMs at 861fa5e
 took 240.7 s without it and 246.3 s with it, which is 1.02 and within their noise.
 
+## Blocks that were just written
+
+On eight two-core machines the scrubber made 17% of the main job's disk reads, nearly all of blocks that the next step replaced. The guarantees say that
+it finds a corrupt block within a pass, and that had to stay true.
+
+| Design | Why not |
+|---|---|
+| Count a write as a check | A block that is written just after its turn would wait for two passes. |
+| Skip blocks below some age, and go on at once | The rate is then spent on the other blocks, so nothing is saved. |
+| Skip them, but let their time go by | A block that is never rewritten waits for a pass and that age. |
+| Keep the age for each extent | One block that is rewritten for ever would hide its 31 neighbours for ever. |
+| **Let their time go by, and come back a quarter of a pass later to those that are still there** | Built. The others were only reasoned about. |
+
+A block is new if it is younger than a quarter of a pass, by a mask and a time for each extent that a commit has written. So a block that is put off is read
+at the age of half a pass at most. Those reads go on beside the pass, at the same rate: the peak is twice `--scrub-rate`, and the mean is no higher than before.
+A block that is rewritten for ever would never be read, and a disk that spoils all its writes could then hold worthless backups unnoticed. So one position of
+each extent is read in any case, and the first corrupt block makes all blocks count as old. The list of blocks that are put off takes 4 bytes for each block on the disk at most.
+
+`bench job --workers 3 --machines 3` on four cores, two alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| Scrubbed, MB | 302, 310 | 9, 11 |
+| Disk reads, bytes a point | 240, 242 | 222, 222 |
+
+The later build also had a faster walk, which shortened the job by a fifth, and the scrubber's time with it. No gain in time was measured by itself.
+`tests/cluster/test_counts.py` now gates the job's reads, with an eighth of slack. They were 744 to 763 bytes a point on 1 to 16 cores, and 697 to 757 in earlier runs, with or without the scrubber.
+
+The first version took the length of a pass from all of the store's space. In a small store that is mostly the manifests' reserve, so new blocks were put off for too long.
+`KeepsToItsRateForEachMachine` measured 10 s on a store that had just been written, and so ended before the reads were made up for. It now measures 20 s, with the same slack in seconds.
+
 ## What went wrong
 
 - **The scrubber hid a hung disk.** The disk's watchdog was reset whenever any request ended. On a frozen file

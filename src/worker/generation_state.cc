@@ -307,6 +307,7 @@ void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_di
         "there is no room to rebuild lost copies, so some blocks may be on one machine only. "
         "The next job rebuilds them, once arrays have been dropped or room has been made");
   }
+  scrubber_.note_prepared_blocks();
   durable_state_.commit();
   EA_CHECK(durable_state_.metadata().map().digest() == map_digest);
   peers_.enter_next_epoch();

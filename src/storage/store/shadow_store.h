@@ -36,6 +36,7 @@ class ShadowStore final : public Store {
   bool is_staged(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
   uint64_t unused_bytes() const override { return slots_.unused_pages() * kPageBytes; }
+  uint64_t bytes_of_blocks() const override { return quota_.slot_bytes - unused_bytes(); }
 
   Task<Read> read(BlockId block, Version version, Buffer into) override;
   Task<Read> read_encoded(BlockId block, Version version, Buffer into) override;

@@ -114,6 +114,8 @@ class Store {
   virtual uint64_t allocated_bytes() const = 0;
   /// The part of `allocated_bytes` that is kept for future blocks.
   virtual uint64_t unused_bytes() const = 0;
+  /// The part that blocks take up, in all their versions.
+  virtual uint64_t bytes_of_blocks() const = 0;
 
   enum class Version { committed, staged };
   struct Read {

@@ -200,7 +200,9 @@ void require_store(const std::string& folder) {
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main) {
   return
       [options = add_job_options(app, defaults), defaults, worker_main = std::move(worker_main)] {
-        if (const std::optional<Settings> settings = settings_from_launcher()) {
+        if (std::optional<Settings> settings = settings_from_launcher()) {
+          settings->command.is_own = true;  // The launcher can't see that behind a wrapper.
+          replace_own_settings(*settings);
           if (settings->threads > 1) keep_arenas_small();
           return worker_main();
         }

@@ -108,7 +108,13 @@ void Client::choose_whether_to_commit() {
   if (settings.only_reads) return commit_nothing("this command may only read the store");
   const bool follows_an_export = runtime_.enter(
       [](Worker& worker) { return worker.ledger_record().saved_run().has_exported(); });
-  const bool must_write = settings.command.is_own || !settings.command.name.empty();
+  // Hosts that come back with another wrapper would repeat the saved phases.
+  const bool may_be_coming_back =
+      settings.ledger_folder.empty() && runtime_.enter([](Worker& worker) {
+        return may_differ_by_a_wrapper(worker.ledger_record());
+      });
+  const bool must_write =
+      settings.command.is_own || !settings.command.name.empty() || may_be_coming_back;
   const bool has_launcher = !settings.command.words.empty();
   if (must_write || follows_an_export || !has_launcher) spare_saved_run();
   if (!must_write || !unsaved_) return;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cstdlib>
-
 #include "api/client.h"
 #include "api/process_end.h"
 #include "epocharray/errors.hpp"
@@ -67,10 +65,7 @@ void require_a_commit(uint64_t epoch, const std::string& folder) {
 Job join_as_visitor(Settings worker) {
   worker.leaves_two_copies = false;
   worker.spares_saved_run = false;  // A visit replaces no run.
-  for (const std::string& variable : worker_environment(worker)) {
-    const size_t equals = variable.find('=');
-    setenv(variable.substr(0, equals).c_str(), variable.substr(equals + 1).c_str(), 1);
-  }
+  replace_own_settings(worker);
   return Job::join();
 }
 

@@ -235,6 +235,7 @@ def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(star
         return run("--", sys.executable, "-c", "import epocharray as ea; job = ea.join(); " + line)
 
     for job in (lambda: start(*knn), lambda: start("import", "points.npy", "more", "--dir", "store"),
+                lambda: run("--", "nice", EPOCHARRAY, *knn[:4]),
                 lambda: python("ea.knn(job['points'], k=1)"), lambda: python("ea.import_file(job, 'points.npy', 'more')"),
                 lambda: python(export + "job.phase('write', lambda p: job['x'].__setitem__(job.rank, 0))"),
                 lambda: python(export + "job.phase('note', lambda p: p.attrs.__setitem__('a', 'b'))")):
@@ -932,6 +933,16 @@ def test_so_are_hosts_that_come_back_with_a_wrapper(make_hosts, folder):
     (folder / "afterwards").unlink()
     wrapped = hosts.launch_all(*OPTIONS, "--run", "a", "--", "nice", *steps()[1:], env=ENV)
     assert all("--resume" in printed_by(each) for each in wrapped.values())
+
+
+def test_hosts_that_come_back_with_a_wrapper_do_not_repeat_an_unnamed_run(half_way, folder):
+    hosts, _ = half_way(2)
+    hosts.crash(0, 1)
+    (folder / "hold").unlink()
+    wrapped = "--", "nice", *steps()[1:]
+    for launcher in hosts.launch_all(*OPTIONS, *wrapped, env=ENV).values():
+        assert launcher.wait(90) != 0 and "would replace an unfinished run" in launcher.stderr
+    assert answers(*hosts.launch_all(*OPTIONS, "--resume", *steps(), env=ENV).values()) == {6}
 
 
 @pytest.mark.parametrize("place, so_far", [("hold", 3), ("afterwards", 6)])

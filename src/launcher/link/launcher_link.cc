@@ -239,6 +239,13 @@ std::vector<std::string> worker_environment(const Settings& settings) {
           fmt::format("EPOCHARRAY_MACHINE={}", settings.machine)};
 }
 
+void replace_own_settings(const Settings& settings) {
+  for (const std::string& variable : worker_environment(settings)) {
+    const size_t equals = variable.find('=');
+    setenv(variable.substr(0, equals).c_str(), variable.substr(equals + 1).c_str(), 1);
+  }
+}
+
 std::optional<Report> parse_report(std::string_view line) {
   try {
     const auto json = nlohmann::json::parse(line);

@@ -90,6 +90,8 @@ constexpr int kExitRestartMe = 75;
 
 /// The variables, as NAME=VALUE, that give a worker its settings.
 std::vector<std::string> worker_environment(const Settings& settings);
+/// Sets them in this process, for a worker that changes its settings before it joins.
+void replace_own_settings(const Settings& settings);
 
 /// A worker writes its reports to this descriptor, each as a line of JSON.
 constexpr int kReportDescriptor = 3;

@@ -371,6 +371,17 @@ std::string why_not_to_commit(const Record& record) {
       own.words().empty() ? "`epocharray run` with " : "", shown(saved.command()));
 }
 
+bool may_differ_by_a_wrapper(const Record& record) {
+  const auto wraps = [](const std::string& outer, const std::string& inner) {
+    constexpr size_t kComparedBytes = 100;  // Long commands are recorded cut short.
+    return outer.find(" " + inner.substr(0, kComparedBytes)) != std::string::npos;
+  };
+  const std::string& own = record.purpose().command().words();
+  const std::string& saved = record.saved_run().command().words();
+  return record.saved_run().state() == wire::Run::UNFINISHED &&
+         (wraps(own, saved) || wraps(saved, own));
+}
+
 std::string why_refused(const Record& record, const Settings& settings) {
   if (!record.has_saved_run() || is_of_job(record, settings.launch)) return "";
   const wire::Purpose purpose = purpose_of(settings);

@@ -41,6 +41,10 @@ std::string why_refused(const wire::LedgerRecord& record, const Settings& settin
 /// Otherwise empty. The answer stays the same until that commit.
 std::string why_not_to_commit(const wire::LedgerRecord& record);
 
+/// Whether the saved run is unfinished, and its words may differ from the present job's only by a
+/// wrapper. It is a guess, so it may lead to a refusal, but never to taking one for the other.
+bool may_differ_by_a_wrapper(const wire::LedgerRecord& record);
+
 /// Why the worker with the settings `finisher` may not finish the view change, but must wait for a
 /// worker of the job to do that. Empty if it may.
 std::string why_wait(const wire::LedgerRecord& record,

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -89,6 +90,7 @@ void FileChecksum::add_file_except(const std::string& path, std::vector<Range> r
 }
 
 std::string FileContents::encode() const {
+  if (changed_s) return fmt::format("{} {}.0", bytes, *changed_s);
   return fmt::format("{} {}", bytes, fmt::join(sums, " "));
 }
 
@@ -97,7 +99,7 @@ FileContents FileContents::decode(const std::string& text) {
   std::istringstream numbers(text);
   numbers >> contents.bytes;
   contents.sums.assign(std::istream_iterator<std::int64_t>(numbers), {});
-  if (!numbers.eof()) contents.sums.clear();
+  if (!numbers.eof() && !contents.sums.empty()) contents = {contents.bytes, {}, contents.sums[0]};
   return contents;
 }
 
@@ -106,6 +108,8 @@ bool FileContents::matches(const std::string& path, std::span<const std::uint64_
   constexpr std::uint64_t kStripe = FileChecksum::kStripeBytes;
   const File file(path, O_RDONLY);
   if (file.size() != bytes) return false;
+  if (struct stat status{}; changed_s)
+    return ::stat(path.c_str(), &status) == 0 && status.st_mtime == *changed_s;
   std::atomic<std::size_t> taken = 0;
   std::atomic<bool> is_same = true;
   const auto check_lanes = [&] {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -38,8 +39,10 @@ struct FileContents {
   std::uint64_t bytes = 0;
   /// Of the lanes that the file reaches. None if a version that made no checksum began the file.
   std::vector<std::int64_t> sums;
+  /// Without sums, the time of the file's last change stands in for them, in whole seconds.
+  std::optional<std::int64_t> changed_s;
 
-  /// Decimal numbers between spaces.
+  /// Decimal numbers between spaces. Version 0.1 wrote the size and a time with a fraction.
   std::string encode() const;
   static FileContents decode(const std::string& text);
   /// Whether the file has this size, and the right bytes in `lanes`. Throws UsageError if it can't

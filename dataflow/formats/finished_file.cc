@@ -68,7 +68,10 @@ void expect_contents(Job& job, const std::string& name, FileContents contents,
       if (!is_checked[lane]) lanes.push_back(lane);
     }
     if (!contents.matches(path, lanes, threads))
-      refuse(name, "the file of that name has other contents", remedy);
+      refuse(name,
+             contents.changed_s ? "the file of that name has another size or time"
+                                : "the file of that name has other contents",
+             remedy);
     for (const std::uint64_t lane : lanes) is_checked[lane] = true;
   };
   job.check_after_replay(key_of(name), std::move(check));

@@ -26,6 +26,7 @@ constexpr std::size_t kTagDigits = 16;
 constexpr char kGivenUp[] = "output.given_up";
 constexpr char kChecksum[] = "output.checksum";
 constexpr char kRemedy[] = "start again without --resume";
+constexpr char kRemedyIfReplaceable[] = "resume with another output";
 
 std::string path_with(const std::string& name, Tag tag) {
   return fmt::format("{}.partial-{:0{}x}", name, tag, kTagDigits);
@@ -289,7 +290,10 @@ void PartialFile::finish() const {
   is_given_up_ = finished_->gathered<Identity>("identity").empty();
   if (is_given_up_) return;
   contents_.bytes = found[0].bytes;
-  if (!writing_) return;
+  if (!writing_) {
+    contents_.changed_s = finished_->gathered<Identity>("identity")[0].changed[0];
+    return;
+  }
   const auto sums = writing_->checksum.sums();
   const std::uint64_t stripes = ceil_div(contents_.bytes, FileChecksum::kStripeBytes);
   contents_.sums.assign(sums.begin(), sums.begin() + std::min(stripes, sums.size()));
@@ -297,15 +301,18 @@ void PartialFile::finish() const {
 
 void PartialFile::publish() const {
   finish();
-  const bool is_checked = is_replaying_ && need_ == Need::required;
-  if (!is_given_up_) {
-    is_checked ? expect_contents(job_, name_, contents_, kRemedy, path_)
-               : expect_any_contents(job_, name_);
-  }
-  const bool was_named = is_checked && job_.next_saved_phase().has_value();
-  is_given_up_ = is_given_up_ || !take_the_name();
   if (is_given_up_) return remove();
-  if (was_named) check_still_exists(job_, name_, kRemedy);
+  const bool is_required = need_ == Need::required;
+  const char* const remedy = is_required ? kRemedy : kRemedyIfReplaceable;
+  const bool was_named = is_replaying_ && job_.next_saved_phase().has_value();
+  is_replaying_&& is_required ? expect_contents(job_, name_, contents_, remedy, path_)
+                              : expect_any_contents(job_, name_);
+  is_given_up_ = !take_the_name();
+  if (is_given_up_) return remove();
+  if (!was_named || need_ == Need::unwanted) return;
+  // A replaceable file that is lost before it has its name is written anew, but not one after.
+  if (!is_required) expect_contents(job_, name_, contents_, remedy);
+  check_still_exists(job_, name_, remedy);
 }
 
 /// False if the file is given up.
@@ -318,10 +325,10 @@ bool PartialFile::take_the_name() const {
     fs::rename(path_, name_, error);
     const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
     const bool was_gone = error == std::errc::no_such_file_or_directory;
-    if (error && !(was_gone && ours.is_same(identity_of(name_)))) {
-      if (was_gone && need_ == Need::replaceable) return;
+    // Nobody has compared the contents of a replaceable file that has the name already.
+    if (was_gone && need_ == Need::replaceable) return;
+    if (error && !(was_gone && ours.is_same(identity_of(name_))))
       throw UsageError(path_ + ": " + error.message());
-    }
     folder.sync();
     phase.gather("named", 0, 1);
   };

@@ -3,6 +3,7 @@
 // turns it into held.CALL, writes its pid there, and waits until the test removes it. With
 // hold.renamed, it waits after the rename. While no.birth is there, out.* has no time of birth.
 // With hold.inspect, a thread waits before it opens a worker's file `blocks` only to read it.
+// With hold.check, it waits before it reads a finished out.* to compare its checksum.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -23,7 +24,8 @@ Function* real(const char* name) {
 }
 
 void hold(const std::string& call, const std::string& path) {
-  if (path.find(call == "inspect" ? "/blocks" : ".partial") == std::string::npos) return;
+  const char* const part = call == "inspect" ? "/blocks" : call == "check" ? "/out." : ".partial";
+  if (path.find(part) == std::string::npos) return;
   const std::string held = "held." + call;
   if (real<decltype(rename)>("rename")(("hold." + call).c_str(), held.c_str()) != 0) return;
   std::ofstream(held) << getpid();
@@ -51,6 +53,11 @@ extern "C" int open(const char* path, int flags, ...) {
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   if (offset > 0) hold("write", path_of(descriptor));  // At 0 lies a header.
   return real<decltype(pwrite)>("pwrite")(descriptor, bytes, count, offset);
+}
+
+extern "C" int posix_fadvise(int descriptor, off_t offset, off_t bytes, int advice) noexcept {
+  hold("check", path_of(descriptor));
+  return real<int(int, off_t, off_t, int)>("posix_fadvise")(descriptor, offset, bytes, advice);
 }
 
 extern "C" int fsync(int descriptor) {

@@ -2,6 +2,7 @@
 import os
 import shutil
 import signal
+import sys
 
 import h5py
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 
 from harness import BUILD
 from test_snapshots import particles, write_gadget
+from test_stale_output import CLUSTER, HOLDING, Hold
 
 SEARCHES = """
 import time
@@ -58,6 +60,17 @@ def test_an_output_that_was_begun_with_other_columns_is_written_anew(make_store,
     store.passes(program, "--resume", csv=is_csv)
     rows = np.genfromtxt(folder / name, "u8", delimiter=",", names=True) if is_csv else np.load(folder / name)
     assert rows.tolist() == [(1, 2), (3, 4)] and not list(folder.glob("*.partial*"))
+
+
+def test_an_array_that_was_begun_with_other_columns_is_written_anew(make_store, start, folder):
+    store = make_store(workers=1, machines=1)
+    program = "Driven.WritesAnArrayThatWasBegunWithOtherColumns"
+    for options in (), ("--resume",):
+        stopped = store.run(program, *options)
+        assert stopped.wait() != 0 and "it is stopped" in stopped.stdout + stopped.stderr
+    store.passes(program, "--resume")
+    start("export", "out", "out.npy", "--dir", "store").succeeds()
+    assert np.load(folder / "out.npy").tolist() == [(1, 2), (3, 4)]
 
 
 @pytest.mark.parametrize("missing", [0, 1])
@@ -114,6 +127,17 @@ def flip_a_bit(path, offset):
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
+def test_a_resume_checks_a_replaceable_output_that_had_just_got_its_name(make_store, folder):
+    store = make_store(workers=1, machines=1)
+    program = "Driven.StopsOnceAReplaceableOutputIsNamed"
+    assert store.run(program).wait() != 0
+    flip_a_bit(folder / "out.npy", (folder / "out.npy").stat().st_size - 1)
+    refused = store.run(program, "--resume")
+    assert refused.wait() != 0 and "has other contents" in refused.stdout + refused.stderr
+    flip_a_bit(folder / "out.npy", (folder / "out.npy").stat().st_size - 1)
+    store.passes(program, "--resume")
+
+
 def test_a_resume_checks_a_snapshot_of_several_kinds(start, folder):
     command = ("nbody", write_gadget(folder, particles()) + ":all", "--steps", 0, "--forces",
                "-o", "out.hdf5", "--dir", "store", "--workers", 2, "--cache", "16MiB")
@@ -137,6 +161,26 @@ def test_the_workers_of_a_resume_check_all_of_a_large_output_between_them(start,
         assert refused.wait() != 0 and "has other contents" in refused.cause
         flip_a_bit(folder / "out.npy", offset)
     start(*command, "--resume").succeeds()
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.parametrize("goes_on", [False, True], ids=["at the end", "in a phase"])
+def test_a_worker_that_is_lost_in_the_check_leaves_its_part_to_the_others(
+        start, folder, fault, goes_on):
+    def run(*options, more=""):
+        program = "import epocharray as ea; job = ea.join(); "
+        program += "ea.knn(job, 'in.npy', k=1, output='out.npy', quiet=True)" + more
+        return start("run", "--dir", "store", *CLUSTER, "--threads", 1, *options, "--",
+                     sys.executable, "-c", program,
+                     env=HOLDING | {"PYTHONPATH": str(BUILD / "python")})
+
+    np.save(folder / "in.npy", np.random.default_rng(1).random((100, 3)))
+    run().succeeds()
+    flip_a_bit(folder / "out.npy", 500)
+    check = Hold(folder, "check")  # The file is so small that one worker reads all of it.
+    resumed = run("--resume-changed", more="; job.phase('more', lambda phase: None)" * goes_on)
+    os.kill(check.wait_for_pid(), fault)
+    assert resumed.wait(120) != 0 and "has other contents" in resumed.cause
 
 
 @pytest.mark.parametrize("seeds", [(0, 1, 2), (0, 1, 0)], ids=["sound", "repacked copy"])

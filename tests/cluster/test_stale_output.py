@@ -142,14 +142,25 @@ def pause_a_writer_and_hold_the_copy(start, folder, name):
     return job, command
 
 
-@pytest.mark.parametrize("name", ["out.csv", "out.npy"])
+def assert_same_table(path, other):
+    """HDF5 records times, so two runs don't write the same bytes."""
+    if path.suffix != ".h5":
+        assert path.read_bytes() == other.read_bytes()
+        return
+    with h5py.File(path) as one, h5py.File(other) as two:
+        assert list(one) == list(two) == ["distances", "ids"]
+        for column in one:
+            assert_array_equal(one[column], two[column])
+
+
+@pytest.mark.parametrize("name", ["out.csv", "out.npy", "out.h5"])
 def test_a_job_that_is_killed_while_it_copies_its_output_away_from_a_paused_writer(
         start, folder, name):
     job, command = pause_a_writer_and_hold_the_copy(start, folder, name)
     job.kill()
     start(*command, "--resume").succeeds()
     assert [file.name for file in folder.glob("out.*")] == [name]
-    assert (folder / name).read_bytes() == (folder / f"clean.{name}").read_bytes()
+    assert_same_table(folder / name, folder / f"clean.{name}")
     start(*command, "--resume").succeeds()  # The checksum holds, whoever wrote what.
 
 

@@ -131,6 +131,16 @@ def test_a_run_whose_output_does_not_fit_is_resumed_with_another(start, folder, 
     assert (folder / "new.npy").read_bytes() == (folder / "clean.npy").read_bytes()
 
 
+def test_a_file_that_was_overwritten_just_after_its_rename_is_written_again(
+        start, stop_at, folder, bodies):
+    start(*RUN, "-o", "clean.npy").succeeds()
+    stop_at("renamed", *RUN, "-o", "out.npy")
+    clean = (folder / "clean.npy").read_bytes()
+    (folder / "out.npy").write_bytes(bytes(len(clean)))  # It keeps its inode and time of birth.
+    start(*RUN, "-o", "out.npy", "--resume").succeeds()
+    assert (folder / "out.npy").read_bytes() == clean
+
+
 @pytest.mark.parametrize("call", ["write", "rename", "renamed"])
 def test_a_snapshot_that_went_while_the_run_was_stopped_is_written_again(start, stop_at, folder, bodies, call):
     start(*RUN, "--snapshot-every", 1, "-o", "clean.npy").succeeds()

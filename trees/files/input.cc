@@ -121,14 +121,16 @@ RawArray import_table(Job& job, const std::string& name,
   return job.open(name);
 }
 
-void replace_array(Job& job, const std::string& name, const TableReader& table) {
-  job.phase("replace " + name, [&](Phase& phase) {
+bool replace_array(Job& job, const std::string& name, const TableReader& table, bool is_wanted) {
+  const Results results = job.phase("replace " + name, [&](Phase& phase) {
+    if (!is_wanted) return phase.max("skipped", 1);
     if (job.exists(name)) drop_with_parts(job, name);
     const RawArray array =
         create_table_array(job, phase, name, table.rows, table.columns, table.header);
     phase.for_each(phase.large_chunks(array),
                    [&](Range chunk) { copy_chunk(phase, table, nullptr, array, chunk); });
   });
+  return results.integer("skipped") == 0;
 }
 
 }  // namespace epocharray::trees

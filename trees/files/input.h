@@ -29,6 +29,8 @@ RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std
 RawArray import_table(Job& job, const std::string& name,
                       const std::shared_ptr<const TableReader>& table, bool check);
 /// Collective. Likewise, but any array or saved tree of that name goes in the same commit.
-void replace_array(Job& job, const std::string& name, const TableReader& table);
+/// Unless it `is_wanted`, the phase does nothing. Returns whether the phase that was saved did it.
+bool replace_array(Job& job, const std::string& name, const TableReader& table,
+                   bool is_wanted = true);
 
 }  // namespace epocharray::trees

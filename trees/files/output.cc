@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kCopyPhases = 3;
 constexpr char kRowsName[] = "_output.rows";
+constexpr char kSkipped[] = "output.skipped";
 constexpr char kPassName[] = "write the output";
 
 bool lacks_room(const std::string& path, double bytes) {
@@ -82,6 +83,7 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
                          const std::optional<Companion>& companion)
     : job_(job),
       name_(destination.name),
+      need_(destination.need),
       format_(destination.is_array ? nullptr : &format_of(name_)),
       rows_(rows),
       columns_(std::move(columns)),
@@ -93,10 +95,10 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
     beside.is_companion_ = true;
     companion_ = std::make_shared<OutputTable>(std::move(beside));
   }
-  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr, destination.need);
+  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr);
 }
 
-void OutputTable::create_file(const Companion* within, Need need) {
+void OutputTable::create_file(const Companion* within) {
   const auto create = [&](const std::string& path) {
     EmptyFile file;
     file.add_table(format_->create(path, rows_, columns_, header_), rows_);
@@ -106,7 +108,7 @@ void OutputTable::create_file(const Companion* within, Need need) {
     }
     return file;
   };
-  partial_.emplace(job_, name_, create, need);
+  partial_.emplace(job_, name_, create, need_);
   if (format_->write == nullptr && !is_given_up() && partial_->places().size() < columns_.size())
     partial_->note_other_columns();
   if (within == nullptr) return;
@@ -162,13 +164,16 @@ PassResults OutputTable::fill_scratch(const Schedule& schedule, const Produce& p
       array.info().record_bytes == array_for(job_, name, rows_, columns_).record_bytes;
   if (!fits && partial_) partial_->note_other_columns();
   const auto body = [&](Phase& phase, std::uint64_t item) {
+    if (!partial_ && need_ == Need::unwanted) return phase.max(kSkipped, 1);
     if (!fits && !partial_) refuse_other_columns(name_);
     if (!fits) return;
     produce(phase, item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
       array.put(first_row * records_per_row, rows);
     });
   };
-  return run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body});
+  PassResults results = run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body});
+  is_array_given_up_ = results.integer(kSkipped, Reduce::max) != 0;
+  return results;
 }
 
 PassResults OutputTable::fill(const Schedule& schedule, const Produce& produce,
@@ -187,7 +192,11 @@ void OutputTable::abandon() const {
 }
 
 void OutputTable::copy_from(const TableReader& table) const {
-  if (format_ == nullptr) return replace_array(job_, name_, table);
+  if (format_ == nullptr) {
+    const bool is_wanted = need_ != Need::unwanted && !is_array_given_up_;
+    is_array_given_up_ = !replace_array(job_, name_, table, is_wanted);
+    return;
+  }
   if (format_->write != nullptr) {
     format_->write(job_, table, *partial_);
     return publish();

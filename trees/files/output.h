@@ -16,7 +16,7 @@ struct Destination {
   std::string name;  ///< A path, or the name of an array.
   /// Whether it is an array of the store. That replaces any of the same name, once it is whole.
   bool is_array = false;
-  Need need = Need::required;  ///< Of a file. An array is never given up.
+  Need need = Need::required;  ///< An array is given up only if it is `unwanted`.
 };
 
 /// Throws UsageError if writing to `output` would replace a file of `input`.
@@ -59,7 +59,7 @@ class OutputTable {
               TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt);
 
   /// As for a PartialFile.
-  bool is_given_up() const { return partial_ && partial_->is_given_up(); }
+  bool is_given_up() const { return partial_ ? partial_->is_given_up() : is_array_given_up_; }
   FileContents contents() const { return partial_ ? partial_->contents() : FileContents(); }
 
   /// The companion must be written before this table is. Its file gets its name with this one's.
@@ -77,7 +77,7 @@ class OutputTable {
   void abandon() const;
 
  private:
-  void create_file(const Companion* within, Need need);
+  void create_file(const Companion* within);
   void publish() const;
   /// `is_direct` as for FileWriter.
   PassResults fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
@@ -87,6 +87,7 @@ class OutputTable {
 
   Job& job_;
   std::string name_;
+  Need need_;
   const Format* format_;  // Null for an array.
   std::uint64_t rows_;
   Columns columns_;
@@ -96,6 +97,7 @@ class OutputTable {
   bool is_companion_ = false;  // The main table publishes it.
   bool has_own_file_ = true;
   mutable bool is_published_ = false;
+  mutable bool is_array_given_up_ = false;
 };
 
 /// id, position, velocity and mass: the start of a Point. So a PointSet is written in the order of

@@ -244,7 +244,7 @@ class Run {
   /// iteration then begins it again. The closing kick is given only to what is written, so a
   /// snapshot does not disturb the run.
   bool write(Destination destination) {
-    // A file that version 0.1 began has other columns, and lacks the record of the run.
+    // An output that version 0.1 began has other columns, and lacks the record of the run.
     destination.need = has_other_options() || !writes_float64_ ? Need::unwanted : Need::replaceable;
     const TableHeader header = header_now();
     const double to_file = !is_comoving() ? 1

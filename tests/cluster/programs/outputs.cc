@@ -29,6 +29,42 @@ TEST(Driven, WritesAnOutputThatWasBegunWithOtherColumns) {
   }
 }
 
+// For one worker. Its first job began an array with a column less, and its second gives that up
+// and is stopped. The third would take what is begun, but must see that rows were skipped.
+TEST(Driven, WritesAnArrayThatWasBegunWithOtherColumns) {
+  const bool is_older = is_first_time("version");
+  const bool gives_up = !is_older && is_first_time("giving up");
+  Columns columns{{"a", "<u8"}, {"b", "<u8"}};
+  if (is_older) columns.pop_back();
+  Job job = Job::join();
+  const auto write = [&](Need need) {
+    const OutputTable output(job, {.name = "out", .is_array = true, .need = need}, 2, columns);
+    output.write(Schedule::even(1, 1, 1), [&](Phase&, uint64_t, const OutputTable::Sink& sink) {
+      if (is_older) throw UsageError("it is stopped");
+      std::array<uint64_t, 4> rows{1, 2, 3, 4};
+      sink(0, std::as_writable_bytes(std::span(rows)));
+    });
+    return !output.is_given_up();
+  };
+  EXPECT_FALSE(write(gives_up ? Need::unwanted : Need::replaceable));
+  EXPECT_FALSE(job.exists("out"));
+  if (gives_up) job.phase("stop", [](Phase&) { throw UsageError("it is stopped"); });
+  EXPECT_TRUE(write(Need::replaceable));
+}
+
+// For one worker. Its first job stops just after an output like nbody's has got its name.
+TEST(Driven, StopsOnceAReplaceableOutputIsNamed) {
+  Job job = Job::join();
+  OutputTable(job, {.name = "out.npy", .need = Need::replaceable}, 1, {{"a", "<u8"}})
+      .write(Schedule::even(1, 1, 1), [&](Phase&, uint64_t, const OutputTable::Sink& sink) {
+        uint64_t row = 7;
+        sink(0, std::as_writable_bytes(std::span(&row, 1)));
+      });
+  job.phase("go on", [](Phase&) {
+    if (is_first_time("stop")) throw UsageError("it is stopped");
+  });
+}
+
 // For one worker. Its first three jobs make a run as an older version would have left it.
 TEST(Driven, ResumesAnInputThatAnOlderVersionHasStamped) {
   const char* const phase_name = "stamp the input";

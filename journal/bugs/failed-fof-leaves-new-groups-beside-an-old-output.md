@@ -11,3 +11,5 @@
 **Cost.** None. No file system renames two files at once, so a job that is killed between the two must still be resumed.
 
 **Found by** an independent check.
+
+**Independent check.** The former bug's script, which fills a disk, passes. Nothing else was tried.

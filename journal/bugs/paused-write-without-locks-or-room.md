@@ -15,3 +15,6 @@ The copy is one phase, since a loss during it spoils it in the same way. With a 
 The launcher knows that of the workers that it has reaped, and could spare those copies if the ledger recorded it.
 
 **Found by** an independent check of the clients' calls.
+
+**Independent check.** The former bug's script passes. ext4 and XFS were filled just as the copy began, once with the store on the same disk. The job failed with its remedy, left no name and no copy, and was resumed to the right bytes. Seven kills and pauses in a row, each at the next copy, left one right file of .npy, CSV and FITS.
+The test of a job that is killed in the copy has its HDF5 case back. No network file system was tried.

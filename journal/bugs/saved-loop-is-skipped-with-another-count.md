@@ -16,6 +16,8 @@ A small phase for each value was the other design. It needs no new record, but p
 
 **Found by** an independent check.
 
+**Independent check.** `ea_parameter` refuses another value from C and Fortran, even if the program ignores its status. The former bug's script declares nothing, and so still reads 20 of 30 files with exit code 0, as the assumption says.
+
 ## Why the library can't find it out by itself
 
 Take one program. Its first phase lists a folder, and shares out the files. Its second phase starts a converter, which puts ten more files there. Now compare two histories:

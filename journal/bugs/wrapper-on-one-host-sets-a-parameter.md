@@ -12,3 +12,6 @@ A named run is still held to its program's arguments. The launcher can't tell wh
 **Cost.** A job with a wrapper on only some hosts needs `--run`.
 
 **Found by** an independent check.
+
+**Independent check.** The former bug's script passes. Runs that 0.1.0 had stopped on three hosts were resumed: without a wrapper, with one on all hosts, and with one on one host, by the changelog's step.
+Two tests of hosts that come back with a wrapper had been given `--run`, which hid [a wrong answer in runs without a name](hosts-that-come-back-with-a-wrapper-repeat-the-run.md). That is mended.

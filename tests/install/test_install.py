@@ -117,6 +117,53 @@ def test_fortran_accumulates_and_gathers(folder, shell):
           "$(pkg-config --libs epocharray) && ./a.out", folder)
 
 
+PARAMETER_PROGRAMS = {
+    "c": ("cc $(pkg-config --cflags epocharray)", """
+        #include <epocharray/epocharray.h>
+        #include <stdio.h>
+        int main(void) {
+          ea_job* job;
+          char value[16];
+          if (!fgets(value, sizeof value, fopen("settings", "r")) || ea_join(&job)) return 3;
+          ea_parameter(job, "mass", value);  /* Its status is not looked at. */
+          if (ea_sync(job)) return ea_fail(job, ea_last_error()), 1;
+          return ea_leave(job);
+        }
+        """),
+    "f90": ("gfortran $(pkg-config --variable=fortran_module epocharray)", """
+        use epocharray
+        type(c_ptr) :: job
+        character(16) :: value
+        open(9, file="settings")
+        read(9, *) value
+        if (ea_join(job) /= ea_ok) error stop
+        if (ea_parameter(job, ea_text("mass"), ea_text(value)) /= ea_ok) then
+          if (ea_fail(job, ea_text(ea_last_error())) == ea_ok) stop 1
+        end if
+        if (ea_sync(job) /= ea_ok) error stop
+        if (ea_leave(job) /= ea_ok) error stop
+        end
+        """)}
+
+
+@pytest.mark.parametrize("suffix", PARAMETER_PROGRAMS)
+def test_a_resume_with_another_parameter_is_refused(start, folder, prefix, shell, suffix):
+    compiler, source = PARAMETER_PROGRAMS[suffix]
+    (folder / f"check.{suffix}").write_text(source)
+    shell(f"{compiler} check.{suffix} $(pkg-config --libs epocharray)", folder)
+
+    def run_with(mass, *options):
+        (folder / "settings").write_text(mass)
+        libraries = next(prefix.rglob("pkgconfig")).parent
+        return start("run", *CLUSTER, *options, "--", "./a.out",
+                     env={"LD_LIBRARY_PATH": str(libraries)})
+
+    run_with("1.5").succeeds()
+    refused = run_with("2.5", "--resume")
+    assert refused.wait() != 0 and re.search(r"'mass' is 2\.5 here.* has 1\.5", refused.cause)
+    run_with("1.5", "--resume").succeeds()
+
+
 def test_fortran_scatters_and_cancels_a_write(folder, shell):
     (folder / "check.f90").write_text("""
         use epocharray

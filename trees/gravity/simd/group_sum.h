@@ -17,14 +17,8 @@ class Pairs {
         added_(law.added(source)),
         reach_(Law::kSpline ? spline_reach(law.softening.with(source)) : 0) {}
 
-  /// `source` is a group that holds none of the targets.
-  EA_INLINE void add_group(const Cell& source) {
-    if constexpr (Law::kSpline) {
-      const float farthest = kRimMargin * source.radius + reach_;
-      if (at_most(squared_length(at, Register{}), splat(farthest * farthest)) != 0)
-        return add_points<true>(source);
-    }
-    add_points<false>(source);
+  EA_INLINE void add(const Group& group, int i, float mass) {
+    add_at(group.position[0][i], group.position[1][i], group.position[2][i], mass, added_);
   }
 
   /// The lanes in `same` hold the source point itself. For them it is treated as massless and far
@@ -40,28 +34,11 @@ class Pairs {
   Register tide{};  ///< The sum of the pulls over the distances.
 
  private:
-  template <bool kNearSpline>
-  EA_INLINE void add_points(const Cell& source) {
-    const Group& group = *source.group;
-    const auto add = [&](int i, float mass) EA_INLINE {
-      add_at<kNearSpline>(group.position[0][i], group.position[1][i], group.position[2][i], mass,
-                          added_);
-    };
-    if (group.unit_masses) {
-#pragma GCC unroll 4
-      for (int i = 0; i < kLanes; ++i) add(i, 1.0f);
-    } else {
-#pragma GCC unroll 4
-      for (int i = 0; i < (source.leaf_points + 3) / 4 * 4; ++i) add(i, group.mass[i]);
-    }
-  }
-
-  template <bool kNearSpline = Law::kSpline>
   EA_INLINE void add_at(float x, float y, float z, auto mass, Register added) {
     const Register away[3] = {at[0] - x, at[1] - y, at[2] - z};
     const Register squared = squared_length(away, added);
     Register potential, pull;
-    if (kNearSpline && at_most(squared, splat(reach_ * reach_)) != 0) {
+    if (Law::kSpline && at_most(squared, splat(reach_ * reach_)) != 0) {
       const SplineDistance distance(squared, reach_);
       const SplineFactors<1, Register> factors(distance.q);
       potential = mass * distance.inverse;
@@ -241,8 +218,13 @@ class GroupSum {
           met_itself_ |= same;
           pairs.add_but_to(same >> part * kWidth, *group, i);
         }
+      } else if (group->unit_masses) {
+#pragma GCC unroll 4
+        for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, 1.0f);
       } else {
-        pairs.add_group(source);
+#pragma GCC unroll 4
+        for (int i = 0; i < (source.leaf_points + 3) / 4 * 4; ++i)
+          pairs.add(*group, i, group->mass[i]);
       }
       const Register tide = pairs.tide;
       const float resolution = cell_.group->resolution + (group ? group->resolution : 0);

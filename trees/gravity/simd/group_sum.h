@@ -66,7 +66,9 @@ class GroupSum {
   /// groups.
   GroupSum(const Target& target, const Cell& leaf, std::span<const std::uint64_t> indices,
            const Softening& softening)
-      : cell_(*target.cell), leaf_(leaf), indices_(indices), softening_(softening) {
+      : cell_(*target.cell), leaf_(leaf), is_scattered_(!indices.empty()), softening_(softening) {
+    if (is_scattered_)
+      std::fill(std::ranges::copy(indices, indices_).out, std::end(indices_), UINT64_MAX);
     const Interaction own = Interaction::of(cell_, leaf, kAllLanes);
     const float per_radius = reciprocal(cell_.radius);
     Lanes offset[3];
@@ -124,25 +126,27 @@ class GroupSum {
            (softening_.has_kinds ? group.places[point] : group.first_place + point);
   }
 
-  /// Whether the source may hold any of the targets. With several kinds, this can also be true for
-  /// another group of the same leaf.
-  EA_INLINE bool shares_points(const Cell& source) const {
-    if (indices_.empty()) return &source == &cell_;
-    if (source.kind != softening_.kind) return false;
+  /// The lanes whose targets the source may hold. With several kinds, these include the targets in
+  /// other groups of the same leaf.
+  EA_INLINE Mask shared_with(const Cell& source) const {
+    if (!is_scattered_) return &source == &cell_ ? kAllLanes : 0;
+    if (source.kind != softening_.kind) return 0;
     const bool whole_leaf = softening_.has_kinds;
     const std::uint64_t first = whole_leaf ? source.node->points.begin : index_of(source, 0);
     const std::uint64_t count = whole_leaf ? source.node->points.size() : source.leaf_points;
-    bool shares = false;
-    for (const std::uint64_t index : indices_) shares |= index - first < count;
-    return shares;
+    std::uint64_t lanes = 0;
+    for (std::uint64_t lane = 0; lane < kLanes; ++lane)
+      lanes |= std::uint64_t{indices_[lane] - first < count} << lane;
+    return lanes;
   }
 
-  /// The lane that holds a source group's point, if any does.
-  EA_INLINE Mask lane_of(const Cell& source, int point) const {
-    if (indices_.empty()) return 1 << point;
-    const std::size_t lane =
-        std::ranges::find(indices_, index_of(source, point)) - indices_.begin();
-    return lane < indices_.size() ? 1 << lane : 0;
+  /// The one of the `shared` lanes that holds a source group's point, if any does.
+  EA_INLINE Mask lane_of(const Cell& source, int point, Mask shared) const {
+    if (!is_scattered_) return 1 << point;
+    Mask same = 0;
+    for (; shared != 0; shared &= shared - 1)
+      same |= indices_[__builtin_ctz(shared)] == index_of(source, point) ? shared & -shared : 0;
+    return same;
   }
 
   template <bool kRefined>
@@ -212,9 +216,9 @@ class GroupSum {
       slice.separate(interaction, pairs.at);
       if (group == nullptr) {
         pairs.add_at_centre(source.mass);
-      } else if (interaction.image == 0 && shares_points(source)) {
+      } else if (const Mask shared = interaction.image == 0 ? shared_with(source) : 0) {
         for (int i = 0; i < source.leaf_points; ++i) {
-          const Mask same = lane_of(source, i);
+          const Mask same = lane_of(source, i, shared);
           met_itself_ |= same;
           pairs.add_but_to(same >> part * kWidth, *group, i);
         }
@@ -240,7 +244,8 @@ class GroupSum {
 
   const Cell& cell_;
   const Cell& leaf_;
-  std::span<const std::uint64_t> indices_;
+  const bool is_scattered_;
+  std::uint64_t indices_[kLanes];  // Unused lanes match no point.
   const Softening& softening_;
   Viewpoints view_;
   Lanes far_[4];

@@ -60,6 +60,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [results-by-row.md](results-by-row.md) | From a sweep's results to a file in the input's order |
 | [less-computing.md](less-computing.md) | A search in float32, a higher tolerance for the forces, and fewer waits for their sources |
 | [gravity-kernels.md](gravity-kernels.md), [gravity-errors.md](gravity-errors.md), [gravity-measured.md](gravity-measured.md), [gravity-out-of-core.md](gravity-out-of-core.md) | The walk's speed, its error, and its waits |
+| [gravity-sources-in-lanes.md](gravity-sources-in-lanes.md) | Sources in the lanes of the walk, and what else was tried to speed it up |
 | [gravity-periodic.md](gravity-periodic.md), [gravity-softening.md](gravity-softening.md) | Multipoles or a mesh in a periodic box; the spline, and a length for each kind |
 | [searches.md](searches.md) | Periodic searches, pair counts, matches, groups and saved trees |
 | [scaling.md](scaling.md) | What broke between 8 machines and 400 |

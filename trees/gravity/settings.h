@@ -51,7 +51,7 @@ struct Force {
   float potential = 0;
 };
 
-/// How much a solver has done. An interaction serves up to 16 targets at once.
+/// How much a solver has done. An interaction is 16 pairs of a source cell and a target.
 struct Work {
   std::uint64_t far_interactions = 0;    ///< Multipole to local, for leaves and larger cells.
   std::uint64_t near_interactions = 0;   ///< Multipole to local, for groups.

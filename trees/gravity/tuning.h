@@ -87,6 +87,8 @@ inline constexpr float kOpeningRatio = 0.7f;
 
 /// A point's near field is summed in float64 if rounding may have used this share of the accuracy.
 inline constexpr float kRoundingShare = 0.2f;
+/// One source alone is summed in float64 if it may use this part of that share.
+inline constexpr float kOneSourceShare = 0.3f;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 5.0f;
 /// It is also redone if it is below this in the solver's units, where float32 loses light sources.

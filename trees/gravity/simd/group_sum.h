@@ -1,6 +1,7 @@
 // The field at the points of one group, one in each lane.
 #pragma once
 
+#include "trees/gravity/point_walk.h"
 #include "trees/gravity/simd/law.h"
 #include "trees/gravity/simd/pack.h"
 
@@ -92,14 +93,22 @@ class GroupSum {
 
   /// The sources in `far` act by their multipoles, and those in `close` point by point. A close
   /// source that is not a group has a radius of 0, and counts as one point.
-  void add(Sources far, Sources close, bool refined) {
+  ///
+  /// A close source that float32 would blur by more than `allowed`, such as one with copies of the
+  /// targets, goes to walk(lanes, sources). That returns a Probe for each of those lanes.
+  void add(Sources far, Sources close, bool refined, float allowed, const auto& walk) {
+    most_blur_ = allowed * (kResolution / 0x1p-24f);
     with_law(softening_, refined, [&]<class Law>(const Law& law) {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
-      const std::size_t groups = Law::kRefined ? 8 : close.size();
+      const std::size_t groups = Law::kRefined ? 8 : kMostGroups;
       for (int part = 0; part < slices_for(cell_.leaf_points); ++part) {
         in_chunks(far, kMostCells, [&](Sources some) { add_far(law, part, some); });
         in_chunks(close, groups, [&](Sources some) { add_points(law, part, some); });
+        if (blurred_.empty()) continue;
+        const Mask lanes = first_lanes(cell_.leaf_points) & first_lanes(kWidth) << part * kWidth;
+        add_probes(part, walk(lanes, blurred_));
+        blurred_.clear();
       }
     });
   }
@@ -119,6 +128,7 @@ class GroupSum {
 
  private:
   static constexpr std::size_t kMostCells = SplineSplit::kMost;
+  static constexpr std::size_t kMostGroups = 128;
 
   EA_INLINE std::uint64_t index_of(const Cell& source, int point) const {
     const Group& group = *source.group;
@@ -158,6 +168,16 @@ class GroupSum {
         near_[i].part[part] += sum[i];
       }
     });
+  }
+
+  /// One for each of the first lanes of that part.
+  void add_probes(int part, std::span<const Probe> probes) {
+    Register sum[4] = {};
+    for (std::size_t lane = 0; lane < probes.size(); ++lane) {
+      for (int i = 0; i < 4; ++i) sum[i][lane] = probes[lane].field[i];
+      met_itself_ |= Mask{probes[lane].met_itself} << part * kWidth << lane;
+    }
+    add_to_near<true>(part, sum);
   }
 
   template <class Law>
@@ -206,12 +226,14 @@ class GroupSum {
   [[gnu::noinline]] void add_points(const Law& law, int part, Sources sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {}, blur{};
-    Mask apart = first_lanes(kWidth);
+    // A call within the loop would make it keep its sums in memory.
+    const Interaction *left_out[kMostGroups], **end = left_out;
     for (std::size_t next = 0; next < sources.size();) {
       const Interaction& interaction = sources[next++];
       prefetch<sizeof(Group)>(sources[std::min(next, sources.size() - 1)].source->group);
       const Cell& source = *interaction.source;
       const Group* group = source.group;
+      const Register before[4] = {sum[0], sum[1], sum[2], sum[3]};
       Pairs<Law> pairs(law, source, sum);
       slice.separate(interaction, pairs.at);
       if (group == nullptr) {
@@ -232,13 +254,22 @@ class GroupSum {
       }
       const Register tide = pairs.tide;
       const float resolution = cell_.group->resolution + (group ? group->resolution : 0);
-      blur += tide * resolution;
       // Within the resolution a point may be much closer than it seems, and `tide` far too low.
       // Such a point adds at least 2^33 times its mass here, however light it is.
       const float most = group ? std::min(source.mass, 0x1p24f * group->lightest) : source.mass;
-      apart &= at_most(tide * power<3>(resolution), splat(most));
+      const Register blurring = tide * resolution;
+      if ((at_most(blurring, splat(most_blur_)) &
+           at_most(blurring * power<2>(resolution), splat(most))) == first_lanes(kWidth))
+          [[likely]] {
+        blur += blurring;
+      } else {
+        unroll<0, 4>([&](auto i) EA_INLINE { sum[i] = before[i]; });
+        *end++ = &interaction;
+      }
     }
-    blur_.part[part] += select(apart, blur, splat(kInfinity));
+    for (const Interaction* one : std::span(left_out, end))
+      blurred_.push_back({one->source, one->image});
+    blur_.part[part] += blur;
     add_to_near<Law::kRefined>(part, sum);
   }
 
@@ -253,6 +284,8 @@ class GroupSum {
   Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   /// How much the pulls of the close points would change if each were moved by the resolution.
   Lanes blur_ = 0.0f;
+  float most_blur_ = 0;             // Of one source.
+  std::vector<CellImage> blurred_;  // Those that have more.
   Mask met_itself_ = 0;
 };
 

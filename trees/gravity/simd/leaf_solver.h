@@ -169,7 +169,11 @@ class LeafSolver {
     const Sources far = point_opening_test_.far().of(group_lane, far_);
     const Sources close = point_opening_test_.close().of(group_lane, close_);
     const bool cancels = evaluation_->far_images && target.discount < tuning::kFineDiscount;
-    sum.add(far, close, evaluation_->refined || cancels);
+    sum.add(far, close, evaluation_->refined || cancels,
+            rounding_allowed(tuning::kOneSourceShare * target.strength),
+            [&](Mask lanes, std::span<const CellImage> sources) {
+              return walk(target, lanes, sources);
+            });
     if (evaluation_->far_images) add_far_images_to(sum, target);
     evaluation_->work.point_interactions += far.size();
     evaluation_->work.group_pairs += close.size();
@@ -178,10 +182,8 @@ class LeafSolver {
     for (int i = 0; i < 4; ++i) total[i] = sum.far()[i] + sum.near()[i];
     store_group(cell, total, sum.met_itself());
     Lanes strength = max(evaluation_->least_strength, rough_length(total + 1));
-    const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare) +
-                          tuning::kMeanTide * evaluation_->mean_density * leaf_->radius * 0x1p-23f;
     const Mask present = first_lanes(cell.leaf_points);
-    if (const Mask unresolved = present & sum.unresolved(allowed))
+    if (const Mask unresolved = present & sum.unresolved(rounding_allowed(strength)))
       resolve(target, group_lane, unresolved, sum, strength);
     check_strength(target, strength, present);
     const Mask unsure = at_most(strength, max(total[0] * blur_of_centres(), tuning::kFaintest));
@@ -219,23 +221,38 @@ class LeafSolver {
     }
   }
 
-  /// Sums the near field of some `lanes` again, in float64, and sets their `strength`.
-  void resolve(const Target& target, int group_lane, Mask lanes, const GroupSum& sum,
-               Lanes& strength) {
-    const Group& group = *target.cell->group;
+  /// The error that float32 may leave in an acceleration of that `strength`.
+  template <class T>
+  EA_INLINE T rounding_allowed(const T& strength) const {
+    return strength * (evaluation_->accuracy * tuning::kRoundingShare) +
+           tuning::kMeanTide * evaluation_->mean_density * leaf_->radius * 0x1p-23f;
+  }
+
+  /// The field of `sources` in float64, for each of some `lanes` of a group.
+  [[gnu::noinline]] std::vector<Probe> walk(const Target& target, Mask lanes,
+                                            std::span<const CellImage> sources) const {
     const float tolerance =
         target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
     const double allowed = tuning::kRoundingShare * evaluation_->accuracy * target.strength;
     std::vector<Probe> probes;
-    for (Mask left = lanes; left != 0; left &= left - 1) {
-      const Reference::Body body = body_at(group.first_place + __builtin_ctz(left));
+    probes.reserve(kLanes);
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const Reference::Body body = body_at(target.cell->group->first_place + __builtin_ctz(lanes));
       probes.push_back({body.index, body.position, tolerance, allowed / tuning::kRoundingOfCells});
     }
+    walk_points<EA_VECTOR_BITS>(evaluation_->cells, evaluation_->softening, sources, nullptr,
+                                probes);
+    return probes;
+  }
+
+  /// Sums the near field of some `lanes` again, in float64, and sets their `strength`.
+  void resolve(const Target& target, int group_lane, Mask lanes, const GroupSum& sum,
+               Lanes& strength) {
+    const Group& group = *target.cell->group;
     std::vector<CellImage> sources;
     for (const Interaction& interaction : group_opening_test_.close().of(group_lane, close_))
       sources.push_back({interaction.source, interaction.image});
-    walk_points<EA_VECTOR_BITS>(evaluation_->cells, evaluation_->softening, sources, nullptr,
-                                probes);
+    std::vector<Probe> probes = walk(target, lanes, sources);
     for (Probe& probe : probes) {
       const int lane = __builtin_ctz(std::exchange(lanes, lanes & (lanes - 1)));
       Field& field = probe.field;

@@ -57,6 +57,22 @@ Reference::Body body_of(const Point& point, std::uint64_t index, const Kinds& ki
   return {index, point.position, point.mass, kinds.of(point.id)};
 }
 
+/// A factor on the tolerance of a call, from a leaf's worth of its consecutive points.
+template <class AnyPoint>
+float share_for_repeats(std::span<const AnyPoint> points) {
+  std::size_t repeats = 0;
+  for (std::size_t i = 1; i < points.size(); ++i) {
+    const auto is_same = [&](const AnyPoint& other) {
+      const AnyPoint& point = points[i];
+      return other.position[0] == point.position[0] && other.position[1] == point.position[1] &&
+             other.position[2] == point.position[2];
+    };
+    repeats +=
+        std::ranges::any_of(points.first(i).last(std::min<std::size_t>(i, kGroupPoints)), is_same);
+  }
+  return repeats > tuning::kManyRepeats * points.size() ? tuning::kRepeatsShare : 1;
+}
+
 /// The bodies at those `places`, with the solver's forces.
 std::vector<Reference::Body> bodies_at(const auto& places, const auto& body_at,
                                        std::span<const Force> forces) {
@@ -212,7 +228,10 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
   };
   if (mesh != nullptr && mesh->evaluate(copies, leaves, forces, work_))
     return mend_mesh(body_at, forces);
+  const float for_repeats =
+      share_for_repeats(tree_.read_sources(leaf_holding(tree_, points.begin + points.size() / 2)));
   const auto solve = [&](float share) {
+    share *= for_repeats;
     if (kinds_.count() == 1) return kernels_->evaluate(points, share, forces, work_);
     evaluate_by_kind(copies, index_of, share, forces);
   };
@@ -235,7 +254,10 @@ void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces)
     std::ranges::sort(leaves, {}, &Range::begin);
     if (mesh->evaluate(targets.points, leaves, forces, work_)) return mend_mesh(body_at, forces);
   }
+  const float for_repeats =
+      share_for_repeats(targets.points.first(std::min<std::size_t>(forces.size(), kLeafPoints)));
   const auto solve = [&](float share) {
+    share *= for_repeats;
     if (kinds_.count() == 1) return kernels_->evaluate(targets, 0, share, forces, work_);
     evaluate_by_kind(targets.points, index_of, share, forces);
   };

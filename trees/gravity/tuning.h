@@ -50,6 +50,11 @@ inline constexpr float kWideShare = 0.25f;
 /// is multiplied by this.
 inline constexpr float kCoincidentShare = 0.02f;
 
+/// If more than kManyRepeats of a call's points repeat a position, cells are lumpier than the
+/// estimate expects, and the tolerance is multiplied by kRepeatsShare.
+inline constexpr double kManyRepeats = 0.2;
+inline constexpr float kRepeatsShare = 0.4f;
+
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
 /// Errors are larger near the joints of the spline. The tolerance of cells smaller than its reach

@@ -105,7 +105,8 @@ class Descent final : public Kernels {
             cells_.softening_for(call.kind),
             accuracy_,
             static_cast<float>(share * call.share * tolerance_),
-            accuracy_ < float{kFineAccuracy} || call.share < 1 || points <= tuning::kFewPoints,
+            accuracy_ < float{kFineAccuracy} || call.share <= tuning::kTries[1] ||
+                points <= tuning::kFewPoints,
             call.work,
             {.nodes = scaled(kMostUpperNodes + more_points / kPointsPerUpperNode)},
             {scaled(kLowerLimits.nodes), scaled(kLowerLimits.leaves)}};

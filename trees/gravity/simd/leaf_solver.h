@@ -242,6 +242,7 @@ class LeafSolver {
     }
     walk_points<EA_VECTOR_BITS>(evaluation_->cells, evaluation_->softening, sources, nullptr,
                                 probes);
+    evaluation_->work.close_points += probes.size();
     return probes;
   }
 
@@ -261,7 +262,6 @@ class LeafSolver {
       strength.set(lane, std::clamp<double>(std::hypot(field[1], field[2], field[3]),
                                             evaluation_->least_strength, 1e37));
     }
-    evaluation_->work.close_points += probes.size();
   }
 
   /// Compares the accelerations found with the one that the tolerances assumed.

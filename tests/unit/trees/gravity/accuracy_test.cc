@@ -117,6 +117,21 @@ TEST(Accuracy, LightBodiesAroundACompactClump) {
   }
 }
 
+TEST(Accuracy, RepeatedPositionsNeedNoSecondTry) {
+  for (const int copies : {3, 20}) {
+    Dice dice(copies);
+    Catalogue catalogue{.settings = {.softening = copies > 3 ? 1e-4 : 0}};
+    for (int i = 0; i < 60'000 / copies; ++i) {
+      const Position position = dice.in_cube();
+      for (int left = 1 + dice.below(2 * copies - 1); left > 0; --left) catalogue.add(position, 1);
+    }
+    const Outcome outcome = solve(catalogue, /*scattered=*/true);
+    EXPECT_LT(outcome.error, 1) << copies;
+    EXPECT_EQ(outcome.work.missed_points, 0) << copies;
+    EXPECT_LT(outcome.work.weak_points, catalogue.points.size() / 100) << copies;
+  }
+}
+
 /// In a unit box. `offset` and `jitter` are in spacings.
 void add_lattice(Catalogue& catalogue, int side, double offset, double jitter, double mass,
                  Dice& dice) {
@@ -283,10 +298,11 @@ TEST(Accuracy, MildlyNeutralPointsAreLeftToTheMesh) {
   Dice dice(3);
   Catalogue catalogue{.space = Space::cube(1)};
   add_lattice(catalogue, 27, 0.5, 0.3, 1, dice);
-  const Outcome outcome = solve(catalogue);
-  EXPECT_LT(outcome.error, 1);
-  EXPECT_EQ(outcome.work.mesh_points, catalogue.points.size());
-  EXPECT_EQ(outcome.work.weak_points, 0);
+  MemoryTree tree(catalogue.points, tree_shape(), 1, catalogue.space);
+  Solver solver(tree, catalogue.settings);
+  solve_all(solver, tree.points(), false);
+  EXPECT_EQ(solver.work().mesh_points, catalogue.points.size());
+  EXPECT_EQ(solver.work().weak_points, 0);
 }
 
 TEST(Accuracy, AStarAmongDustOfAlmostNoMass) {

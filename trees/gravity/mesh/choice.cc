@@ -9,8 +9,28 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// Probes that follow each other in the tree share most of their sources.
-constexpr std::uint64_t kProbesTogether = 4;
+using Forces = std::vector<std::optional<Force>>;
+
+/// Appends the witness's forces. Probes that follow each other in the tree share most of their
+/// sources, so it takes a few together, unless one of them is too crowded.
+void ask_witness(TreeReader& tree, MeshSolver& solver, std::span<const std::uint64_t> indices,
+                 Forces& forces) {
+  constexpr std::size_t kMostTogether = 4;
+  if (indices.size() <= kMostTogether) {
+    std::vector<Point> points;
+    for (const std::uint64_t index : indices) points.push_back(point_in(tree, index));
+    const Range leaf{0, points.size()};
+    std::vector<Force> found(points.size());
+    Work unused;
+    if (solver.evaluate(points, {&leaf, 1}, found, unused)) {
+      forces.insert(forces.end(), found.begin(), found.end());
+      return;
+    }
+    if (indices.size() == 1) return forces.push_back(std::nullopt);
+  }
+  ask_witness(tree, solver, indices.first(indices.size() / 2), forces);
+  ask_witness(tree, solver, indices.subspan(indices.size() / 2), forces);
+}
 
 /// Infinite if no point could be measured.
 double rms_error(std::span<const MeshProbe> found, std::span<const MeshProbe> right) {
@@ -36,28 +56,18 @@ std::vector<MeshProbe> probe_mesh(TreeReader& tree, const Mesh& mesh, const Sett
                                  std::ranges::max(shape.lengths), settings.accuracy);
   const std::vector<std::uint64_t> sample = draw_sample(shape.points, tuning::kMeshSample, 0);
   MeshSolver solver(tree, mesh, settings);
-  std::vector<MeshProbe> probes(which.size());
-  std::vector<Point> points;
-  for (std::uint64_t i = which.begin; i < which.end; ++i)
-    points.push_back(point_in(tree, sample[i]));
-  const auto measure = [&](Range some) {
-    const Range leaf{0, some.size()};
-    std::vector<Force> forces(some.size());
-    Work unused;
-    if (!solver.evaluate(std::span(points).subspan(some.begin, some.size()), {&leaf, 1}, forces,
-                         unused))
-      return false;
-    for (std::size_t i = 0; i < forces.size(); ++i) {
-      const auto [x, y, z] = forces[i].acceleration;
-      probes[some.begin + i] = {{x, y, z}, std::max(least, std::hypot(double{x}, y, z))};
-    }
-    return true;
-  };
-  for (std::uint64_t first = 0; first < points.size(); first += kProbesTogether) {
-    const Range some{first, std::min<std::uint64_t>(first + kProbesTogether, points.size())};
-    if (measure(some)) continue;
-    // Some of them are too crowded for the mesh.
-    for (std::uint64_t i = some.begin; i < some.end; ++i) measure({i, i + 1});
+  const auto indices = std::span(sample).subspan(which.begin, which.size());
+  Forces forces;
+  if (shape.is_witness) {
+    ask_witness(tree, solver, indices, forces);
+  } else {
+    for (const std::uint64_t index : indices) forces.push_back(solver.evaluate_in_leaf(index));
+  }
+  std::vector<MeshProbe> probes(forces.size());
+  for (std::size_t i = 0; i < probes.size(); ++i) {
+    if (!forces[i]) continue;
+    const auto [x, y, z] = forces[i]->acceleration;
+    probes[i] = {{x, y, z}, std::max(least, std::hypot(double{x}, y, z))};
   }
   return probes;
 }

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "trees/gravity/far_images.h"
+#include "trees/gravity/multipole.h"
 #include "trees/gravity/point_walk.h"
 #include "trees/gravity/tuning.h"
 
@@ -14,8 +15,6 @@ constexpr double kWidestTargetSet = 2.5;
 constexpr double kClose = 0.1;
 /// Bounds the memory for a target set's sources, to 5 MiB.
 constexpr std::size_t kMostLeaves = 1024;
-/// Targets with so many sources for each are too few or too far apart to share a register.
-constexpr std::size_t kLeastSourcesOfLone = 1000;
 
 void make_room(FloatPoints& points, std::size_t more) {
   if (points.count + more + kGroupPoints <= points.mass.size()) return;
@@ -110,9 +109,30 @@ double MeshSolver::crowding_of(const TargetSet& target_set,
 bool MeshSolver::evaluate(std::span<const Point> points, std::span<const Range> leaves,
                           std::span<Force> forces, Work& work) {
   target_sets_.clear();
+  for (const Range leaf : leaves) add_target_sets(points, leaf);
+  return evaluate_target_sets(points, forces, work);
+}
+
+std::optional<Force> MeshSolver::evaluate_in_leaf(std::uint64_t index) {
+  const Node leaf = leaf_holding(tree_, index);
+  std::vector<Point> points;
+  for (const SourcePoint& source : tree_.read_sources(leaf)) points.push_back(join(source, {}));
+  target_sets_.clear();
+  add_target_sets(points, {0, points.size()});
+  const std::uint64_t place = index - leaf.points.begin;
+  const auto holds_it = [&](const TargetSet& target_set) { return place < target_set.points.end; };
+  const Box box = std::ranges::find_if(target_sets_, holds_it)->box;
+  target_sets_ = {{{0, 1}, box}};
+  Force force;
+  Work unused;
+  if (!evaluate_target_sets({&points[place], 1}, {&force, 1}, unused)) return std::nullopt;
+  return force;
+}
+
+bool MeshSolver::evaluate_target_sets(std::span<const Point> points, std::span<Force> forces,
+                                      Work& work) {
   neutral_points_.clear();
   call_points_ = points.size();
-  for (const Range leaf : leaves) add_target_sets(points, leaf);
   double budget = tuning::kMostCrowding * points.size();
   const bool is_cheap =
       mean_mass_ > 0 &&
@@ -247,8 +267,8 @@ void MeshSolver::solve(const TargetSet& target_set, std::span<const NodeImage> l
       std::pow(shape_.points * std::pow(shape_.reach, 3) / shape_.volume(), 2.0 / 3);
   const double per_potential = mean_mass_ / shape_.reach;
   const double lumps = pull_of_lumps();
-  const bool are_lone = targets.size() * kLeastSourcesOfLone < sources_.count;
-  const auto sum_pairs = are_lone ? &MeshKernels::sum_lone_pairs : &MeshKernels::sum_pairs;
+  // A witness has only probes for targets, which lie far apart.
+  const auto sum_pairs = shape_.is_witness ? &MeshKernels::sum_lone_pairs : &MeshKernels::sum_pairs;
   ShortRange near;
   for (std::size_t i = 0; i < targets.size(); ++i) {
     const std::size_t lane = i % kGroupPoints;

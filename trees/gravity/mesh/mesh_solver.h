@@ -18,6 +18,9 @@ class MeshSolver {
   /// multipoles are cheaper.
   bool evaluate(std::span<const Point> points, std::span<const Range> leaves,
                 std::span<Force> forces, Work& work);
+  /// The force on one point of the tree, rounded as it is when its whole leaf is evaluated. Returns
+  /// nothing if it has too many neighbours.
+  std::optional<Force> evaluate_in_leaf(std::uint64_t index);
   /// The places among the last call's points at which strong pulls cancel. The mesh is too coarse
   /// for them, and they are too few for its sample. The mildest are left out, as long as their
   /// errors together could not matter to the call.
@@ -37,6 +40,7 @@ class MeshSolver {
   };
 
   void add_target_sets(std::span<const Point> points, Range range);
+  bool evaluate_target_sets(std::span<const Point> points, std::span<Force> forces, Work& work);
   /// Calls visit(target set, the leaves within its reach) for each set. If a call returns false,
   /// this stops and returns false.
   bool for_each_target_set(const auto& visit);

@@ -88,6 +88,7 @@ MeshShape witness_of(MeshShape shape) {
   const double widest = std::max({std::cbrt(shape.volume() / shape.points), shape.spacing(0),
                                   shape.spacing(1), shape.spacing(2)});
   shape.sharpness = tuning::mesh_sharpness_for(Settings::kFinestAccuracy);
+  shape.is_witness = true;
   shape.reach = tuning::kWitnessReach * widest;
   return shape;
 }

@@ -20,9 +20,10 @@ struct MeshShape {
   Position lengths;  ///< Of the box.
   Index3 bricks;
   std::uint64_t points;
-  double reach;      ///< The mesh has all of a pair's force from this distance on.
-  double sharpness;  ///< The highest wave number in that force, times the reach.
-  double softening;  ///< Plummer's, which the mesh's part of the force has too.
+  double reach;             ///< The mesh has all of a pair's force from this distance on.
+  double sharpness;         ///< The highest wave number in that force, times the reach.
+  double softening;         ///< Plummer's, which the mesh's part of the force has too.
+  bool is_witness = false;  ///< See witness_of.
 
   std::int64_t cells(int axis) const { return bricks[axis] * kBrickSide; }
   std::uint64_t all_cells() const { return cells(0) * cells(1) * cells(2); }

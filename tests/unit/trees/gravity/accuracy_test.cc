@@ -548,6 +548,7 @@ INSTANTIATE_TEST_SUITE_P(FarImagesOfAClumpOnACorner, Mixture, testing::Values(20
 INSTANTIATE_TEST_SUITE_P(CallsThatRunAgain, Mixture, testing::Values(591, 1852, 1968));
 INSTANTIATE_TEST_SUITE_P(ACallThatIsLeftToWalks, Mixture, testing::Values(476));
 INSTANTIATE_TEST_SUITE_P(AMeshBesideAHeavyClump, Mixture, testing::Values(803));
+INSTANTIATE_TEST_SUITE_P(TheRoundingOfAMeshsPairs, Mixture, testing::Values(467));
 INSTANTIATE_TEST_SUITE_P(AWeakPoint, Mixture, testing::Values(2556));
 
 /// They take half an hour. Run them after a change of tuning.h, with

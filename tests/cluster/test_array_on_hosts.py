@@ -135,8 +135,8 @@ def test_export_ignores_its_own_dir(make_hosts, folder):
     hosts = make_hosts(2)
     for launcher in hosts.launch_all("--", EPOCHARRAY, "generate", "uniform", "-n", 100, "--array", "points").values():
         launcher.succeeds()
-    export = "export", "points", "points.npy", "--dir", hosts.folder(0)
-    for launcher in hosts.launch_all("--", EPOCHARRAY, *export).values():
+    export = "--", EPOCHARRAY, "export", "points", "points.npy", "--dir"
+    for launcher in [hosts.launch(host, *export, hosts.folder(host)) for host in range(2)]:
         launcher.succeeds()
     assert (folder / "points.npy").exists()
 

@@ -6,6 +6,7 @@
 
 #include "trees/simd/target_begin.h"
 
+#include "trees/simd/compress.h"
 #include "trees/simd/fold.h"
 #include "trees/simd/points_in_lanes.h"
 
@@ -13,7 +14,6 @@ namespace epocharray::trees {
 namespace {
 
 constexpr int kWidth = EA_VECTOR_BITS / 32;
-using Integers = std::int32_t __attribute__((vector_size(EA_VECTOR_BITS / 8)));
 
 /// A point has a *key* for each axis: its coordinate on a grid over the leaf, followed by its
 /// index. So no two keys of an axis are equal. The grid is precise enough, since the order only
@@ -33,12 +33,6 @@ Integers load(const std::int32_t* from) {
   return keys;
 }
 
-Integers lane_numbers() {
-  Integers numbers;
-  for (int lane = 0; lane < kWidth; ++lane) numbers[lane] = lane;
-  return numbers;
-}
-
 /// One bit for each lane whose key is below `limit`.
 unsigned below(Integers keys, std::int32_t limit) {
 #if EA_VECTOR_BITS == 512
@@ -49,31 +43,6 @@ unsigned below(Integers keys, std::int32_t limit) {
   const Integers bits = (keys < limit) & Integers{1, 2, 4, 8};
   return bits[0] | bits[1] | bits[2] | bits[3];
 #endif
-}
-
-/// For each set of eight lanes, the numbers of those lanes.
-[[maybe_unused]] constexpr auto kLanesOf = [] {
-  std::array<std::array<std::uint8_t, 8>, 256> table{};
-  for (unsigned lanes = 0; lanes < table.size(); ++lanes) {
-    for (unsigned left = lanes, i = 0; left != 0; left &= left - 1) {
-      table[lanes][i++] = std::countr_zero(left);
-    }
-  }
-  return table;
-}();
-
-/// Stores the chosen `lanes` side by side. It may overwrite a whole vector's room.
-void store_chosen(Integers keys, unsigned lanes, std::int32_t* to) {
-#if EA_VECTOR_BITS == 512
-  const __m512i chosen = _mm512_maskz_compress_epi32(lanes, __m512i(keys));
-#elif EA_VECTOR_BITS == 256
-  const __m256i order = _mm256_cvtepu8_epi32(_mm_loadu_si64(kLanesOf[lanes].data()));
-  const __m256i chosen = _mm256_permutevar8x32_epi32(__m256i(keys), order);
-#else
-  const auto& order = kLanesOf[lanes];
-  const Integers chosen{keys[order[0]], keys[order[1]], keys[order[2]], keys[order[3]]};
-#endif
-  std::memcpy(to, &chosen, sizeof chosen);
 }
 
 /// Some consecutive points, from `first` on, which is a multiple of kGroupPoints.
@@ -144,7 +113,7 @@ void select_lowest(const Keys& keys, const Part& part, int count, Keys& into) {
           (below(load(&keys.along[span.axis][at]), limit) ^ flip) & below(inside, 0);
 #pragma GCC unroll 3
       for (int row = 0; row < kRows; ++row) {
-        store_chosen(load(&keys.along[row][at]), lanes, &into.along[row][place]);
+        store_compressed(lanes, load(&keys.along[row][at]), &into.along[row][place]);
       }
       place += std::popcount(lanes);
     });

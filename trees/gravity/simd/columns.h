@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trees/gravity/simd/lanes.h"
+#include "trees/simd/compress.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -71,12 +72,6 @@ class Rows {
   Register rows_[4];
 };
 
-EA_INLINE inline Integers lane_numbers() {
-  Integers numbers{};
-  unroll<0, kWidth>([&](auto i) EA_INLINE { numbers[int{i}] = i; });
-  return numbers;
-}
-
 /// The lanes in which `a` and `b` have a bit in common.
 EA_INLINE inline Mask sharing(Integers a, Integers b) {
 #if EA_VECTOR_BITS == 512
@@ -95,30 +90,6 @@ EA_INLINE inline void mark_at_most(Register a, Register b, Integers bit, Integer
   bits = Integers(_mm512_mask_or_epi32(__m512i(bits), at_most(a, b), __m512i(bits), __m512i(bit)));
 #else
   bits |= (a <= b) & bit;
-#endif
-}
-
-/// For each mask of eight lanes, the numbers of its lanes, one in each byte.
-[[maybe_unused]] constexpr auto kLanesOfMask = [] {
-  std::array<std::uint64_t, 256> table{};
-  for (unsigned mask = 0; mask < table.size(); ++mask) {
-    for (int lane = 7; lane >= 0; --lane) {
-      if (mask >> lane & 1) table[mask] = table[mask] << 8 | lane;
-    }
-  }
-  return table;
-}();
-
-/// Stores the lanes of `mask` side by side. It may overwrite a whole register's room.
-EA_INLINE inline void store_compressed(Mask mask, Integers values, std::uint32_t* to) {
-#if EA_VECTOR_BITS == 512
-  _mm512_storeu_si512(to, _mm512_maskz_compress_epi32(mask, __m512i(values)));
-#elif EA_VECTOR_BITS == 256
-  const __m256i order = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(kLanesOfMask[mask]));
-  _mm256_storeu_si256(reinterpret_cast<__m256i*>(to),
-                      _mm256_permutevar8x32_epi32(__m256i(values), order));
-#else
-  unroll<0, kWidth>([&](auto i) EA_INLINE { to[i] = values[kLanesOfMask[mask] >> 8 * i & 3]; });
 #endif
 }
 

@@ -86,6 +86,23 @@ TEST(DirectSum, AgreesWithAHandCalculation) {
   }
 }
 
+TEST(Multipole, IsTheSameWithVectorsOfAnyWidth) {
+  std::vector<Point> all(40);
+  Generator(Distribution::plummer, all.size(), 1).fill(0, all);
+  for (Point& point : all) point.mass = 1 + point.id % 7;
+  double mass = all[0].mass;
+  for (std::size_t count = 2; count <= all.size(); ++count) {
+    const std::span points = std::span(all).first(count);
+    mass += points.back().mass;
+    const Multipole narrow = multipole_with<128>(points), widest = multipole_of(points);
+    EXPECT_EQ(narrow.mass, mass);
+    EXPECT_EQ(widest.mass, mass);
+    EXPECT_LT(squared_distance(narrow.centre, widest.centre), 1e-24);
+    EXPECT_NEAR(narrow.radius, widest.radius, 1e-12);
+    for (int i = 0; i < kMoments; ++i) EXPECT_NEAR(narrow.moments[i], widest.moments[i], 1e-6);
+  }
+}
+
 TEST(Solver, IsAccurateInEveryInstructionSet) {
   const auto points = generated(Distribution::clustered, 100'000);
   for (const InstructionSet instructions : instruction_sets()) {

@@ -330,10 +330,10 @@ TEST(Phases, WorkersThatCutAnArrayDifferentlyAreRefused) {
 
 TEST(Phases, WhatAThreadContributesDuringASyncCountsOrIsRefused) {
   Job job = Job::join();
-  int64_t given = 0, counted = 0;
   for (int step = 0; step < 20; ++step) {
+    int64_t given = 0;
     std::atomic<bool> has_given = false;
-    const std::jthread thread([&, mine = job.reductions()] {
+    std::jthread thread([&, mine = job.reductions()] {
       try {
         for (;; has_given = true) {
           mine.sum("n", 1);
@@ -343,11 +343,12 @@ TEST(Phases, WhatAThreadContributesDuringASyncCountsOrIsRefused) {
       }
     });
     while (!has_given) std::this_thread::yield();
-    counted += job.sync().integer("n");
+    const int64_t counted = job.sync().integer("n");
+    thread.join();
+    // What slipped into the next epoch is missing from its handle's own.
+    job.sum("given", given);
+    EXPECT_EQ(counted, job.sync().integer("given"));
   }
-  job.sum("given", given);
-  const Results last = job.sync();
-  EXPECT_EQ(counted + last.integer("n"), last.integer("given"));
 }
 
 TEST(Phases, OneRetryIsEnoughWithTheLibrarysOwnThreads) {

@@ -45,6 +45,7 @@ So the background never aborts anything, and a cut that heals within an epoch co
 | Slowest 1%, ms | 22; 13 | 65; 48 | 90; 52 |
 | Calls to the ledger in a sync | 6.06; 1.03 | 16.1; 1.05 | 48.2; 1.10 |
 
+On 100 hosts, under a heavier load, the new code took 51 ms and made 1.2 calls.
 The excess over one call is the root's renewals of its lease, four a second. The growth that is left is the workers' own CPU time, on four cores.
 
 ## What it costs

@@ -89,6 +89,25 @@ The blocks of that benchmark are 4 KiB, so each of its eight pretend machines ma
 Three runs on a quiet host then gave 9.3 to 10.1 ms for the small store and 9.9 to 11.5 for the large one. That is within a fifth of each other, but **at the edge of the mark of 10 ms.**
 973ad02 took about 8, without the confirmation and the check of the folder.
 
+## Waste on one host
+
+The aim was a `bench sync` in 0.6 of the time that it took at cf3b00f3, with the protocol as it is. **That was missed:** it takes about as long as before.
+
+With 8 workers on four cores a sync took 4.5 ms: drain 0.7, prepare 1.05, commit 1.4 (0.87 of it the ledger), confirm 1.1. The last three are mostly waits for
+seven fsyncs in series: the blocks, the prepare record, three for the ledger's folder, the outcome, and its repetition in the spare manifest. Only a shorter chain can take 40% off that.
+With the default of 64 workers on those cores, CPU time decides: 1.1 ms for each worker and sync, with no function above 5%.
+
+| Where | Share of the CPU time | Done |
+|---|---|---|
+| The program's thread, mostly in `Job::counters`, which the benchmark calls twice in each sync | 29% | The map is now filled in order. That alone took the thread's samples from 7,380 and 7,050 to 5,740 and 5,900, or 6% of the whole. The first guess was a tenth. |
+| The launcher, which parses the workers' updates | 3% or more | No: it goes by the clock, and no sync waits for it |
+| Signing the frames, with a new context of OpenSSL each time | 6% | No: a context for each thread could be destroyed before a static `Job` sends its last frame |
+| The threads that examine the worker's files, twice in each prepare | 6% | No: the first look must come before the record, and the second after its fsync |
+
+The benchmark could have read its counters outside the timed syncs. It was left alone, since that would only have changed the measure.
+Three alternating runs with 64 workers, on four cores of a machine with a load of over 100, gave medians of 22.5, 20.6 and 23.5 ms, against 23.5, 33.2 and 24.0 at cf3b00f3.
+With 8 workers they gave 7.0, 7.3 and 7.3, against 6.5, 6.7 and 7.5. An earlier three, at a load of about 70, gave 33, 42 and 39 against 32, 36 and 35. So the noise exceeds the gain.
+
 ## Joining
 
 A latecomer notes its name in the ledger, which costs a running job nothing until the root's next

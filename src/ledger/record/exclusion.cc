@@ -25,7 +25,8 @@ const wire::Member* find(const std::vector<wire::Member>& members, uint32_t work
 
 /// If an error ended the last generation, returns the workers of every machine that has had several
 /// errors. A machine's workers share its memory and its disk. All such machines are excluded at
-/// once, or each would rejoin at the abort that the next one causes.
+/// once, or each would rejoin at the abort that the next one causes. But the job can't go on with
+/// one machine. If only one would be left, those whose errors are older get another try.
 Workers machines_with_errors(const wire::LedgerRecord& record,
                              const std::vector<wire::Member>& members) {
   const auto& attempts = record.failed_attempts();
@@ -34,9 +35,17 @@ Workers machines_with_errors(const wire::LedgerRecord& record,
   for (const wire::FailedAttempt& attempt : attempts) {
     if (find(members, attempt.worker()) != nullptr) ++errors[machine_of(record, attempt.worker())];
   }
+  std::set<std::string> spared;
+  for (const wire::Member& member : members) {
+    const std::string& machine = machine_of(record, member.worker());
+    if (errors[machine] < kErrorsForExclusion) spared.insert(machine);
+  }
+  const uint32_t latest = attempts.rbegin()->worker();
+  const bool only_latest = spared.size() == 1 && latest != 0;
   Workers workers;
   for (const wire::Member& member : members) {
-    if (errors[machine_of(record, member.worker())] >= kErrorsForExclusion) {
+    const std::string& machine = machine_of(record, member.worker());
+    if (!spared.contains(machine) && (!only_latest || machine == machine_of(record, latest))) {
       workers.insert(member.worker());
     }
   }

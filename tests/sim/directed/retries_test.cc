@@ -94,6 +94,24 @@ TEST(Retries, MachinesOnWhichAnErrorRepeatsAreExcluded) {
   });
 }
 
+// The job needs one of the two, and only a try can show that the first is well again.
+TEST(Retries, AMachineThatIsWellAgainIsNotKeptOutByTheErrorsOfAnother) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    int errors_of_first = 0;
+    const Body fail_in_turn = [&](Client& client) -> Task<> {
+      const bool is_second_ill = errors_of_first >= 2;
+      co_await sleep(client.loop(), 10s);
+      const bool fails = client.name() == (is_second_ill ? "m2/0" : "m0/0");
+      errors_of_first += fails && !is_second_ill;
+      if (fails) co_await fail_within_the_worker(client);
+    };
+    Script script(scenario, {fail_in_turn, create_and_fill, read_all});
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::job_failed));
+    return counts;
+  });
+}
+
 TEST(Retries, AnErrorThatRepeatsEverywhereEndsThePhase) {
   for (const std::vector<int>& machines : {std::vector{2}, {1, 1}, {1, 1, 1, 1, 1}}) {
     with_many_seeds(machines, [](const Scenario& scenario) {

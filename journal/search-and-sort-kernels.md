@@ -66,6 +66,9 @@ ns a point for one sort of 300,000 points after a drift, with multipoles. The jo
 A key holds a coordinate and the point's index, so no two are equal and bisection always finds the cut. That also makes the order the same
 for every instruction set. The groups are as compact as before: the sum of their diagonals moved by 0.002%.
 
+Alone, on leaves of 120 to 240 points, the order took 26 ns and now takes 17 with AVX-512 and 19 with AVX2. **Plain code lost:** it takes 40, and took 65
+while it counted by a library's `popcount`. We accept that, in place of keeping two algorithms that would have to agree.
+
 Radix digits of at most 11 or 9 bits, in place of 15, lost 1 to 4 ns. What remains is mostly three passes over the points in memory,
 at 11 ns a cache line on this host.
 

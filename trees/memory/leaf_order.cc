@@ -45,6 +45,11 @@ unsigned below(Integers keys, std::int32_t limit) {
 #endif
 }
 
+/// Plain code has no instruction for this, so it looks its four lanes up.
+int count_of(unsigned lanes) {
+  return kWidth > 4 ? std::popcount(lanes) : 0x4332'3221'3221'2110 >> 4 * lanes & 15;
+}
+
 /// Some consecutive points, from `first` on, which is a multiple of kGroupPoints.
 struct Part {
   int first, count;
@@ -88,10 +93,10 @@ Span widest_span(const Keys& keys, const Part& part) {
 std::int32_t limit_for(const std::int32_t* keys, const Part& part, Span span, int count) {
   while (true) {
     const std::int32_t limit = span.high - (span.high - span.low) / 2;
-    int found = 0;
-    part.for_each_vector([&](int at, Integers inside) {
-      found += std::popcount(below(inside ? load(keys + at) : Integers{} + limit, limit));
-    });
+    Integers counts{};
+    part.for_each_vector(
+        [&](int at, Integers inside) { counts -= inside & (load(keys + at) < limit); });
+    const int found = fold(counts, [](auto a, auto b) { return a + b; });
     if (found == count) return limit;
     const std::int32_t is_too_low = -(found < count);
     span.low += (limit - span.low) & is_too_low;
@@ -115,7 +120,7 @@ void select_lowest(const Keys& keys, const Part& part, int count, Keys& into) {
       for (int row = 0; row < kRows; ++row) {
         store_compressed(lanes, load(&keys.along[row][at]), &into.along[row][place]);
       }
-      place += std::popcount(lanes);
+      place += count_of(lanes);
     });
   }
 }

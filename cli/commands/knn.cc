@@ -1,6 +1,7 @@
 // knn: the nearest neighbours of the points in a file or a stored array.
 #include <fmt/format.h>
 
+#include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
 #include "point_options.h"
 #include "trees/knn/search.h"
@@ -13,7 +14,7 @@ namespace {
 using namespace trees;
 
 int run(KnnTask task, bool json) {
-  Job job = Job::join();
+  Job job = join_to_search(*settings_from_launcher());
   task.input.explain = [&](const std::string& line) { print_once(job, line); };
   const KnnOutcome outcome = run_knn(job, task);
   report_result(

@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
 #include "point_options.h"
 #include "worker_program.h"
@@ -62,7 +63,8 @@ Action task_program(CLI::App& app, std::shared_ptr<Task> task, Report (*run)(Job
   // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", *json, "End with the figures as one line of JSON");
   return worker_program(app, {.takes_whole_host = true}, [=] {
-    Job job = Job::join();
+    Job job =
+        std::is_same_v<Task, TreeTask> ? Job::join() : join_to_search(*settings_from_launcher());
     task->input.explain = [&](const std::string& line) { print_once(job, line); };
     const Report report = run(job, *task);
     report_result(*json ? report.figures.dump() : report.text);

@@ -24,6 +24,7 @@ DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
 VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
 # What messages call the rows that were given in memory.
 WORDS = {"input": "the points", "reference": "the reference"}
+SEARCHES = ("knn", "match", "pairs", "fof")
 COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky")
 
 
@@ -65,6 +66,8 @@ class Call(contextlib.ExitStack):
             tempfile.TemporaryDirectory(prefix="epocharray-"))
         if self.job is not None:
             self.job._job.spare_saved_run()
+            if self.command in SEARCHES and (not self.output or _is_file(self.output)):
+                self._allow_scratch(self.job, None if self.output else default_array)
         self._take_inputs()
         if not self.output and default_array is not None:
             self.output = default_array if self.job else os.path.join(self.folder, "output.h5")
@@ -92,6 +95,13 @@ class Call(contextlib.ExitStack):
             return None
         table = _tables.read(self.output, part, self.as_astropy, self._kept_units)
         return _tables.with_columns(table, self._kept_apart) if self._kept_apart else table
+
+    def _allow_scratch(self, job: Job, result: Optional[str]) -> None:
+        """Lets a search work beside an unfinished run, until the `with` block ends."""
+        if job._job.allow_scratch(True) and result:
+            self._say(f"the store has an unfinished run, so the array '{result}' lasts only as "
+                      "long as this job. To keep the result, give a file as `output`")
+        self.callback(lambda: job._job.is_open() and job._job.allow_scratch(False))
 
     def _take_inputs(self) -> None:
         options = self.options

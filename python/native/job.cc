@@ -209,6 +209,10 @@ void bind_job(py::module_& module) {
       .def("make_interactive", ask(&Job::make_interactive))
       .def("spare_saved_run",
            [](Session& self) { self.call([](Job&) { detail::own_client().spare_saved_run(); }); })
+      .def("allow_scratch",
+           [](Session& self, bool is_allowed) {
+             return self.call([&](Job&) { return detail::own_client().allow_scratch(is_allowed); });
+           })
       .def("leave", &Session::leave)
       .def("fail", &Session::fail)
       .def("phase", run_phase)

@@ -41,7 +41,7 @@ Target for_writing(const std::shared_ptr<ArrayState>& state, AttemptId handle) {
   Client& client = *existing(state).client;
   const AttemptId attempt = client.runtime().attempts().of_change(handle, state->info.name);
   const ArrayState& array = for_access(state);
-  client.check_may_commit();
+  client.check_may_change(array.id);
   client.begin_change();
   return {array, attempt};
 }

@@ -58,8 +58,8 @@ auto detail::Client::look_up(Topic topic, const Question& question) {
     if (rules_.is_in_setup() && setup_.is_saved()) {
       // Only the program's steps set attributes, so only their changes make an answer out of date.
       const Catalogue& shown = topic == Topic::arrays ? replay_.catalogue() : setup_.outcome();
-      if (question(shown) != question(worker.metadata().catalogue())) {
-        setup_.catch_up(worker.metadata(), epoch());
+      if (question(shown) != question(phases_of(worker).catalogue())) {
+        setup_.catch_up(phases_of(worker), epoch());
         if (topic == Topic::attributes) setup_.note_progress_seen();
       }
     }
@@ -73,10 +73,14 @@ bool Job::exists(std::string_view name) const {
   });
 }
 
+/// What a guest has left goes with the next commit, so only an operator is shown it.
 std::vector<ArrayInfo> Job::arrays() const {
-  return client_->look_up(Client::Topic::arrays, [](const Catalogue& catalogue) {
+  const bool is_visit = client_->runtime().settings().start == Start::visit;
+  return client_->look_up(Client::Topic::arrays, [&](const Catalogue& catalogue) {
     std::vector<ArrayInfo> infos;
-    for (const auto& [id, array] : catalogue.arrays()) infos.push_back(info_of(array));
+    for (const auto& [id, array] : catalogue.arrays()) {
+      if (is_visit || !array.is_scratch()) infos.push_back(info_of(array));
+    }
     return infos;
   });
 }
@@ -150,7 +154,8 @@ RawArray detail::Client::handle(const wire::Array& array) {
   });
 }
 
-void detail::Client::edit(const wire::Edit& edit, AttemptId handle) {
+void detail::Client::edit(const wire::Edit& wanted, AttemptId handle) {
+  const wire::Edit edit = sparing_stopped_run(wanted);
   if (rules_.has_left()) throw UsageError(fmt::format("'{}' came after leave", name_of(edit)));
   if (handle != AttemptId{}) runtime_.attempts().check(handle);
   rules_.note_try_to_change();
@@ -173,7 +178,8 @@ void detail::Client::defer(const wire::Edit& creation) {
 }
 
 void detail::Client::edit_now(const wire::Edit& edit, AttemptId handle) {
-  check_may_commit();
+  edit.kind() == wire::Edit::HIDE ? check_may_commit()
+                                  : check_may_change(ArrayId{edit.array().id()});
   const auto make = [&](Attempt& attempt) -> Task<> {
     attempt.edit(edit);
     co_return replay_.edit(edit);
@@ -196,7 +202,7 @@ void detail::Client::edit_in_small_phase(const wire::Edit& edit) {
 bool detail::Client::add_to_setup(const wire::Edit& edit) {
   check_array_size(edit.array(), block_bytes_);
   return runtime_.enter([&](Worker& worker) {
-    const Metadata& metadata = worker.metadata();
+    const Metadata& metadata = phases_of(worker);
     if (setup_.pass_over(edit, metadata, epoch())) return false;
     if (replay_.deferred().empty() && !rules_.has_accessed_early()) {
       if (const auto saved = replay_.skip_if_saved(name_of(edit), metadata)) {
@@ -226,7 +232,7 @@ void detail::Client::begin_access() {
   rules_.begin_access();
   if (!has_caught_up_ && rules_.is_in_setup()) {
     runtime_.enter([&](Worker& worker) {
-      setup_.catch_up(worker.metadata(), epoch());
+      setup_.catch_up(phases_of(worker), epoch());
       setup_.note_progress_seen();
     });
     has_caught_up_ = true;
@@ -237,7 +243,7 @@ void detail::Client::begin_access() {
 void detail::Client::before_telling_size(ArrayId id) {
   if (has_caught_up_ || !rules_.is_in_setup() || is_forked()) return;
   runtime_.enter(
-      [&](Worker& worker) { setup_.before_telling_size(id, worker.metadata(), epoch()); });
+      [&](Worker& worker) { setup_.before_telling_size(id, phases_of(worker), epoch()); });
 }
 
 void detail::Client::begin_change() {
@@ -245,7 +251,7 @@ void detail::Client::begin_change() {
   rules_.note_try_to_change();
   if (rules_.has_changes()) return;
   if (rules_.is_in_setup()) {
-    runtime_.enter([&](Worker& worker) { setup_.end(worker.metadata(), epoch()); });
+    runtime_.enter([&](Worker& worker) { setup_.end(phases_of(worker), epoch()); });
   }
   rules_.note_change();
 }

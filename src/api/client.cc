@@ -63,15 +63,19 @@ Cause cause_of_current_exception() try { throw; } catch (const Error& error) {
 Client::Client(Settings settings, std::function<bool()> interrupted)
     : runtime_(std::move(settings), std::move(interrupted)),
       rank_info_(recover_or_retire(runtime_)),
+      epoch_offset_(leave_out_epochs_of_guests()),
       block_bytes_(runtime_.enter([](Worker& worker) { return worker.metadata().block_bytes(); })),
       cache_(runtime_.enter([](Worker& worker) -> Cache& { return worker.memory().cache; })),
       handles_(this, block_bytes_),
       replay_(runtime_.enter([this](Worker& worker) {
-        return Replay(rank_info_.run, worker.metadata(),
+        return Replay(rank_info_.run, phases_of(worker),
                       [this](const Catalogue& catalogue) { handles_.update(catalogue); });
       })),
       setup_(runtime_.enter([this](Worker& worker) {
-        return Setup(replay_, worker.metadata(), rank_info_.run, epoch());
+        return Setup(replay_, phases_of(worker), rank_info_.run, epoch());
+      })),
+      first_own_array_(runtime_.enter([this](Worker& worker) {
+        return phases_of(worker).catalogue_at_start_of(rank_info_.run).unused_id();
       })) {
   choose_whether_to_commit();
   note_attempt(kNoPhase);
@@ -80,6 +84,7 @@ Client::Client(Settings settings, std::function<bool()> interrupted)
 /// The program takes each unsaved phase for an epoch.
 void Client::agree_on_unsaved_phases() {
   while (unsaved_) {
+    if (become_guest_if_saved()) return set_rank_info(recover_or_retire(runtime_));
     try {
       unsaved_->agree(rank_info_.stamp.generation, rank_info_.rank);
       const std::lock_guard lock(rank_info_mutex_);
@@ -104,7 +109,8 @@ Epoch Client::epoch() const {
 void Client::set_rank_info(Worker::RankInfo rank_info) {
   {
     const std::lock_guard lock(rank_info_mutex_);
-    if (unsaved_) rank_info.stamp.epoch = rank_info_.stamp.epoch;
+    rank_info.stamp.epoch =
+        unsaved_ ? rank_info_.stamp.epoch : Epoch{raw(rank_info.stamp.epoch) + epoch_offset_};
     rank_info_ = std::move(rank_info);
   }
   check_parameters();
@@ -150,7 +156,7 @@ void Client::hold_contributions_in(Contribution* held) { t_held_contribution = h
 void Client::begin_phases(std::string_view call) {
   if (!rules_.choose(Style::phases, call)) return;
   const auto setup = runtime_.enter([&](Worker& worker) {
-    if (setup_.is_behind()) setup_.catch_up(worker.metadata(), epoch());
+    if (setup_.is_behind()) setup_.catch_up(phases_of(worker), epoch());
     replay_.freeze();
     return replay_.take_deferred();
   });
@@ -312,8 +318,8 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
     check_parameters();
     parameters_.add_unsaved_to(contribution);
     accumulators_.flush();
-    outcome = unsaved_ ? unsaved_->end_phase(std::move(contribution))
-                       : sync_worker(std::move(contribution), reads);
+    outcome = is_beside_run_ ? end_epoch_beside_run(std::move(contribution), reads)
+                             : sync_worker(std::move(contribution), reads);
   } catch (const Error&) {
     accumulators_.reopen();
     contribution_.reopen();
@@ -326,7 +332,8 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
     finish_or_die("applying a commit", [&] { replay_.committed(outcome); });
     const std::lock_guard lock(rank_info_mutex_);
     rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
-    recorder.committed(unsaved_ ? stored_epoch_ : rank_info_.stamp.epoch);
+    recorder.committed(unsaved_ ? stored_epoch_
+                                : Epoch{raw(rank_info_.stamp.epoch) - epoch_offset_});
   });
   return outcome;
 }
@@ -405,7 +412,7 @@ void Client::retry_between_phases(const std::function<void()>& action) {
     // A program of phases skips those that it has missed. One that calls `sync` would go on from
     // what it had read before.
     const auto syncs = [&](Worker& worker) {
-      return worker.metadata().has_setup_of(rank_info_.run);
+      return phases_of(worker).has_setup_of(rank_info_.run);
     };
     if (rules_.is_in_setup() && epoch() != before && runtime_.enter(syncs)) {
       exit_to_start_again("the job has gone on without this worker, so it starts again");
@@ -431,7 +438,7 @@ Results Client::commit_own_epoch(Reads reads) {
   mine.set_setup_edits(replay_.deferred().size());
   if (runtime_.settings().start != Start::visit) {  // An operator's drop is no step of the run.
     mine.mutable_own_sync()->set_doubt(
-        runtime_.enter([&](Worker& worker) { return setup_.doubt(worker.metadata(), epoch()); }));
+        runtime_.enter([&](Worker& worker) { return setup_.doubt(phases_of(worker), epoch()); }));
   }
   wire::Outcome outcome = commit_last_of_attempt(std::move(mine), reads);
   contribution_.clear();
@@ -443,8 +450,8 @@ void Client::recover() {
   rules_.choose(Style::own_loop, "recover");
   if (ends_setup) {
     runtime_.enter([&](Worker& worker) {
-      if (!rules_.has_accessed_early()) setup_.end_at_recover(worker.metadata());
-      setup_.catch_up(worker.metadata(), epoch());
+      if (!rules_.has_accessed_early()) setup_.end_at_recover(phases_of(worker));
+      setup_.catch_up(phases_of(worker), epoch());
     });
   }
   runtime_.attempts().lead();
@@ -472,7 +479,7 @@ void Client::roll_back(Worker::RankInfo (*wait)(Runtime&)) {
   contribution_.clear();
   forget_epoch();
   runtime_.enter([&](Worker& worker) {
-    setup_.roll_back(worker.metadata(), epoch(), /*will_be_retried=*/!has_failed);
+    setup_.roll_back(phases_of(worker), epoch(), /*will_be_retried=*/!has_failed);
     is_setup_made_ = replay_.deferred().empty();
   });
 }

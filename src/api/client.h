@@ -52,6 +52,11 @@ class Client {
   void spare_saved_run();
   /// Throws UsageError in a job that may only read.
   void check_may_commit() const;
+  /// The same, and also if the array is older than a job that spares a run.
+  void check_may_change(ArrayId id) const;
+  /// Collective, before and after a search. Meanwhile a job that spares a run may make and change
+  /// arrays and attributes, which last only as long as the job. Returns whether it is such a job.
+  bool allow_scratch(bool is_allowed);
   void before_telling_size(ArrayId id);
   /// As Attempts::for_handle. Throws UsageError between phases.
   AttemptId attempt_for_handle(std::string_view call);
@@ -109,7 +114,7 @@ class Client {
   RawArray handle(const wire::Array& array);
   RawArray open_or_create(const ArrayInfo& info);
   /// Makes the edit in the running epoch, in the setup, or as a small phase of its own.
-  void edit(const wire::Edit& edit, AttemptId handle = {});
+  void edit(const wire::Edit& wanted, AttemptId handle = {});
   /// Like `edit`, but between phases it leaves the creation to the next phase.
   void defer(const wire::Edit& creation);
   /// See Job::leave.
@@ -131,7 +136,12 @@ class Client {
   void choose_whether_to_commit();
   void commit_nothing(std::string why);
   void agree_on_unsaved_phases();
-  /// Where the run's phases so far are.
+  bool is_of_stopped_run(ArrayId id) const { return is_beside_run_ && id < first_own_array_; }
+  wire::Edit sparing_stopped_run(wire::Edit edit) const;
+  wire::Outcome end_epoch_beside_run(wire::Outcome contribution, Reads reads);
+  bool become_guest_if_saved();
+  uint64_t leave_out_epochs_of_guests();
+  /// Where the run's phases so far are, and the catalogue that they have left.
   const Metadata& phases_of(Worker& worker) const;
   void begin_phases(std::string_view call);
   void end_phase();
@@ -162,12 +172,20 @@ class Client {
   Runtime runtime_;
   mutable std::mutex rank_info_mutex_;  // For changing `rank_info_`, and for other threads.
   Worker::RankInfo rank_info_;
+  uint64_t epoch_offset_;  // The program's epoch less the store's, modulo 2^64.
+  // For a job that only reads, or that spares a run: its phases until it is a guest, and why it may
+  // not change the store.
+  std::optional<UnsavedPhases> unsaved_;
+  std::string why_only_reads_;
+  std::atomic<bool> is_beside_run_ = false;
+  std::atomic<bool> allows_scratch_ = false;
   const uint32_t block_bytes_;
   Cache& cache_;
   // Any thread may look at the catalogue, so these three are changed only on the loop.
   ArrayHandles handles_;
   Replay replay_;
   Setup setup_;
+  const ArrayId first_own_array_;
   Parameters parameters_;
   Contribution contribution_;
   Accumulators accumulators_;
@@ -186,9 +204,6 @@ class Client {
   bool needs_sync_for_drops_ = false;
   bool has_committed_ = false;
   std::map<std::string, std::function<void(int, int)>> checks_after_replay_;
-  // Only in a job that may not commit: why not, and its phases.
-  std::string why_only_reads_;
-  std::optional<UnsavedPhases> unsaved_;
   const Epoch stored_epoch_ = rank_info_.stamp.epoch;  // When this worker joined.
   std::optional<Cause> failure_;                       // Why the latest phase failed, if it did.
 };

@@ -2,11 +2,9 @@
 
 #include <algorithm>
 
-#include "api/client.h"
 #include "base/check.h"
 #include "cluster/collectives/changes.h"
 #include "launcher/link/launcher_link.h"
-#include "ledger/record/runs.h"
 #include "rpc/wire/convert.h"
 
 namespace epocharray::detail {
@@ -42,12 +40,7 @@ void UnsavedPhases::agree(Generation generation, int rank) {
   if (least(progress) != most) {
     const bool tells = least(progress == most ? rank : INT64_MAX) == rank;
     wire::Outcome mine = agreement(wire::Reduction::GATHER);
-    if (tells) {
-      wire::UnsavedPhases own;
-      own.mutable_generations()->Assign(generations_.begin(), generations_.end());
-      own.set_metadata(metadata_.snapshot());
-      mine.mutable_reductions(0)->add_parts()->set_bytes(own.SerializeAsString());
-    }
+    if (tells) mine.mutable_reductions(0)->add_parts()->set_bytes(encode().SerializeAsString());
     adopt(wire::parse<wire::UnsavedPhases>(meet(std::move(mine)).reductions(0).parts(0).bytes()));
   }
   confirm();
@@ -87,11 +80,31 @@ int64_t UnsavedPhases::least(int64_t value) {
   return meet(std::move(mine)).reductions(0).integers(0);
 }
 
-void UnsavedPhases::adopt(const wire::UnsavedPhases& latest) {
-  const auto differs = std::ranges::mismatch(generations_, latest.generations()).in1;
+wire::UnsavedPhases UnsavedPhases::encode() const {
+  wire::UnsavedPhases encoded;
+  encoded.mutable_generations()->Assign(generations_.begin(), generations_.end());
+  encoded.set_metadata(metadata_.snapshot());
+  return encoded;
+}
+
+wire::UnsavedPhases UnsavedPhases::to_save() const {
+  wire::UnsavedPhases phases = encode();
+  auto snapshot = wire::parse<wire::Snapshot>(phases.metadata());
+  snapshot.clear_catalogue();
+  snapshot.clear_catalogue_at_run_start();
+  phases.set_metadata(snapshot.SerializeAsString());
+  return phases;
+}
+
+void UnsavedPhases::check_is_part_of(std::span<const uint64_t> generations) const {
+  const auto differs = std::ranges::mismatch(generations_, generations).in1;
   if (static_cast<size_t>(differs - generations_.begin()) < confirmed_) {
     exit_to_start_again("the other workers have started the program again, so this one does too");
   }
+}
+
+void UnsavedPhases::adopt(const wire::UnsavedPhases& latest) {
+  check_is_part_of({latest.generations().data(), size_t(latest.generations_size())});
   generations_.assign(latest.generations().begin(), latest.generations().end());
   metadata_ = Metadata(metadata_.block_bytes(), latest.metadata());
 }
@@ -99,53 +112,6 @@ void UnsavedPhases::adopt(const wire::UnsavedPhases& latest) {
 void UnsavedPhases::confirm() {
   meet(agreement(wire::Reduction::SUM));
   confirmed_ = generations_.size();
-}
-
-/// A job that is sure to write is refused at once. A user's program that a launcher has started is
-/// only warned, until it calls for one of our tools.
-void Client::choose_whether_to_commit() {
-  const Settings& settings = runtime_.settings();
-  if (settings.only_reads) return commit_nothing("this command may only read the store");
-  const bool follows_an_export = runtime_.enter(
-      [](Worker& worker) { return worker.ledger_record().saved_run().has_exported(); });
-  // Hosts that come back with another wrapper would repeat the saved phases.
-  const bool may_be_coming_back =
-      settings.ledger_folder.empty() && runtime_.enter([](Worker& worker) {
-        return may_differ_by_a_wrapper(worker.ledger_record());
-      });
-  const bool must_write =
-      settings.command.is_own || !settings.command.name.empty() || may_be_coming_back;
-  const bool has_launcher = !settings.command.words.empty();
-  if (must_write || follows_an_export || !has_launcher) spare_saved_run();
-  if (!must_write || !unsaved_) return;
-  runtime_.wait([&](Worker& worker) {
-    return worker.fail_job({ErrorKind::usage, why_only_reads_});
-  });
-  throw UsageError(why_only_reads_);
-}
-
-void Client::spare_saved_run() {
-  if (unsaved_ || rules_.is_in_phase()) return;
-  std::string why = runtime_.enter([&](Worker& worker) {
-    // This worker's copy of the ledger's record may be older than the job's first commit.
-    const bool has_committed = worker.metadata().run().id() == rank_info_.run;
-    return has_committed ? "" : why_not_to_commit(worker.ledger_record());
-  });
-  if (!why.empty()) commit_nothing(std::move(why));
-}
-
-void Client::commit_nothing(std::string why) {
-  why_only_reads_ = std::move(why);
-  runtime_.enter(
-      [&](Worker& worker) { unsaved_.emplace(runtime_, worker.metadata(), rank_info_.run); });
-}
-
-void Client::check_may_commit() const {
-  if (unsaved_) throw UsageError(why_only_reads_);
-}
-
-const Metadata& Client::phases_of(Worker& worker) const {
-  return unsaved_ ? unsaved_->metadata() : worker.metadata();
 }
 
 }  // namespace epocharray::detail

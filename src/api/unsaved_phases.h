@@ -28,8 +28,14 @@ class UnsavedPhases {
   void agree(Generation generation, int rank);
   /// Collective. Ends a phase, and returns the results of all workers.
   wire::Outcome end_phase(wire::Outcome contribution);
+  /// For a guest's first commit. It leaves out the catalogue, which is the store's and may be
+  /// large.
+  wire::UnsavedPhases to_save() const;
+  /// Starts the program again if it has acted on a phase that is not among those of `generations`.
+  void check_is_part_of(std::span<const uint64_t> generations) const;
 
  private:
+  wire::UnsavedPhases encode() const;
   wire::Outcome meet(wire::Outcome mine);
   /// The least of the workers' values.
   int64_t least(int64_t value);

@@ -99,6 +99,8 @@ struct Settings {
   bool spares_saved_run = false;
   /// The job commits nothing, whatever the store holds (api/unsaved_phases.h).
   bool only_reads = false;
+  /// The job changes nothing but its own scratch, so it may be a guest of an unfinished run.
+  bool is_search = false;
   /// No run begins if one of this command has made the last commit, and that is a later one.
   uint64_t ask_after_epoch = UINT64_MAX;
   /// The recent ones in this folder. Those of this command begin with the last that succeeded.

@@ -26,14 +26,14 @@ CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation gene
       machines_(machines),
       view_change_started_by_(ledger.generation_seen_at()) {}
 
-Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
+Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest, bool is_guest) {
   co_await wait_for_stale_leases();
   const Time began = context_.loop.now();
   co_await wait_for_fault_tolerance();
   const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
     if (!is_running(record, generation_) || record.commit_epoch() == raw(prepared)) return false;
     EA_CHECK(record.commit_epoch() + 1 == raw(prepared));
-    epocharray::commit(record, map_digest);
+    epocharray::commit(record, map_digest, is_guest);
     return true;
   };
   co_await update_ledger(change);

@@ -14,7 +14,7 @@ class CommitPoint {
 
   /// Makes the prepared epoch the last commit. Throws EpochAborted if the generation has ended by
   /// then. In that case only the ledger can tell whether the commit was made.
-  Task<> commit(Epoch prepared, uint64_t map_digest);
+  Task<> commit(Epoch prepared, uint64_t map_digest, bool is_guest);
   /// Ends the job cleanly. Throws EpochAborted if the generation ended in some other way first.
   Task<> end_job();
   /// Whether a commit would have to wait for old leases to expire. Only a hint, because it ignores

@@ -107,7 +107,9 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   sync_observer_.all_drained();
   wire::Delta delta;
   delta.set_run(run_.id());
-  if (run_.SerializeAsString() != durable_state_.metadata().run().SerializeAsString()) {
+  is_guest_ = changes.outcome().step().is_of_guest();
+  if (!is_guest_ &&
+      run_.SerializeAsString() != durable_state_.metadata().run().SerializeAsString()) {
     *delta.mutable_changed_run() = run_;
   }
   *delta.mutable_outcome() = changes.outcome();
@@ -197,7 +199,7 @@ Task<> SyncSteps::commit(uint64_t map_digest) {
         if (theirs.has_account()) sync_observer_.add(*mine.mutable_account(), theirs.account());
       },
       [this](wire::Prepared& all) {
-        return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest());
+        return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest(), is_guest_);
       });
   const wire::Prepared all = co_await round;
   sync_observer_.all_prepared(all.account());

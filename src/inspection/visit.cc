@@ -69,6 +69,12 @@ Job join_as_visitor(Settings worker) {
   return Job::join();
 }
 
+Job join_to_search(Settings worker) {
+  worker.is_search = true;
+  replace_own_settings(worker);
+  return Job::join();
+}
+
 Job join_to_read(Settings worker) {
   worker.start = Start::visit;
   worker.only_reads = true;

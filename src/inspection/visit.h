@@ -22,6 +22,10 @@ Job join_as_visitor(Settings worker);
 /// last run can still be resumed afterwards.
 Job join_to_read(Settings worker);
 
+/// Joins for a search, whose results leave the store. Beside another command's unfinished run, the
+/// job is that run's guest.
+Job join_to_search(Settings worker);
+
 /// Joins the job, calls `look`, and leaves. After an abort, every worker calls `look` again, even
 /// if it had come to its end. The store's last run can still be resumed afterwards. Like any job,
 /// it begins to rebuild the copies that were lost. Throws UsageError if the store has no commit.

@@ -168,6 +168,7 @@ std::optional<wire::Outcome> Replay::skip_to_saved_state(const Loop& loop) {
 std::string name_of(const wire::Edit& edit) {
   const char* verb = edit.kind() == wire::Edit::CREATE ? "create"
                      : edit.kind() == wire::Edit::DROP ? "drop"
+                     : edit.kind() == wire::Edit::HIDE ? "hide"
                                                        : "resize";
   return fmt::format("{} {}", verb, edit.array().name());
 }

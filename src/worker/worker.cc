@@ -382,9 +382,10 @@ void Worker::announce_run() {
   if (saved.id() != run && is_unfinished && phases != 0) {
     context_.log(
         LogLevel::warning,
-        fmt::format("starting from the first phase. After this job's first commit, the "
-                    "unfinished run of `{}` ({} saved phases) can't be resumed",
-                    saved.has_command() ? saved.command().words() : "an older version", phases));
+        fmt::format(
+            "starting from the first phase. Unless this job only exports or searches, the "
+            "unfinished run of `{}` ({} saved phases) can't be resumed after its first commit",
+            saved.has_command() ? saved.command().words() : "an older version", phases));
   } else if (asks_to_resume(context_.settings.start)) {
     context_.log(LogLevel::info, fmt::format("--resume has found {} saved phases",
                                              metadata().phases_saved_by(run)));

@@ -228,24 +228,25 @@ def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(star
     start("export", "points", "points.npy", "--dir", "store").succeeds()
     stop_at("hold", *steps())
     before = start("ls", "--json", "--dir", "store").succeeds().stdout
-    knn = "knn", "points", "-o", "near.npy", "--dir", "store", *OPTIONS
+    tree = "tree", "points", "--name", "sky", "--dir", "store", *OPTIONS
     export = "ea.export(job['x'], 'x.npy'); "
 
     def python(line):
         return run("--", sys.executable, "-c", "import epocharray as ea; job = ea.join(); " + line)
 
-    for job in (lambda: start(*knn), lambda: start("import", "points.npy", "more", "--dir", "store"),
-                lambda: run("--", "nice", EPOCHARRAY, *knn[:4]),
-                lambda: python("ea.knn(job['points'], k=1)"), lambda: python("ea.import_file(job, 'points.npy', 'more')"),
+    for job in (lambda: start(*tree),
+                lambda: start("import", "points.npy", "more", "--dir", "store"),
+                lambda: python("ea.knn(job['points'], k=1, output='near')"),
+                lambda: python("ea.import_file(job, 'points.npy', 'more')"),
+                lambda: run("--", "nice", EPOCHARRAY, *tree[:4]),
                 lambda: python(export + "job.phase('write', lambda p: job['x'].__setitem__(job.rank, 0))"),
                 lambda: python(export + "job.phase('note', lambda p: p.attrs.__setitem__('a', 'b'))")):
         refused = job()
         assert refused.wait(60) != 0 and "steps.py 1`" in refused.stderr and "--start-over" in refused.stderr
     assert start("ls", "--json", "--dir", "store").succeeds().stdout == before
-    assert not list(folder.glob("near.npy*"))
     assert answers(run("--resume", *steps())) == {6}
     stop_at("hold", *steps())
-    start(*knn, "--start-over").succeeds()
+    start(*tree, "--start-over").succeeds()
 
 
 # It kills the workers of the given ranks, once each, in the step that has their turn.

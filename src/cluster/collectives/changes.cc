@@ -165,7 +165,7 @@ std::string describe(const wire::Step& step) {
   if (step.failed_before() > 0) text += fmt::format(" after {} that failed", step.failed_before());
   for (const wire::Edit& edit : step.edits()) {
     const wire::Array& array = edit.array();
-    text += edit.kind() == wire::Edit::DROP
+    text += edit.kind() == wire::Edit::DROP || edit.kind() == wire::Edit::HIDE
                 ? fmt::format(", dropping '{}'", array.name())
                 : fmt::format(", making '{}' {} records of {} bytes", array.name(), array.size(),
                               array.record_bytes());

@@ -96,7 +96,7 @@ void Catalogue::drop_attributes_of(const std::string& array_name, bool with_colo
 }
 
 void Catalogue::apply(const wire::Edit& edit) {
-  if (edit.kind() == wire::Edit::DROP) {
+  if (edit.kind() == wire::Edit::DROP || edit.kind() == wire::Edit::HIDE) {
     if (const wire::Array* array = find(ArrayId{edit.array().id()}))
       drop_attributes_of(array->name(), edit.drops_all_attributes());
     arrays_.to_change().erase(ArrayId{edit.array().id()});

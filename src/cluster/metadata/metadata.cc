@@ -54,6 +54,11 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   }
   ledger_ = std::move(*parsed.mutable_ledger());
   same_blocks_as_.assign(parsed.same_blocks_as().begin(), parsed.same_blocks_as().end());
+  if (parsed.has_guest()) restore_guest(parsed.guest());
+  guest_commits_ = parsed.guest_commits();
+  for (const wire::Array& array : parsed.catalogue().arrays()) {
+    if (array.is_scratch()) scratch_.insert(ArrayId{array.id()});
+  }
 }
 
 std::string Metadata::snapshot() const {
@@ -76,6 +81,12 @@ std::string Metadata::snapshot() const {
   }
   *snapshot.mutable_ledger() = ledger_;
   snapshot.mutable_same_blocks_as()->Assign(same_blocks_as_.begin(), same_blocks_as_.end());
+  for (const Metadata& guest : guest_) {
+    snapshot.mutable_guest()->set_metadata(guest.snapshot());
+    snapshot.mutable_guest()->mutable_generations()->Assign(guest_generations_.begin(),
+                                                            guest_generations_.end());
+  }
+  snapshot.set_guest_commits(guest_commits_);
   std::string bytes = snapshot.SerializeAsString();
   // The saved phases can be far larger than all the rest, so they are not first copied into the
   // message.
@@ -115,9 +126,13 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
   Ends new_ends;
   for (const wire::Edit& edit : delta.outcome().step().edits()) {
     const ArrayId array{edit.array().id()};
+    if (edit.kind() == wire::Edit::HIDE) continue;
+    const bool is_of_run = catalogue_.find(array) != nullptr && !scratch_.contains(array);
+    if (is_of_run && delta.outcome().step().is_of_guest()) throw Malformed("guest's edit");
     const ExtentId end = end_of(edit.array(), block_bytes_);
     new_ends[array] = edit.kind() == wire::Edit::DROP ? first_of(array) : end;
   }
+  for (const ArrayId array : scratch_dropped_by(delta)) new_ends[array] = first_of(array);
   for_each_placement(delta.moves(), new_ends, visit);
   for (const auto& [array, end] : new_ends) {
     map_.for_each([&](ExtentId extent, Placement placement) { visit(extent, placement, {}); }, end,
@@ -126,6 +141,19 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
 }
 
 void Metadata::apply(const wire::Delta& delta) {
+  if (delta.has_same_blocks_as()) {
+    same_blocks_as_.push_back(delta.same_blocks_as());
+  } else {
+    same_blocks_as_.clear();
+  }
+  for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
+  drop_scratch(scratch_dropped_by(delta));
+  delta.outcome().step().is_of_guest() ? apply_for_guest(delta) : apply_for_run(delta);
+}
+
+void Metadata::apply_for_run(const wire::Delta& delta) {
+  guest_.clear();
+  if (delta.run() != run_.id()) guest_commits_ = 0;
   const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
   // A phase after a program's own syncs shows that another program has taken up the run.
   if (delta.run() != run_.id() || (is_phase && has_setup_)) {
@@ -141,12 +169,6 @@ void Metadata::apply(const wire::Delta& delta) {
   }
   if (delta.has_changed_run()) run_ = delta.changed_run();
   run_.set_id(delta.run());
-  if (delta.has_same_blocks_as()) {
-    same_blocks_as_.push_back(delta.same_blocks_as());
-  } else {
-    same_blocks_as_.clear();
-  }
-  for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
   catalogue_.apply(delta.outcome());
   is_phase ? save_phase(delta.outcome()) : save_sync(delta.outcome());
 }
@@ -166,6 +188,7 @@ void Metadata::save_sync(const wire::Outcome& outcome) {
 }
 
 size_t Metadata::bytes_saved_by(uint64_t run) const {
+  if (const Metadata* own = guest(run)) return own->bytes_saved_by(run) + bytes_saved_by(run_.id());
   if (run != run_.id()) return 0;
   size_t bytes = phases_.encoded().size();
   for (const auto& [ordinal, catalogue] : between_phases_) bytes += catalogue.bytes();
@@ -187,6 +210,7 @@ const Catalogue* Metadata::catalogue_changed_before(uint64_t ordinal) const {
 /// catalogue is therefore saved with the loop's state.
 void Metadata::save_phase(wire::Outcome outcome) {
   outcome.clear_parameters();
+  outcome.clear_guest_start();
   if (!outcome.step().has_loop()) return phases_.append(std::move(outcome));
   *outcome.mutable_step()->mutable_loop()->mutable_catalogue() = catalogue_.encode();
   phases_.replace_loop(std::move(outcome));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "cluster/metadata/catalogue.h"
 #include "cluster/metadata/saved_phases.h"
@@ -37,6 +38,7 @@ class Metadata {
     return run == run_.id() ? catalogue_at_run_start_ : catalogue_;
   }
   uint64_t phases_saved_by(uint64_t run) const { return run == run_.id() ? phases_.count() : 0; }
+  /// For a guest, with those of the run beside it.
   size_t bytes_saved_by(uint64_t run) const;
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
   /// The value that the run has saved (Job::parameter), or null.
@@ -51,9 +53,17 @@ class Metadata {
   /// it left: `epocharray drop` changes a store between two phases of a run.
   const Catalogue* catalogue_changed_before(uint64_t ordinal) const;
 
+  /// A *guest* is a job that commits scratch beside the run, which stays as it is (guest.cc). This
+  /// gives the catalogue and phases of the guest `run`, or null unless it made the last commit.
+  const Metadata* guest(uint64_t run) const;
+  /// The generations of the phases that it had ended before its first commit (UnsavedPhases).
+  const std::vector<uint64_t>& generations_before_guest() const { return guest_generations_; }
+  /// How many commits guests have made since `run` began.
+  uint64_t guest_commits_in(uint64_t run) const { return run == run_.id() ? guest_commits_ : 0; }
+
   /// Visits the changes that `delta` would make to the map. Those are its moves, except any beyond
   /// the end of an array, and the release of all extents that it removes by shrinking or dropping
-  /// an array. An extent is visited at most once.
+  /// an array, or an earlier guest's scratch. An extent is visited at most once.
   using Visit = std::function<void(ExtentId extent, Placement from, Placement to)>;
   void for_each_move(const wire::Delta& delta, const Visit& visit) const;
 
@@ -64,6 +74,11 @@ class Metadata {
   void for_each_placement(std::string_view list, const Ends& new_ends, const Visit& visit) const;
   void save_phase(wire::Outcome outcome);
   void save_sync(const wire::Outcome& outcome);
+  void apply_for_run(const wire::Delta& delta);
+  void apply_for_guest(const wire::Delta& delta);
+  void restore_guest(const wire::UnsavedPhases& saved);
+  std::set<ArrayId> scratch_dropped_by(const wire::Delta& delta) const;
+  void drop_scratch(const std::set<ArrayId>& arrays);
 
   uint32_t block_bytes_;
   OwnershipMap map_;
@@ -77,6 +92,10 @@ class Metadata {
   std::map<uint64_t, Catalogue> between_phases_;  // By the ordinal of the next phase.
   wire::LedgerCopy ledger_;
   std::vector<wire::CommitId> same_blocks_as_;
+  std::vector<Metadata> guest_;  // One at most. Its map is empty.
+  std::vector<uint64_t> guest_generations_;
+  uint64_t guest_commits_ = 0;
+  std::set<ArrayId> scratch_;  // The arrays that guests have made.
 };
 
 }  // namespace epocharray

@@ -518,9 +518,9 @@ wire::Run run_after_commit(const Record& record) {
   return run;
 }
 
-void save_run(Record& record) {
+void save_run(Record& record, bool is_guest) {
   const bool is_visit = start_of(record.purpose()) == Start::visit;
-  *record.mutable_saved_run() = run_after_commit(record);
+  if (!is_guest) *record.mutable_saved_run() = run_after_commit(record);
   record.set_has_visit_committed(is_visit);
   record.set_has_job_committed(true);
   if (runs_saved_run(record)) {

@@ -6,7 +6,7 @@
 // last commit. Three rules keep them safe:
 //
 // - A job takes in, and a run is resumed by, only the same command with the same inputs.
-// - Only a commit replaces the saved run.
+// - Only a commit replaces the saved run, and not that of a visit or a guest (Metadata::guest).
 // - Silence ends no job. Another job may take the place of a silent one, which is then *displaced*.
 //   The displaced job is over only once the other commits, and may come back until then.
 #pragma once
@@ -78,8 +78,8 @@ void restore_displaced_job(wire::LedgerRecord& record);
 
 /// The saved run, as it will be once the present job has committed.
 wire::Run run_after_commit(const wire::LedgerRecord& record);
-/// The present job's run becomes the saved one, and a displaced job is over.
-void save_run(wire::LedgerRecord& record);
+/// The present job's run becomes the saved one, unless the job is a guest. A displaced job is over.
+void save_run(wire::LedgerRecord& record, bool is_guest);
 /// Whether the present job is running the program of the saved run.
 bool runs_saved_run(const wire::LedgerRecord& record);
 

@@ -174,12 +174,12 @@ bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool 
   return true;
 }
 
-void commit(wire::LedgerRecord& record, uint64_t map_digest) {
+void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest) {
   record.set_commit_generation(record.generation());
   record.set_commit_epoch(record.commit_epoch() + 1);
   record.set_map_digest(map_digest);
   record.clear_old_lease_ms();
-  save_run(record);
+  save_run(record, is_guest);
   record.clear_suspicions();
   record.clear_timeout_aborts();
   record.clear_failed_attempts();

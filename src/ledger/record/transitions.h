@@ -30,7 +30,7 @@ bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool 
 
 /// The commit point. If joiners are waiting and fit, the same write starts a view change that
 /// admits them.
-void commit(wire::LedgerRecord& record, uint64_t map_digest);
+void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest = false);
 
 /// Ends the job: cleanly, with all members at the last barrier, or else for `failure`.
 void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure);

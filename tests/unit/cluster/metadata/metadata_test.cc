@@ -100,6 +100,36 @@ TEST_F(MetadataTest, AShrinkOrADropReleasesWhatIsCutOffEvenIfItWasJustWritten) {
   EXPECT_EQ(metadata_.catalogue().unused_id(), ArrayId{2});
 }
 
+wire::Delta by_guest(wire::Delta delta, uint32_t array) {
+  delta.set_run(9);
+  delta.mutable_outcome()->mutable_step()->set_is_of_guest(true);
+  delta.mutable_outcome()->mutable_step()->mutable_edits(0)->mutable_array()->set_id(array);
+  return delta;
+}
+
+TEST_F(MetadataTest, AGuestsArraysAreItsOwnAndGoWithTheRunsNextCommit) {
+  const uint64_t second = raw(extent_of(block_at(ArrayId{2}, 0)));
+  EXPECT_THROW(metadata_.for_each_move(by_guest(editing(wire::Edit::DROP, 0), 1), [](auto...) {}),
+               Malformed);
+  metadata_.apply(by_guest(editing(wire::Edit::HIDE, 0), 1));
+  metadata_.apply(
+      moving(by_guest(editing(wire::Edit::CREATE, kExtentBytes), 2), second, second + 1));
+  metadata_ = Metadata(kBlockBytes, metadata_.snapshot());
+  EXPECT_EQ(owned(), 9);
+  EXPECT_EQ(metadata_.guest(9)->catalogue().find("a")->id(), 2);
+  EXPECT_EQ(metadata_.guest(9)->phases_saved_by(9), 2);
+  EXPECT_EQ(metadata_.catalogue().find("a")->id(), 1);
+  EXPECT_EQ(metadata_.phases_saved_by(1), 1);
+  EXPECT_EQ(metadata_.guest_commits_in(1), 2);
+  EXPECT_EQ(metadata_.catalogue_changed_before(1)->unused_id(), ArrayId{3});
+
+  metadata_.apply(editing(wire::Edit::GROW, 11 * kExtentBytes));
+  EXPECT_EQ(owned(), 8);
+  EXPECT_EQ(metadata_.guest(9), nullptr);
+  EXPECT_EQ(metadata_.catalogue().arrays().size(), 1);
+  EXPECT_EQ(metadata_.phases_saved_by(1), 2);
+}
+
 TEST_F(MetadataTest, AnArraysOwnAttributesAreDroppedWithIt) {
   wire::Delta setting = editing(wire::Edit::GROW, 11 * kExtentBytes);
   for (const char* name : {"a", "a:unit", "ab:unit", "a:b:unit"}) {

@@ -1,0 +1,113 @@
+// Client: what a job may do beside another command's unfinished run.
+//
+// Such a job at first commits nothing (UnsavedPhases). A search needs scratch arrays, so with its
+// first phase the job becomes a *guest* (Metadata::guest), and saves its phases from then on. It
+// never changes an array that it has not made.
+#include "api/client.h"
+#include "ledger/record/runs.h"
+
+namespace epocharray::detail {
+
+/// A job that is sure to write is refused at once. A user's program that a launcher has started is
+/// only warned, until it calls for one of our tools.
+void Client::choose_whether_to_commit() {
+  const Settings& settings = runtime_.settings();
+  if (settings.only_reads) return commit_nothing("this command may only read the store");
+  const bool follows_an_export = runtime_.enter(
+      [](Worker& worker) { return worker.ledger_record().saved_run().has_exported(); });
+  // Hosts that come back with another wrapper would repeat the saved phases.
+  const bool may_be_coming_back =
+      settings.ledger_folder.empty() && runtime_.enter([](Worker& worker) {
+        return may_differ_by_a_wrapper(worker.ledger_record());
+      });
+  const bool must_write =
+      settings.command.is_own || !settings.command.name.empty() || may_be_coming_back;
+  const bool has_launcher = !settings.command.words.empty();
+  if (must_write || follows_an_export || !has_launcher) spare_saved_run();
+  if (settings.is_search) allow_scratch(true);
+  if (!must_write || !is_beside_run_ || settings.is_search) return;
+  runtime_.wait([&](Worker& worker) {
+    return worker.fail_job({ErrorKind::usage, why_only_reads_});
+  });
+  throw UsageError(why_only_reads_);
+}
+
+void Client::spare_saved_run() {
+  if (is_beside_run_ || rules_.is_in_phase()) return;
+  std::string why = runtime_.enter([&](Worker& worker) {
+    // This worker's copy of the ledger's record may be older than the job's first commit.
+    const bool has_committed = worker.metadata().run().id() == rank_info_.run;
+    return has_committed ? "" : why_not_to_commit(worker.ledger_record());
+  });
+  if (!why.empty()) commit_nothing(std::move(why));
+}
+
+void Client::commit_nothing(std::string why) {
+  why_only_reads_ = std::move(why);
+  runtime_.enter(
+      [&](Worker& worker) { unsaved_.emplace(runtime_, worker.metadata(), rank_info_.run); });
+  is_beside_run_ = true;
+}
+
+void Client::check_may_commit() const {
+  if (is_beside_run_ && !allows_scratch_) throw UsageError(why_only_reads_);
+}
+
+void Client::check_may_change(ArrayId id) const {
+  check_may_commit();
+  if (is_of_stopped_run(id)) throw UsageError(why_only_reads_);
+}
+
+bool Client::allow_scratch(bool is_allowed) {
+  // What the program has begun to change is not the search's scratch.
+  if (is_allowed && unsaved_ && (has_unsaved_edits_ || rules_.has_changes())) check_may_commit();
+  allows_scratch_ = is_allowed && !rules_.is_in_phase();
+  return is_beside_run_;
+}
+
+/// A search begins by dropping old arrays that have the names of its own. They may be the run's.
+wire::Edit Client::sparing_stopped_run(wire::Edit edit) const {
+  const bool hides = edit.kind() == wire::Edit::DROP && allows_scratch_ &&
+                     is_of_stopped_run(ArrayId{edit.array().id()});
+  if (hides) edit.set_kind(wire::Edit::HIDE);
+  return edit;
+}
+
+wire::Outcome Client::end_epoch_beside_run(wire::Outcome contribution, Reads reads) {
+  if (unsaved_ && !allows_scratch_) return unsaved_->end_phase(std::move(contribution));
+  contribution.mutable_step()->set_is_of_guest(true);
+  if (unsaved_) *contribution.mutable_guest_start() = unsaved_->to_save();
+  wire::Outcome outcome = sync_worker(std::move(contribution), reads);
+  if (unsaved_) become_guest_if_saved();
+  return outcome;
+}
+
+/// The first commit may have been made while this worker was away, or thought it aborted.
+bool Client::become_guest_if_saved() {
+  const auto generations = runtime_.enter([&](Worker& worker) {
+    const Metadata& store = worker.metadata();
+    return store.guest(rank_info_.run) ? std::optional(store.generations_before_guest())
+                                       : std::nullopt;
+  });
+  if (!generations) return false;
+  unsaved_->check_is_part_of(*generations);
+  runtime_.enter([&](Worker&) { unsaved_.reset(); });
+  epoch_offset_ = generations->size();
+  return true;
+}
+
+/// A program may count its steps by `Job::epoch`, so its guests' commits are left out.
+uint64_t Client::leave_out_epochs_of_guests() {
+  if (runtime_.settings().start == Start::visit) return 0;
+  const uint64_t offset = -runtime_.enter(
+      [&](Worker& worker) { return worker.metadata().guest_commits_in(rank_info_.run); });
+  rank_info_.stamp.epoch = Epoch{raw(rank_info_.stamp.epoch) + offset};
+  return offset;
+}
+
+const Metadata& Client::phases_of(Worker& worker) const {
+  if (const Metadata* guest = worker.metadata().guest(rank_info_.run)) return *guest;
+  return unsaved_ ? unsaved_->metadata() : worker.metadata();
+}
+
+}  // namespace epocharray::detail

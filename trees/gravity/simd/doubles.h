@@ -65,14 +65,23 @@ EA_INLINE inline void store_rounded(Doubles values, float* to) {
 /// The points of a leaf as columns, padded to a whole Register with massless copies of the last.
 template <class Real>
 struct PointColumns {
-  EA_INLINE void assign(std::span<const SourcePoint> points) {
+  /// Waiting for memory takes most of the time, so this also prefetches some `upcoming` points.
+  /// Those are not read, and need no longer be valid.
+  EA_INLINE void assign(std::span<const SourcePoint> points,
+                        std::span<const SourcePoint> upcoming = {}) {
     const auto set = [&](int place, const SourcePoint& point, Real point_mass) EA_INLINE {
       unroll<0, 3>([&](auto i) EA_INLINE { position[i][place] = point.position[i]; });
       mass[place] = point_mass;
     };
     EA_CHECK(points.size() <= kLeafPoints);
     count = points.size();
-    for (int place = 0; place < count; ++place) set(place, points[place], points[place].mass);
+    const auto prefetch = [&](std::size_t place)
+                              EA_INLINE { __builtin_prefetch(upcoming.data() + place, 0, 2); };
+    for (std::size_t place = 0; place < points.size(); ++place) {
+      set(place, points[place], points[place].mass);
+      if (place < upcoming.size()) prefetch(place);
+    }
+    for (std::size_t place = points.size(); place < upcoming.size(); ++place) prefetch(place);
     for (int place = count; place % kWidth != 0; ++place) set(place, points.back(), 0);
   }
 

@@ -42,15 +42,16 @@ template <class Vector, Kernel kKernel, class Real>
 class LeafSum {
  public:
   /// `points` are those of `source`, which is a leaf or a cell within one. They count as moved by
-  /// `shift`, which like all else is in the solver's `units`.
-  EA_INLINE LeafSum(const Cell& source, std::span<const SourcePoint> points, const Position& shift,
+  /// `shift`, which like all else is in the solver's `units`. `upcoming` are only prefetched.
+  EA_INLINE LeafSum(const Cell& source, std::span<const SourcePoint> points,
+                    std::span<const SourcePoint> upcoming, const Position& shift,
                     const Units& units, const Softening& softening)
       : source_(source),
         shift_(shift),
         units_(units),
         kernel_(softening.kernel),
         softening_(softening.with(source)) {
-    exact_.assign(points);
+    exact_.assign(points, upcoming);
     rounded_.count = exact_.count;
     for (int first = 0; first < exact_.count; first += kWidth)
       unroll<0, kWidth / kDoubles>([&](auto half)

@@ -160,6 +160,7 @@ class PointWalk {
       for (ProbeLanes& lanes : registers_) lanes.shift_back(axis, std::max(shift, 0.0));
     }
     add(*source.cell, {}, ~Probes{0} >> (kMostProbes - probes_.size()));
+    if (queued_.probes != 0) add_queued({});
   }
 
   void add(const FarImages& far) {
@@ -175,6 +176,14 @@ class PointWalk {
   struct Opening {
     const Cell* cell;
     Probes probes;
+  };
+  /// A leaf or a cell within one, whose points are on their way into the processor's cache. These
+  /// are copies, since the cell is not pinned.
+  struct Queued {
+    Cell cell;
+    Node node;
+    Range places;
+    Probes probes = 0;
   };
   struct Allowance {
     int tests, requests;
@@ -209,7 +218,7 @@ class PointWalk {
     path_.push_back({&source, left});
     if (source.stored && !cells_.is_resident(source)) look_ahead();
     if (is_bottom) {
-      add_points(source, left);
+      if (source.leaf_points > 0) queue(source, left);
     } else {
       const auto residuals =
           source.is_heap ? cells_.residuals_below(source) : std::array<Residual, 2>{};
@@ -234,13 +243,25 @@ class PointWalk {
     return image_ == 0 && source.kind == softening_.kind;
   }
 
-  /// Of a leaf, or of a cell within one.
-  [[gnu::noinline]] void add_points(const Cell& source, Probes probes) {
-    if (source.leaf_points == 0) return;
+  /// Adds the points of the last source, while it prefetches those of this one.
+  void queue(const Cell& source, Probes probes) {
     const Range places = places_of(source);
+    if (queued_.probes != 0) {
+      // With kinds the points are copied, and have no address yet.
+      add_queued(softening_.has_kinds
+                     ? std::span<const SourcePoint>()
+                     : cells_.leaf_points(source).subspan(places.begin, places.size()));
+    }
+    queued_ = {source, *source.node, places, probes};
+    queued_.cell.node = &queued_.node;
+  }
+
+  [[gnu::noinline]] void add_queued(std::span<const SourcePoint> upcoming) {
+    const Cell& source = queued_.cell;
+    const Range places = queued_.places;
     const auto points = cells_.leaf_points(source).subspan(places.begin, places.size());
-    LeafSum sum(source, points, source_shift_, cells_.units(), softening_);
-    for (; probes != 0; probes &= probes - 1) {
+    LeafSum sum(source, points, upcoming, source_shift_, cells_.units(), softening_);
+    for (Probes& probes = queued_.probes; probes != 0; probes &= probes - 1) {
       const int i = __builtin_ctzll(probes);
       sum.add_to(probes_[i], registers_[i / kDoubles].shifted(i % kDoubles),
                  place_of(probes_[i], source, points, places.begin));
@@ -296,6 +317,7 @@ class PointWalk {
   // The present image moves the sources by `source_shift_`, and the probes back by the rest.
   int image_ = 0;
   Position source_shift_{};
+  Queued queued_;
   std::vector<Opening> path_;  // From the top down.
 };
 

@@ -55,67 +55,49 @@ double Reference::error_of(const Force& found, const Refinement& right) const {
 }
 
 std::vector<double> Reference::refine(std::span<Body> bodies) {
-  std::vector<Force> found;
-  std::vector<Refinement> refinements;
-  for (Body& body : bodies) {
-    found.push_back(body.force);
-    refinements.push_back({&body, least_strength_});
-  }
+  std::vector<double> squared_errors(bodies.size());
   for (int kind = 0; kind < std::ssize(roots_); ++kind) {
-    std::vector<Refinement*> of_kind;
-    for (Refinement& one : refinements) {
-      if (one.body->kind == kind) of_kind.push_back(&one);
+    std::vector<Refinement> unsettled;
+    for (std::size_t i = 0; i < bodies.size(); ++i) {
+      if (bodies[i].kind == kind)
+        unsettled.push_back({&bodies[i], bodies[i].force, least_strength_, &squared_errors[i]});
     }
-    settle(std::move(of_kind), cells_.softening_for(kind));
-  }
-  std::vector<double> squared_errors;
-  for (std::size_t i = 0; i < bodies.size(); ++i) {
-    const double error = error_of(found[i], refinements[i]);
-    // The caller refuses a force beyond float32.
-    squared_errors.push_back(std::isfinite(error) ? error * error : 0);
+    for (const double share : tuning::kWalkShares) {
+      if (!unsettled.empty()) walk(unsettled, cells_.softening_for(kind), share);
+    }
   }
   return squared_errors;
 }
 
-void Reference::settle(std::vector<Refinement*> unsettled, const Softening& softening) {
-  const auto drop_those_within = [&](double agreement) {
-    std::erase_if(unsettled, [&](const Refinement* one) {
-      return error_of(one->rival, *one) <= agreement && one->assumed <= 2 * strength_of(*one);
-    });
-  };
-  for (const double share : tuning::kWalkShares) {
-    for (Refinement* one : unsettled) one->assumed = strength_of(*one);
-    walk(unsettled, softening, share);
-    for (Refinement* one : unsettled) std::swap(one->body->force, one->rival);
-    drop_those_within(tuning::kAgreement);
-    if (share != tuning::kWalkShares[0]) continue;
-    // Mostly it is the solver that was off. A coarser walk shows that more cheaply than a finer.
-    walk(unsettled, softening, tuning::kCheckingShare);
-    drop_those_within(tuning::kCheckingAgreement);
-  }
-}
-
-void Reference::walk(std::span<Refinement* const> refinements, const Softening& softening,
-                     double share) {
-  if (refinements.empty()) return;
+void Reference::walk(std::vector<Refinement>& unsettled, const Softening& softening, double share) {
   std::vector<Probe> probes;
-  for (const Refinement* one : refinements) {
-    const double allowed = share * one->assumed;
-    probes.push_back({one->body->index, one->body->position, allowed * tolerance_,
+  for (const Refinement& one : unsettled) {
+    const double allowed = share * strength_of(one);
+    probes.push_back({one.body->index, one.body->position, allowed * tolerance_,
                       allowed * accuracy_ / tuning::kRoundingOfCells});
   }
   Images* images = cells_.images();
   cells_.pin_briefly();
   walker_(cells_, softening, sources_, images ? &images->finest(softening) : nullptr, probes);
+  std::size_t left = 0;
   for (std::size_t i = 0; i < probes.size(); ++i) {
-    Refinement& one = *refinements[i];
+    Refinement one = unsettled[i];
+    const double assumed = strength_of(one);
     if (!images) {  // A body that has nearly all of the mass feels far less than the others.
       one.least_strength =
           std::min(one.least_strength, tuning::kRoundingOfPulls / accuracy_ * probes[i].pulls);
     }
     const float own_mass = probes[i].met_itself ? 0 : one.body->mass * cells_.units().mass;
-    one.rival = force_of(probes[i].field, own_mass, softening, cells_.units());
+    const Force before = std::exchange(
+        one.body->force, force_of(probes[i].field, own_mass, softening, cells_.units()));
+    const double error = error_of(one.first, one);
+    // The caller refuses a force beyond float32.
+    *one.squared_error = std::isfinite(error) ? error * error : 0;
+    const bool agrees =
+        error_of(before, one) <= tuning::kAgreement && assumed <= 2 * strength_of(one);
+    if (!agrees) unsettled[left++] = one;
   }
+  unsettled.resize(left);
 }
 
 void Reference::require_storable_pulls(const Body& body) {

@@ -24,8 +24,8 @@ class Reference {
   /// `roots` are those of `cells`, which must outlive this.
   Reference(CellCache& cells, std::span<const Cell> roots, double accuracy, PointWalker walker);
 
-  /// Each body has the solver's force. Ever finer walks replace it, until one agrees with a coarser
-  /// result. Consecutive bodies share their walks. Returns the square of the relative error that
+  /// Each body has the solver's force. Ever finer walks replace it, until two forces in a row
+  /// agree. Consecutive bodies share their walks. Returns the square of the relative error that
   /// each force had, in units of the accuracy.
   std::vector<double> refine(std::span<Body> bodies);
   /// For a force that came out below `weakest_pull`. Throws UsageError if the body is pulled, but
@@ -36,15 +36,14 @@ class Reference {
   /// The walks of one body so far.
   struct Refinement {
     Body* body;
+    Force first;
     double least_strength;  ///< No acceleration counts as weaker. In the solver's units.
-    double assumed = 0;     ///< The strength that the tolerance of its force's walk was set by.
-    Force rival = {};       ///< What its force is compared with.
+    double* squared_error;
   };
 
-  /// For bodies of one kind.
-  void settle(std::vector<Refinement*> unsettled, const Softening& softening);
-  /// Sets each rival by a walk with that share of the tolerance.
-  void walk(std::span<Refinement* const> refinements, const Softening& softening, double share);
+  /// Gives the bodies, which are of one kind, a walk with that share of the tolerance. Removes
+  /// those for which this settles it.
+  void walk(std::vector<Refinement>& unsettled, const Softening& softening, double share);
   double error_of(const Force& found, const Refinement& right) const;
   double strength_of(const Refinement& refinement) const;
 

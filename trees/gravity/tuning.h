@@ -112,9 +112,6 @@ inline constexpr float kMostOverestimate = 8.0f;
 inline constexpr double kWalkShares[] = {0x1p-2, 0x1p-5, 0x1p-8, 0x1p-11, 0x1p-14};
 /// Two forces agree if they differ by at most this share of the accuracy.
 inline constexpr double kAgreement = 0.7;
-/// A first walk that disagrees with the solver still stands if one with this share agrees so well.
-inline constexpr double kCheckingShare = 2;
-inline constexpr double kCheckingAgreement = 0.5;
 /// A call's first sample has one point in kPointsPerSample, but at least kLeastSample, and at least
 /// the call's share of kWholeSample.
 inline constexpr std::uint64_t kPointsPerSample = 680;

@@ -16,12 +16,13 @@ constexpr double kClose = 0.1;
 /// Bounds the memory for a target set's sources, to 5 MiB.
 constexpr std::size_t kMostLeaves = 1024;
 
-void make_room(FloatPoints& points, std::size_t more) {
+/// New places get that softening `length`.
+void make_room(FloatPoints& points, std::size_t more, float length) {
   if (points.count + more + kGroupPoints <= points.mass.size()) return;
-  for (auto* column : {&points.position[0], &points.position[1], &points.position[2], &points.mass,
-                       &points.length}) {
-    column->resize(points.count + more + kGroupPoints + 4096);
-  }
+  const std::size_t size = points.count + more + kGroupPoints + 4096;
+  for (auto* column : {&points.position[0], &points.position[1], &points.position[2], &points.mass})
+    column->resize(size);
+  points.length.resize(size, length);
 }
 
 void set(FloatPoints& points, std::size_t i, const std::array<float, 3>& position, float mass,
@@ -134,20 +135,22 @@ bool MeshSolver::evaluate_target_sets(std::span<const Point> points, std::span<F
   neutral_points_.clear();
   call_points_ = points.size();
   double budget = tuning::kMostCrowding * points.size();
-  const bool is_cheap =
-      mean_mass_ > 0 &&
-      for_each_target_set([&](const TargetSet& target_set, std::span<const NodeImage> near) {
-        for (const NodeImage& leaf : near) tree_.request_contents(leaf.node);
-        reader_.prefetch(target_set.box);
-        return (budget -= crowding_of(target_set, near) * target_set.points.size()) >= 0;
-      });
-  if (!is_cheap) return false;
-  work.mesh_points += points.size();
-  return for_each_target_set([&](const TargetSet& target_set, std::span<const NodeImage> near) {
+  const auto prepare = [&](const TargetSet& target_set, std::span<const NodeImage> near) {
+    for (const NodeImage& leaf : near) tree_.request_contents(leaf.node);
+    reader_.prefetch(target_set.box);
+    return (budget -= crowding_of(target_set, near) * target_set.points.size()) >= 0;
+  };
+  const auto fill = [&](const TargetSet& target_set, std::span<const NodeImage> near) {
     const auto [first, end] = target_set.points;
     solve(target_set, near, points.subspan(first, end - first), forces.subspan(first, end - first),
           work);
+    work.mesh_points += end - first;
     return true;
+  };
+  if (mean_mass_ <= 0) return false;
+  if (target_sets_.size() > 1) return for_each_target_set(prepare) && for_each_target_set(fill);
+  return for_each_target_set([&](const TargetSet& target_set, std::span<const NodeImage> near) {
+    return prepare(target_set, near) && fill(target_set, near);
   });
 }
 
@@ -174,7 +177,7 @@ void MeshSolver::gather(const TargetSet& target_set, std::span<const Point> targ
     return result;
   };
   targets_.count = sources_.count = 0;
-  make_room(targets_, targets.size());
+  make_room(targets_, targets.size(), lengths_[0]);
   targets_.count = targets.size();
   for (std::size_t i = 0; i < targets.size() + kGroupPoints; ++i) {
     const Point& target = targets[std::min(i, targets.size() - 1)];
@@ -183,18 +186,15 @@ void MeshSolver::gather(const TargetSet& target_set, std::span<const Point> targ
   for (const NodeImage& leaf : leaves) {
     const Position from{centre[0] - leaf.shift[0], centre[1] - leaf.shift[1],
                         centre[2] - leaf.shift[2]};
-    make_room(sources_, leaf.node.points.size());
+    make_room(sources_, leaf.node.points.size(), lengths_[0]);
     const std::span<const SourcePoint> points = tree_.read_sources(leaf.node);
     stages_.kernels().append(points, from, scale, per_mass, sources_);
+    if (lengths_.size() == 1) continue;
     float* lengths = &sources_.length[sources_.count - points.size()];
-    if (lengths_.size() == 1) {
-      std::fill_n(lengths, points.size(), lengths_[0]);
-    } else {
-      for (const SourcePoint& source : points) *lengths++ = length_of(source.id);
-    }
+    for (const SourcePoint& source : points) *lengths++ = length_of(source.id);
   }
   for (std::size_t i = 0; i < kGroupPoints; ++i)
-    set(sources_, sources_.count + i, {1e6, 0, 0}, 0, 0);
+    set(sources_, sources_.count + i, {1e6, 0, 0}, 0, lengths_[0]);
 }
 
 MeshSolver::Field MeshSolver::long_range(const Point& target) {
@@ -266,7 +266,7 @@ void MeshSolver::solve(const TargetSet& target_set, std::span<const NodeImage> l
       tuning::kLeastPull *
       std::pow(shape_.points * std::pow(shape_.reach, 3) / shape_.volume(), 2.0 / 3);
   const double per_potential = mean_mass_ / shape_.reach;
-  const double lumps = pull_of_lumps();
+  const double lumps = shape_.is_witness ? 0 : pull_of_lumps();
   // A witness has only probes for targets, which lie far apart.
   const auto sum_pairs = shape_.is_witness ? &MeshKernels::sum_lone_pairs : &MeshKernels::sum_pairs;
   ShortRange near;

@@ -1,7 +1,6 @@
 // Job::scratch: memory for the program, in exchange for frames of the cache.
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include "api/client.h"
 
@@ -27,16 +26,15 @@ class LentFrames {
   void take(size_t count) {
     Memory& memory = runtime_.enter([](Worker& worker) -> Memory& { return worker.memory(); });
     runtime_.in_attempt<void>(monitoring::Use::writes, [&](Attempt& attempt) -> Task<> {
-      while (frames_.size() < count) {
-        Buffer frame = co_await attempt.view().allocate();
+      const auto keep = [&](Buffer frame) {
         frames_.push_back(std::move(frame));
         ++memory.scratch_frames;
         memory.cache.notify();
-      }
+      };
+      std::ranges::for_each(memory.cache.try_allocate_from_end(count - frames_.size()), keep);
+      while (frames_.size() < count) keep(co_await attempt.view().allocate());
     });
-    // The kernel rounds a length up to whole pages, which would wipe a small frame's neighbours.
-    if (frames_.front().size() < static_cast<size_t>(getpagesize())) return;
-    for (const Buffer& frame : frames_) madvise(frame.data(), frame.size(), MADV_DONTNEED);
+    memory.cache.release_memory(frames_);
   }
 
  private:

@@ -1,1 +1,1 @@
-ea_library(io SOURCES buffer_pool.cc task.cc DEPENDS ea_base Boost::headers)
+ea_library(io SOURCES buffer_pool.cc huge_pages.cc task.cc DEPENDS ea_base Boost::headers)

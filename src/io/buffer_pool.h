@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "io/huge_pages.h"
 #include "io/task.h"
 
 namespace epocharray {
@@ -24,6 +25,13 @@ class BufferPool {
   Buffer try_acquire();
   /// Serves its callers in order.
   Task<Buffer> acquire();
+  /// All free buffers whose number is `first` or more.
+  std::vector<Buffer> try_acquire_from(size_t first);
+  /// By number.
+  std::vector<bool> which_are_free() const;
+  /// Gives the memory of acquired buffers back to the system, until they are next touched. This may
+  /// be called off the loop. See `HugePages::release`.
+  void release_memory(std::span<const Buffer> buffers);
 
   size_t count() const { return count_; }
   size_t available() const { return shared_->free.size(); }
@@ -44,8 +52,8 @@ class BufferPool {
  private:
   struct Borrower;
   struct Shared {
-    explicit Shared(Loop& loop) : released(loop) {}
-    std::shared_ptr<std::byte> memory;
+    Shared(Loop& loop, size_t bytes) : memory(bytes), released(loop) {}
+    HugePages memory;
     std::vector<std::byte*> free;
     WaiterList borrowers;
     Signal released;

@@ -1,11 +1,7 @@
 #include "platform/disk/contiguous_area.h"
 
-#include <sys/mman.h>
-
 #include <fstream>
 #include <string>
-
-#include "io/buffer_pool.h"
 
 namespace epocharray {
 
@@ -13,13 +9,6 @@ bool ContiguousArea::is_available() {
   std::ifstream file("/sys/kernel/mm/transparent_hugepage/enabled");
   std::string choices;
   return std::getline(file, choices) && choices.find("[never]") == std::string::npos;
-}
-
-ContiguousArea::ContiguousArea() : memory_(map_memory(2 * kBytes)) {
-  void* start = memory_.get();
-  size_t space = 2 * kBytes;
-  start_ = static_cast<std::byte*>(std::align(kBytes, kBytes, start, space));
-  madvise(start_, kBytes, MADV_HUGEPAGE);
 }
 
 ContiguousArea::Units ContiguousArea::units_of(size_t offset, size_t bytes) {
@@ -39,11 +28,11 @@ std::span<std::byte> ContiguousArea::take(size_t bytes) {
   size_t unit = 0;
   while (!starts[unit]) ++unit;
   taken_ |= units_of(unit * kUnitBytes, bytes);
-  return {start_ + unit * kUnitBytes, bytes};
+  return {memory_->data() + unit * kUnitBytes, bytes};
 }
 
 void ContiguousArea::give_back(std::span<std::byte> run) {
-  if (!run.empty()) taken_ &= ~units_of(run.data() - start_, run.size());
+  if (!run.empty()) taken_ &= ~units_of(run.data() - memory_->data(), run.size());
 }
 
 }  // namespace epocharray

@@ -98,21 +98,15 @@ int system_call(const DiskCall& call) {
 }  // namespace
 
 std::span<const iovec> DiskCall::begin_transfer() const {
-  if (bounce_buffer.iov_len == 0) return pieces;
   if (kind == Kind::write) {
-    void* to = bounce_buffer.iov_base;
-    for (const iovec& piece : pieces) to = mempcpy(to, piece.iov_base, piece.iov_len);
+    for (const auto [own, buffer] : bounces) std::memcpy(buffer, own.data(), own.size());
   }
-  return {&bounce_buffer, 1};
+  return pieces;
 }
 
 void DiskCall::end_transfer() const {
-  if (bounce_buffer.iov_len == 0 || kind != Kind::read) return;
-  const char* from = static_cast<const char*>(bounce_buffer.iov_base);
-  for (const iovec& piece : pieces) {
-    std::memcpy(piece.iov_base, from, piece.iov_len);
-    from += piece.iov_len;
-  }
+  if (kind != Kind::read) return;
+  for (const auto [own, buffer] : bounces) std::memcpy(own.data(), buffer, own.size());
 }
 
 void perform_blocking(DiskCall& call) {

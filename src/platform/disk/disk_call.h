@@ -26,10 +26,14 @@ struct DiskCall {
   bool is_for_blocks = false;
   uint64_t offset = 0;
   uint64_t bytes = 0;
-  std::vector<iovec> pieces;  ///< Of a read or write.
-  /// If not empty, the disk transfers these bytes instead, and they are copied from or to `pieces`.
+  std::vector<iovec> pieces;  ///< Of a read or write: what the disk is handed.
+  /// Bytes that are copied to or from a bounce buffer, which takes their place among the pieces.
   /// ContiguousArea says why.
-  iovec bounce_buffer{};
+  struct Bounce {
+    std::span<std::byte> bytes;
+    std::byte* buffer;
+  };
+  std::vector<Bounce> bounces;
   /// If set, the engine runs this function in place of a system call, and the fields above are not
   /// used. It serves, for example, to open the files.
   std::function<std::error_code()> other_work;

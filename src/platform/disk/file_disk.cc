@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 
+#include "io/huge_pages.h"
 #include "platform/disk/contiguous_area.h"
 #include "platform/disk/data_folder.h"
 #include "platform/disk/disk_call.h"
@@ -30,9 +31,10 @@ constexpr size_t kMergeWindow = 8;
 struct MergedCall : DiskCall {
   std::vector<std::pair<DiskRequest, Done>> requests;
   std::list<MergedCall>::iterator position;
-  ContiguousArea* area = nullptr;  ///< Of its bounce buffer.
-  bool is_foreign = false;         ///< A read of another worker's file.
-  bool runs_alone = false;         ///< No other call on our own files may be under way beside it.
+  std::span<std::byte> bounce_buffer;  ///< For all of its bounces.
+  ContiguousArea* area = nullptr;      ///< Of that buffer.
+  bool is_foreign = false;             ///< A read of another worker's file.
+  bool runs_alone = false;  ///< No other call on our own files may be under way beside it.
 };
 
 /// Reads, writes and all other calls each have a queue, so that no kind waits behind another.
@@ -52,6 +54,10 @@ struct Channel {
 };
 
 size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2; }
+
+std::span<std::byte> bytes_of(const iovec& piece) {
+  return {static_cast<std::byte*>(piece.iov_base), piece.iov_len};
+}
 
 /// Queues the requests, merges adjacent ones, and hands the resulting calls to an engine. Asio's
 /// pending handlers hold references to the scheduler, so it may outlive the FileDisk. A handler
@@ -300,15 +306,28 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     return queue.waiting.front()->runs_alone && own_calls_under_way_ == 0;
   }
 
-  /// Gives the first call in the queue a bounce buffer, if it needs one. False if none is free.
+  /// Gives the first call in the queue a bounce buffer for its pieces that are in small pages.
+  /// False if none is free.
   static bool give_bounce_buffer(Queue& queue) {
     MergedCall& call = *queue.waiting.front();
-    if (queue.areas.empty() || !call.is_direct || !ContiguousArea::suits(call.bytes)) return true;
+    if (queue.areas.empty() || !call.is_direct || call.area != nullptr) return true;
+    std::vector<iovec*> scattered;
+    size_t bytes = 0;
+    for (iovec& piece : call.pieces) {
+      if (HugePages::contain(bytes_of(piece))) continue;
+      scattered.push_back(&piece);
+      bytes += piece.iov_len;
+    }
+    if (!ContiguousArea::suits(bytes)) return true;
     for (ContiguousArea& area : queue.areas) {
-      const std::span<std::byte> run = area.take(call.bytes);
-      if (run.empty()) continue;
+      call.bounce_buffer = area.take(bytes);
+      if (call.bounce_buffer.empty()) continue;
       call.area = &area;
-      call.bounce_buffer = {run.data(), run.size()};
+      std::byte* next = call.bounce_buffer.data();
+      for (iovec* piece : scattered) {
+        call.bounces.push_back({bytes_of(*piece), next});
+        piece->iov_base = std::exchange(next, next + piece->iov_len);
+      }
       return true;
     }
     return false;
@@ -320,14 +339,14 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     --channel.under_way[queue_number(call.kind)];
     own_calls_under_way_ -= call.is_foreign ? 0 : 1;
     if (call.runs_alone) is_one_running_alone_ = false;
-    if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
-      call.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
-    }
     // `interrupted` means that io_uring did only part of the call, or none. The call is queued
-    // again, and the thread engine then repeats it in full.
-    if (call.error != std::errc::interrupted) return true;
-    queue.waiting.push_front(&call);
-    return false;
+    // again with its bounce buffer, and the thread engine then repeats it in full.
+    if (call.error == std::errc::interrupted) {
+      queue.waiting.push_front(&call);
+      return false;
+    }
+    if (call.area != nullptr) call.area->give_back(call.bounce_buffer);
+    return true;
   }
 
   /// On the loop.

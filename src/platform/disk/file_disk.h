@@ -16,7 +16,7 @@ struct FileDiskOptions {
   /// it on such a kernel, or to test the threads (journal/disk-io.md).
   bool direct = true;
   bool io_uring = true;
-  bool contiguous = true;   ///< Whether bytes go through a ContiguousArea.
+  bool contiguous = true;   ///< Whether bytes in small pages go through a ContiguousArea.
   size_t bounce_areas = 1;  ///< How many of those there are for reads, and for writes.
   /// Reads under way at once on each I/O thread, and likewise writes. Further ones wait, and merge
   /// while they do.

@@ -43,6 +43,20 @@ Buffer Cache::try_allocate(bool keep_reused) {
   return pool_.try_acquire();
 }
 
+std::vector<Buffer> Cache::try_allocate_from_end(size_t count) {
+  const auto try_vacate = [this](FrameIndex frame) {
+    return entries_[frame].frame && obstacle_of(frame) == Replacement::Obstacle::none &&
+           !is_worth_keeping(frame) && try_evict(frame);
+  };
+  const std::vector<bool> is_free = pool_.which_are_free();
+  size_t first = frames();
+  while (count > 0 && first > 0) {
+    --first;
+    if (is_free[first] || try_vacate(first)) --count;
+  }
+  return pool_.try_acquire_from(first);
+}
+
 Replacement::Obstacle Cache::obstacle_of(FrameIndex frame) const {
   using enum Replacement::Obstacle;
   return entries_[frame].dirty ? dirty : pins_.is_pinned(frame) ? pinned : none;
@@ -56,21 +70,27 @@ bool Cache::try_hide(FrameIndex frame) {
   return false;
 }
 
+/// That includes a block that is waiting to be compressed: evicting it would make the loop do the
+/// compression itself.
+bool Cache::is_worth_keeping(FrameIndex frame) const {
+  return replacement_.is_in_use(frame) || !entries_[frame].reader.expired();
+}
+
+bool Cache::try_evict(FrameIndex frame) {
+  if (!try_hide(frame)) return false;
+  ++counters_.evictions;
+  if (replacement_.is_unused_prefetch(frame)) ++counters_.prefetches_evicted_unused;
+  remove(frame);
+  return true;
+}
+
 bool Cache::evict_one(bool keep_reused) {
   while (true) {
     const FrameIndex victim =
         replacement_.choose_victim([this](FrameIndex frame) { return obstacle_of(frame); });
     if (victim == kNoFrame) return false;
-    // With `keep_reused`, also spare a block that is waiting to be compressed: evicting it would
-    // make the loop do the compression itself.
-    if (keep_reused && (replacement_.is_in_use(victim) || !entries_[victim].reader.expired())) {
-      return false;
-    }
-    if (!try_hide(victim)) continue;  // A reader has just pinned it.
-    ++counters_.evictions;
-    if (replacement_.is_unused_prefetch(victim)) ++counters_.prefetches_evicted_unused;
-    remove(victim);
-    return true;
+    if (keep_reused && is_worth_keeping(victim)) return false;
+    if (try_evict(victim)) return true;  // Otherwise a reader has just pinned it.
   }
 }
 

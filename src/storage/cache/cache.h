@@ -82,6 +82,11 @@ class Cache {
   /// Dropping the buffer frees the frame.
   /// With `keep_reused`, also empty rather than evict a block that is in regular use.
   Buffer try_allocate(bool keep_reused = false);
+  /// Lends up to `count` frames whose memory is going to be released. They come from the end of
+  /// the cache, so that the rest keeps its huge pages. This evicts no block that is in regular use.
+  std::vector<Buffer> try_allocate_from_end(size_t count);
+  /// Gives the memory of lent frames back to the system. For any thread.
+  void release_memory(std::span<const Buffer> frames) { pool_.release_memory(frames); }
   /// Turns a lent frame into the entry of a block that has none. It is not yet visible.
   Entry& insert(BlockId block, Buffer frame, Arrival arrival);
   /// Shows the entry to `try_pin`, once all of its bytes are valid.
@@ -136,6 +141,8 @@ class Cache {
   }
   Replacement::Obstacle obstacle_of(FrameIndex frame) const;
   bool try_hide(FrameIndex frame);
+  bool is_worth_keeping(FrameIndex frame) const;
+  bool try_evict(FrameIndex frame);
   bool evict_one(bool keep_reused);
   Buffer remove(FrameIndex frame);
 

@@ -27,6 +27,25 @@ class BufferPoolTest : public testing::Test {
   Scope scope_;
 };
 
+TEST_F(BufferPoolTest, ReleasingMemoryLeavesTheNeighboursAndTheHugePagesBeforeThem) {
+  constexpr size_t kBufferBytes = HugePages::kPageBytes / 4;
+  BufferPool pool(loop_, 13, kBufferBytes);
+  std::vector<Buffer> buffers;
+  while (const Buffer buffer = pool.try_acquire()) buffers.push_back(buffer);
+  for (const Buffer& buffer : buffers) std::ranges::fill(buffer.span(), std::byte{1});
+  const bool has_huge_pages = HugePages::contain(buffers[0].span());
+  EXPECT_EQ(HugePages::contain(buffers[11].span()), has_huge_pages);
+  EXPECT_FALSE(HugePages::contain(buffers[12].span()));
+
+  pool.release_memory(std::vector{buffers[9], buffers[5], buffers[6]});
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    const bool is_released = index == 5 || index == 6 || index == 9;
+    EXPECT_EQ(std::ranges::count(buffers[index].span(), std::byte{1}),
+              is_released ? 0 : kBufferBytes);
+    EXPECT_EQ(HugePages::contain(buffers[index].span()), has_huge_pages && index < 4);
+  }
+}
+
 TEST_F(BufferPoolTest, ABufferIsAlignedAndComesBackWithItsLastCopy) {
   Buffer part = pool_.try_acquire().first(10);
   EXPECT_EQ(reinterpret_cast<uintptr_t>(part.data()) % kPageBytes, 0);

@@ -155,6 +155,34 @@ TEST_P(FileDiskTest, RequestsOfAllSizesShareTheContiguousArea) {
   }
 }
 
+TEST_P(FileDiskTest, OneCallMixesBuffersInHugePagesWithBouncedOnes) {
+  constexpr uint64_t kBytes = 8 * kPageBytes;
+  constexpr uint64_t kRequests = 12;
+  const auto memory = std::make_shared<HugePages>(HugePages::kPageBytes);
+  Buffer huge({memory, memory->data()}, HugePages::kPageBytes);
+  const auto next_buffer = [&](bool is_huge, char value) {
+    if (!is_huge) return filled(kBytes, value);
+    Buffer buffer = std::exchange(huge, huge.after(kBytes)).first(kBytes);
+    std::ranges::fill(buffer.span(), static_cast<std::byte>(value));
+    return buffer;
+  };
+  std::vector<DiskRequest> writes;
+  std::vector<DiskRequest> reads;
+  for (uint64_t index = 0; index < kRequests; ++index) {
+    const auto value = static_cast<char>('a' + index);
+    writes.push_back({Kind::write, {}, index * kBytes, 0, next_buffer(index % 2 == 0, value)});
+    reads.push_back({Kind::read, {}, index * kBytes, 0, next_buffer(index % 3 == 0, 'x')});
+  }
+  // A read past the end is short, and so is made twice.
+  reads.push_back({Kind::read, {}, kRequests * kBytes, 0, filled(kBytes, 'x')});
+  succeed(writes);
+  succeed(reads);
+  for (uint64_t index = 0; index < kRequests; ++index) {
+    EXPECT_TRUE(reads[index].buffer.view() == writes[index].buffer.view()) << "request " << index;
+  }
+  EXPECT_TRUE(reads.back().buffer.view() == filled(kBytes, 0).view());
+}
+
 TEST_P(FileDiskTest, TakesSpaceAndGivesItBack) {
   succeed({{Kind::allocate, {}, 0, 8 * kMiB}});
   EXPECT_GE(allocated_bytes(), 8 * kMiB);

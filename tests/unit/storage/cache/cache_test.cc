@@ -43,6 +43,24 @@ TEST_F(CacheTest, PinnedAndDirtyEntriesAreNeverEvicted) {
   EXPECT_TRUE(read(2));
 }
 
+TEST_F(CacheTest, FramesFromTheEndAreTheLastThatNobodyNeeds) {
+  for (uint64_t block = 0; block < kFrames - 4; ++block) load(block);
+  const Buffer lent = cache.try_allocate();
+  hold(kFrames - 5);
+  load(kFrames - 6)->dirty = true;
+  cache.erase(*load(kFrames - 7));
+  prefetch(1000);
+  cache.erase(*load(0));
+
+  const std::vector<Buffer> frames = cache.try_allocate_from_end(5);
+  std::vector<uint64_t> blocks_before;
+  for (const Buffer& frame : frames) blocks_before.push_back(contents({frame.data()}));
+  std::ranges::sort(blocks_before);
+  EXPECT_EQ(blocks_before, (std::vector<uint64_t>{0, 0, 0, kFrames - 9, kFrames - 8}));
+  EXPECT_EQ(cache.counters().evictions, 2);
+  EXPECT_EQ(cache.lent_frames(), 6);
+}
+
 TEST_F(CacheTest, AllocationFindsTheOneEvictableFrameWhereverItIs) {
   std::vector<Cache::Pin> pins;
   for (uint64_t block = 0; block < kFrames; ++block) pins.push_back(hold(block));

@@ -61,6 +61,20 @@ TEST(FramingTest, AFrameIsGoodOnlyUnderItsKeyAndInItsPlace) {
   EXPECT_THAT(read_frames(frame(0, {.key = {1}}), 7), ElementsAre(refused));
 }
 
+TEST(FramingTest, ATagIsAesGmacWhateverWasSignedBefore) {
+  // Test case 13 of the specification of GCM: a key and a nonce of zeros, and no data.
+  const auto expected =
+      std::bit_cast<Tag>(std::array<uint8_t, 16>{0x53, 0x0f, 0x8a, 0xfb, 0xc7, 0x45, 0x36, 0xb9,
+                                                 0xa9, 0x63, 0xb4, 0xf1, 0xc4, 0xcb, 0x73, 0x8b});
+  const FrameSigner zeros;
+  const FrameSigner other{.key = {1}};
+  for (const FrameSigner* before : {&zeros, &other, &zeros}) {
+    EXPECT_NE(before->payload_tag(7, expected), expected);
+    EXPECT_EQ(zeros.head_tag(0, {}, {}), expected);
+  }
+  EXPECT_NE(other.head_tag(0, {}, {}), expected);
+}
+
 TEST(FramingTest, OnlyAFrameThatHasNotBegunCanBeWithdrawn) {
   SendQueue queue;
   const auto begun = queue.push(FrameKind::request, 1, {"a"});

@@ -191,6 +191,7 @@ void Runtime::end(Call& call) {
 }
 
 void Runtime::block_on(Latch& latch) {
+  if (!SaveGate::is_saver()) loop_.help_until(latch);
   loop_.spin_on(latch);
   while (interrupted_ && !latch.wait_for(kInterruptionPeriod)) heed_interruption();
   latch.wait();

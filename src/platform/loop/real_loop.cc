@@ -47,6 +47,8 @@ constexpr int kPassesOverActions = 3;
 /// Which loop's I/O thread this is.
 thread_local const RealLoop* t_loop = nullptr;
 thread_local size_t t_io_thread = 0;
+/// Whether this thread has nothing else to do: it is an I/O thread, or is about to sleep.
+thread_local bool t_takes_bulk_work = false;
 
 struct Timer final : Pending,
                      Recycled,
@@ -119,10 +121,11 @@ class SharedWorkQueue {
   }
 
   /// Fills `into` up to one round's worth.
-  void take(std::vector<Work>& into) {
+  void take(std::vector<Work>& into, bool takes_bulk_work) {
     if (empty() || into.size() >= kWorkPerRound) return;
     const std::lock_guard lock(mutex_);
     for (std::deque<Work>* queue : {&calls_, &bulk_work_}) {
+      if (queue == &bulk_work_ && !takes_bulk_work) break;
       for (; into.size() < kWorkPerRound && !queue->empty(); queue->pop_front()) {
         into.push_back(std::move(queue->front()));
       }
@@ -196,6 +199,7 @@ void RealLoop::stop_threads() {
 void RealLoop::run(size_t io_thread) {
   t_loop = this;
   t_io_thread = io_thread;
+  t_takes_bulk_work = true;
   asio::io_context& own = context(io_thread);
   while (own.run_one() > 0) {
     Time last_event = now();
@@ -213,6 +217,12 @@ bool RealLoop::is_worth_spinning(Time now, size_t io_thread) {
   }
   idle_cores_.update(now);
   return idle_cores_.exist();
+}
+
+void RealLoop::help_until(const Latch& latch) {
+  t_takes_bulk_work = true;
+  while (!latch.is_open() && !state_->shared_work.empty()) run_offloaded({});
+  t_takes_bulk_work = false;
 }
 
 void RealLoop::spin_on(const Latch& latch) {
@@ -300,7 +310,8 @@ void RealLoop::unlock(WorkList* share) {
     std::span<SharedWorkQueue::Work> bulk_work = bulk_work_;
     if (share != nullptr) calls = fill_round(*share, calls);
     // Bulk work keeps its order, or some of it could wait for ever.
-    if (share != nullptr && state_->shared_work.empty()) bulk_work = fill_round(*share, bulk_work);
+    if (share != nullptr && t_takes_bulk_work && state_->shared_work.empty())
+      bulk_work = fill_round(*share, bulk_work);
     state_->shared_work.add(calls, bulk_work);
     calls_.clear();
     bulk_work_.clear();
@@ -317,9 +328,9 @@ void RealLoop::run_offloaded(WorkList work) {
   State::IoThread* const own = own_io_thread() ? &state_->io_threads[t_io_thread] : nullptr;
   if (own != nullptr) own->is_working.store(true, std::memory_order_relaxed);
   for (int rounds = own != nullptr ? kRoundsOfIoThread : kRoundsOfOtherThread; rounds > 0;) {
-    state_->shared_work.take(work);
-    if (work.empty() && !lock_.has_actions()) break;
+    state_->shared_work.take(work, t_takes_bulk_work);
     if (!state_->shared_work.empty()) ask_for_help();
+    if (work.empty() && !lock_.has_actions()) break;
     for (const auto& piece : work) piece->run();
     if (!report(work, --rounds > 0)) break;
     if (rounds == 0 && (lock_.has_actions() || !state_->shared_work.empty())) ask_for_help();

@@ -27,8 +27,9 @@ namespace epocharray {
 /// The lock is held only for decisions. System calls and work on a block's bytes are *offloaded*. A
 /// *turn* is one hold of the lock, and the thread that has just had a turn runs the work that was
 /// offloaded in it, and then takes the lock again for the callbacks. So the work is spread over the
-/// threads that take turns, and no thread has to be woken. An I/O thread is woken to help only when
-/// more work is queued than one thread should take.
+/// threads that take turns. An I/O thread is woken to help when more work is queued than one thread
+/// should take. A thread of the program makes its system calls, but works on blocks only while it
+/// waits: the job waits for its computing, and an I/O thread may have a core of its own.
 ///
 /// `now` is CLOCK_BOOTTIME, which counts the time for which the host was suspended.
 class RealLoop final : public Loop {
@@ -104,6 +105,8 @@ class RealLoop final : public Loop {
   /// Spins until the latch opens, for about the length of one turn at most. For a thread that has
   /// dispatched an action which may open the latch.
   void spin_for_turn(const Latch& latch);
+  /// For a thread of the program that waits for the latch: runs offloaded work while there is any.
+  void help_until(const Latch& latch);
   /// For any thread that is about to sleep on the latch. If the host has cores to spare, this first
   /// spins for a moment, which is often long enough.
   void spin_on(const Latch& latch);

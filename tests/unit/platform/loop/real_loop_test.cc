@@ -3,8 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <csignal>
 #include <future>
+#include <latch>
 #include <thread>
 #include <vector>
 
@@ -122,6 +125,26 @@ TEST_F(RealLoopTest, OffloadedWorkLeavesTheLockFreeAndAllOfItIsDone) {
     }
   });
   EXPECT_TRUE(finishes());
+  loop_.enter([&] { tasks.clear(); });
+}
+
+TEST_F(RealLoopTest, AThreadOfTheProgramTakesBulkWorkOnlyWhileItWaits) {
+  const auto may_go_on = std::make_shared<std::latch>(1);
+  for (size_t index = 0; index < loop_.io_threads(); ++index) {
+    boost::asio::post(loop_.context(index), [may_go_on] { may_go_on->wait(); });
+  }
+  Latch done;
+  std::thread::id runner;
+  Scope tasks;
+  const auto work = [&] { runner = std::this_thread::get_id(); };
+  loop_.enter([&] { tasks.spawn(run_off_loop(loop_, work, [&] { done.open(); })); });
+  EXPECT_FALSE(done.is_open());
+  loop_.help_until(done);
+  EXPECT_EQ(runner, std::this_thread::get_id());
+  may_go_on->count_down();
+  loop_.enter([&] { tasks.spawn(run_off_loop(loop_, work, [&] { finish(); })); });
+  ASSERT_TRUE(finishes());
+  EXPECT_NE(runner, std::this_thread::get_id());
   loop_.enter([&] { tasks.clear(); });
 }
 

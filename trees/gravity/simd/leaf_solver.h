@@ -35,6 +35,10 @@ class LeafSolver {
   void redo_weak_points() {
     if (weak_.empty()) return;
     Evaluation& evaluation = *evaluation_;
+    // Consecutive bodies share their walks, and the order of the leaves depends on the cache.
+    std::ranges::sort(weak_, {}, [](const WeakPoint& point) {
+      return point.leaf->node->points.begin + point.place;
+    });
     std::vector<Reference::Body> bodies;
     std::vector<Force*> forces;
     for (const auto& [leaf, place] : weak_) {

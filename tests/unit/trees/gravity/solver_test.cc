@@ -436,6 +436,23 @@ TEST(Solver, NeitherMissingBlocksNorAFullCacheChangeAForce) {
   }
 }
 
+TEST(Solver, TheOrderInWhichBlocksArriveChangesNoWeakPointsForce) {
+  auto points = generated(Distribution::uniform, 40'000);
+  for (Point& point : points) point.position[2] = 0;  // In a plane, many points are weak.
+  MemoryTree at_hand(points, tree_shape());
+  SlowTree slow(points, tree_shape());
+  // The first leaves of the call lack their sources, so they are put off.
+  for (const Node& node : slow.nodes()) {
+    if (node.is_leaf() && node.points.begin >= 8000) slow.read_sources(node);
+  }
+  std::vector<Force> expected(points.size()), found(points.size());
+  Solver solver(at_hand, {});
+  solver.evaluate({0, points.size()}, expected);
+  Solver(slow, {}).evaluate({0, points.size()}, found);
+  EXPECT_GT(solver.work().weak_points, 16);
+  EXPECT_EQ(std::memcmp(found.data(), expected.data(), found.size() * sizeof(Force)), 0);
+}
+
 /// Solves for one point in every `stride`, as scattered targets, and checks some of their forces.
 Work solve_far_apart(MemoryTree& tree, std::uint64_t stride, std::uint32_t leaf_points) {
   std::vector<Point> chosen;

@@ -65,6 +65,12 @@ A burst is longer than one thread's share, so it woke a helper before too.
 
 So the work moves, and its sum stays. It shortens a job only where the I/O threads have cores of their own. That gain in wall time was not measured.
 
+## What a write's check of its attempt costs
+
+Nothing that shows ([attempts.md](attempts.md)). In the first table of runs, "before" has the check and the release does not. A loop that writes one
+cached record at a time took 776 to 1,053 ns of its thread's CPU for each write, and 790 to 1,044 with the release, in nine alternating runs.
+A hit took 19 to 30 ns, and 20 to 30.
+
 ## Left alone
 
 - `overwrite` zeroes its block, at 43 ns a point. Most of that is the first touch of a cold frame, which the program would pay anyway.

@@ -293,11 +293,11 @@ TEST(Accuracy, APlaneWaveIsLeftToTheMesh) {
   EXPECT_EQ(outcome.work.weak_points, 0);
 }
 
-/// A few of its points feel little force by chance. Walks for those would need the far images.
+/// One of its points feels little force by chance. A walk for it would need the far images.
 TEST(Accuracy, MildlyNeutralPointsAreLeftToTheMesh) {
   Dice dice(3);
   Catalogue catalogue{.space = Space::cube(1)};
-  add_lattice(catalogue, 27, 0.5, 0.3, 1, dice);
+  add_lattice(catalogue, 27, 0.5, 1, 1, dice);
   MemoryTree tree(catalogue.points, tree_shape(), 1, catalogue.space);
   Solver solver(tree, catalogue.settings);
   solve_all(solver, tree.points(), false);

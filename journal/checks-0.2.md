@@ -67,6 +67,18 @@ Not tried: members that answer pings but serve no reads, and a site's etcd.
 - **The scrubber's postponed reads.** A read that an attempt's end cancels stays in the queue, and a block whose extent has gone is passed over.
   The longer `KeepsToItsRateForEachMachine` has the same slack in seconds, 2 below and 1 above.
 
+## Again, after later changes
+
+The promise check had new seeds, and the third remedy for `growing-one`.
+
+| Commit | What had changed | What ran | Result |
+|---|---|---|---|
+| 084bf90b | Gravity's kernels, resumed outputs, which machines are excluded | The promise check: 26 jobs, 172 faults, 2,719 commits, 602,760 reads | No breach |
+| | | The old stores; the 31 scripts of files, searches and gravity | All hold |
+| 0a8b91ec | Huge pages, the I/O threads' share of the work, searches beside a stopped run | The promise check: 26 jobs, 139 faults, 3,238 commits, 574,094 reads | No breach |
+| | | The old stores; the 59 scripts of saved data, runs and the library | All hold, but for the unfit `item-with-a-thread-counts-twice` |
+| | | The main job on four hosts: clean, and with each of the faults above | The same neighbours as before, and one motion, f5ea851b111bc5d2 |
+
 ## Fault tests that other checks had changed
 
 All pass at 2e491e03. Where a guard is named, it was taken out, and the test then failed.

@@ -75,3 +75,6 @@ The first version took the length of a pass from all of the store's space. In a 
 - **It took the damage away from a test.** `Repair.ANewMachineGetsItsShare` corrupts blocks to make the repair ask
   a third copy, and failed its own check that it had got there. Directed tests now run without scrubbing unless they
   ask for it. Two thirds of the random seeds have it.
+
+**Independent check** of `Scrubbing.KeepsToItsRateForEachMachine`, by reading. It allowed 8 to 11 seconds' worth of reads in 10 s, and now allows 18 to 21 in 20 s. So it is stricter about the mean rate.
+It no longer asks for the full rate in the first 10 s, which the postponement gives up on purpose. No test bounds the peak of twice the rate.

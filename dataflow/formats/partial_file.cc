@@ -7,6 +7,7 @@
 #include <array>
 #include <charconv>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <random>
 #include <utility>
@@ -35,6 +36,21 @@ std::string path_with(const std::string& name, Tag tag) {
 Tag unused_tag() {
   std::random_device random;
   return std::uniform_int_distribution<Tag>()(random);
+}
+
+/// A job that spares a run can't tell which partial files that run needs. So the tags of such jobs
+/// begin with a mark, and they remove only files that have it. The bit after the mark starts as 0,
+/// so that the tags of copies, which follow their original's, have the mark too.
+constexpr Tag kSparingMark = 0xea5;
+constexpr int kBitsAfterMark = 52;
+
+bool is_of_sparing_job(Tag tag) { return tag >> kBitsAfterMark == kSparingMark; }
+
+Tag unused_tag_for(const Job& job) {
+  const Tag tag = unused_tag();
+  if (job.spares_saved_run())
+    return kSparingMark << kBitsAfterMark | tag >> (64 - kBitsAfterMark + 1);
+  return tag >> 1;  // The mark begins with a 1.
 }
 
 fs::path folder_of(const std::string& name) { return fs::absolute(name).parent_path(); }
@@ -182,8 +198,9 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
   const Results results = job_.phase("create the output", [&](Phase& phase) {
     has_seen_creation_ = true;
     phase.for_each(need_ == Need::unwanted ? 0 : 1, [&](std::uint64_t) {
-      const std::vector<Tag> leftovers = tags_in_use(name_);
-      const Tag tag = created_here.emplace_back(unused_tag());
+      std::vector<Tag> leftovers = tags_in_use(name_);
+      if (job_.spares_saved_run()) std::erase_if(leftovers, std::not_fn(is_of_sparing_job));
+      const Tag tag = created_here.emplace_back(unused_tag_for(job_));
       FileChecksum written;
       const EmptyFile made = create_durably(path_with(name_, tag), name_, create, written);
       phase.reduce(kChecksum, Reduce::sum, written.sums());

@@ -44,7 +44,8 @@ class PartialFile {
   /// Writes an item's bytes, and adds each of them to `written`.
   using Write = std::function<void(Phase&, std::uint64_t item, FileChecksum& written)>;
 
-  /// Collective. Creates NAME.partial-TAG, and removes those that earlier attempts and jobs left.
+  /// Collective. Creates NAME.partial-TAG, and removes those that earlier attempts and jobs left,
+  /// unless a run that this job spares may need them.
   PartialFile(Job& job, std::string name, const Create& create, Need need = Need::required);
 
   /// It follows from the saved phases, so all workers agree on it.

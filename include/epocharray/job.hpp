@@ -374,6 +374,9 @@ class Job : public Accumulating {
   /// or last recovered. A replay then only catches up with others, who have passed the same checks.
   /// It differs between workers, so the program's phases must not depend on it.
   bool was_under_way() const;
+  /// Whether this job leaves the store's saved run in place, as `export` does, or a search beside
+  /// an unfinished run. Such a job must also leave alone what that run has begun outside the store.
+  bool spares_saved_run() const;
   /// The name of the phase that a replay would skip next, if any. Call it between phases.
   std::optional<std::string> next_saved_phase() const;
 

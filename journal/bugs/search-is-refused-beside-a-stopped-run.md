@@ -24,7 +24,19 @@ A Python program may have exported before it searches, in phases that nobody sav
 **Test.** tests/cluster/test_guests.py, and `MetadataTest.AGuestsArraysAreItsOwnAndGoWithTheRunsNextCommit`.
 
 **Cost.** A guest that is stopped begins again, since the ledger does not remember it. A guest's commit ends a job that was only silent, as a `drop` does, so that job needs `--resume`.
-A search with the run's own `-o` removes the run's partial file, as it would from another store, and the resume then fails and names that file.
 What an abandoned guest has left takes room until the run's first commit. A guest's Array in Python lasts only as long as its job.
 
 **Found by** the check that stores of version 0.1 still work.
+
+**Independent check.** It found three faults, which are mended. Each has a test in tests/cluster/test_guests.py.
+- A search with the run's own `-o` removed the run's partial file, so the resume failed. So did `export`. The tags of such jobs' partial files now begin with a mark, and they remove only files that have it (`Job::spares_saved_run`).
+  To remove none would have left a file behind for each killed export. To refuse would have needed the run's output names, which the store does not know. The price is that an export no longer tidies up after an ordinary job that was abandoned.
+  One in 4,096 of the files that 0.1.0 began has the mark by chance.
+- A program could open what a guest had left, by its name. It could write to it and was told that the phase was saved, but that very commit dropped the array. Only visits, such as `export` and `drop`, now find scratch by name.
+- The drop of a guest's scratch took with it the attributes of a user's array that was also called `_search.NAME`.
+
+These gave right answers, and a right resume afterwards: the crash, lost disk, pause and isolation of one of three pretend hosts while a search wrote its output; a worker that was paused across a guest's first commit;
+writes, edits and attributes after a search in Python, which were refused; a resumed program that counts by `job.epoch` and then loses a worker; and `--back-to-epoch` to two of a search's commits, with a machine lost.
+Each was run once, and only the paused worker became a test. Not tried: a full disk during a search, and faults on hosts at other moments.
+
+`test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for` had to give up `knn`, which is no longer refused. That left it without a command that writes a file, so its check that a refusal leaves no output went too. It has that check again, with `nbody`.

@@ -67,19 +67,32 @@ auto detail::Client::look_up(Topic topic, const Question& question) {
   });
 }
 
+/// What a guest has left goes with the next commit, so only an operator is shown it.
+static bool is_shown_scratch(Client& client) {
+  return client.runtime().settings().start == Start::visit;
+}
+
+static const wire::Array* find_shown(Client& client, const Catalogue& catalogue,
+                                     std::string_view name) {
+  const wire::Array* found = catalogue.find(name);
+  if (found != nullptr || !is_shown_scratch(client)) return found;
+  for (const auto& [id, array] : catalogue.arrays()) {
+    if (array.name() == name) return &array;
+  }
+  return nullptr;
+}
+
 bool Job::exists(std::string_view name) const {
   return client_->look_up(Client::Topic::arrays, [&](const Catalogue& catalogue) {
-    return catalogue.find(name) != nullptr;
+    return find_shown(*client_, catalogue, name) != nullptr;
   });
 }
 
-/// What a guest has left goes with the next commit, so only an operator is shown it.
 std::vector<ArrayInfo> Job::arrays() const {
-  const bool is_visit = client_->runtime().settings().start == Start::visit;
   return client_->look_up(Client::Topic::arrays, [&](const Catalogue& catalogue) {
     std::vector<ArrayInfo> infos;
     for (const auto& [id, array] : catalogue.arrays()) {
-      if (is_visit || !array.is_scratch()) infos.push_back(info_of(array));
+      if (is_shown_scratch(*client_) || !array.is_scratch()) infos.push_back(info_of(array));
     }
     return infos;
   });
@@ -100,7 +113,7 @@ std::vector<std::string> Job::attribute_names() const {
 
 RawArray Job::open(std::string_view name, std::string_view type) {
   const auto open_if_there = [&](const Catalogue& catalogue) -> std::optional<RawArray> {
-    const wire::Array* array = catalogue.find(name);
+    const wire::Array* array = find_shown(*client_, catalogue, name);
     if (array == nullptr) return std::nullopt;
     check_type(*array, type);
     return client_->handles().handle(*array);

@@ -50,6 +50,7 @@ class Client {
   /// Collective. If the job's first commit is yet to come, and would replace a run that the user
   /// has not given up, the job may only read from now on.
   void spare_saved_run();
+  bool is_beside_run() const { return is_beside_run_; }
   /// Throws UsageError in a job that may only read.
   void check_may_commit() const;
   /// The same, and also if the array is older than a job that spares a run.

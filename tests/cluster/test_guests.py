@@ -2,12 +2,14 @@
 import json
 import re
 import shutil
+import signal
 import sys
 
 import numpy as np
 import pytest
 
-from harness import BUILD, EPOCHARRAY
+from harness import BUILD, EPOCHARRAY, send
+from test_stale_output import HOLDING, Hold
 
 ENV = {"PYTHONPATH": str(BUILD / "python")}
 OPTIONS = ("--dir", "store", "--workers", 3, "--machines", 3, "--cache", "32MiB", "--threads", 1,
@@ -53,7 +55,7 @@ ANSWER = f"answer {15 * 10_000 + 7 * 300} 17 5 mine"
 
 # It only reads at first, and then searches twice. `die` kills ranks once, and `hold` waits.
 GUEST = """
-import os, sys, time, numpy as np, epocharray as ea
+import os, signal, sys, time, numpy as np, epocharray as ea
 job = ea.join()
 def die(place, *ranks):
     mark = f"died-{place}-{job.rank}"
@@ -62,6 +64,9 @@ def die(place, *ranks):
         os.kill(os.getpid(), 9)
 ea.export(job["points"], "exported.npy")
 die("before", 1)
+if "pause" in sys.argv and job.rank == 1 and not os.path.exists("paused"):
+    open("paused", "w").close()
+    os.kill(os.getpid(), signal.SIGSTOP)
 near = ea.knn(job, np.load("points.npy"), k=3)
 die("between", 0)
 print("at hold", flush=True)
@@ -214,3 +219,71 @@ def test_hosts_that_come_back_after_a_search_do_not_begin_again(make_hosts, fold
         assert launcher.wait(90) != 0 and "--resume" in launcher.cause
     resumed = hosts.launch_all(*options, "--resume", *program, env=ENV).values()
     assert all(ANSWER in launcher.succeeds(90).stdout for launcher in resumed)
+
+
+@pytest.mark.parametrize("words", [("knn", "other.npy", "-k", 1, "-o"), ("export", "points")],
+                         ids=["search", "export"])
+def test_a_guest_leaves_the_partial_file_of_a_run_with_its_output(start, folder, words):
+    def kill_as_it_writes(*command):
+        hold = Hold(folder, "write")
+        job = start(*command, *OPTIONS, env=HOLDING)
+        hold.wait_for_pid()
+        job.kill()
+        hold.release()
+        return set(folder.glob("near.npy.partial-*"))
+
+    np.save(folder / "other.npy", np.random.default_rng(1).random((500, 3)))
+    start("generate", "uniform", "-n", POINTS, "--array", "points", *OPTIONS).succeeds()
+    start("knn", "points", "-k", 3, "-o", "due.npy", *OPTIONS).succeeds()
+    run = "knn", "points", "-k", 3, "-o", "near.npy"
+    of_run = kill_as_it_writes(*run)
+    assert len(of_run) == 1 and kill_as_it_writes(*words, "near.npy") > of_run
+    start(*words, "near.npy", *OPTIONS).succeeds()
+    assert set(folder.glob("near.npy.partial-*")) == of_run
+    start(*run, "--resume", *OPTIONS).succeeds()
+    assert np.array_equal(np.load(folder / "near.npy"), np.load(folder / "due.npy"))
+    assert not list(folder.glob("*.partial-*"))
+
+
+def test_a_worker_that_is_paused_across_a_guests_first_commit(store, folder):
+    (folder / "hold").touch()
+    guest = store.python("guest.py", "pause")
+    guest.wait_for_output("at hold", times=2)
+    for pid in guest.workers().values():
+        send(pid, signal.SIGCONT)
+    (folder / "hold").unlink()
+    store.check_guest(guest)
+    store.check_resume()
+
+
+def test_arrays_with_the_names_of_a_guests_scratch_are_kept(start, folder):
+    names = "_search.neighbours", "_search._input", "_search._knn.queries"
+    np.save(folder / "mine.npy", np.arange(1000))
+    for name in names:
+        start("import", "mine.npy", name, *OPTIONS).succeeds()
+    note = ("import epocharray as ea; ea.join().phase('note', "
+            "lambda p: p.attrs.__setitem__('_search.neighbours:units', 'Mpc'))")
+    start("run", *OPTIONS, "--", sys.executable, "-c", note, env=ENV).succeeds()
+    store = Store(start, folder)
+
+    def check():
+        assert store.contents()[1]["_search.neighbours:units"] == '"Mpc"'
+        for name in names:
+            start("export", name, "back.npy", "--dir", "store").succeeds()
+            assert np.array_equal(np.load(folder / "back.npy"), np.load(folder / "mine.npy"))
+
+    store.check_guest(store.python("guest.py"))
+    check()
+    assert ANSWER in store.python("run.py", options=["--resume"]).succeeds(120).stdout
+    check()
+
+
+def test_what_a_guest_has_left_is_no_array_to_a_program(store, folder):
+    """It goes with the program's first commit, and so would all that was written to it."""
+    store.check_guest(store.python("guest.py"))
+    assert store.scratch() == ["_search.neighbours"]
+    opens = "import epocharray as ea; assert '_search.neighbours' not in ea.join()"
+    store.python("-c", opens).succeeds(60)
+    store.command("import", "points.npy", "_search.neighbours", "--start-over").succeeds()
+    store.start("export", "_search.neighbours", "back.npy", "--dir", "store").succeeds()
+    assert np.array_equal(np.load(folder / "back.npy"), np.load(folder / "points.npy"))

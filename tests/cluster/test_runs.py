@@ -237,6 +237,8 @@ def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(star
     for job in (lambda: start(*tree),
                 lambda: start("import", "points.npy", "more", "--dir", "store"),
                 lambda: python("ea.knn(job['points'], k=1, output='near')"),
+                lambda: start("nbody", "points", "--steps", 1, "--dt", 0.01, "--softening", 0.1,
+                              "-o", "end.npy", "--dir", "store", *OPTIONS),
                 lambda: python("ea.import_file(job, 'points.npy', 'more')"),
                 lambda: run("--", "nice", EPOCHARRAY, *tree[:4]),
                 lambda: python(export + "job.phase('write', lambda p: job['x'].__setitem__(job.rank, 0))"),
@@ -244,6 +246,7 @@ def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(star
         refused = job()
         assert refused.wait(60) != 0 and "steps.py 1`" in refused.stderr and "--start-over" in refused.stderr
     assert start("ls", "--json", "--dir", "store").succeeds().stdout == before
+    assert not list(folder.glob("end.npy*"))
     assert answers(run("--resume", *steps())) == {6}
     stop_at("hold", *steps())
     start(*tree, "--start-over").succeeds()

@@ -50,9 +50,11 @@ const wire::Array* Catalogue::find(ArrayId id) const {
   return found == arrays_->end() ? nullptr : &found->second;
 }
 
+/// A guest's scratch has no claim to its name, which a user's array may have too.
 const wire::Array* Catalogue::find(std::string_view name) const {
-  const auto found = std::find_if(arrays_->begin(), arrays_->end(),
-                                  [&](const auto& entry) { return entry.second.name() == name; });
+  const auto found = std::find_if(arrays_->begin(), arrays_->end(), [&](const auto& entry) {
+    return entry.second.name() == name && !entry.second.is_scratch();
+  });
   return found == arrays_->end() ? nullptr : &found->second;
 }
 
@@ -97,7 +99,8 @@ void Catalogue::drop_attributes_of(const std::string& array_name, bool with_colo
 
 void Catalogue::apply(const wire::Edit& edit) {
   if (edit.kind() == wire::Edit::DROP || edit.kind() == wire::Edit::HIDE) {
-    if (const wire::Array* array = find(ArrayId{edit.array().id()}))
+    const wire::Array* array = find(ArrayId{edit.array().id()});
+    if (array != nullptr && !array->is_scratch())
       drop_attributes_of(array->name(), edit.drops_all_attributes());
     arrays_.to_change().erase(ArrayId{edit.array().id()});
   } else {

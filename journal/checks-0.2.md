@@ -78,6 +78,7 @@ The promise check had new seeds, and the third remedy for `growing-one`.
 | 0a8b91ec | Huge pages, the I/O threads' share of the work, searches beside a stopped run | The promise check: 26 jobs, 139 faults, 3,238 commits, 574,094 reads | No breach |
 | | | The old stores; the 59 scripts of saved data, runs and the library | All hold, but for the unfit `item-with-a-thread-counts-twice` |
 | | | The main job on four hosts: clean, and with each of the faults above | The same neighbours as before, and one motion, f5ea851b111bc5d2 |
+| bdf83804 | The order of weak points | The old stores; the main job on four hosts, clean and with a host lost | All hold, with those same digests |
 
 ## Fault tests that other checks had changed
 

@@ -21,6 +21,9 @@ and one core here reads 5 to 8 GB/s. So with one point in 680 the limit is the m
 | A coarser walk, not a finer, confirms a first walk that disagrees with the solver | 139 to 134 ns | Built and removed. We had guessed that second walks took half of the time |
 | Four times the tolerance for leaves | 146 to 113 ns, in one run | Not kept: the reference's own error rose from 0.05 to 0.11 of the accuracy |
 
+In a whole job of 11 million points on three workers, the walks went from 21.1 and 19.8 s to 6.5 and 6.2 s. That is no better than after the first change, though the host was busier by then:
+the later changes showed only in memory, and in fewer calls that run again.
+
 Whether a leaf is already cut into cells depends on the cache, so the walk can't use that: its result would then differ after a failure.
 
 ## The sample
@@ -55,7 +58,8 @@ The solver alone takes 1.5 to 2.3 times as long for 2 to 60 copies, and 2.5 for 
 
 ## A step on a mesh
 
-A displaced lattice of 64^3 on four workers took 3.0 CPU s a step, against 0.74 in open space. It now takes 1.3 against 0.63: twice as long, where we had aimed at 1.5.
+A displaced lattice of 64^3 on four workers took 3.0 CPU s a step, against 0.74 in open space. It now takes 1.25 to 1.4 against about 0.62. In four runs that was 1.9 to 2.3 times as long, where we had aimed at 1.5 to 2.
+A clumpy box of 48^3 went from 1.86 to 0.95 s a step, of which a fifth is still the far images.
 
 | Change | By itself |
 |---|---|

@@ -182,7 +182,7 @@ TEST_F(Trees, WildStepsFallBackOnAFullSort) {
   EXPECT_EQ(step(scatter), kFullSort);
   // Few points leave, but they overfill one bucket.
   EXPECT_EQ(step([](const Point& point) {
-              return point.id % 8 ? Velocity{} : Velocity{20, 20, 20};
+              return point.id % 6 ? Velocity{} : Velocity{20, 20, 20};
             }),
             kFullSort);
   EXPECT_EQ(step([](const Point&) { return Velocity{}; }), kTwoPasses);

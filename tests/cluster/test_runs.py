@@ -222,7 +222,8 @@ def test_looking_at_a_stopped_run_commits_nothing(start, run, stop_at, folder):
     assert answers(run("--resume", *steps())) == {6}
 
 
-def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(start, run, stop_at, folder):
+def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(
+        start, run, stop_at, folder):
     start("generate", "uniform", "-n", 100, "--array", "points", "--dir", "store",
           "--workers", 2, "--machines", 2).succeeds()
     start("export", "points", "points.npy", "--dir", "store").succeeds()
@@ -241,10 +242,13 @@ def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(star
                               "-o", "end.npy", "--dir", "store", *OPTIONS),
                 lambda: python("ea.import_file(job, 'points.npy', 'more')"),
                 lambda: run("--", "nice", EPOCHARRAY, *tree[:4]),
-                lambda: python(export + "job.phase('write', lambda p: job['x'].__setitem__(job.rank, 0))"),
-                lambda: python(export + "job.phase('note', lambda p: p.attrs.__setitem__('a', 'b'))")):
+                lambda: python(
+                    export + "job.phase('write', lambda p: job['x'].__setitem__(job.rank, 0))"),
+                lambda: python(
+                    export + "job.phase('note', lambda p: p.attrs.__setitem__('a', 'b'))")):
         refused = job()
-        assert refused.wait(60) != 0 and "steps.py 1`" in refused.stderr and "--start-over" in refused.stderr
+        assert refused.wait(60) != 0 and "steps.py 1`" in refused.stderr
+        assert "--start-over" in refused.stderr
     assert start("ls", "--json", "--dir", "store").succeeds().stdout == before
     assert not list(folder.glob("end.npy*"))
     assert answers(run("--resume", *steps())) == {6}
@@ -275,7 +279,8 @@ def test_a_program_without_a_launcher_may_only_read_beside_a_stopped_run(start, 
         return start("run", "--dir", "store", "--workers", 1, *OPTIONS, *options, *steps(), env=ENV)
 
     def alone(body):
-        return subprocess.run([sys.executable, "-c", f"import epocharray as ea; job = ea.join(); job.phase('p', {body})"],
+        program = f"import epocharray as ea; job = ea.join(); job.phase('p', {body})"
+        return subprocess.run([sys.executable, "-c", program],
                               env=os.environ | ENV | {"EPOCHARRAY_DIR": str(folder / "store")},
                               capture_output=True, text=True, timeout=60)
 
@@ -889,7 +894,8 @@ def test_a_named_run_takes_in_other_wrappers_and_variables_but_no_other_name(hal
                          (("--run", "a", "--", "nice", *steps(2)[1:]), "the run 'a' is of")]:
         other = hosts.launch(2, *OPTIONS, *words, env=ENV)
         assert other.wait(90) != 0 and cause in other.cause and "at joined" not in other.stdout
-    back = hosts.launch(2, *OPTIONS, "--run", "a", "--", *WRAPPER, *steps()[1:], env=ENV | {"JOB_ID": "2"})
+    back = hosts.launch(2, *OPTIONS, "--run", "a", "--", *WRAPPER, *steps()[1:],
+                        env=ENV | {"JOB_ID": "2"})
     back.wait_for_output("workers 3")
     (folder / "hold").unlink()
     assert answers(job[0], job[1], back) == {6}
@@ -1007,7 +1013,8 @@ def test_some_hosts_of_a_run_that_started_over_do_not_repeat_that_after_an_expor
         launcher.succeeds(90)
     words = *OPTIONS, "--start-over", "--start-timeout", 1, *steps()
     back = [hosts.launch(host, *words, env=ENV) for host in (0, 1)]
-    wait_until(lambda: any("unfinished run of this command" in each.stderr or "answer" in each.stdout
+    wait_until(lambda: any("unfinished run of this command" in each.stderr
+                           or "answer" in each.stdout
                            for each in back), "the end of the start timeout")
     assert not any("answer" in each.stdout for each in back)
     assert answers(*back, hosts.launch(2, *words, env=ENV)) == {9}

@@ -82,8 +82,8 @@ class Host:
 
     def launch(self, *options, program=None, secret="secret", delay_s=0):
         """`delay_s` holds up each start of the client. All hosts of a job need the same words."""
-        client = ["sh", "-c", '[ "$OUTSIDE_DELAY" = 0 ] || sleep "$OUTSIDE_DELAY"; exec "$@"', "slow",
-                  *self.cluster.client(self.cluster.run)]
+        client = ["sh", "-c", '[ "$OUTSIDE_DELAY" = 0 ] || sleep "$OUTSIDE_DELAY"; exec "$@"',
+                  "slow", *self.cluster.client(self.cluster.run)]
         settings = self.cluster.settings
         command = shlex.join(map(str, [
             "unshare", "--time", f"--monotonic={self.clock_offset}",
@@ -97,7 +97,8 @@ class Host:
         environment = os.environ | {"OUTSIDE_SLEEP": str(self.sleep),
                                     "OUTSIDE_BAD_READS": str(self.bad_reads),
                                     "OUTSIDE_DELAY": str(delay_s),
-                                    "EPOCHARRAY_MAY_DIFFER": "OUTSIDE_SLEEP,OUTSIDE_BAD_READS,OUTSIDE_DELAY"}
+                                    "EPOCHARRAY_MAY_DIFFER":
+                                        "OUTSIDE_SLEEP,OUTSIDE_BAD_READS,OUTSIDE_DELAY"}
         if sh(f"stat --file-system --format=%T {self.cluster.folder}").strip() == "overlayfs":
             environment["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"  # Or it is refused.
         if not self.uses_io_uring:

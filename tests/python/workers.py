@@ -902,8 +902,8 @@ def exit_while_a_thread_waits_for_work(job):
         while True:
             time.sleep(0.1)
 
-    for wait in (queue.Queue().get, poll):
-        threading.Thread(target=wait).start()
+    for target in (queue.Queue().get, poll):
+        threading.Thread(target=target).start()
     job.phase("first", lambda _: None)
     if sys.argv[2] == "fail":
         job.fail("bad input")

@@ -335,6 +335,7 @@ void unpack(const std::byte* planes, size_t tiles, const Columns& columns, std::
                        {ahead(planes, plan.packed_bytes), ahead(block, tile_bytes)});
   };
   if (tiles % kTilesIn<Words> != 0) unpack_last(std::type_identity<Vector>{});
+  // NOLINTNEXTLINE(bugprone-infinite-loop): `unpack_last` lowers `tiles`.
   while (tiles > 0) unpack_last(std::type_identity<Words>{});
 }
 

@@ -181,7 +181,7 @@ class Pack {
       const Register squared = squared_length(away, softening_squared), radii = rim + reach_[lane];
       // A clump may arrive in dozens of parts. The target's series errs alike for all of them.
       const Register weight =
-          (clump_size <= radius_[lane]) & (strength_[lane] * squared <= clump_mass)
+          ((clump_size <= radius_[lane]) & (strength_[lane] * squared <= clump_mass))
               ? clump_weight
               : cells.error_coefficient;
       const Register need = strictness_[lane] * weight * (cells.spread + reach_[lane]) * radii;

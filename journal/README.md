@@ -38,6 +38,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [old-disks.md](old-disks.md) | A member of etcd whose disk was put back |
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
+| [main-job-0.2.md](main-job-0.2.md) | What the new kernels gained in the whole job |
 | [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
 | [reach-of-the-ledger.md](reach-of-the-ledger.md) | Finding a host that is cut off from the ledger, without a read by every host in every sync |

@@ -1,0 +1,38 @@
+# The main job after the new kernels
+
+The mark for 0.2 is half of cf3b00f3's wall time. Each row below is `epocharray bench job`, alternating with cf3b00f3 on a
+32-core AMD EPYC that ran nothing else of ours. Every run had right answers, and the same neighbours as cf3b00f3.
+
+| Commit | What it adds | Seed | cf3b00f3, s | New, s | Medians' ratio | CPU s, medians |
+|---|---|---|---|---|---|---|
+| a6afe48c | [Vector reference walks](gravity-reference.md), [sources in the lanes](gravity-sources-in-lanes.md), the first of the [search's changes](search-and-sort-kernels.md) | 4711 | 27.2, 28.5, 28.9 | 23.4, 22.9, 23.7 | 0.82 | 432 to 354 |
+| 045e00f5 | The rest of those; less scrubbing | 977 | 27.9, 29.1, 30.9 | 26.3, 24.2, 28.3 | 0.90 | 447 to 378 |
+| 468eb99b | [Huge pages, and work left to the I/O threads](huge-pages.md) | 31337 | 40.7, 30.6, 31.8, 32.8 | 25.3, 24.6, 25.4, 26.1 | 0.79 | 477 to 376 |
+
+The hypervisor held back 41 and 42 core-seconds in the second row's two slow new runs, and 26 in the 40.7 s run. The rows are from
+different machines and seeds, so they don't show what the later changes gained by themselves. Their own entries have that, by CPU time.
+
+At 468eb99b the stages take 2.4 s (load), 3.5 (sort), 8.5, 6.7 and 4.5 (steps). The first two have not gained.
+
+## The wrong guess
+
+The kernels' own gains promised about a third of the CPU, and the job gained a fifth. All kernels were tuned on a Xeon with
+AVX-512, and we took the EPYC to have it too. It is a Zen 3, so it runs the AVX2 kernels, which gained about half as much: the walk
+1.1 to 1.2 times for 1.2 to 1.3, and the search 7% for 16%. That is a likely cause, and not a shown one: nobody has profiled the job there.
+
+## What is left
+
+The job uses 6,200 ns of CPU for each point there. Next are a profile of the AVX2 kernels on that processor, the bytes (412 written
+and 231 read for each point, against marks of 360 and 200), and the steps' waits. `--unkind`, twelve steps, threaded workers and four
+times the points have not been timed.
+
+## Earlier figures
+
+From docs/benchmarks.md, before 0.1.0:
+
+The main job takes 25.4 s (24.2 to 27.9) at b1cba55, where the earlier commit 973ad02 takes 31.5 (31.4 to 32.1), in three alternating runs.
+That is 0.81 of the time, and misses the mark of 0.7. On another VM, b673491 took 23.8 s (22.1 to 31.4) against 31.2 (29.0 to 35.8),
+which is 0.76. On both VMs the hypervisor took cores away during some runs. `--unkind` took 31.6 s in one run at b1cba55, with two passes for each step.
+Its rms force error is 5.7e-4, where it was 4.2e-4 and 1e-3 is allowed.
+journal/less-computing.md has the records. At dfdf97f the job took 24.8 s, which was 0.68 times par, and a build
+without compression took 40.6 s in one run, which was 1.11 times par (journal/one-pass.md).

@@ -14,7 +14,7 @@ using Floats = float __attribute__((vector_size(EA_VECTOR_BITS / 8), aligned(EA_
 using Bits = std::uint32_t __attribute__((vector_size(EA_VECTOR_BITS / 8)));
 /// A vector in memory, of which single lanes are read. Indexing a Floats would load all of it.
 struct alignas(Floats) StoredFloats {
-  Floats get() const { return std::bit_cast<Floats>(*this); }
+  Floats get() const { return __builtin_bit_cast(Floats, *this); }
   void set(Floats floats) { __builtin_memcpy(lanes, &floats, sizeof floats); }
 
   float lanes[kWidth];

@@ -29,7 +29,8 @@ class MeasuredLists {
       }
       std::memcpy(places_[place].squared_distances, &sum, sizeof sum);
       std::memcpy(places_[place].ids, &sources.id, sizeof sources.id);
-      disordered |= bits_of(at_most(sum, std::exchange(previous, sum)));
+      disordered |= bits_of(at_most(sum, previous));
+      previous = sum;
     }
     for (std::size_t lane = 0; lane < queries.size(); ++lane) {
       // The float32 keys nearly always give the right order already, with the query itself first.

@@ -18,13 +18,21 @@ At 468eb99b the stages take 2.4 s (load), 3.5 (sort), 8.5, 6.7 and 4.5 (steps). 
 
 The kernels' own gains promised about a third of the CPU, and the job gained a fifth. All kernels were tuned on a Xeon with
 AVX-512, and we took the EPYC to have it too. It is a Zen 3, so it runs the AVX2 kernels, which gained about half as much: the walk
-1.1 to 1.2 times for 1.2 to 1.3, and the search 7% for 16%. That is a likely cause, and not a shown one: nobody has profiled the job there.
+1.1 to 1.2 times for 1.2 to 1.3, and the search 7% for 16%. That is a likely cause, and not a shown one.
 
 ## What is left
 
-The job uses 6,200 ns of CPU for each point there. Next are a profile of the AVX2 kernels on that processor, the bytes (412 written
-and 231 read for each point, against marks of 360 and 200), and the steps' waits. `--unkind`, twelve steps, threaded workers and four
-times the points have not been timed.
+The job uses 6,200 ns of CPU for each point there. One profile on that processor, at 948bd659, is flat. Of the whole command's
+samples, 46% are the untimed check's direct sums. Of the rest, pairs of points take 11%, cells at points 5%, the series 6%, the opening
+tests 7%, the reference walks 9%, the search's three largest functions 6%, and the prefetcher, the CRC and opening leaves 2% each.
+The bytes are as they were: 412 written and 231 read for each point, against marks of 360 and 200. So are the steps' waits.
+
+| At 948bd659, alternating | cf3b00f3 | New | Medians' ratio | Mark |
+|---|---|---|---|---|
+| `bench job --unkind --seed 88`, s | 33.4, 33.8, 34.0 | 30.1, 29.8, 27.7 | 0.88 | 0.6 |
+| `bench sync`, median ms | 11.7, 10.9, 10.9 | 11.2, 11.7, 11.2 | 1.03 | 0.6 |
+
+Twelve steps, threaded workers, four times the points and `bench failover` have not been timed.
 
 ## Earlier figures
 

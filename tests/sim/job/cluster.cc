@@ -33,16 +33,18 @@ Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
       ledger_(cluster.world, cluster.links, cluster.ledger, loop, node.machine.id),
       disk_(node.disk.attach(loop)),
       shared_memory_(cluster.shared_tables, loop, node.disk) {
-  node.disk.on_emptied = [this](const std::string& name) {
+  // An audit opens a copy of the disk, which may call these after this process has ended.
+  const auto epoch_on_disk = std::make_shared<uint64_t>();  // When a manifest was last emptied.
+  node.disk.on_emptied = [&cluster, &node, epoch_on_disk](const std::string& name) {
     // The manifests go first, so the commit that is being erased has to be noted beforehand.
-    if (name != "blocks") return void(epoch_on_disk_ = latest_epoch_on(node_.disk));
-    cluster_.audit_erasure(node_);
-    cluster_.audit_author(node_, std::exchange(epoch_on_disk_, 0));
+    if (name != "blocks") return void(*epoch_on_disk = latest_epoch_on(node.disk));
+    cluster.audit_erasure(node);
+    cluster.audit_author(node, std::exchange(*epoch_on_disk, 0));
   };
-  node.disk.on_set_aside = [this] {
-    cluster_.audit_erasure(node_);
-    ++cluster_.report.counts["sim.disks_set_aside"];
-    epoch_on_disk_ = 0;
+  node.disk.on_set_aside = [&cluster, &node, epoch_on_disk] {
+    cluster.audit_erasure(node);
+    ++cluster.report.counts["sim.disks_set_aside"];
+    *epoch_on_disk = 0;
   };
   loop.post({}, [this] { start(); });
 }

@@ -44,7 +44,6 @@ class Process {
   std::unique_ptr<Disk> disk_;
   SimSharedMemory shared_memory_;
   Time hits_until_{};
-  uint64_t epoch_on_disk_ = 0;  // When a manifest was last emptied.
   std::optional<Worker> worker_;
   std::optional<Client> client_;
   Scope scope_;

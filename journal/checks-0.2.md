@@ -31,7 +31,7 @@ No unfit script hid a regression. A copy of each was adapted, and holds:
 | `item-with-a-thread-counts-twice` | Its thread contributes without a handle, which is now refused | Takes `phase.reductions()` |
 | `verify-goes-out-of-step-after-a-slow-ledger` | It gives another `--dir` after the `--`, which is now refused | Leaves that out |
 | `one-digit-in-a-json-file-stops-all-hosts` | It picks its victim by a file that was gone at cf3b00f3 already | Takes each of the three hosts in turn |
-| The case `own-rule-ignores-box-and-mass` | The tutorial's lines, which it compiles, now use `radius` | Declares that |
+| The case `own-rule-ignores-box-and-mass` | The tutorial's lines, which it compiles, used a `radius` that they did not declare | Declares that. The tutorial does so now, and the case holds unchanged. |
 
 In `report-misses-the-slow-host`, one of six hosts received at 100 Mbit/s, and took the job from 10 s to 25 s. The report gave it 0.3 s, and a sound host 1.0 s.
 It counts how late a worker reaches a sync, and not what the sync then takes. That was not mended, and docs/operations.md now says so.

@@ -44,9 +44,9 @@ int main(int argc, char** argv) {
     std::cerr << "usage: close_pairs CATALOGUE RADIUS\n";
     return 2;
   }
-  const double radius = std::stod(argv[2]);
 
   Job job = Job::join();
+  const double radius = std::stod(argv[2]);
   job.parameter("radius", radius);
   const PointDecoder catalogue(open_table(job, argv[1]));
   const Tree tree = build_tree(job, load_points(job, "pairs", catalogue), {.leaf_points = 64});

@@ -7,6 +7,7 @@ add_subdirectory(rpc)         # messages, and calls between workers
 add_subdirectory(storage)     # one worker's memory and disk
 add_subdirectory(ledger)      # the record of the last commit, and what keeps it
 add_subdirectory(cluster)     # what all workers agree on: members, placement, arrays
+add_subdirectory(checkpoint)  # copies of a commit in a folder that all hosts share
 add_subdirectory(data)        # reads, writes and parallel loops within an epoch
 add_subdirectory(recovery)    # block reports, repair, and a new ledger from the disks
 add_subdirectory(commit)      # the steps of a sync

@@ -1,0 +1,184 @@
+#include "checkpoint/format/manifest.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "base/run_list.h"
+#include "base/settings.h"
+#include "epocharray/errors.hpp"
+#include "rpc/wire/convert.h"
+
+namespace epocharray::checkpoint {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+/// A manifest is this, the version, the record, and the checksum of those three.
+constexpr std::string_view kMagic = "epocharray checkpoint\n";
+constexpr size_t kWordBytes = sizeof(uint32_t);
+
+/// A checkpoint shares the files of at most so many earlier ones.
+constexpr size_t kMaxSharedSequences = 7;
+
+void append_word(std::string& bytes, uint32_t word) {
+  bytes.append(reinterpret_cast<const char*>(&word), sizeof word);
+}
+
+uint32_t word_at(std::string_view bytes, size_t offset) {
+  uint32_t word = 0;
+  std::memcpy(&word, bytes.data() + offset, sizeof word);
+  return word;
+}
+
+std::vector<Run> runs_in(std::string_view list) {
+  std::vector<Run> runs;
+  for (RunReader reader(list); reader.peek(); reader.skip_to(reader.peek()->end)) {
+    runs.push_back(*reader.peek());
+  }
+  return runs;
+}
+
+/// Throws Malformed.
+void check_file(const DataFile& file, const Manifest& manifest, const Catalogue& catalogue) {
+  if (file.name().sequence() > manifest.sequence() || file.index_bytes() > file.bytes() ||
+      file.extent_count() > file.index_bytes() ||
+      has_more_than(file.extents(), file.extent_count())) {
+    throw Malformed("entry of a file");
+  }
+  constexpr uint64_t kArrayExtents = kMaxArrayBlocks / kExtentBlocks;
+  for (RunReader runs(file.extents()); runs.peek();) {
+    const uint64_t id = runs.peek()->begin / kArrayExtents;
+    const uint64_t end = std::min(runs.peek()->end, (id + 1) * kArrayExtents);
+    const wire::Array* array = id > UINT32_MAX ? nullptr : catalogue.find(static_cast<ArrayId>(id));
+    if (array == nullptr || end > raw(Geometry(*array, manifest.block_bytes()).end_extent())) {
+      throw Malformed("list of extents");
+    }
+    runs.skip_to(end);
+  }
+}
+
+/// Throws Malformed.
+void check(const Manifest& manifest) {
+  const uint32_t block_bytes = manifest.block_bytes();
+  if (!std::has_single_bit(block_bytes) || block_bytes < kMinBlockBytes ||
+      block_bytes > kMaxBlockBytes) {
+    throw Malformed("size of a block");
+  }
+  if (!wire::parse<wire::Snapshot>(manifest.metadata()).map().empty()) throw Malformed("metadata");
+  const Metadata metadata(block_bytes, manifest.metadata());
+  for (const DataFile& file : manifest.files()) check_file(file, manifest, metadata.catalogue());
+  extents_of(manifest);
+}
+
+[[noreturn]] void throw_too_new(const std::string& path, const std::string& need) {
+  throw UsageError(fmt::format("{} needs a later version of epocharray: it has {}", path, need));
+}
+
+/// Narrows the file's extents to those in `unchanged`, and returns how many are left.
+uint64_t narrow(DataFile& file, const std::vector<Run>& unchanged) {
+  RunWriter kept;
+  uint64_t count = 0;
+  for (const Run& run : runs_in(file.extents())) {
+    for (auto other = std::ranges::upper_bound(unchanged, run.begin, {}, &Run::end);
+         other != unchanged.end() && other->begin < run.end; ++other) {
+      const Run both{std::max(run.begin, other->begin), std::min(run.end, other->end)};
+      kept.add(both);
+      count += both.end - both.begin;
+    }
+  }
+  file.set_extents(kept.finish());
+  return count;
+}
+
+}  // namespace
+
+std::string encode_manifest(const Manifest& manifest) {
+  std::string bytes(kMagic);
+  append_word(bytes, kFormatVersion);
+  const bool fits = manifest.AppendToString(&bytes);
+  EA_CHECK(fits);
+  append_word(bytes, checksum(std::as_bytes(std::span(bytes))));
+  return bytes;
+}
+
+Manifest decode_manifest(std::string_view bytes, const std::string& path) {
+  const auto damaged = [&](std::string_view why) {
+    return DataUnavailable(fmt::format("{} is damaged: {}", path, why));
+  };
+  if (!bytes.starts_with(kMagic) || bytes.size() < kMagic.size() + 2 * kWordBytes) {
+    throw damaged("it does not begin as a checkpoint of epocharray does");
+  }
+  const std::string_view covered = bytes.substr(0, bytes.size() - kWordBytes);
+  if (checksum(std::as_bytes(std::span(covered))) != word_at(bytes, covered.size())) {
+    throw damaged("it fails its checksum");
+  }
+  if (const uint32_t version = word_at(bytes, kMagic.size()); version != kFormatVersion) {
+    throw_too_new(path,
+                  fmt::format("format {}, and this version reads {}", version, kFormatVersion));
+  }
+  try {
+    auto manifest = wire::parse<Manifest>(covered.substr(kMagic.size() + kWordBytes));
+    if (!manifest.required_features().empty()) {
+      throw_too_new(path, fmt::format("the feature {:?}", manifest.required_features(0)));
+    }
+    check(manifest);
+    return manifest;
+  } catch (const Malformed& error) {
+    throw damaged(error.what());
+  }
+}
+
+std::string portable_metadata(const Metadata& metadata) {
+  auto snapshot = wire::parse<wire::Snapshot>(metadata.snapshot());
+  snapshot.clear_map();
+  snapshot.clear_ledger();
+  snapshot.clear_same_blocks_as();
+  return snapshot.SerializeAsString();
+}
+
+std::string extents_of(const Manifest& manifest) {
+  std::vector<Run> runs;
+  for (int place = 0; place < manifest.files_size(); ++place) {
+    for (const Run& run : runs_in(manifest.files(place).extents())) {
+      runs.push_back({run.begin, run.end, static_cast<uint32_t>(place)});
+    }
+  }
+  std::ranges::sort(runs, {}, &Run::begin);
+  RunWriter all;
+  uint64_t end = 0;
+  for (const Run& run : runs) {
+    if (run.begin < std::exchange(end, run.end)) throw Malformed("list of files");
+    all.add(run);
+  }
+  return all.finish();
+}
+
+void share_files(const Manifest& base, std::string_view unchanged, Manifest& next) {
+  EA_CHECK(base.sequence() + 1 == next.sequence());
+  struct Increment {
+    uint64_t live_extents = 0;
+    std::vector<DataFile> files;
+  };
+  std::map<uint64_t, Increment> increments;
+  const std::vector<Run> unchanged_runs = runs_in(unchanged);
+  for (DataFile file : base.files()) {
+    const uint64_t live = narrow(file, unchanged_runs);
+    if (live == 0 || 2 * live < file.extent_count()) continue;
+    Increment& increment = increments[file.name().sequence()];
+    increment.live_extents += live;
+    increment.files.push_back(std::move(file));
+  }
+  const auto live_extents = [](const auto& entry) { return entry.second.live_extents; };
+  while (increments.size() > kMaxSharedSequences) {
+    increments.erase(std::ranges::min_element(increments, {}, live_extents));
+  }
+  for (auto& [sequence, increment] : increments) {
+    for (DataFile& file : increment.files) *next.add_files() = std::move(file);
+  }
+}
+
+}  // namespace epocharray::checkpoint

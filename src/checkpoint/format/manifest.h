@@ -1,0 +1,29 @@
+// A checkpoint's one small file, which names its data files and holds all that is not blocks.
+#pragma once
+
+#include "checkpoint/format/checkpoint.pb.h"
+#include "cluster/metadata/metadata.h"
+
+namespace epocharray::checkpoint {
+
+constexpr uint32_t kFormatVersion = 1;
+
+std::string encode_manifest(const Manifest& manifest);
+/// Throws DataUnavailable if the bytes are damaged, and UsageError if they need a later version of
+/// epocharray. `path` is for those messages. The calls below are safe on whatever this returns.
+Manifest decode_manifest(std::string_view bytes, const std::string& path);
+
+/// For `Manifest::metadata`. `Metadata(block_bytes, bytes)` reads it, and has an empty map then.
+std::string portable_metadata(const Metadata& metadata);
+
+/// A run list from the checkpoint's extents to their files' places in `files()`.
+std::string extents_of(const Manifest& manifest);
+
+/// Adds to `next` the files of `base` that are worth keeping, for those of their extents that are
+/// in the run list `unchanged`. Whatever `extents_of(next)` then lacks has to be written. A file is
+/// left out once most of it is dead, and so are the smallest increments once there are many.
+///
+/// `base` must be the checkpoint just before `next`, since pruning protects no others' files.
+void share_files(const Manifest& base, std::string_view unchanged, Manifest& next);
+
+}  // namespace epocharray::checkpoint

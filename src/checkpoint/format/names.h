@@ -1,0 +1,24 @@
+// The names of the files in a folder of checkpoints.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "checkpoint/format/checkpoint.pb.h"
+
+namespace epocharray::checkpoint {
+
+std::string manifest_name(uint64_t sequence);
+/// Of a manifest that is still being written.
+std::string draft_name(uint64_t sequence, uint64_t attempt);
+std::string data_file_name(const FileName& name);
+
+enum class FileKind { manifest, draft, data };
+struct ParsedName {
+  uint64_t sequence = 0;
+  FileKind kind = FileKind::data;
+};
+/// Nothing unless one of the calls above gives this name.
+std::optional<ParsedName> parse_name(const std::string& name);
+
+}  // namespace epocharray::checkpoint

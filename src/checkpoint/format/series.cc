@@ -1,0 +1,195 @@
+#include "checkpoint/format/series.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "checkpoint/format/names.h"
+#include "epocharray/errors.hpp"
+
+namespace epocharray::checkpoint {
+namespace {
+
+std::vector<uint64_t> sequences_in(const std::vector<std::string>& names) {
+  std::vector<uint64_t> sequences;
+  for (const std::string& name : names) {
+    const auto parsed = parse_name(name);
+    if (parsed && parsed->kind == FileKind::manifest) sequences.push_back(parsed->sequence);
+  }
+  std::ranges::sort(sequences);
+  return sequences;
+}
+
+/// A manifest, or why it can't be read. It has neither if it has been pruned.
+struct Reading {
+  std::optional<Manifest> manifest;
+  std::optional<Error> error;
+};
+
+Task<Reading> try_to_read(SharedFolder& folder, uint64_t sequence) {
+  Reading reading;
+  try {
+    reading.manifest = co_await read_manifest(folder, sequence);
+  } catch (const Error& error) {
+    reading.error = error;
+  }
+  co_return reading;
+}
+
+/// Nothing if a checkpoint was pruned meanwhile, since a later one may then have come.
+Task<std::optional<Manifest>> search(SharedFolder& folder, std::vector<uint64_t> sequences,
+                                     std::optional<uint64_t> epoch) {
+  std::optional<Error> trouble;
+  std::set<uint64_t> epochs;
+  for (; !sequences.empty(); sequences.pop_back()) {
+    Reading reading = co_await try_to_read(folder, sequences.back());
+    if (!reading.manifest && !reading.error) co_return std::nullopt;
+    if (!trouble) trouble = reading.error;
+    if (!reading.manifest) continue;
+    const uint64_t found = reading.manifest->commit().epoch();
+    if (epoch ? found == *epoch : !trouble) co_return std::move(reading.manifest);
+    epochs.insert(found);
+  }
+  std::string message =
+      fmt::format("there is no checkpoint{} in {}",
+                  epoch ? fmt::format(" of epoch {}", *epoch) : "", folder.path());
+  if (trouble) message = trouble->what();
+  if (!epochs.empty()) {
+    message += fmt::format(". These epochs can be read, as {}@EPOCH: {}", folder.path(),
+                           fmt::join(epochs, ", "));
+  }
+  throw_error(trouble ? trouble->kind() : ErrorKind::usage, message);
+}
+
+/// For a search that begins again. Throws if the folder is as it was the time before.
+Task<> list_again(SharedFolder& folder, std::vector<uint64_t>& sequences) {
+  std::vector<uint64_t> now = co_await list_sequences(folder);
+  if (now == sequences) {
+    throw DataUnavailable(fmt::format("{} lists a checkpoint that is not there", folder.path()));
+  }
+  sequences = std::move(now);
+}
+
+[[noreturn]] void throw_overtaken(const SharedFolder& folder) {
+  throw UsageError(fmt::format(
+      "another job has written a checkpoint to {} meanwhile. Give each job a folder of its own",
+      folder.path()));
+}
+
+/// What pruning has learned from the manifests.
+struct Needs {
+  std::vector<std::string> surplus_manifests;
+  std::set<std::string> files;
+  /// A manifest that can't be read may name any file up to its own number.
+  uint64_t last_unreadable = 0;
+};
+
+Task<Needs> find_needs(SharedFolder& folder, std::vector<uint64_t> sequences, uint64_t run,
+                       size_t keep) {
+  Needs needs;
+  for (size_t own = 0; !sequences.empty(); sequences.pop_back()) {
+    const Reading reading = co_await try_to_read(folder, sequences.back());
+    if (!reading.manifest) {
+      needs.last_unreadable = std::max(needs.last_unreadable, sequences.back());
+    } else if (run != 0 && reading.manifest->run() == run && ++own > keep) {
+      needs.surplus_manifests.push_back(manifest_name(sequences.back()));
+    } else {
+      for (const DataFile& file : reading.manifest->files()) {
+        needs.files.insert(data_file_name(file.name()));
+      }
+    }
+  }
+  co_return needs;
+}
+
+}  // namespace
+
+Task<std::vector<uint64_t>> list_sequences(SharedFolder& folder) {
+  const std::vector<std::string> names = co_await folder.list();
+  co_return sequences_in(names);
+}
+
+Task<std::optional<Manifest>> read_manifest(SharedFolder& folder, uint64_t sequence) {
+  const std::string name = manifest_name(sequence);
+  const std::string path = folder.path() + "/" + name;
+  const std::unique_ptr<SharedFile> file = co_await folder.open(name);
+  if (!file) co_return std::nullopt;
+  if (file->bytes() > INT_MAX) throw DataUnavailable(path + " is damaged: it is too long");
+  const Buffer bytes = Buffer::of(std::string(file->bytes(), '\0'));
+  const size_t count = co_await file->read(0, bytes);
+  Manifest manifest = decode_manifest(bytes.view().substr(0, count), path);
+  if (manifest.sequence() != sequence) {
+    throw DataUnavailable(
+        fmt::format("{} was renamed: it must be {}", path, manifest_name(manifest.sequence())));
+  }
+  co_return manifest;
+}
+
+Task<std::optional<Manifest>> read_last(SharedFolder& folder) {
+  std::vector<uint64_t> sequences = co_await list_sequences(folder);
+  while (!sequences.empty()) {
+    std::optional<Manifest> manifest = co_await read_manifest(folder, sequences.back());
+    if (manifest) co_return manifest;
+    co_await list_again(folder, sequences);
+  }
+  co_return std::nullopt;
+}
+
+Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch) {
+  std::vector<uint64_t> sequences = co_await list_sequences(folder);
+  while (true) {
+    std::optional<Manifest> manifest = co_await search(folder, sequences, epoch);
+    if (manifest) co_return std::move(*manifest);
+    co_await list_again(folder, sequences);
+  }
+}
+
+// Pruning frees a number, which a writer that was paused for long must not take. So the draft is
+// made before the check that the number is new, and pruning removes drafts before manifests.
+Task<> publish(SharedFolder& folder, const Manifest& manifest, uint64_t attempt) {
+  const std::string draft = draft_name(manifest.sequence(), attempt);
+  const std::string name = manifest_name(manifest.sequence());
+  const Buffer bytes = Buffer::of(encode_manifest(manifest));
+  decode_manifest(bytes.view(), "the new checkpoint");  // Never publish what no reader would take.
+  {
+    const std::unique_ptr<SharedFile> file = co_await folder.create(draft);
+    co_await file->write(0, bytes);
+    co_await file->sync();
+  }
+  std::vector<std::string> names = co_await folder.list();
+  const std::vector<uint64_t> sequences = sequences_in(names);
+  if (!sequences.empty() && sequences.back() >= manifest.sequence()) throw_overtaken(folder);
+  std::ranges::sort(names);
+  for (const DataFile& file : manifest.files()) {
+    if (std::ranges::binary_search(names, data_file_name(file.name()))) continue;
+    throw DataUnavailable(
+        fmt::format("{}/{} is missing: it was removed, or not all hosts share that folder",
+                    folder.path(), data_file_name(file.name())));
+  }
+  const bool is_published = co_await folder.rename_if_free(draft, name);
+  if (!is_published) throw_overtaken(folder);
+}
+
+Task<> prune(SharedFolder& folder, uint64_t run, size_t keep) {
+  EA_CHECK(keep > 0);
+  const std::vector<uint64_t> sequences = co_await list_sequences(folder);
+  if (sequences.empty()) co_return;
+  const Needs needs = co_await find_needs(folder, sequences, run, keep);
+  // Only a listing that began after the manifests were there is sure to have the older drafts.
+  const std::vector<std::string> names = co_await folder.list();
+  std::vector<std::string> drafts;
+  std::vector<std::string> data_files;
+  for (const std::string& name : names) {
+    const auto parsed = parse_name(name);
+    if (!parsed || parsed->sequence > sequences.back()) continue;
+    if (parsed->kind == FileKind::draft) drafts.push_back(name);
+    const bool is_needed = parsed->sequence <= needs.last_unreadable || needs.files.contains(name);
+    if (parsed->kind == FileKind::data && !is_needed) data_files.push_back(name);
+  }
+  co_await folder.remove(drafts);
+  co_await folder.remove(needs.surplus_manifests);
+  co_await folder.remove(data_files);
+}
+
+}  // namespace epocharray::checkpoint

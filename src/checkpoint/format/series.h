@@ -1,0 +1,39 @@
+// The checkpoints in one folder: finding, adding and pruning them, with no locks.
+//
+// They are numbered in sequence. A writer takes the number after the last, writes and syncs data
+// files whose names have that number, and then publishes the manifest under it, which only one
+// writer can do. A checkpoint shares files only with the one just before it. So a file whose number
+// is taken, and which no manifest names, will never be needed again, whoever is still writing.
+//
+// All tasks may throw the folder's std::system_error.
+#pragma once
+
+#include "checkpoint/format/manifest.h"
+#include "io/shared_folder.h"
+
+namespace epocharray::checkpoint {
+
+/// The numbers of the folder's checkpoints, in ascending order.
+Task<std::vector<uint64_t>> list_sequences(SharedFolder& folder);
+
+/// Nothing if it has been pruned. Throws as `decode_manifest` does.
+Task<std::optional<Manifest>> read_manifest(SharedFolder& folder, uint64_t sequence);
+
+/// The last checkpoint, or nothing if the folder has none. If that one is damaged this throws as
+/// `decode_manifest` does: it never gives an earlier one instead.
+Task<std::optional<Manifest>> read_last(SharedFolder& folder);
+
+/// What CKPT[@EPOCH] means: the last checkpoint, or the last one of that epoch. Throws UsageError
+/// if there is none, and DataUnavailable if it is damaged. Both name the epochs that can be read.
+Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch);
+
+/// Makes the checkpoint exist, durably. Its data files must have been synced. Throws UsageError if
+/// another job has published under its number or a later one, and DataUnavailable if one of its
+/// files is not in the folder. `attempt` is random.
+Task<> publish(SharedFolder& folder, const Manifest& manifest, uint64_t attempt);
+
+/// Removes all but the last `keep` checkpoints of `run`, and then the files that no checkpoint
+/// needs, those of failed attempts included. It may be interrupted anywhere.
+Task<> prune(SharedFolder& folder, uint64_t run, size_t keep);
+
+}  // namespace epocharray::checkpoint

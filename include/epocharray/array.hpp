@@ -142,6 +142,9 @@ class RawArray {
   /// keeps backups on eight machines beyond its usual ones. Give an extent to this call or to
   /// `place`, not to both.
   void place_backups(std::span<const Home> homes) const;
+  /// A hint that this worker is done with these records for now, as after a scan. The cached blocks
+  /// that end within the range are evicted before any others, unless they are used again first.
+  void evict_first(Range range) const;
   /// Whether a read of `record` would return without waiting.
   bool cached(std::uint64_t record) const;
 

@@ -51,6 +51,14 @@ struct Items {
   /// That gained about 3% of a step, which is not well measured. It is off since fewer items at
   /// once hide fewer waits for blocks (journal/small-workers.md).
   bool is_cpu_bound = false;
+  /// For a Job::for_each whose items discard their input, which frees disk space only at a save.
+  /// Returns how many items may have begun while `saved` of them are finished and saved. The loop
+  /// saves early to stay within that, but each worker may always have one item under way. It is
+  /// called after each save, on the thread that calls `describe`.
+  std::function<std::uint64_t(std::uint64_t saved)> most_begun = nullptr;
+
+  /// A Job::for_each of more items runs as a single phase, whatever `most_begun` says.
+  static constexpr std::uint64_t kMostForSaves = 1 << 20;
 };
 
 /// This worker's part of a parallel loop, for a caller that asks for each item instead of passing a

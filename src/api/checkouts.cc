@@ -243,6 +243,17 @@ void RawArray::place_backups(std::span<const Home> homes) const {
   place_copy(for_writing(state_, attempt_), Copy::backup, homes);
 }
 
+void RawArray::evict_first(Range range) const {
+  const ArrayState& array = existing(state_);
+  array.check_bounds(range);
+  const uint64_t per_block = array.records_per_block;
+  const bool has_last = !range.empty() && range.end == array.info.size;
+  const uint64_t end = has_last ? (range.end - 1) / per_block + 1 : range.end / per_block;
+  for (uint64_t index = range.begin / per_block; index < end; ++index) {
+    array.client->cache().evict_first(block_at(array.id, index));
+  }
+}
+
 bool RawArray::cached(uint64_t record) const {
   const ArrayState& array = existing(state_);
   if (record >= array.info.size) return false;

@@ -15,8 +15,6 @@ constexpr char kIsCheckable[] = "for_each.checkable";
 /// What it read on rank 0, if anything.
 constexpr char kReads[] = "for_each.reads";
 
-/// A list of more items might not fit in a sync's results.
-constexpr uint64_t kMostItemsToList = 1 << 20;
 constexpr int kPollsPerTimeout = 5;
 
 Time now() { return std::chrono::steady_clock::now(); }
@@ -154,6 +152,7 @@ Assignment LongLoop::assign_items() {
   const std::vector<uint64_t> kept =
       gate_.resume([&](uint64_t item) { return has_missed_none && assignment.has(item); });
   for (const uint64_t item : kept) assignment.remove(item);
+  under_way_ = std::ssize(kept);
   client_.runtime().count(Counter::items_kept, kept.size());
   return assignment;
 }
@@ -164,23 +163,34 @@ void LongLoop::begin_phase(Assignment assignment) {
   assignment.finished_before =
       finished * (rank_info.rank + 1) / rank_info.size - finished * rank_info.rank / rank_info.size;
   loop_ = open_loop(client_, std::move(assignment));
+  set_quota(finished);
   gate_.begin_phase();
+}
+
+void LongLoop::set_quota(uint64_t finished) {
+  const bool is_limited = items_.most_begun && items_.count <= Items::kMostForSaves;
+  const uint64_t most = is_limited ? std::max(items_.most_begun(finished), finished) : items_.count;
+  quota_ = most >= items_.count
+               ? INT64_MAX
+               : std::max<int64_t>(1, (most - finished) / client_.rank_info().size);
+  quota_left_ = quota_ - under_way_;
+  has_begun_item_ = false;
 }
 
 void LongLoop::wait_until_save_is_due() {
   const Duration usual_period = Duration(settings_.failure_timeout) / kPollsPerTimeout;
   const bool is_given = settings_.save_interval.count() > 0;
   for (;;) {
-    const bool has_run_out =
-        gate_.wait_until(now() + (is_given ? settings_.save_interval : usual_period));
+    const Time due = now() + (is_given ? settings_.save_interval : usual_period);
+    const bool has_run_out = gate_.wait_until(due);
     if (has_run_out) client_.runtime().record([](Recorder& recorder) { recorder.ran_out(); });
-    if (items_.count > kMostItemsToList) {
+    if (items_.count > Items::kMostForSaves) {  // Their list might not fit in a sync's results.
       if (has_run_out) return;
       continue;
     }
     // If the poll is overdue, a machine has probably failed, so the threads pause. Whatever an item
     // wrote now would be rolled back, and the whole item would have to run again.
-    gate_.pause_at(now() + usual_period / 2);
+    gate_.pause_at(std::max(now(), due) + usual_period / 2);
     if (is_save_due(poll(!has_run_out))) return;
     gate_.reopen();
   }
@@ -192,6 +202,7 @@ wire::SavePoll LongLoop::poll(bool has_work) {
   const SaveGate::Times times = gate_.times();
   wire::SavePoll mine;
   mine.set_has_work(has_work);
+  mine.set_needs_room(needs_room());
   mine.set_threads(client_.loop_threads());
   mine.set_cores(client_.loop_threads() * cores_per_thread());
   mine.set_phase_s(times.phase_s);
@@ -231,6 +242,7 @@ bool LongLoop::save() {
   phase_->gather_bytes(kUnfinishedItems, 0, std::as_bytes(std::span(listing)));
   take_in(client_.save_phase(name_, under_way.empty() ? Reads::stop : Reads::go_on));
   epoch_ = client_.rank_info().stamp.epoch;
+  under_way_ = std::ssize(under_way);
   begin_phase(std::move(kept));
   return true;
 }
@@ -246,8 +258,7 @@ void LongLoop::work() {
         gate_.note_no_item();
         continue;
       }
-      const std::optional<uint64_t> item =
-          take_item(client_, Attempts::kWhicheverRuns, loop_, items_.ahead);
+      const std::optional<uint64_t> item = next_item();
       item ? run_item(*item) : gate_.note_ran_out();
     } catch (...) {
       gate_.fail(std::current_exception());
@@ -255,6 +266,18 @@ void LongLoop::work() {
     // This must come after `fail`, or a save could count a failed item as finished.
     gate_.end_item();
   }
+}
+
+std::optional<uint64_t> LongLoop::next_item() {
+  if (quota_left_-- <= 0) return std::nullopt;
+  const auto item = take_item(client_, Attempts::kWhicheverRuns, loop_, items_.ahead);
+  if (!item) {
+    ++quota_left_;
+    return item;
+  }
+  has_begun_item_ = true;
+  if (needs_room()) gate_.hurry_saver();
+  return item;
 }
 
 bool LongLoop::wait_for_core() {

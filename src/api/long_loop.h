@@ -18,6 +18,9 @@ namespace epocharray::detail {
 /// An item can outlast an abort (see SaveGate). It then goes on only if nothing was committed
 /// without this worker, and the new generation assigns the item to this worker again. So it still
 /// counts only once.
+///
+/// Under Items::most_begun, each phase gives a worker an equal *quota* of items to begin. It asks
+/// for a save once half of the quota is used, and works on the other half meanwhile.
 class LongLoop {
  public:
   using Body = std::function<void(Phase&, uint64_t)>;
@@ -36,6 +39,10 @@ class LongLoop {
   void run_attempt(const Phase& phase);
   Assignment assign_items();
   void begin_phase(Assignment assignment);
+  void set_quota(uint64_t finished);
+  std::optional<uint64_t> next_item();
+  /// A save frees nothing if only the items of the last save are under way.
+  bool needs_room() const { return has_begun_item_ && quota_left_ <= quota_ / 2; }
   void wait_until_save_is_due();
   wire::SavePoll poll(bool has_work);
   bool save();
@@ -60,6 +67,10 @@ class LongLoop {
   // The saver changes these only while no thread holds the gate.
   Items items_;
   uint64_t loop_ = 0;
+  int64_t under_way_ = 0;  // The items that were running when the phase began.
+  int64_t quota_ = 0;
+  std::atomic<int64_t> quota_left_ = 0;       // The threads count it down.
+  std::atomic<bool> has_begun_item_ = false;  // In this phase.
   std::optional<Phase> phase_;  // The same for all attempts, since an item may outlast one.
 };
 

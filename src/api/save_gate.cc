@@ -278,6 +278,12 @@ void SaveGate::note_no_item() {
   t_thread->has_overlapped = false;
 }
 
+void SaveGate::hurry_saver() {
+  const Lock lock(mutex_);
+  is_saver_hurried_ = true;
+  for_saver_.notify_one();
+}
+
 void SaveGate::fail(std::exception_ptr error) {
   const Lock lock(mutex_);
   if (!error_) error_ = std::move(error);
@@ -301,6 +307,7 @@ void SaveGate::enter_as_saver() { t_is_saver = true; }
 void SaveGate::begin_phase() {
   const Lock lock(mutex_);
   times_ = {};
+  is_saver_hurried_ = false;
   for (Thread& thread : threads_) {
     if (state_ == State::closed && thread.is_waiting && !thread.has_run_out) {
       times_.last_wait_s += seconds_since(thread.since);
@@ -318,8 +325,10 @@ void SaveGate::begin_phase() {
 bool SaveGate::wait_until(Time time) {
   Lock lock(mutex_);
   const auto is_idle = [](const Thread& thread) { return thread.has_run_out && thread.is_waiting; };
-  for_saver_.wait_until(lock, time,
-                        [&] { return error_ || std::ranges::all_of(threads_, is_idle); });
+  for_saver_.wait_until(lock, time, [&] {
+    return error_ || is_saver_hurried_ || std::ranges::all_of(threads_, is_idle);
+  });
+  is_saver_hurried_ = false;
   throw_if_failed();
   return std::ranges::all_of(threads_, is_idle);
 }

@@ -93,6 +93,8 @@ class SaveGate {
   /// The thread has begun no item since `wait_for_turn`, so its next call must wait if a save is
   /// near.
   void note_no_item();
+  /// Ends the saver's present or next `wait_until` of this phase early.
+  void hurry_saver();
   /// Notes that an item has failed. Only the first error is kept, until `resume` clears it.
   void fail(std::exception_ptr error);
 
@@ -183,6 +185,7 @@ class SaveGate {
   std::condition_variable for_saver_;
   std::deque<Thread> threads_;
   State state_ = State::stopped;
+  bool is_saver_hurried_ = false;
   bool is_in_before_sync_ = false;
   bool is_save_spoiled_ = false;
   bool is_before_sync_helped_ = false;  // Then `is_helped_` holds for the rest of the loop.

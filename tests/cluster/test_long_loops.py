@@ -21,6 +21,14 @@ def test_each_item_counts_once(make_store, deaths, restarts, homes):
 
 
 @pytest.mark.sanitize
+@pytest.mark.parametrize("room, deaths", [(0, 0), (24, 0), (24, 1)])
+def test_a_loop_saves_before_too_many_items_have_begun(make_store, room, deaths):
+    job = make_store().passes("Driven.ALongLoopSavesBeforeTooManyItemsHaveBegun", "--threads", 2,
+                              "--save-interval", 1000, room=room, deaths=deaths)
+    assert ("rolling back" in job.stderr) == (deaths > 0)
+
+
+@pytest.mark.sanitize
 def test_a_resumed_run_does_only_the_unfinished_items(make_store):
     store = make_store()
     failed = store.run("Driven.ALongLoopIsResumedInItsMiddle", *OFTEN)

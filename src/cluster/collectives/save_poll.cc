@@ -12,6 +12,7 @@ constexpr double kMostIdleShare = 0.02;
 void combine(wire::SavePoll& into, const wire::SavePoll& other) {
   into.set_has_work(into.has_work() || other.has_work());
   into.set_is_recovering(into.is_recovering() || other.is_recovering());
+  into.set_needs_room(into.needs_room() || other.needs_room());
   into.set_threads(into.threads() + other.threads());
   into.set_cores(into.cores() + other.cores());
   into.set_phase_s(into.phase_s() + other.phase_s());
@@ -38,7 +39,8 @@ double idle_seconds_of_save(const wire::SavePoll& all) {
 /// every thread that needs to write.
 bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
-  return !all.is_recovering() &&
+  if (all.is_recovering()) return false;
+  return all.needs_room() ||
          idle_seconds_of_save(all) <= kMostIdleShare * all.phase_s() / all.threads();
 }
 

@@ -16,7 +16,7 @@ namespace epocharray {
 
 /// A frame is either free, or *lent* (allocated, and being filled or used for something else), or
 /// holds an entry. An entry is *visible* once all of its bytes are valid. Everything runs on the
-/// loop, except `try_pin`, `is_visible`, `keep` and `unpin`.
+/// loop, except `try_pin`, `is_visible`, `keep`, `evict_first` and `unpin`.
 class Cache {
  public:
   /// Keeps a frame's memory in place until `unpin`, even if its entry is erased.
@@ -53,6 +53,11 @@ class Cache {
   /// For a prefetch. Returns whether the block is visible, and if so counts a use like
   /// `note_reuse`.
   bool keep(BlockId block);
+  /// Makes a visible block one of the next victims, unless it is used before.
+  void evict_first(BlockId block) {
+    if (const FrameIndex frame = find_visible(block); frame != kNoFrame)
+      replacement_.note_spent(frame);
+  }
   static void unpin(std::atomic<uint32_t>* count) { detail::unpin(count); }
 
   /// Entries stay at their address until they are erased or evicted. A lookup does not count as a

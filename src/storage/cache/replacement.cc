@@ -21,7 +21,7 @@ constexpr uint8_t kQueueOfBusy = 188;
 constexpr uint8_t kQueueOfPinned = 189;  ///< Frames that were pinned when last examined.
 constexpr uint8_t kQueueOfExpected = 190;
 constexpr uint8_t kQueueOfAwaited = 191;
-constexpr uint8_t kQueueOfUnusedPrefetches = 0;
+constexpr uint8_t kQueueOfUnwanted = 0;  ///< Spent blocks, and prefetches that were never used.
 
 /// A float's upper bits are its logarithm, here in eight steps for each doubling.
 uint8_t queue_of_density(float density) {
@@ -89,6 +89,7 @@ void Replacement::advance_hand() {
 }
 
 void Replacement::collect_mark(FrameIndex frame) {
+  if (mark_of(frame) == Mark::spent) return stop_awaiting(residents_[frame]);
   if (mark_of(frame) != Mark::used) return;
   set_mark(frame, Mark::none);
   Resident& resident = residents_[frame];
@@ -134,8 +135,9 @@ uint8_t Replacement::queue_for(Resident& resident) {
   const Ticks age = now_ - accesses.last_use;
   if (age > kTicksPerCache || accesses.arrival == Arrival::none) resident.is_expected = false;
   if (resident.is_awaited()) return kQueueOfAwaited;
-  if (is_unused_prefetch(frame)) return kQueueOfUnusedPrefetches;
+  if (is_unused_prefetch(frame)) return kQueueOfUnwanted;
   if (resident.is_expected) return kQueueOfExpected;
+  if (mark_of(frame) == Mark::spent) return kQueueOfUnwanted;
   if (resident.is_busy) return kQueueOfBusy;
   // HitDensity is slow to credit blocks that all wait at the same time. So a block that is reused
   // regularly gets a minimum density, of half a hit per interval.

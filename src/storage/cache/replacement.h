@@ -23,7 +23,7 @@ namespace epocharray {
 /// that were just used, blocks for which peers may be redirected here, and *awaited* blocks, which
 /// were prefetched and have not been used yet.
 ///
-/// Everything runs on the loop, except `note_use` and `note_reuse`.
+/// Everything runs on the loop, except `note_use`, `note_reuse` and `note_spent`.
 class Replacement {
  public:
   enum class Obstacle {
@@ -42,8 +42,11 @@ class Replacement {
       set_mark(frame, Mark::used);
   }
   void note_reuse(FrameIndex frame) {
-    if (mark_of(frame) == Mark::none) set_mark(frame, Mark::used);
+    const Mark mark = mark_of(frame);
+    if (mark == Mark::none || mark == Mark::spent) set_mark(frame, Mark::used);
   }
+  /// The program is done with the block. The clock hand will move it to the lowest queue.
+  void note_spent(FrameIndex frame) { set_mark(frame, Mark::spent); }
 
   /// Notes that peers may be redirected here for a block that is about to be admitted.
   void expect_reuse(BlockId block) { expected_.remember(block, {.last_use = now_}, now_); }
@@ -66,7 +69,7 @@ class Replacement {
 
  private:
   /// Threads race on a mark, and may lose each other's updates. It is only a hint.
-  enum class Mark : uint8_t { none, used, awaited };
+  enum class Mark : uint8_t { none, used, awaited, spent };
 
   /// Queues are numbered from the lowest hit density up. Adjacent queues differ by 7 to 12%.
   static constexpr size_t kQueues = 192;

@@ -96,6 +96,29 @@ TEST(Driven, ALongLoopCountsEachItemOnce) {
   items.check(phases);
 }
 
+/// The saves by the clock are too rare to help.
+TEST(Driven, ALongLoopSavesBeforeTooManyItemsHaveBegun) {
+  Job job = Job::join();
+  const Words runs = job.array<uint64_t>("runs", kItems / 4);
+  const uint64_t room = parameter("ROOM");
+  const int64_t most = std::max<int64_t>(room, job.size());
+  const auto describe = [&] {
+    return Items{.count = runs.size(), .most_begun = [&](uint64_t saved) { return saved + room; }};
+  };
+  const auto body = [&](Phase& phase, uint64_t item) {
+    Phase::overlap_saves([&] { std::this_thread::sleep_for(item % 5 * 2ms); });
+    if (item == 20 && parameter("DEATHS") && is_first_time("death")) std::raise(SIGKILL);
+    runs.set(item, runs.get(item) + 1);
+    phase.sum("items", 1);
+  };
+  for (const Results& results : job.for_each("count", describe, body)) {
+    EXPECT_LE(results.integer("items"), most);
+  }
+  job.phase("check", [&](Phase&) {
+    for (uint64_t item = 0; item < runs.size(); ++item) EXPECT_EQ(runs.get(item), 1) << item;
+  });
+}
+
 /// The first run fails near the end of the loop.
 TEST(Driven, ALongLoopIsResumedInItsMiddle) {
   Job job = Job::join();

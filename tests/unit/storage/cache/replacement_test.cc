@@ -82,6 +82,19 @@ TEST_F(ReplacementTest, WhatIsNeverUsedAgainMakesRoomForWhatIs) {
   EXPECT_GE(hits / kSteps, 0.9);
 }
 
+TEST_F(ReplacementTest, SpentBlocksGoFirstUnlessTheyAreUsedAgain) {
+  read_all(0, kFrames / 2);
+  cache.evict_first(BlockId{7});
+  read(7);
+  for (uint64_t block = 5000; block < 5000 + 20 * kFrames; ++block) {
+    prefetch(block);
+    read(block);
+    cache.evict_first(BlockId{block});
+  }
+  EXPECT_EQ(read_all(0, kFrames / 2), 1);
+  EXPECT_EQ(cache.counters().prefetches_evicted_unused, 0);
+}
+
 TEST_F(ReplacementTest, BlocksOfOtherMachinesOutlastThoseThatAreUsedAsOften) {
   double remote_hits = 0;
   for (int pass = 0; pass < 20; ++pass) {

@@ -120,6 +120,15 @@ struct Box {
   }
   void include(const Position& position) { include(Box{position, position}); }
 
+  /// Whether a position is inside it, and not on a face.
+  bool surrounds(const Position& position) const {
+    unsigned inside = 1;
+    for (int axis = 0; axis < 3; ++axis) {
+      inside &= unsigned{position[axis] > low[axis]} & unsigned{position[axis] < high[axis]};
+    }
+    return inside != 0;
+  }
+
   double width(int axis) const { return high[axis] - low[axis]; }
   int widest_axis() const {
     const int axis = width(1) > width(0) ? 1 : 0;
@@ -130,6 +139,9 @@ struct Box {
   }
   double squared_diagonal() const { return squared_distance(low, high); }
 };
+
+inline constexpr Box kUsableBox{{-kMaxCoordinate, -kMaxCoordinate, -kMaxCoordinate},
+                                {kMaxCoordinate, kMaxCoordinate, kMaxCoordinate}};
 
 inline Box box_of(std::span<const Point> points) {
   Box box;

@@ -49,13 +49,14 @@ inline Velocity64 with_remainders(const Velocity& nearest, const Remainders& rem
   return velocity;
 }
 
-inline Velocity64 velocity64_of(const Point& point) {
+/// For a Point or a PointState.
+template <class AnyPoint = Point>
+Velocity64 velocity64_of(const AnyPoint& point) {
   return with_remainders(point.velocity,
                          {std::int32_t(point.neighbourhood.checksum), std::int32_t(point.user),
                           std::int32_t(point.user >> 32)});
 }
 
-/// For a Point or a PointState.
 void set_velocity64(auto& point, const Velocity64& velocity) {
   const auto [x, y, z] = remainders_of(velocity);
   point.velocity = nearest_float32(velocity);

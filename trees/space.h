@@ -43,6 +43,16 @@ class Space {
     return inside != 0;
   }
 
+  /// The part of `box` whose inside is usable, and needs no wrapping.
+  Box clip(Box box) const {
+    const Box all = periodic() ? Box{{0, 0, 0}, lengths_} : kUsableBox;
+    for (int axis = 0; axis < 3; ++axis) {
+      box.low[axis] = std::max(box.low[axis], all.low[axis]);
+      box.high[axis] = std::min(box.high[axis], all.high[axis]);
+    }
+    return box;
+  }
+
   /// The image inside the box. A position that is not usable is returned as it is.
   Position wrap(Position position) const {
     if (!periodic() || !is_usable(position)) return position;

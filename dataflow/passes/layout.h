@@ -39,6 +39,10 @@ struct Layout {
 
   std::uint64_t rows() const { return points + skipped_rows; }
   std::uint64_t threads() const { return shards * threads_per_shard; }
+  /// Whether records of this size are too many for a pass to find those of the last one cached.
+  bool exceeds_caches(std::uint64_t record_bytes) const {
+    return points * record_bytes > 2 * thread_bytes * threads();
+  }
   std::uint64_t items() const { return ceil_div(points, item_points); }
   /// The points of an item.
   Range item(std::uint64_t index) const {

@@ -27,7 +27,8 @@ std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pa
     Items items{.count = chosen.size(),
                 .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; },
                 .by_machine = workers_per_shard > 1,
-                .is_cpu_bound = pass.is_cpu_bound};
+                .is_cpu_bound = pass.is_cpu_bound,
+                .most_begun = pass.most_begun};
     if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
     return items;
   };

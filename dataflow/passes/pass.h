@@ -55,6 +55,8 @@ struct Pass {
   /// Runs after each of the schedule's phases, with the results so far and the share that is done.
   std::function<void(const PassResults& results, double done)> saved = nullptr;
   bool is_cpu_bound = false;  ///< As in Items.
+  /// As in Items, for a schedule of one phase.
+  std::function<std::uint64_t(std::uint64_t saved)> most_begun = nullptr;
 };
 
 /// Collective. The phases are named "NAME 1/3", "NAME 2/3", and so on.

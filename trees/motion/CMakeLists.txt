@@ -1,3 +1,3 @@
 ea_numeric_library(tree_motion
-  SOURCES motion.cc step_passes.cc
+  SOURCES arrivals.cc motion.cc step_passes.cc
   DEPENDS ea_tree_sort)

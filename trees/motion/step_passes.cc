@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "dataflow/passes/arrays.h"
-#include "trees/memory/local_tree.h"
+#include "trees/motion/arrivals.h"
 #include "trees/remainders.h"
 #include "trees/sort/tree_writer.h"
 #include "trees/stored/batch_pass.h"
@@ -16,25 +16,9 @@ constexpr char kStrays[] = "motion.strays";
 constexpr std::uint64_t kBytesPerPoint = sizeof(Point) + LocalTree::kWorkspaceBytes;
 /// Nine buckets in ten have at most this many times the mean number of points.
 constexpr double kUsualBucketShare = 1.15;
-/// Arrivals are the migrants that enter a bucket. These are the most that are read at a time, and
-/// the most that are kicked in one batch.
-constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
-constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
-/// Arrivals form thin sheets, in which a leaf with the usual number of points would be much wider
-/// than usual.
-constexpr std::uint32_t kArrivalLeafPoints = 128;
-/// Arrivals that are few, or that land among no batch, lie far apart. A solver holds the sources
-/// around all points of one leaf at once, so the leaves of such arrivals must have few points.
-constexpr std::uint64_t kFewArrivals = 256;
-constexpr std::uint32_t kSparseLeafPoints = 16;
-/// If more than this share of a bucket's points are arrivals, they come from far away, as in a core
-/// whose orbits the step does not resolve. Arrivals that land together then started nowhere near
-/// each other.
-constexpr double kMostNearbyArrivals = 0.3;
-/// `reaches` opens no node with at most this many points. The boxes of such nodes leave few gaps
-/// between them, and overlap little.
-constexpr std::uint64_t kLandingPoints = 1 << 12;
-constexpr double kLandingSteps = 2;
+/// A batch of arrivals is announced this many points before it is due. A prefetcher needs one turn
+/// to get the nodes around it, and another for the points.
+constexpr std::uint64_t kAnnouncedPoints = 2 * Batch::kMaxPoints;
 
 /// Kicks a batch's points, or those of them that are chosen. For one thread.
 class Kicker {
@@ -44,9 +28,13 @@ class Kicker {
   /// Returns the points for which `is_active` holds, kicked. Valid until the next call.
   std::span<const ActivePoint> run(const Batch& batch, auto is_active) {
     active_.resize(std::max(active_.size(), batch.points.size()));  // Growing fills with zeros.
+    ActivePoint* const active = active_.data();
     std::size_t count = 0;
     for (std::uint32_t place = 0; const Point& point : batch.points) {
-      active_[count] = {place++, state_of(point)};
+      prefetch_ahead(&point);
+      prefetch_ahead(&active[count]);
+      active[count].place = place++;
+      active[count].state = state_of(point);
       count += is_active(point);
     }
     if (kick_ && count > 0) kick_(batch, {active_.data(), count});
@@ -61,34 +49,74 @@ class Kicker {
   std::vector<ActivePoint> active_;
 };
 
-/// A point that would get an unusable coordinate is reported, and stays where it was: the pass must
-/// be able to sort it.
-[[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active,
-                                              const Space& space, const Step& step, Point& into) {
-  const Point& before = batch.points[active.place];
-  const PointState& state = active.state;
-  into = {before.id, before.position, state.velocity, before.mass, state.neighbourhood, state.user};
-  if (step.remainders == StepRemainders::none) {
-    drift(into, step.dt, space);
-  } else {
-    drift64(into, step.dt, space);
+/// Drifts kicked points. It is small, so that a loop can keep a copy in registers.
+class Drift {
+ public:
+  /// Most points are expected to end inside `usual`.
+  Drift(const Space& space, const Step& step, const Box& usual = kUsableBox)
+      : space_(&space),
+        usual_(space.clip(usual)),
+        dt_(step.dt),
+        has_remainders_(step.remainders != StepRemainders::none) {}
+
+  /// Returns true only if the point has ended inside the usual box.
+  [[gnu::always_inline]] bool move(Phase& phase, const Point& before, const PointState& state,
+                                   Point& into) const {
+    const Velocity64 velocity =
+        has_remainders_ ? velocity64_of(state)
+                        : Velocity64{state.velocity[0], state.velocity[1], state.velocity[2]};
+    const auto to = [&](int axis) {
+      return before.position[axis] + rounded_product(velocity[axis], dt_);
+    };
+    const Position position{to(0), to(1), to(2)};
+    into = {before.id, position, state.velocity, before.mass, state.neighbourhood, state.user};
+    if (usual_.surrounds(position)) [[likely]]
+      return true;
+    wrap_or_refuse(phase, *space_, before, into);
+    return false;
   }
-  if (is_usable(into.position)) [[likely]]
-    return;
-  report_unusable(batch.phase, into.id, {&into, 1});
-  into = before;
+
+ private:
+  /// A point that would get an unusable coordinate is reported, and stays where it was: the pass
+  /// must be able to sort it.
+  [[gnu::noinline]] static void wrap_or_refuse(Phase& phase, const Space& space,
+                                               const Point& before, Point& moved) {
+    moved.position = space.wrap(moved.position);
+    if (is_usable(moved.position)) return;
+    report_unusable(phase, moved.id, {&moved, 1});
+    moved = before;
+  }
+
+  const Space* space_;
+  Box usual_;
+  double dt_;
+  bool has_remainders_;
+};
+
+/// Moves each of the `active` points to the next place of `into`, and calls `note_unusual` for
+/// those that may have left the drift's usual box.
+void move_points(const Drift drift, const Batch& batch, std::span<const ActivePoint> active,
+                 Point* into, auto note_unusual) {
+  const Point* const points = batch.points.data();
+  for (const ActivePoint& one : active) {
+    prefetch_ahead(&one);
+    prefetch_ahead(&points[one.place]);
+    prefetch_ahead(into);
+    if (!drift.move(batch.phase, points[one.place], one.state, *into)) note_unusual(*into);
+    ++into;
+  }
 }
 
 /// All of the batch's points must be `active`. Each is written at the index that it had in the
 /// tree.
-void write_moved(const Batch& batch, std::span<const ActivePoint> active, const Space& space,
-                 const Step& step, const Array<Point>& output) {
-  for (std::size_t i = 0; i < active.size();) {
-    const std::uint64_t end =
-        std::min(batch.first + active.size(), output.block_of(batch.first + i).end);
-    for (Point& point : output.overwrite({batch.first + i, end})) {
-      move_point(batch, active[i++], space, step, point);
-    }
+void write_moved(const Drift& drift, const Batch& batch, std::span<const ActivePoint> active,
+                 const Array<Point>& output) {
+  for (Range rest = batch.range(); !rest.empty();) {
+    const Range part{rest.begin, std::min(rest.end, output.block_of(rest.begin).end)};
+    const Checkout<Point> moved = output.overwrite(part);
+    move_points(drift, batch, active.subspan(part.begin - batch.first, part.size()), moved.data(),
+                [](const Point&) {});
+    rest.begin = part.end;
   }
 }
 
@@ -105,195 +133,68 @@ std::int64_t grown_bytes_of_states(const Step& step) {
   return step.remainders == StepRemainders::fresh ? sizeof(Velocity64) : 0;
 }
 
-/// The last phase discards nothing, and leaves its input to be dropped later. Freeing that space
-/// now would stall the disks just when all workers wait for the top of the tree.
-void discard_input(const StepPasses& passes, const Schedule& schedule, std::uint64_t item,
-                   Range points) {
-  if (schedule.phase_of(item) + 1 == schedule.phases()) return;
+void discard_input(const StepPasses& passes, Range points) {
   for (const RawArray& array : consumed_by(passes)) discard_whole_blocks(array, points);
 }
 
-bool reaches(const Box& path, std::span<const Node> nodes, const Node& node) {
-  unsigned meets = 1;
-  for (int axis = 0; axis < 3; ++axis) {
-    meets &= unsigned{path.high[axis] >= node.box.low[axis]} &
-             unsigned{path.low[axis] <= node.box.high[axis]};
-  }
-  if (meets == 0 || node.is_leaf() || node.points.size() <= kLandingPoints) return meets != 0;
-  return reaches(path, nodes, nodes[node.children]) ||
-         reaches(path, nodes, nodes[node.children + 1]);
-}
-
-/// Whether a drift of a few times `dt` would take the point among the batch's points. Its own drift
-/// may end just short of them, since the boxes of nodes are tight.
-bool lands_among(const Batch& batch, Point point, const Space& space, double dt) {
-  if (space.periodic()) {  // Start from the periodic image whose drift does not wrap.
-    drift(point, dt, space);
-    drift(point, -dt);
-  }
-  Box path{point.position, point.position};
-  drift(point, kLandingSteps * dt);
-  path.include(point.position);
-  return reaches(path, batch.nodes, batch.nodes[0]);
-}
-
-/// Some of a bucket's arrivals, with the tree over them that a kick needs.
-class ArrivalBatch {
- public:
-  /// `chosen` indexes both `arrivals` and `indices`. Without a `shape`, no tree is built.
-  ArrivalBatch(Phase& phase, std::span<const Point> arrivals,
-               std::span<const std::uint64_t> indices, std::span<const std::uint64_t> chosen,
-               const std::optional<TreeShape>& shape)
-      : places_(chosen.begin(), chosen.end()), batch_{phase} {
-    if (shape) sort(arrivals, *shape);
-    for (const std::uint64_t place : places_) {
-      points_.push_back(arrivals[place]);
-      indices_.push_back(indices[place]);
-    }
-    batch_.points = points_;
-    batch_.indices = indices_;
-    batch_.nodes = tree_.nodes();
-  }
-  ArrivalBatch(const ArrivalBatch&) = delete;
-
-  const Batch& batch() const { return batch_; }
-  std::uint64_t place_of(const ActivePoint& active) const { return places_[active.place]; }
-
- private:
-  void sort(std::span<const Point> arrivals, const TreeShape& shape) {
-    std::vector<Point> tagged;
-    for (const std::uint64_t place : places_) tagged.emplace_back(arrivals[place]).user = place;
-    std::vector<std::uint64_t> workspace(tagged.size() * LocalTree::kWorkspaceWords);
-    places_.clear();
-    tree_.build(tagged, workspace, shape, [&](std::span<const Point> leaf) {
-      for (const Point& point : leaf) places_.push_back(point.user);
-    });
-  }
-
-  std::vector<std::uint64_t> places_;
-  std::vector<Point> points_;
-  std::vector<std::uint64_t> indices_;
-  LocalTree tree_;
-  Batch batch_;
-};
-
 /// Collects the points that one bucket of the next tree holds, kicked and moved.
-///
-/// The arrivals come from all around the bucket. Each is kicked soon after the batch of the
-/// bucket's own points among which it will land, because both need mostly the same sources, which
-/// are then cached. The arrival waits for one more batch, so that its other sources can be
-/// prefetched meanwhile. Arrivals from far away are instead kicked last, in the order of the old
-/// tree.
 class BucketMover {
  public:
   /// `points` has room for exactly those points, and `workspace` has two words for each.
   BucketMover(const StepPasses& passes, Phase& phase, std::uint64_t bucket, std::span<Point> points,
               std::span<std::uint64_t> workspace)
       : tree_(passes.saved.old),
-        migration_(*tree_.migration),
-        step_(passes.saved.step),
         phase_(phase),
-        bucket_(bucket),
         cell_(tree_.buckets, bucket),
+        drift_(tree_.space, passes.saved.step, cell_.box()),
         kicker_(passes.kick),
-        is_kicking_(passes.kick != nullptr),
-        arrivals_(points.last(migration_.arrivals(bucket))),
-        room_(points.first(points.size() - arrivals_.size())),
-        indices_(workspace.first(arrivals_.size())),
-        waiting_(workspace.last(arrivals_.size())),
-        come_from_afar_(arrivals_.size() > kMostNearbyArrivals * points.size()) {
-    read_arrivals();
-  }
+        room_(points.first(points.size() - tree_.migration->arrivals(bucket))),
+        arrivals_(tree_, phase, bucket, points.subspan(room_.size()), workspace,
+                  /*needs_trees=*/passes.kick != nullptr) {}
 
   /// Kicks and moves the batch's points that stay. A point that is heading for another bucket is
   /// kicked there, as an arrival.
   void add(Batch batch) {
-    batch.upcoming_scattered = due_ ? &due_->batch() : nullptr;
-    const auto stays = [&](const Point& point) {
-      return migration_.destination(cell_, point) == bucket_;
-    };
-    const std::span<const ActivePoint> active = kicker_.run(batch, stays);
+    batch.upcoming_scattered = arrivals_.due_by(batch.range().end + kAnnouncedPoints);
+    const std::span<const ActivePoint> active =
+        kicker_.run(batch, [forecast = Migration::Forecast(*tree_.migration, cell_)](
+                               const Point& point) { return forecast.stays(point); });
     EA_CHECK(active.size() <= room_.size());
-    for (std::size_t i = 0; i < active.size(); ++i) move(batch, active[i], room_[i]);
+    move_points(drift_, batch, active, room_.data(),
+                [&](const Point& point) { note_stray(point); });
     room_ = room_.subspan(active.size());
-    if (come_from_afar_) return;
-
-    const auto landing = std::ranges::partition(waiting_, [&](std::uint64_t arrival) {
-      return !lands_among(batch, arrivals_[arrival], tree_.space, migration_.dt());
-    });
-    queue_arrivals(landing.size(),
-                   landing.size() < kFewArrivals ? kSparseLeafPoints : kArrivalLeafPoints);
+    move_arrivals_due_by(batch.range().end);
   }
 
   void finish() {
-    if (come_from_afar_) {
-      std::ranges::sort(waiting_, {}, [&](std::uint64_t arrival) { return indices_[arrival]; });
-    }
-    queue_arrivals(waiting_.size(), come_from_afar_ ? kArrivalLeafPoints : kSparseLeafPoints);
-    kick_due_before(nullptr);
+    move_arrivals_due_by(tree_.layout.points);
     EA_CHECK(room_.empty());
     phase_.sum(kStrays, strays_);
   }
 
  private:
-  void read_arrivals() {
-    std::vector<Migration::Migrant> migrants;
-    for (std::uint64_t next = 0; next < arrivals_.size();) {
-      migrants.resize(std::min(kArrivalsPerRead, arrivals_.size() - next));
-      migration_.read(bucket_, next, migrants);
-      for (const Migration::Migrant& migrant : migrants) {
-        arrivals_[next] = migrant.point;
-        indices_[next] = migrant.index;
-        waiting_[next] = next;
-        ++next;
+  /// Each arrival is overwritten by its moved self.
+  void move_arrivals_due_by(std::uint64_t index) {
+    while (arrivals_.due_by(index) != nullptr) {
+      const std::unique_ptr<ArrivalBatch> due = arrivals_.take();
+      Batch batch = due->batch();
+      batch.upcoming_scattered = arrivals_.due_by(index + kAnnouncedPoints);
+      for (const auto& [place, state] : kicker_.run(batch)) {
+        Point& moved = due->original_of(place);
+        if (!drift_.move(phase_, batch.points[place], state, moved)) note_stray(moved);
       }
     }
   }
 
-  /// Makes batches of the last `count` waiting arrivals. The last of those batches is left in
-  /// `due_`, and the others are kicked.
-  void queue_arrivals(std::size_t count, std::uint32_t leaf_points) {
-    std::optional<TreeShape> shape;
-    if (is_kicking_) shape = {std::min(leaf_points, tree_.shape.leaf_points)};
-    for (std::uint64_t batches = ceil_div(count, kArrivalsPerBatch); batches > 0; --batches) {
-      const std::size_t some = count / batches;
-      kick_due_before(
-          std::make_unique<ArrivalBatch>(phase_, arrivals_, indices_, waiting_.last(some), shape));
-      waiting_ = waiting_.first(waiting_.size() - some);
-      count -= some;
-    }
-  }
-
-  void kick_due_before(std::unique_ptr<ArrivalBatch> next) {
-    if (due_) {
-      Batch batch = due_->batch();
-      batch.upcoming_scattered = next ? &next->batch() : nullptr;
-      for (const ActivePoint& active : kicker_.run(batch)) {
-        move(batch, active, arrivals_[due_->place_of(active)]);
-      }
-    }
-    due_ = std::move(next);
-  }
-
-  void move(const Batch& batch, const ActivePoint& active, Point& into) {
-    move_point(batch, active, tree_.space, step_, into);
-    strays_ += cell_.route(into) != bucket_;
-  }
+  void note_stray(const Point& point) { strays_ += cell_.route(point) != cell_.bucket(); }
 
   const Tree& tree_;
-  const Migration& migration_;
-  const Step step_;
   Phase& phase_;
-  const std::uint64_t bucket_;
   const Buckets::Cell cell_;
+  const Drift drift_;
   Kicker kicker_;
-  const bool is_kicking_;
-  const std::span<Point> arrivals_;         // Each is overwritten by its moved self.
-  std::span<Point> room_;                   // What is left for the points that stay.
-  const std::span<std::uint64_t> indices_;  // Each arrival's index in the old tree.
-  std::span<std::uint64_t> waiting_;        // The arrivals that are in no batch yet.
-  const bool come_from_afar_;
-  std::unique_ptr<ArrivalBatch> due_;
+  std::span<Point> room_;  // What is left for the points that stay.
+  Arrivals arrivals_;
   std::uint64_t strays_ = 0;
 };
 
@@ -335,7 +236,7 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
                     saved.step.next_dt, [&](std::uint64_t bucket) { return home_of(old, bucket); });
   ItemScratch scratch(job, kUsualBucketShare * old.layout.points / buckets.count() * kBytesPerPoint,
                       buckets.most_points() * kBytesPerPoint);
-  const Schedule schedule = budget.schedule(buckets.count());
+  const Pace pace = budget.pace(buckets.count());
   BatchPass batches(job, old, by_buckets(old));
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     const std::uint64_t count = buckets.points_of(bucket).size();
@@ -350,9 +251,10 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
     });
     if (const auto next = batches.next_item()) old.migration->prefetch(*next);
     writer.write(phase, bucket, points, workspace);
-    discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
+    if (pace.must_discard(bucket)) discard_input(*this, old.buckets.points_of(bucket));
   };
-  Pass pass = batches.pass(name, schedule, body);
+  Pass pass = batches.pass(name, pace.schedule, body);
+  pass.most_begun = pace.most_begun;
   pass.is_cpu_bound = kick != nullptr;
   PassResults results = writer.run(std::move(pass));
   saved.next = writer.tree();
@@ -365,18 +267,21 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
   const Layout& layout = old.layout;
   const Array<Point> output = fresh_array<Point>(job, old.name + ".moved", layout.points);
   saved.settled = {old.name, layout, output, old.space};
-  const Schedule schedule = budget.schedule(layout.items());
+  const Pace pace = budget.pace(layout.items());
   BatchPass batches(job, old, std::bind_front(&Layout::item, &layout));
   const auto body = [&](Phase& phase, std::uint64_t item) {
     output.prefetch(layout.item(item), Intent::overwrite);
     Kicker kicker(kick);
     batches.for_each_batch(phase, item, [&](const Batch& batch) {
       const std::span<const ActivePoint> active = kicker.run(batch);
-      Phase::repeatable([&] { write_moved(batch, active, old.space, saved.step, output); });
+      Phase::repeatable([&] { write_moved({old.space, saved.step}, batch, active, output); });
+      if (layout.exceeds_caches(sizeof(Point))) output.evict_first(batch.range());
     });
-    discard_input(*this, schedule, item, layout.item(item));
+    if (pace.must_discard(item)) discard_input(*this, layout.item(item));
   };
-  return run_pass(job, batches.pass(name, schedule, body));
+  Pass pass = batches.pass(name, pace.schedule, body);
+  pass.most_begun = pace.most_begun;
+  return run_pass(job, pass);
 }
 
 PassResults StepPasses::kick_in_place(double& migrant_share) const {
@@ -394,12 +299,13 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     auto migrants = migration.writer(phase, bucket, /*may_store_early=*/true);
     Kicker kicker(kick);
+    const Drift drift(tree.space, saved.step);
     std::vector<PointState> kicked;
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) {
       kicked.clear();
       for (const ActivePoint& active : kicker.run(batch)) {
         Point moved;  // Only to refuse it now if it is unusable.
-        move_point(batch, active, tree.space, saved.step, moved);
+        drift.move(phase, batch.points[active.place], active.state, moved);
         kicked.push_back(state_of(moved));
         const Point point = join(source_of(batch.points[active.place]), kicked.back());
         if (migrants) migrants->add({&point, 1});

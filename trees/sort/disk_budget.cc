@@ -1,5 +1,6 @@
 #include "trees/sort/disk_budget.h"
 
+#include <atomic>
 #include <cmath>
 
 #include "trees/point.h"
@@ -44,10 +45,12 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.beside) phase.sum("beside", array.owned_disk_bytes());
-    // It is saved with the rest, since version 0.1 planned without it, and a pass that is resumed
-    // must keep its phases.
+    // These are saved with the rest, since version 0.1 planned without them, and a pass that is
+    // resumed must keep its phases.
     phase.max("grown", rewrite.grown_bytes);
+    phase.max("frees at saves", rewrite.is_guess ? 0 : 1);
   });
+  frees_at_saves_ = results.integer("frees at saves") != 0;
   const auto share = [&](const char* name) {
     return results.integer(name) / static_cast<double>((layout.points + 1) * sizeof(Point));
   };
@@ -74,12 +77,32 @@ Schedule DiskBudget::schedule(std::uint64_t items) const {
   return {items, shards_, cut(waves, std::ceil(waves / phases))};
 }
 
+Pace DiskBudget::pace(std::uint64_t items) const {
+  if (!frees_at_saves_ || items > Items::kMostForSaves) {
+    const Schedule phases = schedule(items);
+    return {phases, nullptr,
+            [phases](std::uint64_t item) { return phases.phase_of(item) + 1 < phases.phases(); }};
+  }
+  const auto lacks_room = std::make_shared<std::atomic<bool>>(true);
+  const auto most_begun = [*this, items, lacks_room](std::uint64_t saved) {
+    const double room = room_after(saved / std::max(1.0, 1.0 * items));
+    const std::uint64_t most = saved + static_cast<std::uint64_t>(room * items);
+    *lacks_room = most < items;
+    return most;
+  };
+  return {Schedule::even(items, shards_, 1), most_begun,
+          [lacks_room](std::uint64_t) { return lacks_room->load(); }};
+}
+
+double DiskBudget::room_after(double done) const {
+  const double held = kept_ + input_ + (output_ - input_) * done;
+  return std::max((budget_ - held) / output_, kSmallestPhase);
+}
+
 std::vector<double> DiskBudget::cut(double waves, double most) const {
   std::vector<double> ends;
   for (double done = 0; done < waves;) {
-    const double held = kept_ + input_ + (output_ - input_) * done / waves;
-    const double share = std::max((budget_ - held) / output_, kSmallestPhase);
-    done += std::clamp(std::floor(waves * share), 1.0, most);
+    done += std::clamp(std::floor(waves * room_after(done / waves)), 1.0, most);
     ends.push_back(done / waves);
   }
   return ends;

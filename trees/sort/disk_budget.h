@@ -8,6 +8,15 @@
 
 namespace epocharray::trees {
 
+/// How a pass whose items discard their own input keeps to its DiskBudget. Thread-safe.
+struct Pace {
+  Schedule schedule;
+  std::function<std::uint64_t(std::uint64_t saved)> most_begun;  ///< For the Pass.
+  /// Whether an item that ends now must discard its input. Once the rest of the output is sure to
+  /// fit, the input is left to be dropped with its array, which costs less.
+  std::function<bool(std::uint64_t item)> must_discard;
+};
+
 /// Keeps a pass that rewrites the points within three times their size on disk, both copies
 /// counted. What blocks take there depends on how they compress, so it is measured. The output is
 /// expected to take about what the input does.
@@ -36,8 +45,13 @@ class DiskBudget {
   /// For a pass that discards its input as it goes: the fewest phases that keep it within the
   /// budget, all of about the same size.
   Schedule schedule(std::uint64_t items) const;
+  /// Threads idle at the end of each phase of a schedule. So this prefers a single one, whose saves
+  /// free the space while the threads go on.
+  Pace pace(std::uint64_t items) const;
 
  private:
+  /// The share of the output that there is room for, beyond the share `done` that has been saved.
+  double room_after(double done) const;
   /// The share of the pass that is done after each phase. The pass has `waves` items for each
   /// worker, and no phase gets more than `most` of them.
   std::vector<double> cut(double waves, double most) const;
@@ -47,6 +61,7 @@ class DiskBudget {
   std::uint64_t shards_;
   std::uint64_t workers_;
   bool is_negligible_;
+  bool frees_at_saves_ = false;
   // The disk space of one copy, as a share of the points' uncompressed size.
   double input_ = 0;
   double kept_ = 0;

@@ -142,8 +142,10 @@ void TreeWriter::place(std::uint64_t bucket) const {
 /// A save may come between any two leaves, since writing the points again does no harm. A save
 /// cancels the placement hints, so they are given again after it.
 void TreeWriter::write_points(std::uint64_t bucket, const Sort& sort) const {
-  Appender sources(tree_.points.sources(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
-  Appender states(tree_.points.states(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
+  const Range range = tree_.buckets.points_of(bucket);
+  const bool keeps_cached = !tree_.layout.exceeds_caches(sizeof(Point));
+  Appender sources(tree_.points.sources(), range, batch_blocks(tree_), keeps_cached);
+  Appender states(tree_.points.states(), range, batch_blocks(tree_), keeps_cached);
   const std::function<void()> release = [&] {
     sources.release();
     states.release();

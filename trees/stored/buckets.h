@@ -66,14 +66,8 @@ class Buckets {
       return surrounds(point.position) ? bucket_ : buckets_.bucket_of(point);
     }
     /// Whether a position is inside it, and not on a face.
-    bool surrounds(const Position& position) const {
-      unsigned inside = 1;
-      for (int axis = 0; axis < 3; ++axis) {
-        inside &=
-            unsigned{position[axis] > box_.low[axis]} & unsigned{position[axis] < box_.high[axis]};
-      }
-      return inside != 0;
-    }
+    bool surrounds(const Position& position) const { return box_.surrounds(position); }
+    const Box& box() const { return box_; }
     std::uint32_t bucket() const { return bucket_; }
 
    private:

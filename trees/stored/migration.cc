@@ -32,9 +32,20 @@ Migration::Migration(Job& job, const Tree& tree, double dt)
       departures_(fresh_array<std::uint64_t>(job, tree.points.name() + ".departures",
                                              tree.buckets.count())) {}
 
-std::uint32_t Migration::route_moved(const Buckets::Cell& cell, Point point) const {
+std::uint32_t Migration::destination(const Buckets::Cell& cell, Point point) const {
   drift(point, dt_, space_);
   return cell.route(point);
+}
+
+bool Migration::stays(const Buckets::Cell& cell, const Point& point) const {
+  unsigned is_outside = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double x = point.position[axis] + rounded_product(point.velocity[axis], dt_);
+    const bool may_wrap = space_.periodic() && (x < 0 || x >= space_.length(axis));
+    is_outside |= (unsigned{x < cell.box().low[axis]} | unsigned{x > cell.box().high[axis]}) &
+                  unsigned{!may_wrap};
+  }
+  return is_outside == 0 && destination(cell, point) == cell.bucket();
 }
 
 std::uint64_t Migration::run_records(const Tree& tree) {
@@ -87,11 +98,16 @@ Migration::Writer::Writer(const Migration& migration, const Tree& tree, const Ru
       buckets_(tree.buckets.count()),
       may_store_early_(may_store_early),
       room_(buffer.first(run_records(tree))),
-      index_(tree.buckets.offset(bucket)) {}
+      index_(tree.buckets.offset(bucket)) {
+  migration.runs_.expect(bucket, 1);
+}
 
 void Migration::Writer::add(std::span<const Point> points) {
+  const Forecast forecast(migration_, cell_);
+  const std::uint64_t first = std::exchange(index_, index_ + points.size());
   for (const Point& point : points) {
-    const std::uint64_t index = index_++;
+    if (forecast.surely_stays(point)) continue;
+    const std::uint64_t index = first + (&point - points.data());
     const std::uint32_t to = migration_.destination(cell_, point);
     if (to == bucket_) continue;
     if (buffered_ == room_.buckets.size()) {

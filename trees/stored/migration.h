@@ -24,6 +24,7 @@ class Migration {
     Point point;          ///< Before the drift.
     std::uint64_t index;  ///< Of the original, in the tree.
   };
+  class Forecast;
   class Writer;
 
   /// About how much disk one migrant takes; and how much the migrants take for each point of a
@@ -37,17 +38,7 @@ class Migration {
   double dt() const { return dt_; }
   const RawArray& records() const { return runs_.records(); }
   /// The bucket that a point is heading for. `cell` is that of the bucket that holds it.
-  [[gnu::always_inline]] std::uint32_t destination(const Buckets::Cell& cell,
-                                                   const Point& point) const {
-    // Most points stay. For them nothing is copied, which would stall the loads that follow.
-    const auto to = [&](int axis) {
-      return point.position[axis] + rounded_product(point.velocity[axis], dt_);
-    };
-    const Position moved{to(0), to(1), to(2)};
-    if (cell.surrounds(moved) && space_.contains(moved)) [[likely]]
-      return cell.bucket();
-    return route_moved(cell, point);
-  }
+  std::uint32_t destination(const Buckets::Cell& cell, Point point) const;
 
   /// How many Migrants the buffer of a Writer must hold.
   static std::uint64_t run_records(const Tree& tree);
@@ -71,7 +62,7 @@ class Migration {
   void drop() const;
 
  private:
-  std::uint32_t route_moved(const Buckets::Cell& cell, Point point) const;
+  bool stays(const Buckets::Cell& cell, const Point& point) const;
 
   double dt_;
   Space space_;
@@ -79,6 +70,37 @@ class Migration {
   Runs runs_;
   Array<std::uint64_t> departures_;  // How many points leave each bucket.
   double share_ = 0;
+};
+
+/// Tells whether a point's `destination` is its own bucket, nearly always without finding that. It
+/// is small, so that a loop can keep a copy in registers. The arguments must outlive it.
+class Migration::Forecast {
+ public:
+  Forecast(const Migration& migration, const Buckets::Cell& cell)
+      : migration_(migration),
+        cell_(cell),
+        dt_(migration.dt_),
+        box_(migration.space_.clip(cell.box())) {}
+
+  [[gnu::always_inline]] bool surely_stays(const Point& point) const {
+    return box_.surrounds(moved(point));
+  }
+  [[gnu::always_inline]] bool stays(const Point& point) const {
+    return surely_stays(point) || migration_.stays(cell_, point);
+  }
+
+ private:
+  [[gnu::always_inline]] Position moved(const Point& point) const {
+    const auto to = [&](int axis) {
+      return point.position[axis] + rounded_product(point.velocity[axis], dt_);
+    };
+    return {to(0), to(1), to(2)};
+  }
+
+  const Migration& migration_;
+  const Buckets::Cell& cell_;
+  double dt_;
+  Box box_;
 };
 
 /// Collects and stores the migrants of one bucket.

@@ -30,7 +30,13 @@ void PointColumns::get(std::uint64_t first, std::span<Point> into) const {
     const Range part{at, std::min({end, sources_.block_of(at).end, all_states.block_of(at).end})};
     const Checkout<const SourcePoint> sources = sources_.read(part);
     const Checkout<const PointState> states = all_states.read(part);
-    for (std::size_t i = 0; i < part.size(); ++i) into[at++ - first] = join(sources[i], states[i]);
+    const auto join_ahead = [](const SourcePoint& source, const PointState& state) {
+      prefetch_ahead(&source);
+      prefetch_ahead(&state);
+      return join(source, state);
+    };
+    std::transform(sources.begin(), sources.end(), states.begin(), &into[at - first], join_ahead);
+    at = part.end;
   }
 }
 

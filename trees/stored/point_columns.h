@@ -11,6 +11,15 @@
 
 namespace epocharray::trees {
 
+/// For a loop over consecutive records that are not in the nearest caches. The processor's own
+/// prefetcher stops at the end of each page.
+[[gnu::always_inline]] inline void prefetch_ahead(const void* record) {
+  constexpr std::uintptr_t kAheadBytes = 2048;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer may not leave its object.
+  __builtin_prefetch(
+      reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(record) + kAheadBytes));
+}
+
 /// A cheap handle that may be copied. Any thread may use it. Ranges count points.
 class PointColumns {
  public:
@@ -48,9 +57,13 @@ class PointColumns {
 template <class T>
 class Appender {
  public:
-  /// `array` must outlive this object.
-  Appender(const Array<T>& array, Range range, std::uint64_t batch_blocks)
-      : array_(array), left_(range), batch_blocks_(batch_blocks) {}
+  /// `array` must outlive this object. Unless `keeps_cached`, the full blocks are evicted first.
+  Appender(const Array<T>& array, Range range, std::uint64_t batch_blocks, bool keeps_cached)
+      : array_(array),
+        left_(range),
+        cached_from_(range.begin),
+        batch_blocks_(batch_blocks),
+        keeps_cached_(keeps_cached) {}
 
   /// Appends `convert(point)` for each of the points.
   void append(std::span<const Point> points, auto convert) {
@@ -82,6 +95,8 @@ class Appender {
           array_.block_of(left_.begin).begin + batch_blocks_ * array_.records_per_block();
       const Range batch{left_.begin, std::min(left_.end, end)};
       blocks_.clear();
+      if (!keeps_cached_)
+        array_.evict_first({std::exchange(cached_from_, left_.begin), left_.begin});
       blocks_ = array_.overwrite_batch({&batch, 1});
       used_ = 0;
       left_.begin = batch.end;
@@ -91,7 +106,9 @@ class Appender {
 
   const Array<T>& array_;
   Range left_;  // Not checked out yet.
+  std::uint64_t cached_from_;
   const std::uint64_t batch_blocks_;
+  const bool keeps_cached_;
   std::vector<Checkout<T>> blocks_;
   std::size_t used_ = 0;
   std::span<T> room_;

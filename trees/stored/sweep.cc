@@ -169,6 +169,7 @@ void BatchPass::run_batches(Phase& phase, std::uint64_t item, const BatchBody& b
     tree_.prefetch(later[1]);
     points.resize(end - first);
     tree_.get(first, points);
+    if (tree_.layout.exceeds_caches(sizeof(Point))) tree_.points.states().evict_first({first, end});
     nodes.assign(1, Node{});
     const Node root = Clipper{tree_, {first, end}, points, nodes}.clip(tree_.nodes.get(0));
     nodes[0] = root;

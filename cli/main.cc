@@ -35,6 +35,7 @@ constexpr Command kCommands[] = {
     {"report", "Writes an HTML report of a run", define_report},
     {"ls", "Lists a store's arrays and attributes", define_ls},
     {"verify", "Checks every copy of every block in a store", define_verify},
+    {"checkpoint", "Copies a store's last commit into a folder of checkpoints", define_checkpoint},
     {"drop", "Removes arrays and saved trees from a store", define_drop},
     {"discard", "Frees the old folders that were set aside on this host", define_discard},
     {"generate", "Makes synthetic points", define_generate},

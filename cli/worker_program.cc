@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "epocharray/errors.hpp"
+#include "inspection/saved_commit.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/local_cluster.h"
@@ -195,6 +196,13 @@ void require_store(const std::string& folder) {
   if (holds_store(folder)) return;
   check_is_for_one_host(folder);
   throw UsageError(fmt::format("there is no store in {}", folder));
+}
+
+bool is_checkpoint_to_read(const std::string& folder) {
+  if (folder.empty() || !names_checkpoints(folder)) return false;
+  if (!settings_from_launcher()) return true;
+  throw UsageError(
+      fmt::format("{} has checkpoints, which this command reads without `epocharray run`", folder));
 }
 
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main) {

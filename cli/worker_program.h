@@ -37,6 +37,10 @@ void require_dir_for(CLI::App& app, CLI::Option* option);
 /// Throws UsageError unless the folder holds a store for one host.
 void require_store(const std::string& folder);
 
+/// Whether --dir is CKPT[@EPOCH]. A job's worker would ignore that and read the job's store, so
+/// there this throws UsageError instead of saying yes.
+bool is_checkpoint_to_read(const std::string& folder);
+
 /// Prints a line at once, if this is the job's first worker.
 void print_once(const Job& job, const std::string& line);
 

@@ -28,7 +28,7 @@ endfunction()
 
 get_property(tree_parts GLOBAL PROPERTY EA_NUMERIC_LIBRARIES)
 list(REMOVE_ITEM tree_parts ea_passes ea_shuffle ea_tables ea_formats)
-ea_shared_library(shared_core epocharray PARTS ea_api)
+ea_shared_library(shared_core epocharray PARTS ea_api ea_reading)
 ea_shared_library(shared_dataflow epocharray_dataflow PARTS ea_passes ea_shuffle ea_tables
                   USES shared_core)
 ea_shared_library(shared_formats epocharray_formats PARTS ea_formats

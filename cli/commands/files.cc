@@ -5,12 +5,15 @@
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/dtype.h"
+#include "inspection/checkpoint_reader.h"
 #include "inspection/offline_store.h"
+#include "inspection/read_records.h"
 #include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/local_cluster.h"
 #include "options.h"
+#include "temporary_store.h"
 #include "trees/files/input.h"
 #include "trees/files/output.h"
 #include "trees/files/saved_tree_parts.h"
@@ -23,7 +26,6 @@ namespace {
 using namespace trees;
 
 constexpr char kOutputHelp[] = "A .npy, .h5, .fits or .csv file";
-constexpr char kReadDisksOption[] = "--read-disks";
 
 struct Options {
   std::string path;
@@ -33,8 +35,6 @@ struct Options {
   uint64_t count = 0;
   uint64_t seed = 1;
   bool unchecked = false;
-  /// Only `launch_export` gives this option. Without it, a worker ignores --dir.
-  bool reads_disks = false;
   std::optional<uint64_t> back_to_epoch;
 };
 
@@ -60,30 +60,29 @@ class GeneratedTable : public TableReader {
   Generator generator_;
 };
 
-/// An array of a store that has no ledger.
-class OfflineTable : public TableReader {
+class SavedTable : public TableReader {
  public:
-  OfflineTable(const std::string& folder, const Options& options)
-      : store_(folder, options.back_to_epoch) {
-    const Catalogue& catalogue = store_.commit().metadata.catalogue();
-    const bool is_tree = catalogue.attribute(tree_attribute_of(options.array)).has_value();
-    info_ = store_.info(is_tree ? tree_rows_of(options.array) : options.array);
-    origin = fmt::format("{} '{}'", is_tree ? "tree" : "array", options.array);
-    columns = columns_of_record(info_.type, info_.record_bytes);
-    rows = info_.size / records_per_row();
-    decode_annotations(catalogue.attribute(annotations_attribute(info_.name)).value_or(""), *this);
+  SavedTable(const SavedCommit& commit, const std::string& name) : commit_(commit) {
+    const Catalogue& catalogue = commit.metadata().catalogue();
+    const bool is_tree = catalogue.attribute(tree_attribute_of(name)).has_value();
+    array_ = commit.array(is_tree ? tree_rows_of(name) : name);
+    origin = fmt::format("{} '{}'", is_tree ? "tree" : "array", name);
+    columns = columns_of_record(array_.type(), array_.record_bytes());
+    rows = array_.size() / records_per_row();
+    decode_annotations(catalogue.attribute(annotations_attribute(array_.name())).value_or(""),
+                       *this);
     drop_stale_kinds(*this);
   }
 
   void read(const Wanted&, uint64_t first_row, std::span<std::byte> into) const override {
-    store_.get(info_.name, first_row * records_per_row(), into);
+    read_records(commit_, array_, first_row * records_per_row(), into);
   }
 
  private:
-  uint64_t records_per_row() const { return row_bytes(columns) / info_.record_bytes; }
+  uint64_t records_per_row() const { return row_bytes(columns) / array_.record_bytes(); }
 
-  OfflineStore store_;
-  ArrayInfo info_;
+  const SavedCommit& commit_;
+  wire::Array array_;
 };
 
 int to_file(Job& job, const TableReader& table, const std::string& path) {
@@ -115,30 +114,45 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
   return 0;
 }
 
-int export_as_worker(const Options& options, const std::string& folder) {
-  if (!options.reads_disks) refuse_back_to_epoch(options.back_to_epoch);
+int export_as_worker(const Options& options) {
   Job job = join_to_read(*settings_from_launcher());
-  const std::shared_ptr<const TableReader> table =
-      options.reads_disks ? std::make_shared<OfflineTable>(folder, options)
-                          : table_of(job, job.open(options.array));
-  return to_file(job, *select_columns(table, options.columns), options.path);
+  const auto table = select_columns(table_of(job, job.open(options.array)), options.columns);
+  return to_file(job, *table, options.path);
 }
 
-/// No job can run in a folder without a ledger. So the job gets a temporary store, and its workers
-/// only read the files in that folder.
-int launch_export(const Options& options, JobOptions cluster) {
-  name_command(cluster);
-  if (!has_only_disks(cluster.folder)) {
-    require_store(cluster.folder);
-    refuse_back_to_epoch(options.back_to_epoch);
-    return run_locally(cluster);
+/// Files are written by a job. So this process becomes a job of one worker, on a temporary store.
+int export_in_this_process(const SavedCommit& commit, const Options& options,
+                           const Settings& worker) {
+  const auto table =
+      select_columns(std::make_shared<SavedTable>(commit, options.array), options.columns);
+  const TemporaryStore store;
+  Job job = join_to_read(store.only_worker(worker));
+  try {
+    return to_file(job, *table, options.path);
+  } catch (const DataUnavailable& error) {
+    job.fail(error.what());  // With no launcher, the job and `main` would each print the cause.
+    return 1;
   }
-  const OfflineStore store(std::exchange(cluster.folder, {}), options.back_to_epoch);
-  store.info(options.array);  // To refuse a wrong name before any worker starts.
-  fmt::print(stderr, "epocharray: {}\n", store.description());
-  cluster.program.insert(cluster.program.begin() + 2, kReadDisksOption);
+}
+
+int export_array(const Options& options, JobOptions cluster) {
+  const bool is_checkpoint = is_checkpoint_to_read(cluster.folder);
+  if (!is_checkpoint && !settings_from_launcher() && has_only_disks(cluster.folder)) {
+    const OfflineStore store(cluster.folder, options.back_to_epoch);
+    fmt::print(stderr, "epocharray: {}\n", store.description());
+    return export_in_this_process(store, options, cluster.worker);
+  }
+  refuse_back_to_epoch(options.back_to_epoch);
+  if (is_checkpoint) {
+    const CheckpointReader reader(checkpoint::parse_checkpoint_path(cluster.folder));
+    return export_in_this_process(reader, options, cluster.worker);
+  }
+  if (settings_from_launcher()) return export_as_worker(options);
+  require_store(cluster.folder);
+  name_command(cluster);
   return run_locally(cluster);
 }
+
 }  // namespace
 
 Action define_generate(CLI::App& app) {
@@ -196,15 +210,13 @@ Action define_export(CLI::App& app) {
   app.add_option("file,-o,--output", options->path, kOutputHelp)->required();
   add_names_option(app, "--columns", options->columns, "Only these");
   add_back_to_epoch_option(app, options->back_to_epoch);
-  app.add_flag(kReadDisksOption, options->reads_disks)->group("");
   app.footer(
-      "If only one host of a store on several is left, --dir may be that host's. Its disks are "
-      "then\n"
-      "read as they are, and not changed.\n\n"
-      "Example: epocharray export stars stars.npy --dir store");
+      "--dir may be a folder of checkpoints. If only one host of a store on several is left, it\n"
+      "may also be that host's. Its disks are then read as they are, and not changed.\n\n"
+      "Examples: epocharray export stars stars.npy --dir store\n"
+      "          epocharray export stars stars.h5 --dir checkpoints@120");
   return [options, cluster = add_job_options(app, {.needs_store = true})] {
-    return settings_from_launcher() ? export_as_worker(*options, cluster->folder)
-                                    : launch_export(*options, *cluster);
+    return export_array(*options, *cluster);
   };
 }
 

@@ -7,6 +7,7 @@
 #include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
 #include "options.h"
+#include "worker_program.h"
 
 namespace epocharray::cli {
 namespace {
@@ -18,6 +19,7 @@ one host is left, its --dir is enough, provided that it has a copy of everything
 
 Examples:
   epocharray ls --dir store
+  epocharray ls --dir checkpoints@120
   epocharray run --hosts a,b,c --dir store --secret-file key -- epocharray ls --json)";
 
 struct Options {
@@ -26,24 +28,33 @@ struct Options {
   std::optional<uint64_t> back_to_epoch;
 };
 
-void show(const LastCommit& commit, const Options& options) {
-  const nlohmann::ordered_json listing = list_store(commit);
+void show(const nlohmann::ordered_json& listing, const Options& options) {
   report_result(options.json ? format_json(listing) : format_listing(listing));
 }
 
+int show_checkpoint(const Options& options) {
+  refuse_back_to_epoch(options.back_to_epoch);
+  const nlohmann::ordered_json listing =
+      list_checkpoint(CheckpointReader(checkpoint::parse_checkpoint_path(options.folder)));
+  show(listing, options);
+  if (listing["checkpoint"]["missing_files"] == 0) return 0;
+  throw DataUnavailable("files of this checkpoint are missing. `verify` names them");
+}
+
 int list(const Options& options) {
+  if (is_checkpoint_to_read(options.folder)) return show_checkpoint(options);
   if (const std::optional<Settings> worker = settings_from_launcher()) {
     refuse_back_to_epoch(options.back_to_epoch);
     visit_store(*worker, [&](Job& job) {
-      if (job.rank() == 0) show(last_commit_seen_by(*worker), options);
+      if (job.rank() == 0) show(list_store(last_commit_seen_by(*worker)), options);
     });
   } else if (has_only_disks(options.folder)) {
     const OfflineStore store(options.folder, options.back_to_epoch);
     fmt::print(stderr, "epocharray: {}\n", store.description());
-    show(store.commit(), options);
+    show(list_store(store.commit()), options);
   } else {
     refuse_back_to_epoch(options.back_to_epoch);
-    show(last_commit_in(options.folder), options);
+    show(list_store(last_commit_in(options.folder)), options);
   }
   return 0;
 }
@@ -52,7 +63,7 @@ int list(const Options& options) {
 
 Action define_ls(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("--dir", options->folder, "The store's folder")
+  app.add_option("--dir", options->folder, "The store's folder, or CHECKPOINTS[@EPOCH]")
       ->check(not_empty())
       ->required(!settings_from_launcher());
   // For scripts, and off since people read text. No gain was measured; no journal entry has it.

@@ -1,6 +1,6 @@
 // verify: checks the copies on the disks, and perhaps repairs them.
 #include "commands.h"
-#include "inspection/audit.h"
+#include "inspection/checkpoint_audit.h"
 #include "inspection/listing.h"
 #include "launcher/link/launcher_link.h"
 #include "worker_program.h"
@@ -18,6 +18,7 @@ of a lost disk. The store's last run can still be resumed afterwards.
 Examples:
   epocharray verify --dir store
   epocharray verify --dir store --repair
+  epocharray verify --dir checkpoints@120
   epocharray run --hosts a,b,c --dir store --secret-file key -- epocharray verify --json)";
 
 struct Options {
@@ -25,11 +26,18 @@ struct Options {
   bool json = false;
 };
 
-int conclude(const Findings& findings, const Options& options) {
+int conclude(const Findings& findings, const Options& options,
+             const std::string& subject = "store") {
   // This comes first, since a launcher that has only the result of a killed worker exits with 0.
-  if (!findings["ok"]) report_failure("the store is damaged");
+  if (!findings["ok"]) report_failure("the " + subject + " is damaged");
   report_result(options.json ? format_json(findings) : format_findings(findings));
   return findings["ok"] ? 0 : 1;
+}
+
+int verify_checkpoint(const std::string& location, const Options& options) {
+  if (options.repair) throw UsageError("a checkpoint is one copy, so --repair has none to use");
+  const CheckpointReader reader(checkpoint::parse_checkpoint_path(location));
+  return conclude(audit_checkpoint(reader), options, "checkpoint");
 }
 
 }  // namespace
@@ -46,8 +54,10 @@ Action define_verify(CLI::App& app) {
     return conclude(audit_as_worker(*settings_from_launcher(), options->repair), *options);
   });
   return [options, as_job, folder = app.get_option("--dir")] {
+    const auto path = folder->as<std::string>();
+    if (is_checkpoint_to_read(path)) return verify_checkpoint(path, *options);
     if (options->repair || settings_from_launcher()) return as_job();
-    return conclude(audit_folder(folder->as<std::string>()), *options);
+    return conclude(audit_folder(path), *options);
   };
 }
 

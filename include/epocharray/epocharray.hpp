@@ -7,3 +7,4 @@
 #include "epocharray/errors.hpp"
 #include "epocharray/job.hpp"
 #include "epocharray/reductions.hpp"
+#include "epocharray/store.hpp"

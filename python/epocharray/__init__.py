@@ -21,10 +21,12 @@ from .files import export, import_file
 from .job import Job, join
 from .phase import Phase, Results
 from .science import Groups, Run, Totals, fof, knn, match, nbody, pairs, tree
+from .store import SavedArray, Store
+from .store import open as open  # Not in __all__, or `import *` would hide the built-in.
 
 __version__ = _native.version
 __all__ = [
-    "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results",
+    "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results", "Store", "SavedArray",
     "import_file", "export", "tree", "knn", "match", "pairs", "fof", "nbody", "Groups", "Run", "Totals",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed", "Overtaken",

@@ -2,13 +2,30 @@
 import ast
 import math
 import re
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _units
+from .errors import UsageError
+
+
+class Records(Protocol):
+    """What reading needs of a native array."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def size(self) -> int: ...
+    @property
+    def record_bytes(self) -> int: ...
+    @property
+    def type(self) -> str: ...
+    def records_per_block(self) -> int: ...
+    def records_per_extent(self) -> int: ...
+    def get(self, starts: ArrayLike, into: NDArray[Any], /) -> None: ...
 
 
 class Row(NamedTuple):
@@ -45,6 +62,17 @@ class Row(NamedTuple):
     def record_bytes(self, block_bytes: int) -> int:
         """A row is one record. If that would not fit in a block, each element is a record."""
         return self.nbytes if self.nbytes <= block_bytes else self.dtype.itemsize
+
+
+def row_of(records: Records, dtype: DTypeLike) -> Row:
+    """With `dtype`, the records are seen as that."""
+    if dtype is None:
+        return Row.parse(records.type, records.record_bytes)
+    row = Row.of(np.dtype(dtype), ())
+    if row.nbytes != records.record_bytes:
+        raise UsageError(f"array '{records.name}' has records of {records.record_bytes} bytes, "
+                         f"not {row.nbytes}")
+    return row
 
 
 def _plain(descr: Any) -> Any:

@@ -1,18 +1,15 @@
 """Small named values that are saved with the store."""
 import json
-from typing import Any, Iterator, MutableMapping
+from typing import Any, Iterator, Mapping, MutableMapping, Union
 
 from . import _native, _units
 
 
-class Attributes(MutableMapping[str, Any]):
-    """Whatever JSON can hold. Reads show the last sync, and changes take effect at the next.
+class SavedAttributes(Mapping[str, Any]):
+    """The attributes as of a commit."""
 
-    Workers that set the same attribute in one epoch must agree.
-    """
-
-    def __init__(self, native: _native.Job, receiver: _native.Reductions) -> None:
-        self._native, self._receiver = native, receiver
+    def __init__(self, native: Union[_native.Job, _native.Store]) -> None:
+        self._native = native
 
     def __getitem__(self, name: str) -> Any:
         text = self._native.attribute(name)
@@ -23,17 +20,28 @@ class Attributes(MutableMapping[str, Any]):
         except ValueError:  # A program in another language wrote it.
             return text.decode(errors="replace")
 
-    def __setitem__(self, name: str, value: Any) -> None:
-        self._set(name, json.dumps(value, sort_keys=True, default=_from_numpy))
-
-    def __delitem__(self, name: str) -> None:
-        self._set(name, "")
-
     def __iter__(self) -> Iterator[str]:
         return iter(self._native.attribute_names())
 
     def __len__(self) -> int:
         return len(self._native.attribute_names())
+
+
+class Attributes(SavedAttributes, MutableMapping[str, Any]):
+    """Whatever JSON can hold. Reads show the last sync, and changes take effect at the next.
+
+    Workers that set the same attribute in one epoch must agree.
+    """
+
+    def __init__(self, native: _native.Job, receiver: _native.Reductions) -> None:
+        super().__init__(native)
+        self._receiver = receiver
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self._set(name, json.dumps(value, sort_keys=True, default=_from_numpy))
+
+    def __delitem__(self, name: str) -> None:
+        self._set(name, "")
 
     def clear(self) -> None:
         for name in self:  # The inherited method would never end: deletions show only after a sync.

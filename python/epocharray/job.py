@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _deadlock, _native, _units, _views
-from ._records import Row
+from ._records import Row, row_of
 from .array import Array
 from .errors import Error, UsageError, _describe
 from .phase import Phase, Reductions, Results
@@ -197,13 +197,7 @@ class Job(Reductions):
     def open(self, name: str, dtype: DTypeLike = None) -> Array:
         """An array that exists. With `dtype`, its records are seen as that: for a C++ struct."""
         native = self._job.open(name)
-        if dtype is None:
-            return Array(native, Row.parse(native.type, native.record_bytes))
-        row = Row.of(np.dtype(dtype), ())
-        if row.nbytes != native.record_bytes:
-            raise UsageError(f"array '{name}' has records of {native.record_bytes} bytes, "
-                             f"not {row.nbytes}")
-        return Array(native, row)
+        return Array(native, row_of(native, dtype))
 
     def __getitem__(self, name: str) -> Array:
         try:

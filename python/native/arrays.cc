@@ -66,16 +66,6 @@ void set_local(const py::object& frame, const py::object& name, const py::object
 #endif
 }
 
-std::vector<Range> runs_of(const RawArray& array, const Starts& starts, std::size_t bytes) {
-  const std::uint64_t record_bytes = array.info().record_bytes, count = starts.size();
-  if (count == 0 || bytes % (count * record_bytes) != 0) throw py::value_error("uneven runs");
-  std::vector<Range> runs;
-  for (const std::uint64_t start : starts) {
-    runs.push_back({start, start + bytes / count / record_bytes});
-  }
-  return runs;
-}
-
 /// Fills `into` from equally long runs of records.
 void get(const ArrayHandle& handle, const py::object& first_records, const py::buffer& into) {
   const Starts starts = numbers_of<std::uint64_t>(first_records);
@@ -84,7 +74,7 @@ void get(const ArrayHandle& handle, const py::object& first_records, const py::b
   if (starts.size() > 1 && bytes.size() == starts.size() * handle.array.info().record_bytes) {
     return handle.call([&](const RawArray& array) { array.gather(starts, bytes); });
   }
-  const std::vector<Range> runs = runs_of(handle.array, starts, bytes.size());
+  const std::vector<Range> runs = runs_of(handle.array.info(), starts, bytes.size());
   const std::size_t run_bytes = bytes.size() / runs.size();
   handle.call([&](const RawArray& array) {
     if (runs.size() > 1 && runs[0].size() < array.records_per_block()) {
@@ -113,7 +103,7 @@ void put(const ArrayHandle& handle, const py::object& first_records, const py::b
   if (bytes.size() == starts.size() * handle.array.info().record_bytes) {
     return handle.call([&](const RawArray& array) { array.scatter(starts, bytes); });
   }
-  const std::vector<Range> runs = runs_of(handle.array, starts, bytes.size());
+  const std::vector<Range> runs = runs_of(handle.array.info(), starts, bytes.size());
   const std::size_t run_bytes = bytes.size() / runs.size();
   handle.call([&](const RawArray& array) {
     if (runs.size() > 1 && runs[0].size() < array.records_per_block()) {
@@ -131,6 +121,22 @@ auto info(T ArrayInfo::*member) {
 }
 
 }  // namespace
+
+std::vector<Range> runs_of(const ArrayInfo& array, const Starts& starts, std::size_t bytes) {
+  const std::uint64_t record_bytes = array.record_bytes, count = starts.size();
+  if (count == 0 || bytes % (count * record_bytes) != 0) throw py::value_error("uneven runs");
+  std::vector<Range> runs;
+  for (const std::uint64_t start : starts) {
+    runs.push_back({start, start + bytes / count / record_bytes});
+  }
+  return runs;
+}
+
+std::vector<std::string> names_of(const std::vector<ArrayInfo>& arrays) {
+  std::vector<std::string> names(arrays.size());
+  std::ranges::transform(arrays, names.begin(), &ArrayInfo::name);
+  return names;
+}
 
 void bind_arrays(py::module_& module) {
   py::enum_<Intent>(module, "Intent")

@@ -171,12 +171,7 @@ void bind_catalogue(py::class_<Session, SessionPtr>& job) {
            })
       .def("exists",
            [](const Session& self, const std::string& name) { return self.job()->exists(name); })
-      .def("array_names",
-           [](const Session& self) {
-             std::vector<std::string> names;
-             for (const ArrayInfo& info : self.job()->arrays()) names.push_back(info.name);
-             return names;
-           })
+      .def("array_names", [](const Session& self) { return names_of(self.job()->arrays()); })
       .def("parameter",
            [](const SessionPtr& self, const std::string& name, const std::string& text) {
              self->call([&](Job& job) { job.parameter(name, text); });

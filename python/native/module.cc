@@ -8,4 +8,5 @@ PYBIND11_MODULE(_native, module) {
   py::register_local_exception_translator(translate_error);
   bind_arrays(module);
   bind_job(module);
+  bind_store(module);
 }

@@ -82,6 +82,12 @@ struct ArrayHandle {
   }
 };
 
+/// Equally long runs of records, which take `bytes` together.
+std::vector<Range> runs_of(const ArrayInfo& array, const std::vector<std::uint64_t>& starts,
+                           std::size_t bytes);
+std::vector<std::string> names_of(const std::vector<ArrayInfo>& arrays);
+
+void bind_store(py::module_& module);
 void bind_arrays(py::module_& module);
 void bind_job(py::module_& module);
 void bind_files(py::module_& module);

@@ -1,6 +1,15 @@
 #include "api/array_handles.h"
 
+#include <fmt/format.h>
+
 namespace epocharray {
+
+void check_type(const wire::Array& array, std::string_view type) {
+  if (!type.empty() && !array.type().empty() && array.type() != type) {
+    throw UsageError(
+        fmt::format("array '{}' has records of type {}, not {}", array.name(), array.type(), type));
+  }
+}
 
 ArrayInfo info_of(const wire::Array& array) {
   return {array.name(), array.size(), array.record_bytes(), array.type()};

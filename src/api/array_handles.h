@@ -28,6 +28,8 @@ class ArrayHandles {
   std::vector<std::weak_ptr<detail::ArrayState>> handles_;
 };
 
+/// Throws UsageError if the array has another type. An empty type matches all.
+void check_type(const wire::Array& array, std::string_view type);
 ArrayInfo info_of(const wire::Array& array);
 wire::Array encode(const ArrayInfo& info, ArrayId id);
 

@@ -11,13 +11,6 @@ using detail::Client;
 
 constexpr size_t kMaxNameBytes = 1024;
 
-void check_type(const wire::Array& array, std::string_view type) {
-  if (!type.empty() && !array.type().empty() && array.type() != type) {
-    throw UsageError(
-        fmt::format("array '{}' has records of type {}, not {}", array.name(), array.type(), type));
-  }
-}
-
 void check_matches(const wire::Array& array, const ArrayInfo& wanted) {
   if (array.record_bytes() != wanted.record_bytes || array.size() != wanted.size) {
     throw UsageError(fmt::format("array '{}' has {} records of {} bytes, not {} of {}",

@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
-#include <future>
 #include <set>
 
 #include "base/run_list.h"
 #include "commit/commit_plan.h"
 #include "epocharray/errors.hpp"
 #include "inspection/disk_audit.h"
+#include "inspection/in_parallel.h"
 #include "inspection/lost_records.h"
 #include "inspection/visit.h"
 #include "launcher/link/store_folder.h"
@@ -18,8 +17,6 @@
 
 namespace epocharray {
 namespace {
-
-constexpr size_t kMaxProblemsNamed = 100;
 
 /// How many numbers a run list has.
 uint64_t size_of(std::string_view list) {
@@ -56,10 +53,6 @@ class Comparison {
 
   Findings findings() const {
     const std::string lost = lost_blocks();
-    Findings ranges = Findings::array();
-    for (const auto& [array, records] : records_in(lost, commit_.metadata)) {
-      ranges.push_back({{"array", array}, {"begin", records.begin}, {"end", records.end}});
-    }
     return {{"ok", problems_.empty()},
             {"epoch", commit_.ledger.commit_epoch()},
             {"copies", commit_.ledger.copies()},
@@ -70,7 +63,7 @@ class Comparison {
             {"extents_on_one_machine", on_one_machine_},
             {"disagreeing_pairs", disagreeing_},
             {"blocks_without_a_sound_copy", size_of(lost)},
-            {"lost", ranges},
+            {"lost", list_lost_records(lost, commit_.metadata)},
             {"problems", problems_}};
   }
 
@@ -150,9 +143,6 @@ class Comparison {
   std::vector<std::string> problems_;
 };
 
-/// The disks of one host are often one device, which a few readers keep busy.
-constexpr int kParallelDisks = 8;
-
 DiskAudit audit_own_disk(const Settings& worker, const LastCommit& commit) {
   DiskAudit audit =
       audit_disk(worker.data_folder, id_of(*find_member(commit.ledger, worker.name)), commit);
@@ -218,6 +208,14 @@ std::vector<DiskAudit> audits_of_all(DiskAudit own, const LastCommit& commit) {
 
 }  // namespace
 
+Findings list_lost_records(std::string_view blocks, const Metadata& metadata) {
+  Findings ranges = Findings::array();
+  for (const auto& [array, records] : records_in(blocks, metadata)) {
+    ranges.push_back({{"array", array}, {"begin", records.begin}, {"end", records.end}});
+  }
+  return ranges;
+}
+
 Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits) {
   return Comparison(commit, with_absent_workers(commit, std::move(audits))).findings();
 }
@@ -240,6 +238,12 @@ std::string format_findings(const Findings& findings) {
   for (const Findings& lost : findings["lost"]) {
     text += fmt::format("no sound copy: {}\n",
                         describe(LostRange{lost["array"], {lost["begin"], lost["end"]}}));
+  }
+  if (findings.contains("checkpoint_files")) {
+    return text + fmt::format("read {} blocks of the checkpoint of epoch {}: {}",
+                              count("block_copies_read"), count("epoch"),
+                              findings["ok"] ? "all are intact"
+                                             : "it is damaged. `ls` shows the folder's others");
   }
   if (count("corrupt_copies_replaced") + count("extent_copies_rebuilt") > 0) {
     text += fmt::format("replaced {} corrupt copies of blocks, and rebuilt {} copies of extents\n",
@@ -271,16 +275,11 @@ Findings audit_folder(const std::filesystem::path& store_folder) {
   require_a_commit(commit.ledger.commit_epoch(), store_folder);
   const auto& identities = commit.ledger.identities();
   std::vector<DiskAudit> audits(identities.size());
-  std::atomic<int> next_identity = 0;
-  const auto audit_some = [&] {
-    for (int identity = next_identity++; identity < identities.size(); identity = next_identity++) {
-      audits[identity] = audit_disk(data_folder_of(store_folder, identities[identity].name()),
-                                    WorkerId{static_cast<uint16_t>(identity + 1)}, commit);
-    }
-  };
-  std::vector<std::future<void>> readers(kParallelDisks);
-  for (auto& reader : readers) reader = std::async(std::launch::async, audit_some);
-  for (auto& reader : readers) reader.get();
+  in_parallel(audits.size(), kDiskThreads, [&](size_t place) {
+    const std::string& name = identities[static_cast<int>(place)].name();
+    audits[place] = audit_disk(data_folder_of(store_folder, name),
+                               WorkerId{static_cast<uint16_t>(place + 1)}, commit);
+  });
   return findings_of(commit, audits);
 }
 

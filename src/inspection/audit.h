@@ -16,6 +16,11 @@ namespace epocharray {
 /// sentence.
 using Findings = nlohmann::ordered_json;
 
+constexpr size_t kMaxProblemsNamed = 100;
+
+/// The value of `lost`, for a run list of blocks.
+Findings list_lost_records(std::string_view blocks, const Metadata& metadata);
+
 /// `audits` must include that of every worker that holds an extent.
 Findings findings_of(const LastCommit& commit, std::vector<DiskAudit> audits);
 

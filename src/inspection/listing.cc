@@ -1,11 +1,15 @@
 #include "inspection/listing.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/format/names.h"
+#include "checkpoint/format/series.h"
 #include "launcher/link/job_options.h"
+#include "platform/disk/posix_folder.h"
 
 namespace epocharray {
 namespace {
@@ -14,16 +18,16 @@ using Json = nlohmann::ordered_json;
 
 constexpr size_t kShownAttributeBytes = 60;
 
-Json list_array(const wire::Array& array, const Metadata& metadata) {
-  const Geometry geometry(array, metadata.block_bytes());
+/// `written` is in ascending order.
+Json list_array(const wire::Array& array, uint32_t block_bytes, std::span<const ExtentId> written) {
+  const Geometry geometry(array, block_bytes);
   const uint64_t extent_records = geometry.records_per_block * kExtentBlocks;
   uint64_t records_in_use = 0;
-  metadata.map().for_each(
-      [&](ExtentId extent, Placement) {
-        const uint64_t first = (raw(extent) - raw(geometry.first_extent())) * extent_records;
-        records_in_use += std::min(extent_records, array.size() - first);
-      },
-      geometry.first_extent(), geometry.end_extent());
+  for (auto extent = std::ranges::lower_bound(written, geometry.first_extent());
+       extent != written.end() && *extent < geometry.end_extent(); ++extent) {
+    const uint64_t first = (raw(*extent) - raw(geometry.first_extent())) * extent_records;
+    records_in_use += std::min(extent_records, array.size() - first);
+  }
   return {{"name", array.name()},
           {"records", array.size()},
           {"record_bytes", array.record_bytes()},
@@ -86,40 +90,101 @@ std::string format_arrays(const Json& arrays) {
   return text;
 }
 
+Json list_commit(uint64_t store, uint64_t epoch, const Metadata& metadata,
+                 std::span<const ExtentId> written) {
+  Json arrays = Json::array();
+  for (const auto& [id, array] : metadata.catalogue().arrays()) {
+    arrays.push_back(list_array(array, metadata.block_bytes(), written));
+  }
+  Json attributes = Json::object();
+  for (const auto& [name, value] : metadata.catalogue().attributes()) attributes[name] = value;
+  const Json trees = take_trees(arrays, attributes);
+  return {{"store", fmt::format("{:016x}", store)},
+          {"epoch", epoch},
+          {"saved_phases", metadata.phases_saved_by(metadata.run().id())},
+          {"saved_phase_bytes", metadata.bytes_saved_by(metadata.run().id())},
+          {"block_bytes", metadata.block_bytes()},
+          {"arrays", arrays},
+          {"trees", trees},
+          {"attributes", attributes}};
+}
+
+/// `names` are those in its folder.
+Json summarize(const checkpoint::Manifest& manifest, const std::set<std::string>& names) {
+  uint64_t bytes = 0;
+  uint64_t missing = 0;
+  for (const checkpoint::DataFile& file : manifest.files()) {
+    bytes += file.bytes();
+    if (!names.contains(data_file_name(file.name()))) ++missing;
+  }
+  return {{"manifest", checkpoint::manifest_name(manifest.sequence())},
+          {"epoch", manifest.commit().epoch()},
+          {"taken", absl::FormatTime("%FT%TZ", absl::FromUnixSeconds(manifest.unix_seconds()),
+                                     absl::UTCTimeZone())},
+          {"files", manifest.files_size()},
+          {"missing_files", missing},
+          {"bytes", bytes}};
+}
+
+std::string format_checkpoint(const Json& one) {
+  if (one.contains("error")) return "\n" + one["error"].get<std::string>();
+  const std::string missing = fmt::format(", of which {} are MISSING", one["missing_files"].dump());
+  return fmt::format("\n{}: epoch {}, taken {}, {} in {} files{}",
+                     one["manifest"].get<std::string>(), one["epoch"].dump(),
+                     one["taken"].get<std::string>(), format_size(one["bytes"]),
+                     one["files"].dump(), one["missing_files"] == 0 ? "" : missing);
+}
+
+std::string format_headline(const Json& listing) {
+  const auto number = [&](const char* key) { return listing[key].get<uint64_t>(); };
+  const std::string place =
+      listing.contains("checkpoint")
+          ? "a checkpoint"
+          : fmt::format("{} workers on {} machines", number("workers"), number("machines"));
+  return fmt::format("store {} at epoch {}: {}, {} of each {} block, {} saved phases\n",
+                     listing["store"].get<std::string>(), number("epoch"), place,
+                     number("copies") == 1 ? "one copy" : "two copies",
+                     format_size(number("block_bytes")), number("saved_phases"));
+}
+
 }  // namespace
 
 Json list_store(const LastCommit& commit) {
   const auto& [ledger, metadata] = commit;
   std::set<std::string> machines;
   for (const wire::Identity& identity : ledger.identities()) machines.insert(identity.machine());
-  const wire::Catalogue catalogue = metadata.catalogue().encode();
-  Json arrays = Json::array();
-  for (const wire::Array& array : catalogue.arrays()) arrays.push_back(list_array(array, metadata));
-  Json attributes = Json::object();
-  for (const wire::Attribute& attribute : catalogue.attributes()) {
-    attributes[attribute.name()] = attribute.value();
+  std::vector<ExtentId> written;
+  metadata.map().scan([&](ExtentId extent, Placement) { written.push_back(extent); });
+  Json listing = list_commit(ledger.store(), ledger.commit_epoch(), metadata, written);
+  listing["copies"] = ledger.copies();
+  listing["workers"] = ledger.identities_size();
+  listing["machines"] = machines.size();
+  return listing;
+}
+
+Json list_checkpoint(const CheckpointReader& reader) {
+  const std::unique_ptr<SharedFolder> folder = posix_folder(reader.folder());
+  const std::vector<uint64_t> sequences = run_now(checkpoint::list_sequences(*folder));
+  const std::vector<std::string> listed = run_now(folder->list());
+  const std::set<std::string> names(listed.begin(), listed.end());
+  Json listing =
+      list_commit(raw(reader.store()), reader.id().epoch(), reader.metadata(), reader.extents());
+  listing["copies"] = 1;
+  listing["checkpoint"] = summarize(reader.manifest(), names);
+  Json& all = listing["checkpoints"] = Json::array();
+  for (const uint64_t sequence : sequences) {
+    try {
+      const auto manifest = run_now(checkpoint::read_manifest(*folder, sequence));
+      if (manifest) all.push_back(summarize(*manifest, names));
+    } catch (const std::runtime_error& error) {
+      all.push_back({{"manifest", checkpoint::manifest_name(sequence)}, {"error", error.what()}});
+    }
   }
-  const Json trees = take_trees(arrays, attributes);
-  return {{"store", fmt::format("{:016x}", ledger.store())},
-          {"epoch", ledger.commit_epoch()},
-          {"saved_phases", metadata.phases_saved_by(metadata.run().id())},
-          {"saved_phase_bytes", metadata.bytes_saved_by(metadata.run().id())},
-          {"block_bytes", ledger.block_bytes()},
-          {"copies", ledger.copies()},
-          {"workers", ledger.identities_size()},
-          {"machines", machines.size()},
-          {"arrays", arrays},
-          {"trees", trees},
-          {"attributes", attributes}};
+  return listing;
 }
 
 std::string format_listing(const Json& listing) {
-  const auto number = [&](const char* key) { return listing[key].get<uint64_t>(); };
-  std::string text = fmt::format(
-      "store {} at epoch {}: {} workers on {} machines, {} of each {} block, {} saved phases\n",
-      listing["store"].get<std::string>(), number("epoch"), number("workers"), number("machines"),
-      number("copies") == 1 ? "one copy" : "two copies", format_size(number("block_bytes")),
-      number("saved_phases"));
+  std::string text = format_headline(listing);
   text += format_arrays(listing["arrays"]);
   if (!listing["trees"].empty()) text += "\n";
   for (const Json& tree : listing["trees"]) text += format_tree(tree);
@@ -129,6 +194,9 @@ std::string format_listing(const Json& listing) {
     text += fmt::format("\n{} = {}{}", name, format_json(bytes.substr(0, kShownAttributeBytes)),
                         bytes.size() > kShownAttributeBytes ? "..." : "");
   }
+  if (!listing.contains("checkpoints")) return text;
+  text += "\n";
+  for (const Json& one : listing["checkpoints"]) text += format_checkpoint(one);
   return text;
 }
 

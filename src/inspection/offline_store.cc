@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "base/log.h"
 #include "launcher/link/store_folder.h"
+#include "ledger/record/incarnation.h"
 #include "recovery/reopen/reopen.h"
 #include "rpc/wire/convert.h"
 
@@ -32,15 +34,11 @@ std::set<fs::path> worker_folders_in(const fs::path& folder, int depth = 2) {
 
 }  // namespace
 
-bool has_only_disks(const fs::path& store_folder) {
-  return !fs::exists(ledger_folder_of(store_folder) / "record") &&
-         !worker_folders_in(store_folder).empty();
-}
+bool has_disks(const fs::path& store_folder) { return !worker_folders_in(store_folder).empty(); }
 
-struct OfflineStore::Disk {
-  StoreInspector files;
-  std::mutex mutex;
-};
+bool has_only_disks(const fs::path& store_folder) {
+  return !fs::exists(ledger_folder_of(store_folder) / "record") && has_disks(store_folder);
+}
 
 OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t> back_to_epoch)
     : folder_(store_folder) {
@@ -54,64 +52,44 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
   // The record goes into no ledger, so it needs no new incarnation and no lease.
   const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{}, back_to_epoch);
   for (const auto& [folder, commit] : plan.usable_disks) {
-    std::unique_ptr<Disk> disk(new Disk{StoreInspector(folder, commit)});
-    if (disk->files.committed() != commit) continue;
-    std::optional<Metadata> metadata = metadata_of(disk->files, plan.record);
+    auto disk = std::make_unique<StoreInspector>(folder, commit);
+    if (disk->committed() != commit) continue;
+    std::optional<Metadata> metadata = metadata_of(*disk, plan.record);
     if (metadata && !commit_) commit_.emplace(LastCommit{plan.record, std::move(*metadata)});
+    disk->use_page_cache();
     disks_.push_back(std::move(disk));
   }
   if (!commit_) throw DataUnavailable(fmt::format("no manifest in {} can be read", folder_));
 
+  missing_ = plan.damage;
+  if (!plan.absent_machines.empty()) {
+    missing_ += fmt::format(" Any commit that {} made without them is not seen.",
+                            fmt::join(plan.absent_machines, ", "));
+  }
   description_ = fmt::format("{} has no ledger, so its disks are read as they are, at epoch {}.{}",
-                             folder_, plan.record.commit_epoch(), plan.damage);
-  if (plan.absent_machines.empty()) return;
-  description_ += fmt::format(" Any commit that {} made without them is not seen.",
-                              fmt::join(plan.absent_machines, ", "));
+                             folder_, plan.record.commit_epoch(), missing_);
 }
 
-OfflineStore::~OfflineStore() = default;
-
-const wire::Array& OfflineStore::find(const std::string& array) const {
-  if (const wire::Array* found = commit_->metadata.catalogue().find(array)) return *found;
-  throw UsageError(fmt::format("there is no array '{}' in {}", array, folder_));
+void OfflineStore::warn_of_missing_disks() const {
+  if (missing_.empty()) return;
+  write_log_line(LogLevel::warning, fmt::format("the disks in {} are read at epoch {}.{}", folder_,
+                                                id().epoch(), missing_));
 }
 
-ArrayInfo OfflineStore::info(const std::string& array) const {
-  const wire::Array& found = find(array);
-  return {found.name(), found.size(), found.record_bytes(), found.type()};
-}
+wire::CommitId OfflineStore::id() const { return encode(last_commit_id(commit_->ledger)); }
 
-void OfflineStore::get(const std::string& array, uint64_t first, std::span<std::byte> into) const {
-  const wire::Array& found = find(array);
-  const uint64_t record_bytes = found.record_bytes();
-  EA_CHECK(into.size() % record_bytes == 0 && first + into.size() / record_bytes <= found.size());
-  const Geometry geometry(found, commit_->metadata.block_bytes());
-  std::vector<std::byte> block(commit_->metadata.block_bytes());
-  while (!into.empty()) {
-    const uint64_t index = first / geometry.records_per_block;
-    const uint64_t start = index * geometry.records_per_block;
-    const uint64_t end = std::min(start + geometry.records_per_block, found.size());
-    if (!read_block(block_at(geometry.id, index), block)) {
-      throw DataUnavailable(fmt::format("records [{}, {}) of array '{}' have no intact copy in {}",
-                                        start, end, array, folder_));
-    }
-    const uint64_t bytes = std::min<uint64_t>((end - first) * record_bytes, into.size());
-    std::copy_n(&block[(first - start) * record_bytes], bytes, into.begin());
-    into = into.subspan(bytes);
-    first = end;
-  }
-}
-
-bool OfflineStore::read_block(BlockId block, std::span<std::byte> into) const {
-  if (!commit_->metadata.map().at(extent_of(block))) {
+void OfflineStore::read_block(BlockId block, std::span<std::byte> into) const {
+  if (!metadata().map().at(extent_of(block))) {
     std::ranges::fill(into, std::byte{0});  // It was never written.
-    return true;
+    return;
   }
-  return std::ranges::any_of(disks_, [&](const std::unique_ptr<Disk>& disk) {
-    if (!disk->files.holds(extent_of(block))) return false;
-    const std::lock_guard lock(disk->mutex);
-    return disk->files.read(block, into).status != Store::Read::Status::corrupt;
-  });
+  for (const std::unique_ptr<StoreInspector>& disk : disks_) {
+    if (!disk->holds(extent_of(block))) continue;
+    if (disk->read(block, into).status != Store::Read::Status::corrupt) return;
+  }
+  throw DataUnavailable(fmt::format(
+      "{} have no intact copy in {}{}", describe(block), folder_,
+      locks_.empty() ? ". If a job has run there since you opened it, open it again" : ""));
 }
 
 }  // namespace epocharray

@@ -56,7 +56,8 @@ ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metad
 ea_test(ownership_test SOURCES cluster/ownership/layout_test.cc
         cluster/ownership/ownership_map_test.cc DEPENDS ea_ownership ea_sim ea_ledger_record)
 ea_test(reopen_test COMPUTES SOURCES recovery/reopen/reopen_plan_test.cc DEPENDS ea_reopen)
-ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc DEPENDS ea_inspection)
+ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc inspection/store_test.cc
+        DEPENDS ea_inspection)
 ea_test(stealing_test SOURCES data/stealing/assignment_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/save_poll_test.cc
         DEPENDS ea_commit)

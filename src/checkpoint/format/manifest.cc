@@ -7,10 +7,9 @@
 
 #include "base/check.h"
 #include "base/hash.h"
-#include "base/run_list.h"
 #include "base/settings.h"
 #include "epocharray/errors.hpp"
-#include "rpc/wire/convert.h"
+#include "ledger/record/incarnation.h"
 
 namespace epocharray::checkpoint {
 namespace {
@@ -71,7 +70,7 @@ void check(const Manifest& manifest) {
   if (!wire::parse<wire::Snapshot>(manifest.metadata()).map().empty()) throw Malformed("metadata");
   const Metadata metadata(block_bytes, manifest.metadata());
   for (const DataFile& file : manifest.files()) check_file(file, manifest, metadata.catalogue());
-  extents_of(manifest);
+  files_of_extents(manifest);
 }
 
 [[noreturn]] void throw_too_new(const std::string& path, const std::string& need) {
@@ -140,7 +139,7 @@ std::string portable_metadata(const Metadata& metadata) {
   return snapshot.SerializeAsString();
 }
 
-std::string extents_of(const Manifest& manifest) {
+std::vector<Run> files_of_extents(const Manifest& manifest) {
   std::vector<Run> runs;
   for (int place = 0; place < manifest.files_size(); ++place) {
     for (const Run& run : runs_in(manifest.files(place).extents())) {
@@ -148,13 +147,31 @@ std::string extents_of(const Manifest& manifest) {
     }
   }
   std::ranges::sort(runs, {}, &Run::begin);
+  const auto overlap = [](const Run& one, const Run& next) { return next.begin < one.end; };
+  if (std::ranges::adjacent_find(runs, overlap) != runs.end()) throw Malformed("list of files");
+  return runs;
+}
+
+std::string extents_of(const Manifest& manifest) {
   RunWriter all;
-  uint64_t end = 0;
-  for (const Run& run : runs) {
-    if (run.begin < std::exchange(end, run.end)) throw Malformed("list of files");
-    all.add(run);
-  }
+  for (const Run& run : files_of_extents(manifest)) all.add(run);
   return all.finish();
+}
+
+void check_descends(const Manifest& next, const Manifest& last, const std::string& folder) {
+  const auto refuse = [&](std::string_view why) {
+    throw UsageError(
+        fmt::format("the last checkpoint in {}, of epoch {}, {}. Choose another folder", folder,
+                    last.commit().epoch(), why));
+  };
+  const uint64_t epoch = next.commit().epoch();
+  if (last.store() != next.store() || last.block_bytes() != next.block_bytes()) {
+    refuse("is of another store");
+  }
+  if (!why_foreign(last.descent(), decode(last.commit()), next.descent(), epoch).empty()) {
+    refuse("is of a copy of this store that has gone another way");
+  }
+  if (last.commit().epoch() > epoch) refuse(fmt::format("is later than this epoch {}", epoch));
 }
 
 void share_files(const Manifest& base, std::string_view unchanged, Manifest& next) {

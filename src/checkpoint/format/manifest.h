@@ -1,6 +1,7 @@
 // A checkpoint's one small file, which names its data files and holds all that is not blocks.
 #pragma once
 
+#include "base/run_list.h"
 #include "checkpoint/format/checkpoint.pb.h"
 #include "cluster/metadata/metadata.h"
 
@@ -18,6 +19,11 @@ std::string portable_metadata(const Metadata& metadata);
 
 /// A run list from the checkpoint's extents to their files' places in `files()`.
 std::string extents_of(const Manifest& manifest);
+/// The same, unpacked for searching.
+std::vector<Run> files_of_extents(const Manifest& manifest);
+
+/// Throws UsageError unless the commit of `next` is that of `last`, or descends from it.
+void check_descends(const Manifest& next, const Manifest& last, const std::string& folder);
 
 /// Adds to `next` the files of `base` that are worth keeping, for those of their extents that are
 /// in the run list `unchanged`. Whatever `extents_of(next)` then lacks has to be written. A file is

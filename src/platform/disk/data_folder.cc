@@ -40,9 +40,9 @@ bool lock(int descriptor, int how) {
 
 /// A killed worker keeps its lock until the last of its threads has left the kernel, which can be
 /// after its launcher has died and the next one has started.
-bool lock_once_free(int descriptor) {
+bool lock_once_free(int descriptor, int how = LOCK_EX) {
   const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (!lock(descriptor, LOCK_EX | LOCK_NB)) {
+  while (!lock(descriptor, how | LOCK_NB)) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
@@ -81,9 +81,8 @@ void DataFolder::make_and_lock() {
 }
 
 Descriptor DataFolder::lock_for_reading(const fs::path& path) {
-  Descriptor lock(::open((path / kLockName).c_str(), O_RDWR | O_CLOEXEC));
-  if (!lock) lock = Descriptor(::open((path / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
-  if (lock && !lock_once_free(lock.get())) {
+  Descriptor lock(::open((path / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (lock && !lock_once_free(lock.get(), LOCK_SH)) {
     throw UsageError(fmt::format("a worker is still running in {}", path.string()));
   }
   return lock;

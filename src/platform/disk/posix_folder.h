@@ -25,4 +25,9 @@ T run_now(Task<T> task) {
   return task.await_resume();
 }
 
+/// For such a task, which has ended before the bytes can go away.
+inline Buffer unowned(std::span<std::byte> bytes) {
+  return {{std::shared_ptr<void>(), bytes.data()}, bytes.size()};
+}
+
 }  // namespace epocharray

@@ -97,7 +97,16 @@ std::optional<StoreInspector::FileRange> StoreInspector::place_of(BlockId block)
                    location->slot.bytes, location->checksum};
 }
 
+void StoreInspector::use_page_cache() {
+  fcntl(blocks_.get(), F_SETFL, 0);
+  is_cached_ = true;
+}
+
 bool StoreInspector::read_bytes(uint64_t offset, std::span<std::byte> into) {
+  if (is_cached_) {
+    return pread(blocks_.get(), into.data(), into.size(), static_cast<off_t>(offset)) ==
+           std::ssize(into);
+  }
   const uint64_t skipped = offset % kPageBytes;
   const uint64_t bytes = round_up_to_page(skipped + into.size());
   if (pages_.size() < bytes) pages_ = store::page_buffer(bytes);

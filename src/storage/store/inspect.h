@@ -56,6 +56,8 @@ class StoreInspector {
   /// Reads and verifies a committed block of a held extent. Unlike Store::read, it fills `into` for
   /// a block of zeros too.
   Store::Read read(BlockId block, std::span<std::byte> into);
+  /// For readers that want the bytes, and not a verdict on the disk. `read` is thread-safe then.
+  void use_page_cache();
 
  private:
   bool has_suspect_blocks_file();
@@ -64,6 +66,7 @@ class StoreInspector {
   std::filesystem::path folder_;
   std::unique_ptr<store::Replayed> found_;
   Descriptor blocks_;
+  bool is_cached_ = false;
   Buffer pages_;  ///< Aligned for the disk.
 };
 

@@ -1,0 +1,153 @@
+#include "inspection/checkpoint_writer.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <random>
+
+#include "checkpoint/format/names.h"
+#include "checkpoint/format/series.h"
+#include "inspection/checkpoint_reader.h"
+#include "inspection/in_parallel.h"
+#include "platform/disk/posix_folder.h"
+#include "storage/codec/encoded_block.h"
+
+namespace epocharray {
+namespace {
+
+using namespace checkpoint;
+
+constexpr size_t kWriteBytes = 1 << 20;
+constexpr size_t kLeastExtentsPerFile = 16;
+
+Manifest manifest_without_files(const OfflineStore& store, uint64_t sequence) {
+  Manifest manifest;
+  manifest.set_sequence(sequence);
+  manifest.set_store(raw(store.store()));
+  manifest.set_block_bytes(store.metadata().block_bytes());
+  *manifest.mutable_commit() = store.id();
+  *manifest.mutable_descent() = store.metadata().ledger().incarnation();
+  manifest.set_unix_seconds(std::time(nullptr));
+  manifest.set_metadata(portable_metadata(store.metadata()));
+  return manifest;
+}
+
+bool is_same_in_both(const SavedCommit& ours, const SavedCommit& theirs, ExtentId extent) {
+  const size_t block_bytes = ours.metadata().block_bytes();
+  std::vector<std::byte> bytes(2 * block_bytes);
+  try {
+    for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+      ours.read_block(block_at(extent, position), std::span(bytes).first(block_bytes));
+      theirs.read_block(block_at(extent, position), std::span(bytes).last(block_bytes));
+      if (std::memcmp(bytes.data(), &bytes[block_bytes], block_bytes) != 0) return false;
+    }
+  } catch (const DataUnavailable&) {
+    return false;  // If the damage is ours, writing the extent will report it.
+  }
+  return true;
+}
+
+/// A run list. It compares the bytes, so nothing that is damaged in `base` is passed on.
+std::string find_unchanged(const OfflineStore& store, const CheckpointReader& base) {
+  const std::vector<ExtentId> extents = base.extents();
+  std::vector<uint8_t> is_same(extents.size());
+  in_parallel(extents.size(), kDiskThreads, [&](size_t i) {
+    const bool is_written = static_cast<bool>(store.metadata().map().at(extents[i]));
+    if (is_written && is_same_in_both(store, base, extents[i])) is_same[i] = 1;
+  });
+  RunWriter unchanged;
+  for (size_t i = 0; i < extents.size(); ++i) {
+    if (is_same[i] != 0) unchanged.add(raw(extents[i]));
+  }
+  return unchanged.finish();
+}
+
+DataFile write_data_file(const OfflineStore& store, std::span<const ExtentId> extents,
+                         SharedFolder& folder, const FileName& name) {
+  const std::unique_ptr<SharedFile> file = run_now(folder.create(data_file_name(name)));
+  std::string pending;
+  uint64_t offset = 0;
+  const auto flush = [&] {
+    run_now(file->write(offset, unowned(std::as_writable_bytes(std::span(pending)))));
+    offset += pending.size();
+    pending.clear();
+  };
+  const std::vector<std::byte> zeros(store.metadata().block_bytes());
+  std::vector<std::byte> bytes = zeros;
+  DataFileBuilder builder;
+  for (const ExtentId extent : extents) {
+    for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+      const BlockId block = block_at(extent, position);
+      store.read_block(block, bytes);
+      if (std::memcmp(bytes.data(), zeros.data(), zeros.size()) == 0) continue;
+      builder.add_block(block, std::span(bytes).first(compress(bytes.data(), bytes)), pending);
+      if (pending.size() >= kWriteBytes) flush();
+    }
+    builder.end_extent(extent, pending);
+  }
+  DataFile entry = builder.finish(name, pending);
+  flush();
+  run_now(file->sync());
+  return entry;
+}
+
+/// Writes the extents that the manifest lacks. If that fails, it gives their space back.
+std::vector<DataFile> write_the_rest(const OfflineStore& store, const Manifest& manifest,
+                                     SharedFolder& folder, uint64_t attempt) {
+  const std::string shared_list = extents_of(manifest);
+  RunReader shared(shared_list);
+  std::vector<ExtentId> extents;
+  store.metadata().map().scan([&](ExtentId extent, Placement) {
+    if (!shared.contains(raw(extent))) extents.push_back(extent);
+  });
+  const size_t count =
+      std::min((extents.size() + kLeastExtentsPerFile - 1) / kLeastExtentsPerFile, kDiskThreads);
+  const auto name_of = [&](size_t part) {
+    FileName name;
+    name.set_sequence(manifest.sequence());
+    name.set_attempt(attempt);
+    name.set_part(static_cast<uint32_t>(part));
+    return name;
+  };
+  std::vector<DataFile> files(count);
+  try {
+    in_parallel(count, count, [&](size_t part) {
+      const size_t begin = extents.size() * part / count;
+      const size_t end = extents.size() * (part + 1) / count;
+      files[part] = write_data_file(store, {&extents[begin], end - begin}, folder, name_of(part));
+    });
+  } catch (const std::exception&) {
+    std::error_code ignored;  // The first error is the one to report.
+    for (size_t part = 0; part < count; ++part) {
+      std::filesystem::remove(folder.path() + "/" + data_file_name(name_of(part)), ignored);
+    }
+    throw;
+  }
+  return files;
+}
+
+}  // namespace
+
+CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesystem::path& folder) {
+  make_private_folder(folder);
+  const std::unique_ptr<SharedFolder> shared = posix_folder(folder);
+  const std::optional<Manifest> last = run_now(read_last(*shared));
+  Manifest manifest = manifest_without_files(store, last ? last->sequence() + 1 : 1);
+  if (last) {
+    check_descends(manifest, *last, folder);
+    share_files(*last, find_unchanged(store, CheckpointReader(folder, *last)), manifest);
+  }
+  CheckpointBytes bytes;
+  for (const DataFile& file : manifest.files()) bytes.shared += file.bytes();
+  std::random_device random;
+  const uint64_t attempt = std::uniform_int_distribution<uint64_t>()(random);
+  for (DataFile& file : write_the_rest(store, manifest, *shared, attempt)) {
+    bytes.written += file.bytes();
+    *manifest.add_files() = std::move(file);
+  }
+  run_now(publish(*shared, manifest, attempt));
+  run_now(prune(*shared, /*run=*/0, /*keep=*/1));
+  return bytes;
+}
+
+}  // namespace epocharray

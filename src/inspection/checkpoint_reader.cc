@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "checkpoint/format/series.h"
 #include "epocharray/errors.hpp"
 #include "platform/disk/posix_folder.h"
@@ -11,6 +13,8 @@ namespace epocharray {
 namespace {
 
 using namespace checkpoint;
+
+void clear(std::span<std::byte> bytes) { std::memset(bytes.data(), 0, bytes.size()); }
 
 Manifest manifest_at(const Location& location) {
   try {
@@ -53,7 +57,7 @@ void CheckpointReader::read_from_file(BlockId block, std::span<std::byte> into) 
   const ExtentId extent = extent_of(block);
   const auto run = std::ranges::upper_bound(files_of_extents_, raw(extent), {}, &Run::end);
   if (run == files_of_extents_.end() || run->begin > raw(extent)) {
-    return std::fill(into.begin(), into.end(), std::byte{0});
+    return clear(into);
   }
   const auto file = open_files_.get(run->value, [&] {
     const DataFile& entry = manifest_.files(static_cast<int>(run->value));
@@ -63,7 +67,7 @@ void CheckpointReader::read_from_file(BlockId block, std::span<std::byte> into) 
   const auto places = places_.get(
       raw(extent), [&] { return std::make_shared<ExtentPlaces>(run_now(file->locate(extent))); });
   const BlockPlace& place = (*places)[position_in_extent(block)];
-  if (place.encoded_bytes == 0) return std::fill(into.begin(), into.end(), std::byte{0});
+  if (place.encoded_bytes == 0) return clear(into);
   run_now(file->read({&place, 1}, unowned(into)));
   if (!expand(into, place.encoded_bytes)) file->throw_damaged("a block can't be expanded");
 }

@@ -25,11 +25,17 @@ std::string garble(std::string bytes, FuzzedDataProvider& input) {
 
 uint32_t checksum_of(std::string_view bytes) { return checksum(std::as_bytes(std::span(bytes))); }
 
-SmallCheckpoint garbled_checkpoint(FuzzedDataProvider& input) {
-  SmallCheckpoint made(1);
+std::string compressed_block() {
   std::string block(SmallCheckpoint::kBlockBytes, 'x');
   const auto bytes = std::as_writable_bytes(std::span(block));
-  block = garble(block.substr(0, compress(bytes.data(), bytes)), input);
+  return block.substr(0, compress(bytes.data(), bytes));
+}
+
+SmallCheckpoint garbled_checkpoint(FuzzedDataProvider& input) {
+  static const SmallCheckpoint sound(1);
+  static const std::string sound_block = compressed_block();
+  SmallCheckpoint made = sound;
+  const std::string block = garble(sound_block, input);
 
   checkpoint::BlockTable table;
   table.set_stored(1);

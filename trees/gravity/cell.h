@@ -46,7 +46,7 @@ struct alignas(64) Group {
   int first_place;   ///< The index of its first point in the leaf.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
   float lightest;    ///< The least mass that is not 0, or infinity.
-  bool unit_masses;  ///< Every point has a mass of exactly 1, as in any set of equal masses.
+  bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
   /// Only if there are several kinds: the place of each point in its leaf.
   std::uint8_t places[kLanes];
 };

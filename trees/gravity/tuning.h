@@ -94,10 +94,6 @@ inline constexpr float kOpeningRatio = 0.7f;
 inline constexpr float kRoundingShare = 0.2f;
 /// One source alone is summed in float64 if it may use this part of that share.
 inline constexpr float kOneSourceShare = 0.3f;
-/// A PairSum is tried only if the spline's reach is below this share of the group's radius, and
-/// takes only sources whose positions are at most kQuickCoarseness times as coarse as the targets'.
-inline constexpr float kQuickSplineReach = 0.05f;
-inline constexpr float kQuickCoarseness = 4;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 5.0f;
 /// It is also redone if it is below this in the solver's units, where float32 loses light sources.

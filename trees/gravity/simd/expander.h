@@ -207,8 +207,7 @@ class Expander {
     group.first_place = place;
     group.resolution = resolution_;
     group.lightest = fold(select(at_most(mass, 0.0f), INFINITY, mass), kSmaller);
-    group.unit_masses = (at_most(mass, 1.0f) & at_most(1.0f, mass)) ==
-                        first_lanes(std::max(leaf_.leaf_points - place, 0));
+    group.unit_masses = (at_most(mass, 1.0f) & at_most(1.0f, mass)) == kAllLanes;
   }
 
   const Cell& leaf_;

@@ -4,7 +4,6 @@
 #include "trees/gravity/point_walk.h"
 #include "trees/gravity/simd/law.h"
 #include "trees/gravity/simd/pack.h"
-#include "trees/gravity/simd/pair_sum.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -102,18 +101,16 @@ class GroupSum {
     with_law(softening_, refined, [&]<class Law>(const Law& law) {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
-      for (int part = 0; part < slices_for(cell_.leaf_points); ++part)
+      const std::size_t groups = Law::kRefined ? 8 : kMostGroups;
+      for (int part = 0; part < slices_for(cell_.leaf_points); ++part) {
         in_chunks(far, kMostCells, [&](Sources some) { add_far(law, part, some); });
-      if constexpr (Law::kRefined) {
-        in_chunks(close, 8, [&](Sources some) { add_carefully(law, some); });
-      } else {
-        in_chunks(close, kMostGroups, [&](Sources some) { add_close(law, some); });
+        in_chunks(close, groups, [&](Sources some) { add_points(law, part, some); });
+        if (blurred_.empty()) continue;
+        const Mask lanes = first_lanes(cell_.leaf_points) & first_lanes(kWidth) << part * kWidth;
+        add_probes(part, walk(lanes, blurred_));
+        blurred_.clear();
       }
     });
-    for (int part = 0; part < kRegisters; ++part) {
-      const Mask lanes = first_lanes(cell_.leaf_points) & first_lanes(kWidth) << part * kWidth;
-      if (!blurred_[part].empty()) add_probes(part, walk(lanes, blurred_[part]));
-    }
   }
 
   /// The lanes in which float32 may have cost `near` more than the `allowed` error in acceleration:
@@ -131,7 +128,7 @@ class GroupSum {
 
  private:
   static constexpr std::size_t kMostCells = SplineSplit::kMost;
-  static constexpr std::size_t kMostGroups = PairSum::kMostGroups;
+  static constexpr std::size_t kMostGroups = 128;
 
   EA_INLINE std::uint64_t index_of(const Cell& source, int point) const {
     const Group& group = *source.group;
@@ -225,61 +222,6 @@ class GroupSum {
     add_to_near<true>(part, sum);
   }
 
-  /// Most sources go to a PairSum. The targets' own group goes first, and if that is blurred, the
-  /// PairSum would probably be wasted.
-  template <class Law>
-  [[gnu::noinline]] void add_close(const Law& law, Sources sources) {
-    const float reach = Law::kSpline ? spline_reach(softening_.own()) : 0;
-    if (reach > tuning::kQuickSplineReach * cell_.radius) return add_carefully(law, sources);
-    const float own_resolution = cell_.group->resolution;
-    const std::array centre = Interaction::of(cell_, leaf_, kAllLanes).offset;
-    PairSum pairs;
-    float resolution = 0;
-    std::uint32_t places[kMostGroups], *quick_end = places, *others = std::end(places);
-    for (const std::uint32_t place : sources.places) {
-      const Interaction& interaction = sources.list[place];
-      const Cell& source = *interaction.source;
-      if (source.group == nullptr ||
-          source.group->resolution > tuning::kQuickCoarseness * own_resolution ||
-          (softening_.has_kinds && softening_.with(source) != softening_.own()) ||
-          shared_with(source) != 0) {
-        *--others = place;
-        continue;
-      }
-      *quick_end++ = place;
-      resolution = kLarger(resolution, source.group->resolution);
-      Register offset[3];
-      unroll<0, 3>([&](auto i) EA_INLINE { offset[i] = splat(interaction.offset[i]) - centre[i]; });
-      pairs.append(source, offset);
-    }
-    add_carefully(law, {sources.list, {others, std::end(places)}});
-    if (pairs.empty()) return;
-    const bool is_added = std::ranges::all_of(blurred_, &std::vector<CellImage>::empty) &&
-                          add_quickly(pairs, Law::kSpline ? 0 : power<2>(softening_.own()), reach,
-                                      own_resolution + resolution);
-    if (!is_added) add_carefully(law, {sources.list, {places, quick_end}});
-  }
-
-  /// Returns false, and adds nothing, if a pair may be within `reach` or too close for float32.
-  bool add_quickly(PairSum& pairs, float softening_squared, float reach, float resolution) {
-    const PairSum::Result sum = pairs.at(cell_, softening_squared);
-    Lanes position[3];
-    for (int i = 0; i < 3; ++i) position[i] = Lanes::load(cell_.group->position[i]);
-    const Lanes trusted = rough_length(position) * PairSum::kLeastDistance;
-    const Lanes blur = sum.tide * resolution;
-    if (!pairs.nearest_exceeds(sum, max(trusted, std::max(reach, resolution))) ||
-        at_most(blur, most_blur_) != kAllLanes) {
-      return false;
-    }
-    blur_ = blur_ + blur;
-    for (int i = 0; i < 4; ++i) near_[i] = near_[i] + sum.field[i];
-    return true;
-  }
-
-  EA_INLINE void add_carefully(const auto& law, Sources sources) {
-    for (int part = 0; part < slices_for(cell_.leaf_points); ++part) add_points(law, part, sources);
-  }
-
   template <class Law>
   [[gnu::noinline]] void add_points(const Law& law, int part, Sources sources) {
     const Slice slice = view_.slice(part);
@@ -302,6 +244,9 @@ class GroupSum {
           met_itself_ |= same;
           pairs.add_but_to(same >> part * kWidth, *group, i);
         }
+      } else if (group->unit_masses) {
+#pragma GCC unroll 4
+        for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, 1.0f);
       } else {
 #pragma GCC unroll 4
         for (int i = 0; i < (source.leaf_points + 3) / 4 * 4; ++i)
@@ -323,7 +268,7 @@ class GroupSum {
       }
     }
     for (const Interaction* one : std::span(left_out, end))
-      blurred_[part].push_back({one->source, one->image});
+      blurred_.push_back({one->source, one->image});
     blur_.part[part] += blur;
     add_to_near<Law::kRefined>(part, sum);
   }
@@ -339,8 +284,8 @@ class GroupSum {
   Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   /// How much the pulls of the close points would change if each were moved by the resolution.
   Lanes blur_ = 0.0f;
-  float most_blur_ = 0;                         // Of one source.
-  std::vector<CellImage> blurred_[kRegisters];  // Those that have more, for each part.
+  float most_blur_ = 0;             // Of one source.
+  std::vector<CellImage> blurred_;  // Those that have more.
   Mask met_itself_ = 0;
 };
 

@@ -55,6 +55,14 @@ double Reference::error_of(const Force& found, const Refinement& right) const {
 }
 
 std::vector<double> Reference::refine(std::span<Body> bodies) {
+  return refine(bodies, tuning::kWalkShares);
+}
+
+std::vector<double> Reference::estimate_errors(std::vector<Body> bodies) {
+  return refine(bodies, {&tuning::kSampleWalkShare, 1});
+}
+
+std::vector<double> Reference::refine(std::span<Body> bodies, std::span<const double> shares) {
   std::vector<double> squared_errors(bodies.size());
   for (int kind = 0; kind < std::ssize(roots_); ++kind) {
     std::vector<Refinement> unsettled;
@@ -62,7 +70,7 @@ std::vector<double> Reference::refine(std::span<Body> bodies) {
       if (bodies[i].kind == kind)
         unsettled.push_back({&bodies[i], bodies[i].force, least_strength_, &squared_errors[i]});
     }
-    for (const double share : tuning::kWalkShares) {
+    for (const double share : shares) {
       if (!unsettled.empty()) walk(unsettled, cells_.softening_for(kind), share);
     }
   }

@@ -28,6 +28,9 @@ class Reference {
   /// agree. Consecutive bodies share their walks. Returns the square of the relative error that
   /// each force had, in units of the accuracy.
   std::vector<double> refine(std::span<Body> bodies);
+  /// The same with one coarser walk. Its own error, of about 0.2 of the accuracy, adds to the
+  /// result.
+  std::vector<double> estimate_errors(std::vector<Body> bodies);
   /// For a force that came out below `weakest_pull`. Throws UsageError if the body is pulled, but
   /// by less than that in all, or if its pulls cancel and its force misses what is left of them.
   void require_storable_pulls(const Body& body);
@@ -41,6 +44,8 @@ class Reference {
     double* squared_error;
   };
 
+  /// `refine`, with walks of at most these shares of the tolerance.
+  std::vector<double> refine(std::span<Body> bodies, std::span<const double> shares);
   /// Gives the bodies, which are of one kind, a walk with that share of the tolerance. Removes
   /// those for which this settles it.
   void walk(std::vector<Refinement>& unsettled, const Softening& softening, double share);

@@ -81,6 +81,10 @@ std::vector<Reference::Body> bodies_at(const auto& places, const auto& body_at,
   return bodies;
 }
 
+double sum_of(const std::vector<double>& terms) {
+  return std::accumulate(terms.begin(), terms.end(), 0.0);
+}
+
 void redo(Reference right, const auto& places, const auto& body_at, std::span<Force> forces) {
   std::vector<Reference::Body> bodies = bodies_at(places, body_at, forces);
   right.refine(bodies);
@@ -144,19 +148,22 @@ bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
   Reference right = reference();
   std::uint64_t more = std::max({tuning::kLeastSample, forces.size() / tuning::kPointsPerSample,
                                  tuning::kWholeSample * forces.size() / tree_points_});
-  std::uint64_t measured = 0;
+  std::vector<Reference::Body> sample;
   double errors = 0;
   for (const double passing_share : tuning::kPassingShares) {
-    std::vector<Reference::Body> sample =
-        bodies_at(draw_sample(forces.size(), more, body_at(0).index + measured), body_at, forces);
-    for (const double squared_error : right.refine(sample)) errors += squared_error;
-    work_.measured_points += sample.size();
-    more = measured += sample.size();
-    const double error = std::sqrt(errors / measured);
+    const std::vector<Reference::Body> added = bodies_at(
+        draw_sample(forces.size(), more, body_at(0).index + sample.size()), body_at, forces);
+    errors += sum_of(right.estimate_errors(added));
+    work_.measured_points += added.size();
+    sample.insert(sample.end(), added.begin(), added.end());
+    more = sample.size();
+    const double error = std::sqrt(errors / sample.size());
     if (error <= passing_share) return true;
-    if (measured > sample.size() && error > tuning::kFailingShare) break;
+    if (sample.size() > added.size() && error > tuning::kFailingShare) break;
   }
-  return false;
+  // The error may be that of the walks.
+  std::ranges::sort(sample, {}, &Reference::Body::index);
+  return std::sqrt(sum_of(right.refine(sample)) / sample.size()) <= tuning::kPassingShares[0];
 }
 
 void Solver::mend_mesh(const auto& body_at, std::span<Force> forces) {

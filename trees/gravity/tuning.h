@@ -110,6 +110,14 @@ inline constexpr float kMostOverestimate = 8.0f;
 // The measurement of the error: journal/gravity-measured.md.
 /// The tolerances of the walks that an error is measured against, as shares of the solver's.
 inline constexpr double kWalkShares[] = {0x1p-2, 0x1p-5, 0x1p-8, 0x1p-11, 0x1p-14};
+/// A call can pass on one walk with this share. Only its rejection needs the others.
+inline constexpr double kSampleWalkShare = 1;
+/// The accuracy that a call's weak points are redone with, if they are that share of its points.
+/// Where they are few it is coarser, yet they add at most 0.02 to the mean squared error, in units
+/// of the accuracy. Beyond 0.01, an error could hide that a point's pulls cancel.
+inline double accuracy_for_weak(double accuracy, double share) {
+  return std::max(accuracy, std::min({accuracy * std::sqrt(0.02 / share), 8 * accuracy, 0.01}));
+}
 /// Two forces agree if they differ by at most this share of the accuracy.
 inline constexpr double kAgreement = 0.7;
 /// A call's first sample has one point in kPointsPerSample, but at least kLeastSample, and at least

@@ -46,7 +46,10 @@ class LeafSolver {
       if (Force* force = force_at(place))
         bodies.emplace_back(body_at(place)).force = *forces.emplace_back(force);
     }
-    Reference(evaluation.cells, evaluation.roots, evaluation.accuracy, &walk_points<EA_VECTOR_BITS>)
+    if (bodies.empty()) return;
+    const double accuracy = tuning::accuracy_for_weak(
+        evaluation.accuracy, double(bodies.size()) / evaluation.forces.size());
+    Reference(evaluation.cells, evaluation.roots, accuracy, &walk_points<EA_VECTOR_BITS>)
         .refine(bodies);
     for (std::size_t i = 0; i < bodies.size(); ++i) *forces[i] = bodies[i].force;
     evaluation.work.weak_points += weak_.size();

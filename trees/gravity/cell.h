@@ -69,10 +69,10 @@ struct Cell {
   mutable const Cell* children;    ///< Two in a row. Null until opened, and for a group.
   const Group* group;              ///< Null unless the cell is a group.
   const Node* node;                ///< Its own, or that of the leaf that it is part of.
-  /// The moments, times the factors that fields.h would otherwise apply in every interaction: the
-  /// second moments times 3, and the third times -15 / 2.
+  /// The moments without their traces, times the factors that fields.h would otherwise apply in
+  /// every interaction: the second moments times 3, and the third times -15 / 2.
   float weighted[kMoments];
-  float trace;            ///< Of the second moments.
+  float trace;            ///< Of the second moments. Only softening needs the traces.
   float third_traces[3];  ///< Times 3 / 2.
 
   bool is_leaf() const { return stored && leaf_points > 0; }

@@ -37,13 +37,19 @@ EA_INLINE inline T shape_penalty(const T* moments, const T& trace) {
 /// root.
 template <class T>
 EA_INLINE inline void set_shape(auto& cell, const T* __restrict moments, const auto& root) {
-  constexpr int kThird = kMoment<0, 0, 0>;
-  unroll<0, kMoments>(
-      [&](auto i) EA_INLINE { cell.weighted[i] = (i < kThird ? 3.0f : -7.5f) * moments[i]; });
   cell.trace = moments[kMoment<0, 0>] + moments[kMoment<1, 1>] + moments[kMoment<2, 2>];
   unroll<0, 3>([&](auto i) EA_INLINE {
     cell.third_traces[i] =
         (moments[kMoment<i, 0, 0>] + moments[kMoment<i, 1, 1>] + moments[kMoment<i, 2, 2>]) * 1.5f;
+  });
+  unroll<0, kMoments>([&](auto i) EA_INLINE {
+    constexpr Powers k = powers_at(kFirstMoment + i);
+    constexpr int odd_axes = k.of[0] % 2 + k.of[1] % 2 + k.of[2] % 2;
+    constexpr int odd = k.of[1] % 2 + k.of[2] % 2 * 2;
+    T weighted = (k.rank() == 2 ? 3.0f : -7.5f) * moments[i];
+    if constexpr (odd_axes == 0) weighted -= cell.trace;
+    if constexpr (odd_axes == 1) weighted += float{k.of[odd]} * cell.third_traces[odd];
+    cell.weighted[i] = weighted;
   });
   cell.spread = cell.radius * root(cell.trace);
   cell.error_coefficient = root(cell.mass) * shape_penalty(moments, cell.trace);

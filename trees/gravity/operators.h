@@ -26,6 +26,11 @@ EA_INLINE inline void unroll(Body&& body) {
   if constexpr (Begin < End) unroll<Begin>(std::make_integer_sequence<int, End - Begin>{}, body);
 }
 
+/// Calls body(value), where the value is a constant expression.
+EA_INLINE inline void with_constant(bool value, const auto& body) {
+  value ? body(std::true_type{}) : body(std::false_type{});
+}
+
 template <int Exponent, class T>
 EA_INLINE inline T power(const T& base) {
   if constexpr (Exponent == 1) {

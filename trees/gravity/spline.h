@@ -57,7 +57,7 @@ class SplineSighting {
     unroll<0, 3>([&](auto i) EA_INLINE { u[i] = separation[i] * inverse; });
     unroll<0, 3>([&](auto i) EA_INLINE {
       qu_[i] = moment(kMoment<i, 0>) * u[0] + moment(kMoment<i, 1>) * u[1] +
-               moment(kMoment<i, 2>) * u[2];
+               moment(kMoment<i, 2>) * u[2] + source.trace * u[i];
     });
     uqu_ = dot(u, qu_);
     radial_ = -2.5f * factors.of[3] * uqu_ + 1.5f * source.trace * factors.of[2];
@@ -66,14 +66,15 @@ class SplineSighting {
   EA_INLINE void add_field(T* field) const {
     const T* f = factors.of;
     const auto* traces = source_.third_traces;
+    const T trace = u[0] * traces[0] + u[1] * traces[1] + u[2] * traces[2];
     T ouu[3];
     unroll<0, 3>([&](auto i) EA_INLINE {
       ouu[i] = u[0] * (moment(kMoment<i, 0, 0>) * u[0] +
                        2 * (moment(kMoment<i, 0, 1>) * u[1] + moment(kMoment<i, 0, 2>) * u[2])) +
                u[1] * (moment(kMoment<i, 1, 1>) * u[1] + 2 * moment(kMoment<i, 1, 2>) * u[2]) +
-               u[2] * (moment(kMoment<i, 2, 2>) * u[2]);
+               u[2] * (moment(kMoment<i, 2, 2>) * u[2]) - dot(u, u) * traces[i] - 2 * trace * u[i];
     });
-    const T ouuu = dot(u, ouu), trace = u[0] * traces[0] + u[1] * traces[1] + u[2] * traces[2];
+    const T ouuu = dot(u, ouu);
     const T quadrupole = 0.5f * (f[2] * uqu_ - f[1] * source_.trace);
     const T octupole = 1.f / 3 * f[3] * ouuu + f[2] * trace;
     field[0] += potential_ * (f[0] + angle_ * angle_ * (quadrupole + angle_ * octupole));
@@ -97,7 +98,7 @@ class SplineSighting {
       constexpr int i = k.first_axis(), j = (k - along(i)).first_axis();
       tide[n] += with_uu * u[i] * u[j] +
                  scaled * (f[2] * moment(n) - 5 * f[3] * (u[i] * qu_[j] + u[j] * qu_[i]));
-      if constexpr (i == j) tide[n] += scaled * radial_ - weight * f[1];
+      if constexpr (i == j) tide[n] += scaled * (radial_ + f[2] * source_.trace) - weight * f[1];
     });
   }
 

@@ -57,6 +57,10 @@ inline constexpr float kRepeatsShare = 0.4f;
 
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
+/// Multipoles are taken as Newtonian while the square of softening / r is below this, which shows
+/// no more than the processor's estimate of a square root does. The second is for refined roots.
+inline constexpr float kNewtonian = 4e-4f;
+inline constexpr float kFineNewtonian = 1e-6f;
 /// Errors are larger near the joints of the spline. The tolerance of cells smaller than its reach
 /// is multiplied by this.
 inline constexpr float kSplineShare = 0.25f;

@@ -12,27 +12,38 @@ namespace {
 template <class Law>
 class Pairs {
  public:
-  /// The potential and the acceleration are added to `sum`.
-  EA_INLINE Pairs(const Law& law, const Cell& source, Register (&sum)[4])
-      : sum_(sum),
-        added_(law.added(source)),
+  EA_INLINE Pairs(const Law& law, const Cell& source)
+      : added_(law.added(source)),
         reach_(Law::kSpline ? spline_reach(law.softening.with(source)) : 0) {}
 
-  EA_INLINE void add(const Group& group, int i, float mass) {
-    add_at(group.position[0][i], group.position[1][i], group.position[2][i], mass, added_);
+  /// A source that is not a group counts as one point.
+  EA_INLINE void add_all(const Cell& source) {
+    const Group* group = source.group;
+    const auto add = [&](int i, float mass) EA_INLINE {
+      add_at(group->position[0][i], group->position[1][i], group->position[2][i], mass, added_);
+    };
+    if (group == nullptr) {
+      add_at(0, 0, 0, source.mass, added_);
+    } else if (group->unit_masses) {
+#pragma GCC unroll 8
+      for (int i = 0; i < kLanes; ++i) add(i, 1.0f);
+    } else {
+      for (int first = 0; first < source.leaf_points; first += 2)
+        unroll<0, 2>([&](auto i) EA_INLINE { add(first + i, group->mass[first + i]); });
+    }
   }
 
   /// The lanes in `same` hold the source point itself. For them it is treated as massless and far
   /// away.
-  EA_INLINE void add_but_to(Mask same, const Group& group, int i) {
+  EA_INLINE void add_but_to(Integers same, const Group& group, int i) {
     add_at(group.position[0][i], group.position[1][i], group.position[2][i],
-           select(same, Register{}, splat(group.mass[i])), select(same, splat(1e37f), added_));
+           Register(Integers(splat(group.mass[i])) & ~same),
+           added_ + Register(Integers(splat(1e37f)) & same));
   }
 
-  EA_INLINE void add_at_centre(float mass) { add_at(0, 0, 0, mass, added_); }
-
-  Register at[3];   ///< Where the targets are, from the source's centre.
-  Register tide{};  ///< The sum of the pulls over the distances.
+  Register at[3];        ///< Where the targets are, from the source's centre.
+  Register sum[4] = {};  ///< The potential and the acceleration.
+  Register tide{};       ///< The sum of the pulls over the distances.
 
  private:
   EA_INLINE void add_at(float x, float y, float z, auto mass, Register added) {
@@ -51,11 +62,10 @@ class Pairs {
       pull = potential * (inverse * inverse);
     }
     tide += pull;
-    sum_[0] += potential;
-    unroll<0, 3>([&](auto axis) EA_INLINE { sum_[1 + axis] -= pull * away[axis]; });
+    sum[0] += potential;
+    unroll<0, 3>([&](auto axis) EA_INLINE { sum[1 + axis] -= pull * away[axis]; });
   }
 
-  Register (&sum_)[4];
   const Register added_;
   const float reach_;
 };
@@ -68,8 +78,10 @@ class GroupSum {
   GroupSum(const Target& target, const Cell& leaf, std::span<const std::uint64_t> indices,
            const Softening& softening)
       : cell_(*target.cell), leaf_(leaf), is_scattered_(!indices.empty()), softening_(softening) {
-    if (is_scattered_)
+    if (is_scattered_) {
       std::fill(std::ranges::copy(indices, indices_).out, std::end(indices_), UINT64_MAX);
+      all_indices_ = {std::ranges::min(indices), std::ranges::max(indices) + 1};
+    }
     const Interaction own = Interaction::of(cell_, leaf, kAllLanes);
     const float per_radius = reciprocal(cell_.radius);
     Lanes offset[3];
@@ -102,15 +114,14 @@ class GroupSum {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
       const std::size_t groups = Law::kRefined ? 8 : kMostGroups;
-      for (int part = 0; part < slices_for(cell_.leaf_points); ++part) {
+      for (int part = 0; part < slices_for(cell_.leaf_points); ++part)
         in_chunks(far, kMostCells, [&](Sources some) { add_far(law, part, some); });
-        in_chunks(close, groups, [&](Sources some) { add_points(law, part, some); });
-        if (blurred_.empty()) continue;
-        const Mask lanes = first_lanes(cell_.leaf_points) & first_lanes(kWidth) << part * kWidth;
-        add_probes(part, walk(lanes, blurred_));
-        blurred_.clear();
-      }
+      in_chunks(close, groups, [&](Sources some) { add_points(law, some); });
     });
+    for (int part = 0; part < kRegisters; ++part) {
+      const Mask lanes = first_lanes(cell_.leaf_points) & first_lanes(kWidth) << part * kWidth;
+      if (!blurred_[part].empty()) add_probes(part, walk(lanes, blurred_[part]));
+    }
   }
 
   /// The lanes in which float32 may have cost `near` more than the `allowed` error in acceleration:
@@ -130,33 +141,30 @@ class GroupSum {
   static constexpr std::size_t kMostCells = SplineSplit::kMost;
   static constexpr std::size_t kMostGroups = 128;
 
-  EA_INLINE std::uint64_t index_of(const Cell& source, int point) const {
-    const Group& group = *source.group;
-    return source.node->points.begin +
-           (softening_.has_kinds ? group.places[point] : group.first_place + point);
+  /// The place of a group's point in its leaf.
+  EA_INLINE int place_of(const Group& group, int point) const {
+    return softening_.has_kinds ? group.places[point] : group.first_place + point;
   }
 
-  /// The lanes whose targets the source may hold. With several kinds, these include the targets in
-  /// other groups of the same leaf.
-  EA_INLINE Mask shared_with(const Cell& source) const {
-    if (!is_scattered_) return &source == &cell_ ? kAllLanes : 0;
-    if (source.kind != softening_.kind) return 0;
-    const bool whole_leaf = softening_.has_kinds;
-    const std::uint64_t first = whole_leaf ? source.node->points.begin : index_of(source, 0);
-    const std::uint64_t count = whole_leaf ? source.node->points.size() : source.leaf_points;
-    std::uint64_t lanes = 0;
-    for (std::uint64_t lane = 0; lane < kLanes; ++lane)
-      lanes |= std::uint64_t{indices_[lane] - first < count} << lane;
-    return lanes;
-  }
-
-  /// The one of the `shared` lanes that holds a source group's point, if any does.
-  EA_INLINE Mask lane_of(const Cell& source, int point, Mask shared) const {
-    if (!is_scattered_) return 1 << point;
-    Mask same = 0;
-    for (; shared != 0; shared &= shared - 1)
-      same |= indices_[__builtin_ctz(shared)] == index_of(source, point) ? shared & -shared : 0;
-    return same;
+  /// Whether a source group may hold any of the targets. If so, sets the `places` that the targets
+  /// have in its leaf, or -1.
+  EA_INLINE bool may_hold_targets(const Cell& source, std::int32_t (&places)[kLanes]) const {
+    if (!is_scattered_) {
+      if (&source != &cell_) return false;
+      std::iota(places, places + kLanes, source.group->first_place);
+      return true;
+    }
+    if (source.kind != softening_.kind || source.leaf_points == 0) return false;
+    const std::uint64_t begin = source.node->points.begin;
+    const std::uint64_t first = begin + place_of(*source.group, 0);
+    const std::uint64_t last = begin + place_of(*source.group, source.leaf_points - 1);
+    const Range held = softening_.has_kinds ? source.node->points : Range{first, last + 1};
+    if (held.end <= all_indices_.begin || held.begin >= all_indices_.end) return false;
+    std::int32_t none = -1;
+    for (int lane = 0; lane < kLanes; ++lane)
+      none &= places[lane] =
+          indices_[lane] - held.begin < held.size() ? indices_[lane] - begin : -1;
+    return none >= 0;
   }
 
   template <bool kRefined>
@@ -194,18 +202,26 @@ class GroupSum {
   template <class Law>
   [[gnu::noinline]] void add_cells(const Law& law, int part, Sources sources) {
     const Slice slice = view_.slice(part);
-    Register sum[4] = {};
+    Register sum[4] = {}, nearest{};
     // In two loops. In one, too long a chain of operations would wait for each square root.
-    Bearing<Register> bearings[kMostCells];
-    for (Bearing<Register>* bearing = bearings; const Interaction& interaction : sources) {
-      __builtin_prefetch(interaction.source->weighted);
-      __builtin_prefetch(&interaction.source->third_traces[2]);
+    struct {
+      Bearing<Register> bearing;
+      const Cell* source;
+    } staged[kMostCells], *end = staged;
+    for (const Interaction& interaction : sources) {
+      const Cell* source = interaction.source;
+      prefetch<sizeof(Cell::weighted) + 1>(source->weighted);
       Register away[3];
-      const Register squared = slice.separate(interaction, away, law.added(*interaction.source));
-      *bearing++ = Bearing(away, inverse_root<Law::kRefined>(squared));
+      const Register inverse =
+          inverse_root<Law::kRefined>(slice.separate(interaction, away, law.added(*source)));
+      nearest = kLarger(nearest, inverse);
+      end->bearing.set(away, inverse);
+      end++->source = source;
     }
-    for (const Bearing<Register>* bearing = bearings; const Interaction& interaction : sources)
-      Sighting(*interaction.source, *bearing++).add_field(sum);
+    with_constant(law.needs_traces(nearest), [&](auto traces) EA_INLINE {
+      for (const auto& [bearing, source] : std::span(staged, end))
+        Sighting<traces, Register>(*source, bearing).add_field(sum);
+    });
     add_to_near<Law::kRefined>(part, sum);
   }
 
@@ -223,60 +239,54 @@ class GroupSum {
   }
 
   template <class Law>
-  [[gnu::noinline]] void add_points(const Law& law, int part, Sources sources) {
-    const Slice slice = view_.slice(part);
-    Register sum[4] = {}, blur{};
-    // A call within the loop would make it keep its sums in memory.
-    const Interaction *left_out[kMostGroups], **end = left_out;
+  [[gnu::noinline]] void add_points(const Law& law, Sources sources) {
+    const int parts = slices_for(cell_.leaf_points);
+    Register sums[kRegisters][4] = {};
     for (std::size_t next = 0; next < sources.size();) {
       const Interaction& interaction = sources[next++];
       prefetch<sizeof(Group)>(sources[std::min(next, sources.size() - 1)].source->group);
       const Cell& source = *interaction.source;
       const Group* group = source.group;
-      const Register before[4] = {sum[0], sum[1], sum[2], sum[3]};
-      Pairs<Law> pairs(law, source, sum);
-      slice.separate(interaction, pairs.at);
-      if (group == nullptr) {
-        pairs.add_at_centre(source.mass);
-      } else if (const Mask shared = interaction.image == 0 ? shared_with(source) : 0) {
-        for (int i = 0; i < source.leaf_points; ++i) {
-          const Mask same = lane_of(source, i, shared);
-          met_itself_ |= same;
-          pairs.add_but_to(same >> part * kWidth, *group, i);
-        }
-      } else if (group->unit_masses) {
-#pragma GCC unroll 4
-        for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, 1.0f);
-      } else {
-#pragma GCC unroll 4
-        for (int i = 0; i < (source.leaf_points + 3) / 4 * 4; ++i)
-          pairs.add(*group, i, group->mass[i]);
-      }
-      const Register tide = pairs.tide;
-      const float resolution = cell_.group->resolution + (group ? group->resolution : 0);
+      std::int32_t places[kLanes];
+      const bool is_shared = group && interaction.image == 0 && may_hold_targets(source, places);
+      const Register resolution = splat(cell_.group->resolution + (group ? group->resolution : 0));
       // Within the resolution a point may be much closer than it seems, and `tide` far too low.
       // Such a point adds at least 2^33 times its mass here, however light it is.
-      const float most = group ? std::min(source.mass, 0x1p24f * group->lightest) : source.mass;
-      const Register blurring = tide * resolution;
-      if ((at_most(blurring, splat(most_blur_)) &
-           at_most(blurring * power<2>(resolution), splat(most))) == first_lanes(kWidth))
-          [[likely]] {
-        blur += blurring;
-      } else {
-        unroll<0, 4>([&](auto i) EA_INLINE { sum[i] = before[i]; });
-        *end++ = &interaction;
+      const float most = group ? kSmaller(source.mass, 0x1p24f * group->lightest) : source.mass;
+      for (int part = 0; part < parts; ++part) {
+        Pairs<Law> pairs(law, source);
+        view_.slice(part).separate(interaction, pairs.at);
+        is_shared ? add_shared(pairs, source, part, places) : pairs.add_all(source);
+        const Register blurring = pairs.tide * resolution;
+        if ((at_most(blurring, splat(most_blur_)) &
+             at_most(blurring * power<2>(resolution), splat(most))) == first_lanes(kWidth))
+            [[likely]] {
+          blur_.part[part] += blurring;
+          unroll<0, 4>([&](auto i) EA_INLINE { sums[part][i] += pairs.sum[i]; });
+        } else {
+          blurred_[part].push_back({&source, interaction.image});
+        }
       }
     }
-    for (const Interaction* one : std::span(left_out, end))
-      blurred_.push_back({one->source, one->image});
-    blur_.part[part] += blur;
-    add_to_near<Law::kRefined>(part, sum);
+    for (int part = 0; part < parts; ++part) add_to_near<Law::kRefined>(part, sums[part]);
+  }
+
+  /// Leaves out the pairs of a target with itself. `places` are as `may_hold_targets` sets them.
+  EA_INLINE void add_shared(auto& pairs, const Cell& source, int part, const std::int32_t* places) {
+    Integers met{};
+    for (int i = 0; i < source.leaf_points; ++i) {
+      const Integers same = load<Integers>(places + part * kWidth) == place_of(*source.group, i);
+      met |= same;
+      pairs.add_but_to(same, *source.group, i);
+    }
+    met_itself_ |= sharing(met, met) << part * kWidth;
   }
 
   const Cell& cell_;
   const Cell& leaf_;
   const bool is_scattered_;
   std::uint64_t indices_[kLanes];  // Unused lanes match no point.
+  Range all_indices_;
   const Softening& softening_;
   Viewpoints view_;
   Lanes far_[4];
@@ -284,8 +294,8 @@ class GroupSum {
   Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   /// How much the pulls of the close points would change if each were moved by the resolution.
   Lanes blur_ = 0.0f;
-  float most_blur_ = 0;             // Of one source.
-  std::vector<CellImage> blurred_;  // Those that have more.
+  float most_blur_ = 0;                         // Of one source.
+  std::vector<CellImage> blurred_[kRegisters];  // Those that have more, for each part.
   Mask met_itself_ = 0;
 };
 

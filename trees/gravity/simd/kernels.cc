@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <cstddef>
+#include <numeric>
 #include <vector>
 
 #include "trees/gravity/point_walk.h"

@@ -31,6 +31,13 @@ class Law {
     return kForm == Form::plummer_with_kinds ? lengths * lengths : common_;
   }
 
+  /// Whether multipoles need their traces at any of these inverse distances.
+  EA_INLINE bool needs_traces(Register inverse) const {
+    if constexpr (kForm != Form::plummer) return !kSpline;
+    constexpr float kMost = kRefined ? tuning::kFineNewtonian : tuning::kNewtonian;
+    return at_most(inverse * common_ * inverse, splat(kMost)) != first_lanes(kWidth);
+  }
+
   const Softening& softening;
 
  private:

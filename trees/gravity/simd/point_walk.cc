@@ -121,7 +121,7 @@ class ProbeLanes {
     if (distance.is_within_spline) {
       SplineSighting(source, separation.away, inverse, distance.q).add_field(field_);
     } else {
-      Sighting(source, separation.away, inverse).add_field(field_);
+      Sighting<true, Doubles>(source, {separation.away, inverse}).add_field(field_);
     }
   }
 

@@ -43,6 +43,7 @@ class SeriesSum {
   using Blocks = std::span<const Block* const>;
   struct Staged {
     Bearing<Register> bearing;
+    Products<Register> products;
     Register weight[2];  // For ranks 3 and 4.
   };
 
@@ -123,22 +124,29 @@ class SeriesSum {
   template <class Law>
   [[gnu::noinline]] static void sum_low_ranks(const Law& law, const Series target, Integers bit,
                                               Blocks blocks, Staged* staged, Register* sums) {
+    Register nearest{};
     for (Staged* next = staged; const Block* block : blocks) {
       Register away[3];
       const Register root =
           inverse_root<Law::kRefined>(separate(target, *block, away, law.added(block->softening)));
-      next++->bearing = Bearing(away, (block->targets & bit) != 0 ? root : Register{});
+      const Register inverse = (block->targets & bit) == 0 ? Register{} : root;
+      nearest = kLarger(nearest, inverse);
+      next->bearing.set(away, inverse);
+      next->products.set(next->bearing.u);
+      ++next;
     }
     Register sum[terms_through(2)] = {}, isotropic{};
-    for (const Block* block : blocks) {
-      Staged& source = *staged++;
-      const Sighting seen(block->cells, source.bearing);
-      const Register angle = target.radius * source.bearing.inverse, weight = seen.pull * angle;
-      source.weight[0] = weight * angle;
-      source.weight[1] = weight * angle * angle;
-      seen.add_tide(weight, sum + terms_through(1), isotropic);
-      seen.add_field(sum);
-    }
+    with_constant(law.needs_traces(nearest), [&](auto traces) EA_INLINE {
+      for (const Block* block : blocks) {
+        Staged& source = *staged++;
+        const Sighting<traces, Register, CellColumns> seen(block->cells, source.bearing);
+        const Register angle = target.radius * source.bearing.inverse, weight = seen.pull * angle;
+        source.weight[0] = weight * angle;
+        source.weight[1] = weight * angle * angle;
+        seen.add_tide(weight, sum + terms_through(1), isotropic);
+        seen.add_field(sum);
+      }
+    });
     unroll<0, 3>([&](auto i) EA_INLINE { sum[kTerm<i, i>] = 2 * sum[kTerm<i, i>] + isotropic; });
     unroll<0, terms_through(2)>([&](auto i) EA_INLINE { sums[i] = sum[i]; });
   }
@@ -146,7 +154,17 @@ class SeriesSum {
   template <int Rank>
   [[gnu::noinline]] static void sum_rank(std::span<const Staged> staged, Register* sums) {
     PowerSums<Rank, Register> powers;
-    for (const Staged& source : staged) powers.add(source.weight[Rank - 3], source.bearing.u);
+    const auto add = [&]<int kBegin, int kEnd>() EA_INLINE {
+      for (const Staged& source : staged) {
+        const auto weight_of = [&](int) EA_INLINE { return source.weight[Rank - 3]; };
+        powers.template add<kBegin, kEnd>(weight_of, source.bearing.u, source.products);
+      }
+    };
+    // The 22 sums of rank 4 need two loops if there are only 16 registers.
+    constexpr int kEnd = terms_through(Rank);
+    constexpr int kCut = Rank == 4 && kWidth < kLanes ? kTerm<0, 0, 1, 1> : kEnd;
+    add.template operator()<0, kCut>();
+    add.template operator()<kCut, kEnd>();
     unroll<terms_through(Rank - 1), terms_through(Rank)>([&](auto i)
                                                              EA_INLINE { sums[i] = Register{}; });
     powers.for_each_term([&](int term, Register value) EA_INLINE { sums[term] += value; });
@@ -165,9 +183,11 @@ class SeriesSum {
       seen.add_field(sums);
       seen.add_tide(weight, sums + terms_through(1));
       const Register* factors = seen.factors.of;
-      third.add_weighted([&](int j) EA_INLINE { return weight * angle * factors[j]; }, seen.u);
-      fourth.add_weighted([&](int j) EA_INLINE { return weight * angle * angle * factors[j]; },
-                          seen.u);
+      Products<Register> products;
+      products.set(seen.u);
+      third.add([&](int j) EA_INLINE { return weight * angle * factors[j]; }, seen.u, products);
+      fourth.add([&](int j) EA_INLINE { return weight * angle * angle * factors[j]; }, seen.u,
+                 products);
     }
     const auto add = [&](int term, Register value) EA_INLINE { sums[term] += value; };
     third.for_each_term(add);

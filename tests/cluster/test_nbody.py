@@ -1,5 +1,6 @@
 """`epocharray nbody` against NumPy, Kepler and the conservation laws."""
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -70,6 +71,21 @@ def test_forces_on_more_points_than_the_caches_hold(nbody, generate):
 def test_the_accuracy_setting(nbody, generate):
     positions = generate("plummer", 30_000)["position"]
     assert force_errors(nbody, positions, 0.02, "--accuracy", 1e-4) <= 1e-4
+
+
+def test_narrower_vectors_round_differently(nbody, start, monkeypatch):
+    points = at_rest(np.random.default_rng(5).random((3000, 3)))
+    widest = nbody(points, "--dt", 1e-3)[0]["velocity"]
+    monkeypatch.setenv("EPOCHARRAY_VECTOR_BITS", "128")
+    plain = nbody(points, "--dt", 1e-3)[0]["velocity"]
+    assert np.linalg.norm(plain - widest) < 2e-3 * np.linalg.norm(widest)
+    if "avx2" in Path("/proc/cpuinfo").read_text():
+        assert not np.array_equal(plain, widest)
+
+    monkeypatch.setenv("EPOCHARRAY_VECTOR_BITS", "avx2")
+    refused = start("nbody", "in.npy", "-o", "other.npy", "--dt", 1e-3, *SMALL_CLUSTER)
+    assert refused.wait() != 0
+    assert "EPOCHARRAY_VECTOR_BITS must be 128, 256 or 512" in refused.cause
 
 
 @pytest.mark.parametrize("shape", ["line", "15 orders of magnitude"])

@@ -78,7 +78,7 @@ class Solver {
   std::unique_ptr<std::byte[]> own_memory_;
   std::unique_ptr<Kernels> kernels_;
   bool has_chosen_mesh_ = false;
-  std::unique_ptr<const Mesh> own_mesh_;
+  std::shared_ptr<const Mesh> own_mesh_;
   std::unique_ptr<MeshSolver> mesh_solver_;
   Work work_;
 };

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <malloc.h>
 
-#include "trees/gravity/mesh/stored_mesh.h"
+#include "trees/gravity/mesh/job_mesh.h"
 #include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
@@ -32,8 +32,6 @@ constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
 /// In a large job, the connections use up the memory that a worker may have beside its cache. To
 /// make up for that, this much of the solvers' ample memory stays untouched for each peer.
 constexpr std::uint64_t kBytesPerPeer = 8 << 10;
-/// Up to here a worker makes a whole mesh in less time than the syncs of its passes would take.
-constexpr std::uint64_t kMostPointsForOwnMesh = 1 << 18;
 
 Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
 
@@ -53,14 +51,9 @@ struct TreeForces::PerThread {
 };
 
 TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
-    : job_(job),
-      tree_(tree),
-      settings_(settings),
-      stores_mesh_(tree.layout.points > kMostPointsForOwnMesh),
-      has_chosen_mesh_(stores_mesh_ || !tree.space.periodic()),
-      threads_(job.threads()) {
+    : job_(job), tree_(tree), settings_(settings), threads_(job.threads()) {
   validate(settings, tree.space);
-  if (stores_mesh_) mesh_ = store_mesh(job, tree, settings);
+  mesh_ = std::make_unique<JobMesh>(job, tree, settings);
   const bool is_box = tree.space.periodic();
   const std::uint64_t call_bytes =
       is_box ? kBytesPerCallInBox * std::max(1.0, tuning::room_for(settings.accuracy))
@@ -96,23 +89,12 @@ TreeForces::~TreeForces() {
 void TreeForces::finish() {
   for (std::unique_ptr<PerThread>& thread : threads_) thread.reset();
   thread_limit_.reset();
-  if (std::exchange(mesh_, nullptr) && stores_mesh_) drop_mesh(job_, tree_);
+  if (const std::unique_ptr<JobMesh> mesh = std::move(mesh_)) mesh->drop();
 }
 
 Work TreeForces::work() const {
   const std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
   return mine ? mine->solver.work() : Work{};
-}
-
-/// The other threads wait for the first. If an abort stops that one, the next begins again.
-const Mesh* TreeForces::mesh() {
-  const std::lock_guard lock(mesh_mutex_);
-  if (!has_chosen_mesh_) {
-    StoredTreeReader reader(tree_);
-    mesh_ = mesh_in_memory(reader, settings_, instruction_sets().back());
-    has_chosen_mesh_ = true;
-  }
-  return mesh_.get();
 }
 
 std::span<const Force> TreeForces::of(const Batch& batch) {
@@ -121,7 +103,7 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
   if (!mine) {
     if (reservation_) reservation_->get<std::byte>(0);
-    const Mesh* shared_mesh = mesh();
+    const Mesh* shared_mesh = mesh_->get();
     std::byte* lent = scratch_ ? scratch_->get<std::byte>(solver_bytes_).data() : nullptr;
     auto made = std::make_unique<PerThread>(tree_, settings_, lent, solver_bytes_);
     made->solver.set_mesh(shared_mesh);

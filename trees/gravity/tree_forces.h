@@ -1,13 +1,13 @@
 // The solver at work on a tree in arrays.
 #pragma once
 
-#include <mutex>
-
 #include "dataflow/passes/thread_scratch.h"
 #include "trees/gravity/solver.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {
+
+class JobMesh;
 
 /// A solver for each of the worker's threads, for the batches of sweeps over one tree. In a
 /// small cache, the worker's loops use fewer threads until `finish`.
@@ -28,15 +28,10 @@ class TreeForces {
  private:
   struct PerThread;
 
-  const Mesh* mesh();
-
   Job& job_;
   const Tree& tree_;
   Settings settings_;
-  bool stores_mesh_;  // Otherwise each worker decides on a mesh, and makes its own in memory.
-  std::mutex mesh_mutex_;
-  bool has_chosen_mesh_;
-  std::unique_ptr<const Mesh> mesh_;
+  std::unique_ptr<JobMesh> mesh_;
   std::uint64_t solver_bytes_ = 0;
   std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
   // This shrinks the cache by what the solvers take from the heap. It is never touched.

@@ -72,21 +72,20 @@ std::vector<MeshProbe> probe_mesh(TreeReader& tree, const Mesh& mesh, const Sett
   return probes;
 }
 
-std::unique_ptr<const Mesh> choose_mesh(const Space& space, std::uint64_t points,
-                                        const Settings& settings, const MeshMaker& maker) {
+std::optional<MeshShape> choose_mesh(const Space& space, std::uint64_t points,
+                                     const Settings& settings, const MeshMaker& maker) {
   const auto shape_at = [&](int level) { return mesh_shape_for(space, points, settings, level); };
-  if (!shape_at(0) || !maker.is_even(*shape_at(0))) return nullptr;
-  const std::vector<MeshProbe> right = maker.probe(*maker.make(witness_of(*shape_at(0))));
+  if (!shape_at(0) || !maker.is_even(*shape_at(0))) return std::nullopt;
+  const std::vector<MeshProbe> right = maker.try_out(witness_of(*shape_at(0)));
   maker.drop();
   for (int level = 0; level <= tuning::kMostFinerMeshes && shape_at(level); ++level) {
-    std::unique_ptr<const Mesh> mesh = maker.make(*shape_at(level));
-    const double error = rms_error(maker.probe(*mesh), right);
+    const double error = rms_error(maker.try_out(*shape_at(level)), right);
     const double share =
         level < tuning::kMostFinerMeshes ? tuning::kClearShare : tuning::kPassingShare;
-    if (error <= share * settings.accuracy) return mesh;
+    if (error <= share * settings.accuracy) return shape_at(level);
     maker.drop();
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 }  // namespace epocharray::trees::gravity

@@ -21,13 +21,14 @@ std::vector<MeshProbe> probe_mesh(TreeReader& tree, const Mesh& mesh, const Sett
 /// The steps of the choice, in memory or in a job. There is one mesh at a time.
 struct MeshMaker {
   std::function<bool(const MeshShape&)> is_even;
-  std::function<std::unique_ptr<const Mesh>(const MeshShape&)> make;
-  std::function<std::vector<MeshProbe>(const Mesh&)> probe;  ///< The whole sample.
+  /// Makes the mesh, and probes it on the whole sample.
+  std::function<std::vector<MeshProbe>(const MeshShape&)> try_out;
   std::function<void()> drop = [] {};
 };
 
-/// Returns null if a mesh would not pay, or if none is accurate enough.
-std::unique_ptr<const Mesh> choose_mesh(const Space& space, std::uint64_t points,
-                                        const Settings& settings, const MeshMaker& maker);
+/// Returns the shape that was tried last. Returns nothing if a mesh would not pay, or if none is
+/// accurate enough.
+std::optional<MeshShape> choose_mesh(const Space& space, std::uint64_t points,
+                                     const Settings& settings, const MeshMaker& maker);
 
 }  // namespace epocharray::trees::gravity

@@ -11,7 +11,9 @@ namespace {
 
 class MemoryStore : public MeshStore {
  public:
-  explicit MemoryStore(std::uint64_t cells) : cells_(cells) {}
+  explicit MemoryStore(std::vector<float> cells) : cells_(std::move(cells)) {}
+
+  std::vector<float> take_cells() { return std::move(cells_); }
 
   void prefetch(Range) const override {}
   void get(std::uint64_t first, std::span<float> into) const override {
@@ -32,33 +34,41 @@ std::int64_t wrapped(std::int64_t index, std::int64_t period) {
 
 }  // namespace
 
-std::unique_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
-                                           InstructionSet instructions) {
-  // The witness has the cells of the first mesh, so the masses' waves are the same for both.
-  std::optional<std::pair<Index3, MemoryStore>> waves;
-  const auto make = [&](const MeshShape& shape) {
-    const MeshStages stages(shape, instructions);
-    const auto run = [&](int first, int end, MemoryStore& store) {
-      for (int stage = first; stage < end; ++stage) {
-        for (std::uint64_t item = 0; item < stages.items(stage); ++item)
-          stages.run(stage, item, tree, store);
-      }
-    };
-    if (!waves || waves->first != shape.bricks) {
-      waves.emplace(shape.bricks, stages.store_cells());
-      run(0, MeshStages::kStagesOfMasses, waves->second);
+std::shared_ptr<const Mesh> MemoryMeshes::get(TreeReader& tree, const MeshShape& shape) {
+  if (last_ && last_->stages.shape() == shape) return last_;
+  last_.reset();
+  const MeshStages stages(shape, instructions_);
+  const auto run = [&](int first, int end, MemoryStore& store) {
+    for (int stage = first; stage < end; ++stage) {
+      for (std::uint64_t item = 0; item < stages.items(stage); ++item)
+        stages.run(stage, item, tree, store);
     }
-    auto store = std::make_unique<MemoryStore>(waves->second);
-    run(MeshStages::kStagesOfMasses, MeshStages::kStages, *store);
-    return std::make_unique<Mesh>(stages, std::move(store));
   };
-  const auto probe = [&](const Mesh& mesh) {
-    return probe_mesh(tree, mesh, settings, {0, tuning::kMeshSample});
+  if (waves_.empty() || bricks_of_waves_ != shape.bricks) {
+    forget_waves();
+    MemoryStore masses(std::vector<float>(stages.store_cells()));
+    run(0, MeshStages::kStagesOfMasses, masses);
+    waves_ = masses.take_cells();
+    bricks_of_waves_ = shape.bricks;
+  }
+  auto store = std::make_unique<MemoryStore>(waves_);
+  run(MeshStages::kStagesOfMasses, MeshStages::kStages, *store);
+  last_ = std::make_shared<Mesh>(stages, std::move(store));
+  return last_;
+}
+
+std::shared_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
+                                           InstructionSet instructions) {
+  MemoryMeshes meshes(instructions);
+  const auto try_out = [&](const MeshShape& shape) {
+    return probe_mesh(tree, *meshes.get(tree, shape), settings, {0, tuning::kMeshSample});
   };
   Node root;
   read_root(tree, root);
-  return choose_mesh(tree.space(), root.points.size(), settings,
-                     {[&](const MeshShape& shape) { return is_even(tree, shape); }, make, probe});
+  const std::optional<MeshShape> chosen =
+      choose_mesh(tree.space(), root.points.size(), settings,
+                  {[&](const MeshShape& shape) { return is_even(tree, shape); }, try_out});
+  return chosen ? meshes.get(tree, *chosen) : nullptr;
 }
 
 void MeshReader::frame(const Box& box, Block& block) const {

@@ -12,8 +12,26 @@ struct Mesh {
   const std::unique_ptr<MeshStore> store;  ///< After all stages.
 };
 
+/// Makes one mesh of a tree after another, in memory. Not thread-safe.
+class MemoryMeshes {
+ public:
+  explicit MemoryMeshes(InstructionSet instructions) : instructions_(instructions) {}
+
+  /// Runs all stages, unless the last mesh had that shape.
+  std::shared_ptr<const Mesh> get(TreeReader& tree, const MeshShape& shape);
+  /// Frees what is kept for making further meshes.
+  void forget_waves() { waves_ = std::vector<float>(); }
+
+ private:
+  InstructionSet instructions_;
+  // The witness has the cells of the first mesh, so the masses' waves are the same for both.
+  Index3 bricks_of_waves_{};
+  std::vector<float> waves_;
+  std::shared_ptr<const Mesh> last_;
+};
+
 /// Runs all stages of the mesh that choose_mesh takes. Returns null if it takes none.
-std::unique_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
+std::shared_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
                                            InstructionSet instructions);
 
 /// Reads a mesh, and keeps the last few bricks. Not thread-safe.

@@ -29,6 +29,7 @@ struct MeshShape {
   std::uint64_t all_cells() const { return cells(0) * cells(1) * cells(2); }
   double spacing(int axis) const { return lengths[axis] / cells(axis); }
   double volume() const { return lengths[0] * lengths[1] * lengths[2]; }
+  bool operator==(const MeshShape&) const = default;
 };
 
 /// Returns nothing in open space, for few points, or if a mesh can't represent the softening.

@@ -1,4 +1,4 @@
-#include "trees/gravity/mesh/stored_mesh.h"
+#include "trees/gravity/mesh/job_mesh.h"
 
 #include <fmt/format.h>
 
@@ -12,7 +12,10 @@ namespace {
 
 constexpr char kIsEven[] = "gravity.is_even";
 constexpr char kProbes[] = "gravity.mesh_probes";
+constexpr char kFirstPhase[] = "look at the density";
 constexpr std::uint64_t kProbesPerItem = 8;
+/// Up to here a worker makes a whole mesh in less time than the syncs of its passes would take.
+constexpr std::uint64_t kMostPointsForOwnMesh = 1 << 18;
 
 class ArrayStore : public MeshStore {
  public:
@@ -29,7 +32,7 @@ class ArrayStore : public MeshStore {
 std::string mesh_name(const Tree& tree) { return tree.name + ".mesh"; }
 
 bool agree_if_even(Job& job, const Tree& tree, const MeshShape& shape) {
-  const Results results = job.phase("look at the density", [&](Phase& phase) {
+  const Results results = job.phase(kFirstPhase, [&](Phase& phase) {
     phase.for_each(1, [&](std::uint64_t) {
       StoredTreeReader reader(tree);
       phase.sum(kIsEven, std::int64_t{is_even(reader, shape)});
@@ -54,14 +57,14 @@ std::unique_ptr<const Mesh> make_mesh(Job& job, const Tree& tree, const MeshShap
   return std::make_unique<Mesh>(stages, std::move(store));
 }
 
-std::vector<MeshProbe> probe_together(Job& job, const Tree& tree, const Mesh& mesh,
+std::vector<MeshProbe> probe_together(Job& job, const Tree& tree, JobMesh& mesh,
                                       const Settings& settings) {
   const Results results = job.phase("measure the mesh's error", [&](Phase& phase) {
     phase.for_each(tuning::kMeshSample / kProbesPerItem, [&](std::uint64_t item) {
       StoredTreeReader reader(tree);
       const Range which{item * kProbesPerItem, (item + 1) * kProbesPerItem};
       for (std::uint64_t place = which.begin;
-           const MeshProbe& probe : probe_mesh(reader, mesh, settings, which))
+           const MeshProbe& probe : probe_mesh(reader, *mesh.get(), settings, which))
         phase.gather(kProbes, place++, probe);
     });
   });
@@ -70,14 +73,40 @@ std::vector<MeshProbe> probe_together(Job& job, const Tree& tree, const Mesh& me
 
 }  // namespace
 
-std::unique_ptr<const Mesh> store_mesh(Job& job, const Tree& tree, const Settings& settings) {
-  return choose_mesh(tree.space, tree.layout.points, settings,
-                     {[&](const MeshShape& shape) { return agree_if_even(job, tree, shape); },
-                      [&](const MeshShape& shape) { return make_mesh(job, tree, shape); },
-                      [&](const Mesh& mesh) { return probe_together(job, tree, mesh, settings); },
-                      [&] { drop_mesh(job, tree); }});
+JobMesh::JobMesh(Job& job, const Tree& tree, const Settings& settings)
+    : job_(job),
+      tree_(tree),
+      settings_(settings),
+      is_stored_(tree.layout.points > kMostPointsForOwnMesh) {
+  // A step that version 0.1 has saved lacks these phases if its mesh is small.
+  chooses_alone_ = !is_stored_ && job.next_saved_phase().value_or(kFirstPhase) != kFirstPhase;
+  if (chooses_alone_) return;
+  const auto try_out = [&](const MeshShape& shape) {
+    shape_ = shape;
+    if (is_stored_) mesh_ = make_mesh(job, tree, shape);
+    return probe_together(job, tree, *this, settings);
+  };
+  shape_ = choose_mesh(tree.space, tree.layout.points, settings,
+                       {[&](const MeshShape& shape) { return agree_if_even(job, tree, shape); },
+                        try_out, [&] { drop(); }});
+  is_choosing_ = false;
+  if (!shape_) own_ = MemoryMeshes(fastest_instruction_set());
 }
 
-void drop_mesh(Job& job, const Tree& tree) { job.open(mesh_name(tree)).drop(); }
+/// The other threads wait for the first. If an abort stops that one, the next begins again.
+const Mesh* JobMesh::get() {
+  const std::lock_guard lock(mutex_);
+  StoredTreeReader reader(tree_);
+  if (chooses_alone_) mesh_ = mesh_in_memory(reader, settings_, fastest_instruction_set());
+  chooses_alone_ = false;
+  if (shape_ && !mesh_) mesh_ = own_.get(reader, *shape_);
+  if (!is_choosing_) own_.forget_waves();
+  return mesh_.get();
+}
+
+void JobMesh::drop() {
+  mesh_.reset();
+  if (std::exchange(shape_, std::nullopt) && is_stored_) job_.open(mesh_name(tree_)).drop();
+}
 
 }  // namespace epocharray::trees::gravity

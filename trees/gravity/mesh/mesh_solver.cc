@@ -15,6 +15,8 @@ constexpr double kWidestTargetSet = 2.5;
 constexpr double kClose = 0.1;
 /// Bounds the memory for a target set's sources, to 5 MiB.
 constexpr std::size_t kMostLeaves = 1024;
+/// So few targets, such as probes, reach only some of the leaves around their set's box.
+constexpr std::size_t kFewTargets = 4;
 
 /// New places get that softening `length`.
 void make_room(FloatPoints& points, std::size_t more, float length) {
@@ -184,6 +186,11 @@ void MeshSolver::gather(const TargetSet& target_set, std::span<const Point> targ
     set(targets_, i, offset(target.position, centre), 0, length_of(target.id));
   }
   for (const NodeImage& leaf : leaves) {
+    const auto is_in_reach = [&](const Point& target) {
+      return squared_gap(leaf.box(), {target.position, target.position}) <=
+             shape_.reach * shape_.reach;
+    };
+    if (targets.size() <= kFewTargets && std::ranges::none_of(targets, is_in_reach)) continue;
     const Position from{centre[0] - leaf.shift[0], centre[1] - leaf.shift[1],
                         centre[2] - leaf.shift[2]};
     make_room(sources_, leaf.node.points.size(), lengths_[0]);

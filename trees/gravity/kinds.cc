@@ -57,7 +57,7 @@ void Kinds::select(std::span<const SourcePoint> sources, int kind,
   }
   if (chosen.size() < sources.size() && !chosen.empty()) {
     const std::vector<Point> unordered = chosen;
-    order_leaf(unordered, box_of(unordered), chosen);
+    order_leaf(unordered, chosen.data());
   }
   into.resize(chosen.size());
   std::ranges::transform(chosen, into.begin(), source_of);

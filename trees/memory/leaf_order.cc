@@ -6,9 +6,9 @@
 
 #include "trees/simd/target_begin.h"
 
+#include "trees/simd/box_in_lanes.h"
 #include "trees/simd/compress.h"
 #include "trees/simd/fold.h"
-#include "trees/simd/points_in_lanes.h"
 
 namespace epocharray::trees {
 namespace {
@@ -125,34 +125,63 @@ void select_lowest(const Keys& keys, const Part& part, int count, Keys& into) {
   }
 }
 
-void make_keys(std::span<const Point> points, const Position low, double scale, Keys& keys) {
+using Positions = Reals[kMaxLeafPoints / kLanes][3];
+
+/// Lanes beyond the last point repeat it. Returns a node with the points' `box` and `min_id`.
+Node load_positions(const ScatteredLeaf leaf, Positions& positions) {
+  BoxInLanes box;
+  std::uint64_t min_id = Node().min_id;
+  const std::size_t last = leaf.indices.size() - 1;
+  for (std::size_t first = 0; first < leaf.indices.size(); first += kLanes) {
+    const PointsInLanes some = load_points([&](std::size_t lane) {
+      const Point* point = leaf.points + leaf.indices[std::min(first + lane, last)];
+      min_id = std::min(min_id, point->id);
+      return point;
+    });
+    box.include(some);
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) positions[first / kLanes][axis] = some.position[axis];
+  }
+  return {.box = box.result(), .min_id = min_id};
+}
+
+void make_keys(const Positions& positions, std::size_t count, const Box box, Keys& keys) {
   using Halves = std::int32_t __attribute__((vector_size(EA_VECTOR_BITS / 16)));
+  const double finest = kGridCells / box.width(box.widest_axis());
+  const double scale = finest < kInfinity ? finest : 0;
   Halves index;
   for (std::size_t lane = 0; lane < kLanes; ++lane) index[lane] = lane;
-  for (std::size_t first = 0; first < points.size(); first += kLanes, index += int{kLanes}) {
-    const PointsInLanes some =
-        load_points([&](std::size_t i) { return &points[std::min(first + i, points.size() - 1)]; });
+  for (std::size_t first = 0; first < count; first += kLanes, index += int{kLanes}) {
 #pragma GCC unroll 3
     for (int axis = 0; axis < 3; ++axis) {
-      const Halves cells =
-          __builtin_convertvector((some.position[axis] - low[axis]) * scale, Halves);
-      const Halves key = cells << kIndexBits | index;
+      const Reals offset = positions[first / kLanes][axis] - box.low[axis];
+      const Halves key = __builtin_convertvector(offset * scale, Halves) << kIndexBits | index;
       std::memcpy(&keys.along[axis][first], &key, sizeof key);
     }
   }
 }
 
+/// Asks for about as many of the upcoming points as a core can wait for without stalling.
+[[gnu::always_inline]] inline void prefetch_some(ScatteredLeaf& leaf) {
+  const std::size_t count = std::min<std::size_t>(leaf.upcoming.size(), kGroupPoints);
+  for (const std::uint32_t index : leaf.upcoming.first(count)) {
+    __builtin_prefetch(leaf.points + index, 0, 2);
+  }
+  leaf.upcoming = leaf.upcoming.subspan(count);
+}
+
 /// A part's stores may run into the next part. So all parts of one level are split from left to
 /// right, and a group is copied out before the next level begins.
-void split_into_groups(std::span<const Point> points, Keys (&keys)[2], Point* into) {
-  Part parts[2 * kMaxLeafPoints / kGroupPoints] = {{0, static_cast<int>(points.size()), 0}};
+void split_into_groups(ScatteredLeaf leaf, Keys (&keys)[2], Point* into) {
+  Part parts[2 * kMaxLeafPoints / kGroupPoints] = {{0, static_cast<int>(leaf.indices.size()), 0}};
   for (std::size_t next = 0, end = 1; next < end; ++next) {
     const Part part = parts[next];
     const auto copy_out = [&](const Keys& from) {
       for (int i = part.first; i < part.first + part.count; ++i) {
-        into[i] = points[from.along[0][i] & ((1 << kIndexBits) - 1)];
+        into[i] = leaf.points[leaf.indices[from.along[0][i] & ((1 << kIndexBits) - 1)]];
       }
     };
+    prefetch_some(leaf);
     const int half = first_half(part.count);
     if (part.count <= int{kGroupPoints}) {
       copy_out(keys[part.side]);
@@ -165,17 +194,16 @@ void split_into_groups(std::span<const Point> points, Keys (&keys)[2], Point* in
       parts[end++] = {part.first + half, part.count - half, !part.side};
     }
   }
+  while (!leaf.upcoming.empty()) prefetch_some(leaf);
 }
 
-void order(std::span<const Point> points, const Box& box, std::span<Point> into) {
-  const double scale = kGridCells / box.width(box.widest_axis());
-  if (points.size() <= kGroupPoints || scale == kInfinity) {
-    std::ranges::copy(points, into.begin());
-    return;
-  }
+Node order(const ScatteredLeaf& leaf, Point* into) {
+  Positions positions;
+  const Node node = load_positions(leaf, positions);
   Keys keys[2];
-  make_keys(points, box.low, scale, keys[0]);
-  split_into_groups(points, keys, into.data());
+  make_keys(positions, leaf.indices.size(), node.box, keys[0]);
+  split_into_groups(leaf, keys, into);
+  return node;
 }
 
 }  // namespace
@@ -186,10 +214,9 @@ void order(std::span<const Point> points, const Box& box, std::span<Point> into)
 namespace epocharray::trees {
 
 template <InstructionSet Set>
-void order_leaf_with(std::span<const Point> points, const Box& box, std::span<Point> into) {
-  order(points, box, into);
+Node order_leaf_with(const ScatteredLeaf& leaf, Point* into) {
+  return order(leaf, into);
 }
-template void order_leaf_with<InstructionSet{EA_VECTOR_BITS}>(std::span<const Point>, const Box&,
-                                                              std::span<Point>);
+template Node order_leaf_with<InstructionSet{EA_VECTOR_BITS}>(const ScatteredLeaf&, Point*);
 
 }  // namespace epocharray::trees

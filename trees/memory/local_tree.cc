@@ -2,224 +2,234 @@
 
 #include <bit>
 #include <cmath>
-#include <cstring>
+#include <deque>
 #include <numeric>
 #include <optional>
 
 #include "base/check.h"
+#include "trees/memory/key_partition.h"
 #include "trees/memory/leaf_order.h"
+#include "trees/memory/morton_grid.h"
 
 namespace epocharray::trees {
 namespace {
 
-constexpr int kAxisBits = 10;
-constexpr std::uint32_t kCellsPerAxis = 1u << kAxisBits;
-constexpr std::size_t kPrefetchAhead = 32;
-constexpr std::size_t kFarAhead = 64;  // In loops that do next to nothing with each point.
-constexpr std::uint64_t kCentreSamples = 4;
-constexpr std::uint64_t kBoxSamples = 16;
+constexpr std::size_t kCellBoxSamples = 32;
 constexpr std::uint64_t kCellPoints = 4096;
 static_assert(kCellPoints >= kMaxLeafPoints);
+/// A grid is laid over the box of a sample, which saves a pass over the points. It is laid again if
+/// their true box turns out wider on some axis, by more than this share of its widest side.
+constexpr std::size_t kGridSamples = 2048;
+constexpr double kMostOverhang = 0.1;
 
-/// For each number, its bits with two zero bits between each two of them, as Morton keys need.
-constexpr auto kSpread = [] {
-  std::array<std::uint32_t, kCellsPerAxis> table{};
-  for (std::uint32_t value = 0; value < kCellsPerAxis; ++value) {
-    for (int bit = 0; bit < kAxisBits; ++bit) table[value] |= (value >> bit & 1) << (3 * bit);
+/// How many of the keys' lowest bits it takes to include all in which they differ. That is known to
+/// be at most `most`, and the first few keys usually show that it is no less.
+int count_differing_bits(std::span<const std::uint32_t> keys, int most) {
+  constexpr std::size_t kAtOnce = 16;
+  std::uint32_t differing = 0;
+  for (auto left = keys; !left.empty() && differing < (1u << most) / 2;) {
+    const std::size_t count = std::min(kAtOnce, left.size());
+    for (const std::uint32_t key : left.first(count)) differing |= key ^ keys[0];
+    left = left.subspan(count);
   }
-  return table;
-}();
+  return std::bit_width(differing);
+}
 
-/// Morton keys in a box. Each bit of a key halves the widest axis that is left. For that, each axis
-/// has its own scale, which gives it a power of two of cells. A common scale would leave slivers
-/// along the far faces.
-class Grid {
- public:
-  static bool can_divide(const Box& box) {
-    return kCellsPerAxis / box.width(box.widest_axis()) < kInfinity;
+/// Reorders `count` rows so that the `wanted` lowest keys come first. The keys differ only in their
+/// lowest `bits`.
+void select_lowest(KeyColumns rows, std::size_t count, std::size_t wanted, int bits,
+                   KeyColumns scratch) {
+  for (Range open{0, count}; bits-- > 0;) {
+    const KeyColumns part = rows.from(open.begin);
+    const std::size_t middle = open.begin + partition_by_bit(part, open.size(), bits, scratch);
+    std::copy_n(scratch.keys, open.size(), part.keys);
+    std::copy_n(scratch.indices, open.size(), part.indices);
+    (middle <= wanted ? open.begin : open.end) = middle;
   }
+}
 
-  explicit Grid(const Box& box) {
-    const double widest = box.width(box.widest_axis());
-    for (int index = 0; Axis & axis : axes_) {
-      const double width = box.width(index), cells = std::ceil(width / widest * kCellsPerAxis);
-      axis = {index, box.low[index]};
-      if (cells > 1) axis.scale = (std::bit_ceil(unsigned(cells)) - 0.001) / width;
-      if (axis.scale == kInfinity) axis.scale = 0;
-      ++index;
-    }
-    std::ranges::sort(axes_, {},
-                      [](const Axis& axis) { return std::pair(-axis.scale, axis.index); });
-  }
-
-  std::uint64_t key(const Position& position) const {
-    const auto bits = [&](const Axis& axis) {
-      return kSpread[static_cast<std::int64_t>((position[axis.index] - axis.low) * axis.scale)];
-    };
-    return bits(axes_[0]) + 2 * bits(axes_[1]) + 4 * bits(axes_[2]);
-  }
-
- private:
-  struct Axis {
-    int index = 0;
-    double low = 0, scale = 0;
-  };
-
-  std::array<Axis, 3> axes_;  // The last has the longest cells, and the highest bit of three.
-};
-
-/// A Box that grows in registers: (x, y) and (y, z), each in one load.
-class TightBox {
- public:
-  void include(const Position& position) {
-    for (int i = 0; i < 2; ++i) {
-      const Pair at{position[i], position[i + 1]};
-      low_[i] = at < low_[i] ? at : low_[i];
-      high_[i] = at > high_[i] ? at : high_[i];
-    }
-  }
-  Box result() const {
-    return {{low_[0][0], low_[0][1], low_[1][1]}, {high_[0][0], high_[0][1], high_[1][1]}};
-  }
-
- private:
-  using Pair = double __attribute__((vector_size(16)));
-  Pair low_[2] = {{kInfinity, kInfinity}, {kInfinity, kInfinity}};
-  Pair high_[2] = {-low_[0], -low_[0]};
-};
-
-std::uint32_t key_of(std::uint64_t entry) { return entry >> 32; }
-std::uint32_t index_of(std::uint64_t entry) { return static_cast<std::uint32_t>(entry); }
-
-/// One step of a radix sort, for entries whose keys differ only in their lowest `bits`. It sorts
-/// them by the highest of those bits, and takes about as many bits as leave a leaf's worth of
-/// entries with each value. Returns the number of bits that remain unsorted.
-int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std::uint64_t> scratch,
-                      std::vector<std::uint32_t>& next) {
-  const int left = std::max(0, bits - std::clamp<int>(std::bit_width(entries.size()) - 3, 3, 15));
-  const std::uint32_t mask = (1u << (bits - left)) - 1;
-  const auto digit = [=](std::uint64_t entry) { return entry >> (32 + left) & mask; };
-  next.assign(mask + 1, 0);
-  for (const std::uint64_t entry : entries) ++next[digit(entry)];
-  std::exclusive_scan(next.begin(), next.end(), next.begin(), 0u);
-  for (const std::uint64_t entry : entries) scratch[next[digit(entry)]++] = entry;
-  std::ranges::copy(scratch.first(entries.size()), entries.begin());
-  return left;
+std::array<KeyColumns, 2> columns_in(std::span<std::uint64_t> workspace, std::size_t rows) {
+  auto* const words = new (workspace.data()) std::uint32_t[4 * rows];
+  return {{{words, words + rows}, {words + 2 * rows, words + 3 * rows}}};
 }
 
 }  // namespace
 
-/// Cuts where the highest bit of a Morton key changes, and sorts by no more of its 30 bits than
-/// that needs. Points that share a key get new keys from their own box, so no range of scales
-/// exhausts the bits.
+/// Cuts where the highest bit of a Morton key changes, and sorts by no more of its bits than that
+/// needs. Points that share a key get new keys from their own box, so no range of scales exhausts
+/// the bits.
 ///
-/// A leaf's points are fetched from memory once: while they are in the processor's cache, they are
-/// ordered, summarized and handed on.
+/// A point is fetched from memory twice: for its key, and for its leaf. While a leaf's points are
+/// in the processor's cache, they are ordered, summarized and handed on.
 class LocalTree::Builder {
  public:
+  /// There must be at least one point.
   Builder(LocalTree& tree, std::span<const Point> points, std::span<std::uint64_t> workspace,
           const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points)
       : nodes_(tree.nodes_),
         summaries_(tree.summaries_),
         points_(points),
-        order_(workspace.first(points.size())),
-        scratch_(workspace.subspan(points.size())),
+        sides_(columns_in(workspace, points.size())),
         shape_(shape),
         sink_(sink),
         min_leaf_points_(min_leaf_points),
         summary_bytes_(shape.summary_bytes()),
-        gathered_(shape.leaf_points),
         ordered_(shape.leaf_points) {}
 
   void run(const CellSink& cell_sink) {
-    std::iota(order_.begin(), order_.end(), std::uint64_t{0});
-    nodes_.clear();
-    summaries_.clear();
-    add_nodes(1);
-    if (points_.empty()) return;
+    std::iota(sides_[0].indices, sides_[0].indices + points_.size(), 0u);
     behind_ = points_.front().position;
-    std::vector<Subtree> cells;
-    std::vector<std::uint64_t> parents;
-    cut_into_cells({.range = {0, points_.size()}}, cells, parents);
-    if (cell_sink) cell_sink(describe(cells));
+    Cuts cells, leaves;
+    cut({.range = {0, points_.size()}}, kCellPoints, cells);
+    if (cell_sink) cell_sink(describe(cells.subtrees));
     behind_ = points_.front().position;
-    for (const Subtree& cell : cells) make_subtree(cell);
-    for (const std::uint64_t parent : parents) join_children(parent);
+    cut(cells.subtrees[0], shape_.leaf_points, leaves);
+    // Cutting stays a cell ahead, so that the last leaf of a cell knows which points come next.
+    for (std::size_t next = 1; !leaves.subtrees.empty(); ++next) {
+      Cuts later;
+      if (next < cells.subtrees.size()) cut(cells.subtrees[next], shape_.leaf_points, later);
+      make_leaves(leaves, later);
+      leaves = std::move(later);
+    }
+    for (const std::uint64_t parent : cells.parents) join_children(parent);
   }
 
  private:
-  struct Half {
-    Range range;
-    Position centre{};  // Roughly.
-  };
   /// A subtree that is yet to be made.
   struct Subtree {
     std::uint64_t index = 0;
-    Range range;  ///< Of `order_`. Sorted by key, except for the lowest `unsorted_bits`.
-    int unsorted_bits = 0;
+    Range range;   ///< Its rows of the columns.
+    int side = 0;  ///< Which of the two sets of columns has them. The other's rows are free.
+    int unsorted_bits = 0;  ///< Its keys differ only in so many of their lowest bits.
+    const MortonGrid* grid = nullptr;
+    Position centre{};  ///< Of its part of the grid.
     /// About where the leaves after this subtree lie, if any do.
     std::optional<Position> ahead = {};
   };
+  struct Cuts {
+    std::vector<Subtree> subtrees;       ///< In the tree's order.
+    std::vector<std::uint64_t> parents;  ///< The nodes above them. Each comes after its children.
+  };
 
-  /// Returns the index of the first.
-  std::uint64_t add_nodes(std::size_t count) {
-    nodes_.resize(nodes_.size() + count);
-    summaries_.resize(nodes_.size() * summary_bytes_);
-    return nodes_.size() - count;
+  KeyColumns rows_of(const Subtree& subtree) const {
+    return sides_[subtree.side].from(subtree.range.begin);
+  }
+  std::span<std::uint32_t> keys_of(const Subtree& subtree) const {
+    return {rows_of(subtree).keys, subtree.range.size()};
+  }
+  std::span<std::uint32_t> indices_of(const Subtree& subtree) const {
+    return {rows_of(subtree).indices, subtree.range.size()};
   }
   std::byte* summary(std::uint64_t index) { return &summaries_[index * summary_bytes_]; }
 
-  /// Each of the `parents` comes after its children.
-  void cut_into_cells(const Subtree& subtree, std::vector<Subtree>& cells,
-                      std::vector<std::uint64_t>& parents) {
-    if (subtree.range.size() <= kCellPoints) {
-      behind_ = half(subtree.range).centre;
-      return cells.push_back(subtree);
+  void cut(const Subtree& subtree, std::uint64_t most_points, Cuts& cuts) {
+    if (subtree.range.size() <= most_points) {
+      behind_ = subtree.centre;
+      return cuts.subtrees.push_back(subtree);
     }
-    for (const Subtree& child : split(subtree)) cut_into_cells(child, cells, parents);
-    parents.push_back(subtree.index);
+    for (const Subtree& child : add_children(subtree)) cut(child, most_points, cuts);
+    cuts.parents.push_back(subtree.index);
+  }
+
+  std::array<Subtree, 2> add_children(const Subtree& parent) {
+    std::array<Subtree, 2> children = split(parent);
+    auto& [earlier, later] = children;
+    if (jumps(later, earlier, parent.ahead) < jumps(earlier, later, parent.ahead)) {
+      std::swap(earlier, later);
+    }
+    earlier.ahead = later.centre;
+    earlier.index = nodes_[parent.index].children = nodes_.size();
+    later.index = earlier.index + 1;
+    nodes_.resize(nodes_.size() + 2);
+    summaries_.resize(nodes_.size() * summary_bytes_);
+    return children;
+  }
+
+  /// Two children are ordered so that the path through the leaves makes the shorter jumps. Plain
+  /// Morton order jumps across the box at every level, and a block that holds such a jump is read
+  /// by the neighbours of both its ends.
+  double jumps(const Subtree& first, const Subtree& second,
+               const std::optional<Position>& ahead) const {
+    return std::sqrt(squared_distance(behind_, first.centre)) +
+           (ahead ? std::sqrt(squared_distance(second.centre, *ahead)) : 0);
+  }
+
+  /// Moves the rows to the other side, with those of the lower keys first.
+  std::array<Subtree, 2> split(Subtree whole) {
+    int bits = count_differing_bits(keys_of(whole), whole.unsorted_bits);
+    if (bits == 0) {
+      whole.grid = &grids_.emplace_back(assign_keys(indices_of(whole), keys_of(whole)));
+      bits = count_differing_bits(keys_of(whole), MortonGrid::kKeyBits);
+      EA_CHECK(bits > 0);
+    }
+    const KeyColumns before = rows_of(whole);
+    whole.side = 1 - whole.side;
+    const std::size_t count = whole.range.size();
+    const std::size_t low = partition_by_bit(before, count, bits - 1, rows_of(whole));
+    const auto taken = std::clamp<std::size_t>(low, min_leaf_points_, count - min_leaf_points_);
+    if (taken != low) select_lowest(rows_of(whole), count, taken, bits, before);
+    whole.unsorted_bits = taken == low ? bits - 1 : bits;
+
+    std::array halves{whole, whole};
+    halves[0].range.end = halves[1].range.begin = whole.range.begin + taken;
+    for (Subtree& half : halves) half.centre = whole.grid->centre(keys_of(half)[0], bits - 1);
+    return halves;
+  }
+
+  /// Gives the points new keys, of which at least two differ.
+  MortonGrid assign_keys(std::span<std::uint32_t> indices, std::span<std::uint32_t> keys) const {
+    const Box guess = box_of_sample(indices, kGridSamples);
+    const Box box = MortonGrid(guess).assign_keys(points_.data(), indices, keys.data());
+    const auto is_near = [&](int axis) {
+      return box.width(axis) - guess.width(axis) <= kMostOverhang * box.width(box.widest_axis());
+    };
+    if (MortonGrid::can_divide(guess) && is_near(0) && is_near(1) && is_near(2)) {
+      return MortonGrid(guess);
+    }
+    if (MortonGrid::can_divide(box)) {
+      MortonGrid(box).assign_keys(points_.data(), indices, keys.data());
+    } else {
+      std::ranges::sort(indices, {}, [&](std::uint32_t index) { return points_[index].id; });
+      std::iota(keys.begin(), keys.end(), 0u);
+    }
+    return MortonGrid(box);
+  }
+
+  Box box_of_sample(std::span<const std::uint32_t> indices, std::size_t least_samples) const {
+    const std::size_t stride = std::max<std::size_t>(1, indices.size() / least_samples);
+    Box box;
+    for (std::size_t i = 0; i < indices.size(); i += stride)
+      box.include(points_[indices[i]].position);
+    return box;
   }
 
   std::vector<Cell> describe(std::span<const Subtree> subtrees) const {
     std::vector<Cell> cells;
-    std::uint64_t first = 0;
-    for (const Subtree& subtree : subtrees) {
-      const Range range = subtree.range;
-      Cell& cell = cells.emplace_back(Range{first, first + range.size()});
-      for (std::uint64_t i = 0; i < kBoxSamples; ++i) {
-        const std::uint64_t place = range.begin + range.size() * i / kBoxSamples;
-        cell.box.include(points_[index_of(order_[place])].position);
-      }
-      first = cell.points.end;
+    for (std::uint64_t first = 0; const Subtree& subtree : subtrees) {
+      cells.push_back({{first, first + subtree.range.size()},
+                       box_of_sample(indices_of(subtree), kCellBoxSamples)});
+      first += subtree.range.size();
     }
     return cells;
   }
 
-  void make_subtree(const Subtree& subtree) {
-    if (subtree.range.size() <= shape_.leaf_points) return make_leaf(subtree.index, subtree.range);
-    for (const Subtree& child : split(subtree)) make_subtree(child);
-    join_children(subtree.index);
+  void make_leaves(const Cuts& leaves, const Cuts& later) {
+    for (std::span<const Subtree> left = leaves.subtrees; !left.empty(); left = left.subspan(1)) {
+      const auto next = left.size() > 1 ? left.subspan(1) : std::span(later.subtrees);
+      ScatteredLeaf leaf{points_.data(), indices_of(left[0])};
+      if (!next.empty()) leaf.upcoming = indices_of(next[0]);
+      make_leaf(left[0].index, leaf);
+    }
+    for (const std::uint64_t parent : leaves.parents) join_children(parent);
   }
 
-  /// Adds the subtree's two children to the nodes, and returns them.
-  std::array<Subtree, 2> split(const Subtree& subtree) {
-    const Range range = subtree.range;
-    const auto entries = order_.subspan(range.begin, range.size());
-    int unsorted_bits = subtree.unsorted_bits;
-    while ((key_of(entries.front()) ^ key_of(entries.back())) >> unsorted_bits == 0) {
-      unsorted_bits = unsorted_bits == 0
-                          ? assign_keys(entries)
-                          : sort_by_next_bits(entries, unsorted_bits, scratch_, counts_);
-    }
-    const std::uint64_t middle =
-        range.begin +
-        std::clamp<std::size_t>(cut(entries), min_leaf_points_, entries.size() - min_leaf_points_);
-    const std::uint64_t first = add_nodes(2);
-    nodes_[subtree.index].children = first;
-    const auto [earlier, later] =
-        order_halves(half({range.begin, middle}), half({middle, range.end}), subtree.ahead);
-    return {Subtree{first, earlier.range, unsorted_bits, later.centre},
-            Subtree{first + 1, later.range, unsorted_bits, subtree.ahead}};
+  void make_leaf(std::uint64_t index, const ScatteredLeaf& leaf) {
+    const auto ordered = std::span(ordered_).first(leaf.indices.size());
+    Node& node = nodes_[index] = order_leaf(leaf, ordered.data());
+    node.points = {placed_, placed_ + ordered.size()};
+    placed_ = node.points.end;
+    if (shape_.summarizer) shape_.summarizer->of_leaf(node, ordered, summary(index));
+    sink_(ordered);
   }
 
   void join_children(std::uint64_t index) {
@@ -230,119 +240,33 @@ class LocalTree::Builder {
                                  {nodes_[second], summary(second)}, summary(index));
   }
 
-  Half half(Range range) const {
-    Half half{range};
-    for (std::uint64_t i = 0; i < kCentreSamples; ++i) {
-      const std::uint64_t place = range.begin + range.size() * (2 * i + 1) / (2 * kCentreSamples);
-      const Position& position = points_[index_of(order_[place])].position;
-      for (int axis = 0; axis < 3; ++axis) half.centre[axis] += position[axis] / kCentreSamples;
-    }
-    return half;
-  }
-
-  /// Orders two halves so that the path through the leaves makes the shorter jumps. Plain Morton
-  /// order jumps across the box at every level, and a block that holds such a jump is read by the
-  /// neighbours of both its ends.
-  std::pair<Half, Half> order_halves(const Half& a, const Half& b,
-                                     const std::optional<Position>& ahead) const {
-    const auto jumps = [&](const Half& earlier, const Half& later) {
-      return std::sqrt(squared_distance(behind_, earlier.centre)) +
-             (ahead ? std::sqrt(squared_distance(later.centre, *ahead)) : 0);
-    };
-    return jumps(b, a) < jumps(a, b) ? std::pair(b, a) : std::pair(a, b);
-  }
-
-  void make_leaf(std::uint64_t index, Range range) {
-    Node node{.points = {placed_, placed_ + range.size()}};
-    placed_ = node.points.end;
-    TightBox box;
-    std::uint64_t min_id = node.min_id;
-    Point* gathered = gathered_.data();
-    const Point* const points = points_.data();
-    const std::span<const std::uint64_t> order = order_;
-    for (std::uint64_t place = range.begin; place < range.end; ++place) {
-      __builtin_prefetch(
-          &points[index_of(order[std::min(place + kPrefetchAhead, order.size() - 1)])]);
-      const Point& point = points[index_of(order[place])];
-      box.include(point.position);
-      min_id = std::min(min_id, point.id);
-      *gathered++ = point;
-    }
-    node.box = box.result();
-    node.min_id = min_id;
-    const auto ordered = std::span(ordered_).first(range.size());
-    order_leaf(std::span(gathered_).first(range.size()), node.box, ordered);
-    nodes_[index] = node;
-    behind_ = node.box.centre();
-    if (shape_.summarizer) shape_.summarizer->of_leaf(node, ordered, summary(index));
-    sink_(ordered);
-  }
-
-  static std::size_t cut(std::span<const std::uint64_t> entries) {
-    const std::uint32_t bit = std::bit_floor(key_of(entries.front()) ^ key_of(entries.back()));
-    return std::ranges::partition_point(
-               entries, [bit](std::uint64_t entry) { return (key_of(entry) & bit) == 0; }) -
-           entries.begin();
-  }
-
-  Box box_around(std::span<const std::uint64_t> entries) const {
-    TightBox box;
-    for (std::size_t i = 0; i < entries.size(); ++i) {
-      __builtin_prefetch(&points_[index_of(entries[std::min(i + kFarAhead, entries.size() - 1)])]);
-      box.include(points_[index_of(entries[i])].position);
-    }
-    return box.result();
-  }
-
-  /// Gives the entries new keys, of which at least two differ. Returns the number of low bits by
-  /// which the entries are not yet sorted.
-  int assign_keys(std::span<std::uint64_t> entries) {
-    const Box box = box_around(entries);
-    if (!Grid::can_divide(box)) {
-      assign_keys_by_id(entries);
-      return 0;
-    }
-    const Grid grid(box);
-    // Backwards: the last points are still cached.
-    for (std::size_t i = entries.size(); i-- > 0;) {
-      __builtin_prefetch(&points_[index_of(entries[i - std::min(i, kFarAhead)])]);
-      entries[i] = grid.key(points_[index_of(entries[i])].position) << 32 | index_of(entries[i]);
-    }
-    return 3 * kAxisBits;
-  }
-
-  void assign_keys_by_id(std::span<std::uint64_t> entries) const {
-    std::ranges::sort(entries, {},
-                      [&](std::uint64_t entry) { return points_[index_of(entry)].id; });
-    for (std::uint64_t rank = 0; rank < entries.size(); ++rank) {
-      entries[rank] = rank << 32 | index_of(entries[rank]);
-    }
-  }
-
   std::vector<Node>& nodes_;
   std::vector<std::byte>& summaries_;
   const std::span<const Point> points_;
-  // Each entry has a cell's key in its high half, and a point's index in the low one.
-  const std::span<std::uint64_t> order_;
-  const std::span<std::uint64_t> scratch_;
+  const std::array<KeyColumns, 2> sides_;
   const TreeShape& shape_;
   const LeafSink& sink_;
   const std::uint32_t min_leaf_points_;
   const std::size_t summary_bytes_;
-  std::vector<std::uint32_t> counts_;
-  std::vector<Point> gathered_;
+  std::deque<MortonGrid> grids_;
   std::vector<Point> ordered_;
   std::uint64_t placed_ = 0;  // The points of the leaves so far.
-  Position behind_{};         // The centre of the latest leaf.
+  Position behind_{};         // The centre of the latest subtree that was cut off.
 };
 
 void LocalTree::build(std::span<const Point> points, std::span<std::uint64_t> workspace,
                       const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points,
                       const CellSink& cell_sink) {
-  EA_CHECK(points.size() <= std::numeric_limits<std::uint32_t>::max());
+  EA_CHECK(points.size() <= std::size_t{1} << MortonGrid::kKeyBits);
   EA_CHECK(workspace.size() >= kWorkspaceWords * points.size());
   EA_CHECK(shape.leaf_points <= kMaxLeafPoints);
   EA_CHECK(min_leaf_points >= 1 && 2 * min_leaf_points <= shape.leaf_points + 1);
+  nodes_.assign(1, {});
+  summaries_.assign(shape.summary_bytes(), {});
+  if (points.empty()) return;
+  const std::size_t likely_nodes = 4 * points.size() / shape.leaf_points;
+  nodes_.reserve(likely_nodes);
+  summaries_.reserve(likely_nodes * shape.summary_bytes());
   Builder(*this, points, workspace, shape, sink, min_leaf_points).run(cell_sink);
 }
 

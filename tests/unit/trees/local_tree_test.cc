@@ -6,7 +6,9 @@
 #include <set>
 
 #include "shapes.h"
+#include "trees/memory/key_partition.h"
 #include "trees/memory/leaf_order.h"
+#include "trees/memory/morton_grid.h"
 #include "trees/memory/planes.h"
 #include "trees/memory_tree.h"
 
@@ -140,13 +142,58 @@ TEST_P(ShapeTest, ALeafHasTheSameOrderWithEveryInstructionSet) {
     const std::span points = std::span(all).first(count);
     const Box box = box_of(points);
     std::vector<Point> plain(count), other(count);
-    order_leaf(points, box, plain, InstructionSet::plain);
+    order_leaf(points, plain.data(), InstructionSet::plain);
     expect_planes_between_halves(plain, 1e-5 * box.width(box.widest_axis()));
     ASSERT_TRUE(std::ranges::is_permutation(ids_of(plain), ids_of(points))) << count;
     for (const InstructionSet set : instruction_sets()) {
-      order_leaf(points, box, other, set);
+      order_leaf(points, other.data(), set);
       ASSERT_EQ(ids_of(other), ids_of(plain)) << count;
     }
+  }
+}
+
+TEST_P(ShapeTest, EveryInstructionSetGivesTheSameKeys) {
+  const std::vector<Point> points = make_shape(GetParam(), 1001);
+  std::vector<std::uint32_t> indices(points.size()), plain(points.size()), other(points.size());
+  std::iota(indices.begin(), indices.end(), 0u);
+  const MortonGrid grid(box_of(std::span(points).first(10)));  // Many points lie outside it.
+  grid.assign_keys(points.data(), indices, plain.data(), InstructionSet::plain);
+  EXPECT_LT(std::ranges::max(plain), 1u << MortonGrid::kKeyBits);
+  for (const InstructionSet set : instruction_sets()) {
+    const Box box = grid.assign_keys(points.data(), indices, other.data(), set);
+    EXPECT_EQ(other, plain);
+    EXPECT_EQ(box.low, box_of(points).low);
+    EXPECT_EQ(box.high, box_of(points).high);
+  }
+}
+
+TEST(KeyPartition, KeepsTheOrderOfTheLowRowsAndReversesTheRest) {
+  for (std::uint32_t count = 0; count < 100; ++count) {
+    const int bit = static_cast<int>(count % MortonGrid::kKeyBits);
+    std::vector<std::uint32_t> keys(count), indices(count), new_keys(count), new_indices(count);
+    std::iota(indices.begin(), indices.end(), 0u);
+    for (const std::uint32_t i : indices) keys[i] = (i + count) * 2'654'435'761u >> 2;
+    std::vector<std::uint32_t> expected = indices;
+    const auto high = std::ranges::stable_partition(
+        expected, [&](std::uint32_t i) { return (keys[i] >> bit & 1) == 0; });
+    std::ranges::reverse(high);
+    for (const InstructionSet set : instruction_sets()) {
+      ASSERT_EQ(partition_by_bit({keys.data(), indices.data()}, count, bit,
+                                 {new_keys.data(), new_indices.data()}, set),
+                count - high.size());
+      ASSERT_EQ(new_indices, expected);
+      for (const std::uint32_t i : indices) ASSERT_EQ(new_keys[i], keys[expected[i]]);
+    }
+  }
+}
+
+TEST(LocalTree, AFarPointThatTheSampleMissesGetsALeafOfItsOwn) {
+  std::vector<Point> points(50'000);
+  Generator(Distribution::uniform, points.size(), 1).fill(0, points);
+  points[1].position = {100, 0.5, 0.5};
+  const MemoryTree tree(points, {.leaf_points = 256});
+  for (const Node& node : tree.nodes()) {
+    ASSERT_TRUE(!node.is_leaf() || node.box.squared_diagonal() < 1);
   }
 }
 

@@ -16,6 +16,7 @@ struct Grouping {
   std::uint64_t count() const { return shards * waves; }
   std::uint64_t most_buckets() const { return ceil_div(buckets, count()); }
   std::uint64_t group_of(std::uint64_t bucket) const { return bucket * count() / buckets; }
+  std::uint64_t shard_of(std::uint64_t bucket) const { return group_of(bucket) / waves; }
   Range buckets_of(std::uint64_t group) const {
     return {ceil_div(group * buckets, count()), ceil_div((group + 1) * buckets, count())};
   }

@@ -46,7 +46,7 @@ int Readers::of_group(std::uint64_t group) const {
 }
 
 int Readers::rank_at(std::uint64_t shard, std::uint64_t wave) const {
-  return marks_.home_of((shard * workers_per_shard_ + wave % workers_per_shard_) * kExtentBlocks);
+  return marks_.home_of(index_at(shard, wave) * kExtentBlocks);
 }
 
 }  // namespace epocharray::dataflow

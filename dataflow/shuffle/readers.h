@@ -15,6 +15,10 @@ class Readers {
   /// Collective. `workers` is how many the shards have together.
   Readers(Job& job, const std::string& name, const Grouping& groups, std::uint64_t workers);
 
+  /// A shard's reader in that wave, counted shard by shard. Unlike its rank, this never changes.
+  std::uint64_t index_at(std::uint64_t shard, std::uint64_t wave) const {
+    return shard * workers_per_shard_ + wave % workers_per_shard_;
+  }
   /// The rank that should read the group.
   int of_group(std::uint64_t group) const;
   /// The rank to which the worker of rank `writer` sends all of its records for the shard.

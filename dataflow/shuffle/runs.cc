@@ -86,11 +86,23 @@ std::vector<Range> blocks_of(std::vector<Range> ranges, std::uint64_t block_reco
   return blocks;
 }
 
+/// std::ranges::minmax compares neighbours with a branch, which is mispredicted half the time.
+Range span_of(std::span<const std::uint32_t> buckets) {
+  std::uint32_t least = UINT32_MAX, most = 0;
+  for (const std::uint32_t bucket : buckets) {
+    least = std::min(least, bucket);
+    most = std::max(most, bucket);
+  }
+  return {least, most + std::uint64_t{1}};
+}
+
 using Row = std::vector<Directory::Piece>;
+/// A run's pieces lie in the order of their buckets' sections, and ascend within each section.
+using SectionOf = std::function<std::uint64_t(std::uint64_t bucket)>;
 
 /// These two put the indices of the run's records into its workspace, in the order in which they
 /// are to be stored, and return the pieces that this gives.
-Row sort_by_counting(const RunInMemory& run, const Grouping& waves, Range buckets) {
+Row sort_by_counting(const RunInMemory& run, const SectionOf& section_of, Range buckets) {
   // `next` first counts each bucket's records, and then says where its next one goes.
   std::vector<std::uint32_t> next(buckets.size());
   for (const std::uint32_t bucket : run.buckets) ++next[bucket - buckets.begin];
@@ -98,7 +110,7 @@ Row sort_by_counting(const RunInMemory& run, const Grouping& waves, Range bucket
   for (std::uint32_t i = 0; i < next.size(); ++i) {
     if (next[i] > 0) row.push_back({std::uint32_t(buckets.begin + i), next[i]});
   }
-  std::ranges::stable_sort(row, {}, [&](const auto& piece) { return waves.wave_of(piece.bucket); });
+  std::ranges::stable_sort(row, {}, [&](const auto& piece) { return section_of(piece.bucket); });
   for (std::uint32_t start = 0; const Directory::Piece& piece : row) {
     next[piece.bucket - buckets.begin] = std::exchange(start, start + piece.records);
   }
@@ -108,10 +120,10 @@ Row sort_by_counting(const RunInMemory& run, const Grouping& waves, Range bucket
   return row;
 }
 
-Row sort_by_comparing(const RunInMemory& run, const Grouping& waves) {
+Row sort_by_comparing(const RunInMemory& run, const SectionOf& section_of) {
   std::iota(run.workspace.begin(), run.workspace.end(), 0u);
   std::ranges::sort(run.workspace, {}, [&](std::uint32_t i) {
-    return std::tuple(waves.wave_of(run.buckets[i]), run.buckets[i], i);
+    return std::tuple(section_of(run.buckets[i]), run.buckets[i], i);
   });
   Row row;
   for (const std::uint32_t i : run.workspace) {
@@ -156,11 +168,14 @@ void Runs::write(Phase& phase, std::uint64_t run, const RunInMemory& contents) c
 
 bool Runs::try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const {
   if (contents.buckets.empty()) return true;
-  const auto [least, most] = std::ranges::minmax(contents.buckets);
-  const Grouping waves = readers_ ? Grouping{} : shape_.waves;
-  const Row row = most - least < kMaxCountedBuckets
-                      ? sort_by_counting(contents, waves, {least, most + std::uint64_t{1}})
-                      : sort_by_comparing(contents, waves);
+  const Range buckets = span_of(contents.buckets);
+  const SectionOf section_of = [&](std::uint64_t bucket) {
+    const std::uint64_t wave = shape_.waves.wave_of(bucket);
+    return readers_ ? readers_->index_at(shape_.waves.shard_of(bucket), wave) : wave;
+  };
+  const Row row = buckets.size() <= kMaxCountedBuckets
+                      ? sort_by_counting(contents, section_of, buckets)
+                      : sort_by_comparing(contents, section_of);
   if (contents.buckets.size() > shape_.run_records || row.size() > shape_.run_pieces) return false;
 
   if (readers_) {
@@ -175,18 +190,15 @@ bool Runs::try_write(Phase& phase, std::uint64_t run, const RunInMemory& content
 
 void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
                    std::span<const Directory::Piece> pieces) const {
-  const auto shard_of = [&](const Directory::Piece& piece) {
-    return shape_.waves.group_of(piece.bucket) / shape_.waves.waves;
-  };
   const std::uint64_t extent = records_.records_per_extent();
   Row row;
   std::vector<Home> homes;
   std::vector<std::span<const std::uint32_t>> orders;
   std::uint64_t place = run * run_stride_, done = 0;
   for (std::size_t i = 0; i < pieces.size();) {
-    const std::uint64_t shard = shard_of(pieces[i]);
+    const std::uint64_t shard = shape_.waves.shard_of(pieces[i].bucket);
     std::uint64_t count = 0;
-    for (; i < pieces.size() && shard_of(pieces[i]) == shard; ++i) {
+    for (; i < pieces.size() && shape_.waves.shard_of(pieces[i].bucket) == shard; ++i) {
       count += row.emplace_back(pieces[i]).records;
     }
     // After an abort there is no reader, and the next call throws.
@@ -196,6 +208,7 @@ void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
     if (gap > 0) row.push_back({Directory::Piece::kGap, std::uint32_t(gap)});
     place += count + gap;
   }
+  EA_CHECK(homes.size() <= shape_.waves.shards);  // The run has room for no more gaps.
   records_.place(homes);
   // One link is slower than many, so the shards take turns. Each run begins at a different shard,
   // or all writers would wait for the same machine.

@@ -78,7 +78,8 @@ class Runs {
     /// Within a run, the buckets lie in the order of these waves, and ascend within each.
     Grouping waves = {};
     /// If not 0, the runs are delivered to the shards of `waves`, and this is the number of workers
-    /// in all those shards. The buckets then simply ascend.
+    /// in all those shards. The buckets of one reader then lie together, so a block that two
+    /// pieces share is still in that reader's cache when it needs the second.
     std::uint64_t readers = 0;
     /// Whether most pieces are read on the machine that wrote them, as migrants are.
     bool is_local = false;

@@ -89,4 +89,70 @@ std::uint32_t PlaneTree::leaf_of(const Position& position, std::uint64_t id) con
   return fork - leaves();
 }
 
+PlaneGrid::PlaneGrid(std::span<const Plane> planes)
+    : planes_(planes), starts_(std::size_t{kSide} * kSide * kSide) {
+  Box box;
+  for (const Plane& plane : planes.subspan(1)) {
+    box.low[plane.axis] = std::min(box.low[plane.axis], plane.coordinate);
+    box.high[plane.axis] = std::max(box.high[plane.axis], plane.coordinate);
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    // The first and the last cell lie beyond all planes.
+    const double side = box.width(axis) / (kSide - 3);
+    if (!(side > 0 && std::isnormal(side))) continue;
+    low_[axis] = box.low[axis] - 1.5 * side;
+    scale_[axis] = 1 / side;
+  }
+  divide(planes[0].next[0], {});
+}
+
+/// This never falls as the coordinate rises, however it rounds. So a point in a lower cell than a
+/// plane's is below that plane, and a point in a higher cell is above it.
+[[gnu::always_inline]] inline std::array<int, 3> PlaneGrid::cell_of(
+    const Position& position) const {
+  // In vectors, since the compiler would clamp single numbers with branches.
+  using Pair = double __attribute__((vector_size(16)));
+  const auto cells = [&](int a, int b) {
+    const Pair least{0.5, 0.5}, most = kSide - least;
+    Pair cell =
+        (Pair{position[a], position[b]} - Pair{low_[a], low_[b]}) * Pair{scale_[a], scale_[b]};
+    cell = cell > least ? cell : least;
+    return cell < most ? cell : most;
+  };
+  const Pair xy = cells(0, 1), yz = cells(1, 2);
+  return {static_cast<int>(xy[0]), static_cast<int>(yz[0]), static_cast<int>(yz[1])};
+}
+
+void PlaneGrid::fill(std::uint32_t child, const Cells& cells) {
+  for (int x = cells.first[0]; x <= cells.last[0]; ++x) {
+    for (int y = cells.first[1]; y <= cells.last[1]; ++y) {
+      for (int z = cells.first[2]; z <= cells.last[2]; ++z)
+        starts_[(x * kSide + y) * kSide + z] = child;
+    }
+  }
+}
+
+void PlaneGrid::divide(std::uint32_t child, const Cells& cells) {
+  if (child >= planes_.size()) return fill(child, cells);
+  const Plane& plane = planes_[child];
+  const int cut = cell_of({plane.coordinate, plane.coordinate, plane.coordinate})[plane.axis];
+  const auto part = [&](int first, int last) {
+    Cells some = cells;
+    some.first[plane.axis] = std::max(cells.first[plane.axis], first);
+    some.last[plane.axis] = std::min(cells.last[plane.axis], last);
+    return some;
+  };
+  if (cells.first[plane.axis] < cut) divide(plane.next[0], part(0, cut - 1));
+  fill(child, part(cut, cut));
+  if (cells.last[plane.axis] > cut) divide(plane.next[1], part(cut + 1, kSide - 1));
+}
+
+void PlaneGrid::route(std::span<const Point> points, std::span<std::uint32_t> leaves) const {
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    const auto [x, y, z] = cell_of(points[i].position);
+    leaves[i] = starts_[(x * kSide + y) * kSide + z];
+  }
+  PlaneTree(planes_).route_on(points, leaves);
+}
+
 }  // namespace epocharray::trees

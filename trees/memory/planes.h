@@ -56,13 +56,20 @@ class PlaneTree {
   /// `leaf_of` for many records at once, which is faster. Each has a `position` and an `id`.
   template <class Record>
   void route(std::span<const Record> points, std::span<std::uint32_t> leaves) const {
+    std::ranges::fill(leaves.first(points.size()), root());
+    route_on(points, leaves);
+  }
+  /// Like `route`, but each point starts at the child that `at` has for it, as in Plane::next.
+  template <class Record>
+  void route_on(std::span<const Record> points, std::span<std::uint32_t> at) const {
     descend(
-        points, points.size(), [](std::size_t i) { return i; }, leaves);
+        points, points.size(), [](std::size_t i) { return i; }, at);
   }
   /// Routes only the points whose indices are in `chosen`, and sets only those entries of `leaves`.
   template <class Record>
   void route_chosen(std::span<const Record> points, std::span<const std::uint32_t> chosen,
                     std::span<std::uint32_t> leaves) const {
+    for (const std::uint32_t i : chosen) leaves[i] = root();
     descend(
         points, chosen.size(), [chosen](std::size_t i) { return chosen[i]; }, leaves);
   }
@@ -80,8 +87,12 @@ class PlaneTree {
     for (std::size_t first = 0; first < count; first += kTogether) {
       const std::size_t end = std::min(first + kTogether, count);
       std::array<std::uint32_t, kTogether> descending;
-      for (std::size_t i = first; i < end; ++i) at[descending[i - first] = index_of(i)] = root();
-      for (std::size_t left = first_leaf > 1 ? end - first : 0; left > 0;) {
+      std::size_t left = 0;
+      for (std::size_t i = first; i < end; ++i) {
+        descending[left] = index_of(i);
+        left += at[index_of(i)] < first_leaf;
+      }
+      while (left > 0) {
         for (const std::uint32_t i : std::span(descending).first(std::exchange(left, 0))) {
           const Plane& plane = planes_[at[i]];
           const std::uint32_t next = plane.next[plane.is_above(points[i].position, points[i].id)];
@@ -95,6 +106,31 @@ class PlaneTree {
   }
 
   std::span<const Plane> planes_;
+};
+
+/// Routes as a PlaneTree does, but skips most of the descent: a grid over the planes has, for each
+/// of its cells, the lowest child that holds all of the cell. It takes 128 KiB.
+class PlaneGrid {
+ public:
+  /// `planes` must outlive this object.
+  explicit PlaneGrid(std::span<const Plane> planes);
+
+  void route(std::span<const Point> points, std::span<std::uint32_t> leaves) const;
+
+ private:
+  static constexpr int kSide = 32;
+  /// Some cells, from the `first` to the `last` on each axis.
+  struct Cells {
+    std::array<int, 3> first{}, last{kSide - 1, kSide - 1, kSide - 1};
+  };
+
+  std::array<int, 3> cell_of(const Position& position) const;
+  void fill(std::uint32_t child, const Cells& cells);
+  void divide(std::uint32_t child, const Cells& cells);
+
+  std::span<const Plane> planes_;
+  Position low_{}, scale_{};
+  std::vector<std::uint32_t> starts_;
 };
 
 }  // namespace epocharray::trees

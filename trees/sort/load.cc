@@ -62,19 +62,20 @@ class Load {
   /// Reads the rows and finds their buckets, or their partitions. False if a point is not usable.
   bool fill(Phase& phase, Range rows, const Buckets& buckets, const RunInMemory& run) const {
     const std::vector<Plane> planes = plan.partitions ? std::vector<Plane>() : buckets.all_planes();
+    const auto grid = planes.empty() ? std::nullopt : std::optional(PlaneGrid(planes));
     for (std::uint64_t done = 0; done < rows.size(); done += kPointsPerCall) {
       const auto some =
           run.records_as<Point>().subspan(done, std::min(kPointsPerCall, rows.size() - done));
       source(rows.begin + done, some);
       if (report_unusable(phase, rows.begin + done, some)) return false;
-      route(buckets, planes, some, run.buckets.subspan(done, some.size()));
+      route(buckets, grid, some, run.buckets.subspan(done, some.size()));
     }
     return true;
   }
 
-  void route(const Buckets& buckets, std::span<const Plane> all_planes,
+  void route(const Buckets& buckets, const std::optional<PlaneGrid>& grid,
              std::span<const Point> points, std::span<std::uint32_t> to) const {
-    if (!all_planes.empty()) return PlaneTree(all_planes).route(points, to);
+    if (grid) return grid->route(points, to);
     if (plan.partitions && layout.partitions > 1) return buckets.top().route(points, to);
     buckets.route(points, to);
     if (!plan.partitions) return;

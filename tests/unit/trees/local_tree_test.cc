@@ -65,6 +65,21 @@ TEST_P(ShapeTest, PlanesDivideASampleEvenlyAndCellsAgreeWithThem) {
   }
 }
 
+TEST_P(ShapeTest, AGridRoutesAsItsPlanesDo) {
+  const auto points = make_shape(GetParam(), 20'000);
+  for (const std::uint32_t buckets : {1, 2, 7, 300}) {
+    std::vector<SamplePoint> sample;
+    for (std::size_t i = 0; i < points.size(); i += 9)
+      sample.push_back({points[i].position, points[i].id});
+    const std::vector<Plane> planes = choose_planes(sample, buckets);
+    std::vector<std::uint32_t> routes(points.size());
+    PlaneGrid(planes).route(points, routes);
+    for (std::size_t i = 0; i < points.size(); ++i) {
+      ASSERT_EQ(routes[i], PlaneTree(planes).leaf_of(points[i].position, points[i].id));
+    }
+  }
+}
+
 double aspect_of(const Box& box) {
   return box.width(box.widest_axis()) / std::min({box.width(0), box.width(1), box.width(2)});
 }

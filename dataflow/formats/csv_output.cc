@@ -21,20 +21,21 @@ constexpr std::uint64_t kMaxChunks = 1 << 16;
 /// The reader must find the first row in the head of the file, to see its quotes.
 constexpr std::uint64_t kMaxMarkedNamesBytes = 64 << 10;
 
-using Print = void (*)(std::span<const std::byte> element, std::string& text);
+/// Returns the end of the digits, which take less than kMostDigits.
+using PrintNumber = char* (*)(const std::byte* element, char* digits);
+constexpr std::size_t kMostDigits = 32;
 
 /// Prints enough digits to read the same number back. A whole float gets ".0", so that it is not
 /// read back as an integer.
 template <class Type>
-void print_number(std::span<const std::byte> element, std::string& text) {
-  const auto number = Type::load(element.data());
-  char digits[32];
-  const std::string_view printed(digits, fmt::format_to(digits, FMT_COMPILE("{}"), number));
-  text += printed;
-  if (std::is_floating_point_v<decltype(number)> &&
-      printed.find_first_of(".en") == std::string_view::npos) {
-    text += ".0";
+char* print_number(const std::byte* element, char* digits) {
+  const auto number = Type::load(element);
+  char* const end = fmt::format_to(digits, FMT_COMPILE("{}"), number);
+  if constexpr (std::is_floating_point_v<decltype(number)>) {
+    const auto marks_float = [](char c) { return c == '.' || c == 'e' || c == 'n'; };
+    if (std::none_of(digits, end, marks_float)) return std::copy_n(".0", 2, end);
   }
+  return end;
 }
 
 void print_quoted(std::string_view field, std::string& text) {
@@ -54,16 +55,12 @@ std::string_view text_in(std::span<const std::byte> element) {
   return padded.substr(0, padded.find_last_not_of('\0') + 1);
 }
 
-void print_text(std::span<const std::byte> element, std::string& text) {
-  print_field(text_in(element), text);
-}
-
 /// One column of the file: a column of the table, or one element of it.
 struct Field {
   std::string name;
   std::uint64_t offset;
   std::uint64_t bytes;
-  Print print;
+  PrintNumber print_number;  ///< Null for text.
   const Column* column;
   /// The digits of a null value that no comment records. Such a field is left empty.
   std::string null;
@@ -71,10 +68,11 @@ struct Field {
   bool is_marked = false;
 };
 
-Print printer_for(const Column& column, const std::string& path) {
-  if (column.type[1] == 'S') return print_text;
-  const Print print = for_number_type(column.type == "|b1" ? "|u1" : column.type,
-                                      []<class Type>(Type) -> Print { return print_number<Type>; });
+PrintNumber printer_for(const Column& column, const std::string& path) {
+  if (column.type[1] == 'S') return nullptr;
+  const PrintNumber print =
+      for_number_type(column.type == "|b1" ? "|u1" : column.type,
+                      []<class Type>(Type) -> PrintNumber { return print_number<Type>; });
   if (print != nullptr) return print;
   throw UsageError(fmt::format("{}: the {} of column '{}' can't be written as CSV", path,
                                column.type, column.name));
@@ -194,9 +192,6 @@ bool mark_text(std::vector<Field>& fields, const Readings& readings, const std::
   for (std::size_t i = 0; i < fields.size(); ++i) {
     if (!readings.needs_mark(i) || !csv::is_word(fields[i].name)) continue;
     fields[i].is_marked = has_marked = true;
-    fields[i].print = [](std::span<const std::byte> element, std::string& text) {
-      print_quoted(text_in(element), text);
-    };
   }
   return has_marked;
 }
@@ -219,16 +214,24 @@ std::string text_of(const TableReader& table, const std::vector<Field>& fields,
   const std::uint64_t bytes = row_bytes(table.columns);
   std::vector<std::byte> rows(range.size() * bytes);
   if (!rows.empty()) table.read_all(range.begin, rows);
+  // Appending a short number to a string costs as much as printing it, so numbers are collected.
+  std::vector<char> numbers(fields.size() * kMostDigits);
   for (std::uint64_t row = 0; row < rows.size(); row += bytes) {
+    char* end = numbers.data();
     for (const Field& field : fields) {
-      if (field.print == print_text && readings != nullptr)
-        readings->add(&field - fields.data(), text_in({&rows[row + field.offset], field.bytes}));
-      const std::size_t start = text.size();
-      field.print({&rows[row + field.offset], field.bytes}, text);
-      if (std::string_view(text).substr(start) == field.null)
-        text.replace(start, text.npos, "\"\"");
-      text += &field == &fields.back() ? '\n' : ',';
+      const std::byte* element = &rows[row + field.offset];
+      if (field.print_number != nullptr) {
+        char* const start = std::exchange(end, field.print_number(element, end));
+        if (std::string_view(start, end) == field.null) end = std::fill_n(start, 2, '"');
+      } else {
+        text.append(numbers.data(), std::exchange(end, numbers.data()));
+        const std::string_view value = text_in({element, field.bytes});
+        if (!field.is_marked && readings != nullptr) readings->add(&field - fields.data(), value);
+        (field.is_marked ? print_quoted : print_field)(value, text);
+      }
+      *end++ = &field == &fields.back() ? '\n' : ',';
     }
+    text.append(numbers.data(), end);
   }
   return text;
 }

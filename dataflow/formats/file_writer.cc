@@ -40,7 +40,7 @@ void FileWriter::write(std::uint64_t first_row, std::span<const std::byte> rows)
     const std::uint64_t offset = places_[0].offset + first_row * bytes;
     if (!direct_) return write_at(offset, rows);
     const std::span<std::byte> copy = aligned_room(rows.size());
-    std::ranges::copy(rows, copy.begin());
+    std::copy(rows.begin(), rows.end(), copy.begin());
     return write_at(offset, copy);
   }
   for (std::uint64_t offset = 0, index = 0; index < columns_.size();

@@ -129,7 +129,7 @@ void Shuffle::Writer::add(std::span<const std::byte> records) {
   }
   while (!records.empty()) {
     const std::span<std::byte> room = append(records.size() / bytes);
-    std::ranges::copy(records.first(room.size()), room.begin());
+    std::copy_n(records.begin(), room.size(), room.begin());
     records = records.subspan(room.size());
   }
 }

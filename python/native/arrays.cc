@@ -31,7 +31,7 @@ struct OpenWrite {
     const Buffer buffer(view);
     const std::span bytes = buffer.bytes();
     if (bytes.size() != checkout.size()) throw py::value_error("the view has changed its size");
-    std::ranges::copy(bytes, checkout.begin());
+    std::copy(bytes.begin(), bytes.end(), checkout.begin());
     checkout.release();
   }
 };

@@ -209,8 +209,8 @@ void NodeArray::put_subtree(const Buckets& buckets, std::uint64_t bucket,
     node.points = {node.points.begin + first_point, node.points.end + first_point};
     if (!node.is_leaf()) node.children = index_of(places[node.children]);
     records.set(places[i], node);
-    std::ranges::copy(subtree.summaries().subspan(i * summary_bytes(), summary_bytes()),
-                      records.summary(places[i]));
+    std::copy_n(subtree.summaries().data() + i * summary_bytes(), summary_bytes(),
+                records.summary(places[i]));
   }
   array_.put(root, records.bytes({0, 1 + kUpperNodes}));
   array_.put(region(buckets, bucket), records.bytes({1 + kUpperNodes, count}));

@@ -17,19 +17,19 @@ struct KeyColumns {
 };
 
 template <InstructionSet Set>
-std::size_t partition_by_bit_with(KeyColumns from, std::size_t count, int bit, KeyColumns into);
+std::size_t partition_by_bit_with(KeyColumns rows, std::size_t count, int bit);
 
-/// Copies `count` rows so that those whose keys lack the bit come first, and returns their number.
-/// They keep their order, and the others are reversed. The two sets of columns must not overlap.
+/// Reorders `count` rows so that those whose keys lack the bit come first, and returns their
+/// number. The new order is the same for every instruction set.
 inline std::size_t partition_by_bit(
-    KeyColumns from, std::size_t count, int bit, KeyColumns into,
+    KeyColumns rows, std::size_t count, int bit,
     [[maybe_unused]] InstructionSet set = fastest_instruction_set()) {
 #ifdef __x86_64__
   using enum InstructionSet;
-  if (set == avx512) return partition_by_bit_with<avx512>(from, count, bit, into);
-  if (set == avx2) return partition_by_bit_with<avx2>(from, count, bit, into);
+  if (set == avx512) return partition_by_bit_with<avx512>(rows, count, bit);
+  if (set == avx2) return partition_by_bit_with<avx2>(rows, count, bit);
 #endif
-  return partition_by_bit_with<InstructionSet::plain>(from, count, bit, into);
+  return partition_by_bit_with<InstructionSet::plain>(rows, count, bit);
 }
 
 }  // namespace epocharray::trees

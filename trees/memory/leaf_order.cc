@@ -13,6 +13,7 @@
 namespace epocharray::trees {
 namespace {
 
+constexpr std::size_t kPrefetchesAtOnce = 12;
 constexpr int kWidth = EA_VECTOR_BITS / 32;
 
 /// A point has a *key* for each axis: its coordinate on a grid over the leaf, followed by its
@@ -163,11 +164,20 @@ void make_keys(const Positions& positions, std::size_t count, const Box box, Key
 
 /// Asks for about as many of the upcoming points as a core can wait for without stalling.
 [[gnu::always_inline]] inline void prefetch_some(ScatteredLeaf& leaf) {
-  const std::size_t count = std::min<std::size_t>(leaf.upcoming.size(), kGroupPoints);
+  const std::size_t count = std::min<std::size_t>(leaf.upcoming.size(), kPrefetchesAtOnce);
   for (const std::uint32_t index : leaf.upcoming.first(count)) {
     __builtin_prefetch(leaf.points + index, 0, 2);
   }
   leaf.upcoming = leaf.upcoming.subspan(count);
+}
+
+/// An assignment would be compiled to moves of 16 bytes.
+[[gnu::always_inline]] inline void copy_point(const Point& from, Point& to) {
+  using Bytes = char __attribute__((vector_size(sizeof(Integers)), aligned(1), may_alias));
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < sizeof(Point) / sizeof(Bytes); ++i) {
+    reinterpret_cast<Bytes*>(&to)[i] = reinterpret_cast<const Bytes*>(&from)[i];
+  }
 }
 
 /// A part's stores may run into the next part. So all parts of one level are split from left to
@@ -177,8 +187,9 @@ void split_into_groups(ScatteredLeaf leaf, Keys (&keys)[2], Point* into) {
   for (std::size_t next = 0, end = 1; next < end; ++next) {
     const Part part = parts[next];
     const auto copy_out = [&](const Keys& from) {
+      prefetch_some(leaf);
       for (int i = part.first; i < part.first + part.count; ++i) {
-        into[i] = leaf.points[leaf.indices[from.along[0][i] & ((1 << kIndexBits) - 1)]];
+        copy_point(leaf.points[leaf.indices[from.along[0][i] & ((1 << kIndexBits) - 1)]], into[i]);
       }
     };
     prefetch_some(leaf);

@@ -37,20 +37,17 @@ int count_differing_bits(std::span<const std::uint32_t> keys, int most) {
 
 /// Reorders `count` rows so that the `wanted` lowest keys come first. The keys differ only in their
 /// lowest `bits`.
-void select_lowest(KeyColumns rows, std::size_t count, std::size_t wanted, int bits,
-                   KeyColumns scratch) {
+void select_lowest(KeyColumns rows, std::size_t count, std::size_t wanted, int bits) {
   for (Range open{0, count}; bits-- > 0;) {
-    const KeyColumns part = rows.from(open.begin);
-    const std::size_t middle = open.begin + partition_by_bit(part, open.size(), bits, scratch);
-    std::copy_n(scratch.keys, open.size(), part.keys);
-    std::copy_n(scratch.indices, open.size(), part.indices);
+    const std::size_t middle =
+        open.begin + partition_by_bit(rows.from(open.begin), open.size(), bits);
     (middle <= wanted ? open.begin : open.end) = middle;
   }
 }
 
-std::array<KeyColumns, 2> columns_in(std::span<std::uint64_t> workspace, std::size_t rows) {
-  auto* const words = new (workspace.data()) std::uint32_t[4 * rows];
-  return {{{words, words + rows}, {words + 2 * rows, words + 3 * rows}}};
+KeyColumns columns_in(std::span<std::uint64_t> workspace, std::size_t rows) {
+  auto* const words = new (workspace.data()) std::uint32_t[2 * rows];
+  return {words, words + rows};
 }
 
 }  // namespace
@@ -69,7 +66,7 @@ class LocalTree::Builder {
       : nodes_(tree.nodes_),
         summaries_(tree.summaries_),
         points_(points),
-        sides_(columns_in(workspace, points.size())),
+        columns_(columns_in(workspace, points.size())),
         shape_(shape),
         sink_(sink),
         min_leaf_points_(min_leaf_points),
@@ -77,7 +74,7 @@ class LocalTree::Builder {
         ordered_(shape.leaf_points) {}
 
   void run(const CellSink& cell_sink) {
-    std::iota(sides_[0].indices, sides_[0].indices + points_.size(), 0u);
+    std::iota(columns_.indices, columns_.indices + points_.size(), 0u);
     behind_ = points_.front().position;
     Cuts cells, leaves;
     cut({.range = {0, points_.size()}}, kCellPoints, cells);
@@ -98,8 +95,7 @@ class LocalTree::Builder {
   /// A subtree that is yet to be made.
   struct Subtree {
     std::uint64_t index = 0;
-    Range range;   ///< Its rows of the columns.
-    int side = 0;  ///< Which of the two sets of columns has them. The other's rows are free.
+    Range range;            ///< Its rows of the columns.
     int unsorted_bits = 0;  ///< Its keys differ only in so many of their lowest bits.
     const MortonGrid* grid = nullptr;
     Position centre{};  ///< Of its part of the grid.
@@ -111,9 +107,7 @@ class LocalTree::Builder {
     std::vector<std::uint64_t> parents;  ///< The nodes above them. Each comes after its children.
   };
 
-  KeyColumns rows_of(const Subtree& subtree) const {
-    return sides_[subtree.side].from(subtree.range.begin);
-  }
+  KeyColumns rows_of(const Subtree& subtree) const { return columns_.from(subtree.range.begin); }
   std::span<std::uint32_t> keys_of(const Subtree& subtree) const {
     return {rows_of(subtree).keys, subtree.range.size()};
   }
@@ -154,7 +148,7 @@ class LocalTree::Builder {
            (ahead ? std::sqrt(squared_distance(second.centre, *ahead)) : 0);
   }
 
-  /// Moves the rows to the other side, with those of the lower keys first.
+  /// Reorders the rows, so that the half with the lower keys comes first.
   std::array<Subtree, 2> split(Subtree whole) {
     int bits = count_differing_bits(keys_of(whole), whole.unsorted_bits);
     if (bits == 0) {
@@ -162,12 +156,10 @@ class LocalTree::Builder {
       bits = count_differing_bits(keys_of(whole), MortonGrid::kKeyBits);
       EA_CHECK(bits > 0);
     }
-    const KeyColumns before = rows_of(whole);
-    whole.side = 1 - whole.side;
     const std::size_t count = whole.range.size();
-    const std::size_t low = partition_by_bit(before, count, bits - 1, rows_of(whole));
+    const std::size_t low = partition_by_bit(rows_of(whole), count, bits - 1);
     const auto taken = std::clamp<std::size_t>(low, min_leaf_points_, count - min_leaf_points_);
-    if (taken != low) select_lowest(rows_of(whole), count, taken, bits, before);
+    if (taken != low) select_lowest(rows_of(whole), count, taken, bits);
     whole.unsorted_bits = taken == low ? bits - 1 : bits;
 
     std::array halves{whole, whole};
@@ -243,7 +235,7 @@ class LocalTree::Builder {
   std::vector<Node>& nodes_;
   std::vector<std::byte>& summaries_;
   const std::span<const Point> points_;
-  const std::array<KeyColumns, 2> sides_;
+  const KeyColumns columns_;
   const TreeShape& shape_;
   const LeafSink& sink_;
   const std::uint32_t min_leaf_points_;

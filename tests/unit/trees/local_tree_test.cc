@@ -182,23 +182,27 @@ TEST_P(ShapeTest, EveryInstructionSetGivesTheSameKeys) {
   }
 }
 
-TEST(KeyPartition, KeepsTheOrderOfTheLowRowsAndReversesTheRest) {
-  for (std::uint32_t count = 0; count < 100; ++count) {
+TEST(KeyPartition, GivesTheSameOrderWithEveryInstructionSet) {
+  for (std::uint32_t count = 0; count < 500; ++count) {
     const int bit = static_cast<int>(count % MortonGrid::kKeyBits);
-    std::vector<std::uint32_t> keys(count), indices(count), new_keys(count), new_indices(count);
-    std::iota(indices.begin(), indices.end(), 0u);
-    for (const std::uint32_t i : indices) keys[i] = (i + count) * 2'654'435'761u >> 2;
-    std::vector<std::uint32_t> expected = indices;
-    const auto high = std::ranges::stable_partition(
-        expected, [&](std::uint32_t i) { return (keys[i] >> bit & 1) == 0; });
-    std::ranges::reverse(high);
+    const auto key_of = [=](std::uint32_t i) {
+      return count % 7 == 0 ? i : i * 2'654'435'761u >> 2;
+    };
+    std::vector<std::uint32_t> all(count), plain;
+    std::iota(all.begin(), all.end(), 0u);
     for (const InstructionSet set : instruction_sets()) {
-      ASSERT_EQ(partition_by_bit({keys.data(), indices.data()}, count, bit,
-                                 {new_keys.data(), new_indices.data()}, set),
-                count - high.size());
-      ASSERT_EQ(new_indices, expected);
-      for (const std::uint32_t i : indices) ASSERT_EQ(new_keys[i], keys[expected[i]]);
+      std::vector<std::uint32_t> keys(count), indices = all;
+      std::ranges::transform(all, keys.begin(), key_of);
+      const std::size_t low = partition_by_bit({keys.data(), indices.data()}, count, bit, set);
+      for (const std::uint32_t i : all) {
+        ASSERT_EQ(keys[i], key_of(indices[i]));
+        ASSERT_EQ(keys[i] >> bit & 1, i < low ? 0 : 1);
+      }
+      if (set == InstructionSet::plain) plain = indices;
+      ASSERT_EQ(indices, plain);
     }
+    std::ranges::sort(plain);
+    ASSERT_EQ(plain, all);
   }
 }
 

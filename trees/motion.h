@@ -43,7 +43,15 @@ struct ActivePoint {
 using Kick = std::function<void(const Batch& batch, std::span<ActivePoint> active)>;
 
 /// What will be done with a Motion.
-enum class Then { rebuild, settle };
+enum class Then {
+  rebuild,
+  settle,
+  /// As `settle`, for a set that need not be an array of whole points. If the disks have room, the
+  /// step then writes the new positions and velocities, and leaves the ids, the masses and
+  /// unchanged results where they are. That writes a quarter less, but reading the set reads the
+  /// old points too.
+  read
+};
 
 /// Whether the velocities have remainders (remainders.h), which the drift then uses too.
 enum class StepRemainders {
@@ -72,7 +80,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
 
 /// Completes the tree of the moved points.
 Tree rebuild(Job& job, const Motion& motion);
-/// Returns the moved points, in their old order. The step must have been made with `Then::settle`.
+/// Returns the moved points, in their old order. The step must not have been made for a rebuild.
 PointSet settle(Job& job, const Motion& motion);
 /// Drops the points instead.
 void drop(const Motion& motion);

@@ -88,7 +88,7 @@ class MainJob {
     stages_.time("drift", [&] { set = settle(job_, motion); });
     stages_.check("check points",
                   [&] { judge(take_census(job_, set, expectation()), "at the end"); });
-    if (!options_.picture.empty()) draw_points(job_, set.points, options_.picture);
+    if (!options_.picture.empty()) draw_points(job_, set.points.array(), options_.picture);
     if (!options_.keep) set.drop();
   }
 
@@ -142,9 +142,11 @@ class MainJob {
   trees::Motion take_step(int step) {
     const std::string name = fmt::format("{}gravity {}", step == 1 ? "knn and " : "", step);
     const ProbeIds probes(choose_probes(points_, kProbes, options_.seed + step));
+    const trees::Then last =
+        options_.keep || !options_.picture.empty() ? trees::Then::settle : trees::Then::read;
     const trees::Step plan{
         .dt = kTimeStep,
-        .then = drift_of(step) ? trees::Then::rebuild : trees::Then::settle,
+        .then = drift_of(step) ? trees::Then::rebuild : last,
         .next_dt = drift_of(step + 1),
         .filled_bytes = step == 1 ? std::uint32_t{sizeof(trees::Neighbourhood)} : 0};
     trees::Motion motion;

@@ -170,8 +170,9 @@ void Simulation::advance_in_memory(const Goal& goal) {
                        fresh_array<Point>(job_, tree.name + ".moved", tree.layout.points),
                        tree.space};
   const Results results = job_.phase("gravity", [&](Phase& phase) {
-    phase.for_each(
-        1, [&](std::uint64_t) { steps_in_memory(phase, tree, leapfrog_, goal, moved.points); });
+    phase.for_each(1, [&](std::uint64_t) {
+      steps_in_memory(phase, tree, leapfrog_, goal, moved.points.array());
+    });
   });
   job_.phase("drop the old " + tree.name, [&](Phase&) { tree.drop(); });
   throw_if_unusable({{results}}, "after gravity", [&] { moved.drop(); });

@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
 /// A smaller batch pays more for its walk from the root, and a larger one finds fewer of its
 /// sources still open.
-constexpr std::uint64_t kArrivalsPerBatch = 2048;
+constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
 /// Arrivals form thin sheets, in which a leaf with the usual number of points would be much wider
 /// than usual.
 constexpr std::uint32_t kArrivalLeafPoints = 128;

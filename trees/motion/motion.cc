@@ -22,6 +22,13 @@ bool suits(const Migration& migration, double dt) {
   return std::abs(migration.dt() - dt) <= kMaxChangeOfDt * std::abs(dt);
 }
 
+/// A set of changes takes over the old tree's points.
+void drop_old(const SavedStep& saved) {
+  if (!saved.settled || saved.settled->points.is_whole()) return saved.old.drop();
+  saved.old.nodes.array().drop();
+  saved.old.buckets.drop();
+}
+
 /// Drifts the points of `saved.old` and stores them as a set, unless the kick's pass has done so
 /// already. Drops the old tree.
 PointSet drift_into_set(Job& job, SavedStep saved) {
@@ -30,13 +37,13 @@ PointSet drift_into_set(Job& job, SavedStep saved) {
     const StepPasses passes{job, "settle " + saved.old.name, saved};
     passes.move_into_set(passes.budget());
   }
-  job.phase("drop " + saved.old.name, [&](Phase&) { saved.old.drop(); });  // All in one sync.
+  job.phase("drop " + saved.old.name, [&](Phase&) { drop_old(saved); });  // All in one sync.
   return *saved.settled;
 }
 
 std::optional<PassResults> try_one_pass(const StepPasses& passes) {
   const Tree& old = passes.saved.old;
-  const bool settles = passes.saved.step.then == Then::settle;
+  const bool settles = passes.saved.step.then != Then::rebuild;
   if (!settles && !old.migration) return std::nullopt;
   const DiskBudget budget = passes.budget();
   if (!budget.is_possible()) return std::nullopt;
@@ -59,7 +66,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
   Tree& old = saved->old;
   old.points = tree.points.lock_states();
   // Neighbourhoods that were stored after the migration are missing from the migrants' copies.
-  if (step.then == Then::settle || old.neighbourhoods ||
+  if (step.then != Then::rebuild || old.neighbourhoods ||
       (old.migration && !suits(*old.migration, step.dt))) {
     old.drop_migration();
   }
@@ -84,7 +91,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
 
 void drop(const Motion& motion) {
   const SavedStep& saved = *motion.step;
-  saved.old.drop();
+  drop_old(saved);
   if (saved.next) saved.next->drop_all_but_planes();
   if (saved.settled) saved.settled->drop();
 }

@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "dataflow/passes/arrays.h"
 #include "trees/motion/arrivals.h"
-#include "trees/remainders.h"
+#include "trees/motion/drift.h"
 #include "trees/sort/tree_writer.h"
 #include "trees/stored/batch_pass.h"
 #include "trees/stored/unusable.h"
@@ -49,49 +49,20 @@ class Kicker {
   std::vector<ActivePoint> active_;
 };
 
-/// Drifts kicked points. It is small, so that a loop can keep a copy in registers.
-class Drift {
- public:
-  /// Most points are expected to end inside `usual`.
-  Drift(const Space& space, const Step& step, const Box& usual = kUsableBox)
-      : space_(&space),
-        usual_(space.clip(usual)),
-        dt_(step.dt),
-        has_remainders_(step.remainders != StepRemainders::none) {}
+Drift drift_of(const SavedStep& saved, const Box& usual = kUsableBox) {
+  return {saved.old.space, saved.step.dt, saved.step.remainders != StepRemainders::none, usual};
+}
 
-  /// Returns true only if the point has ended inside the usual box.
-  [[gnu::always_inline]] bool move(Phase& phase, const Point& before, const PointState& state,
-                                   Point& into) const {
-    const Velocity64 velocity =
-        has_remainders_ ? velocity64_of(state)
-                        : Velocity64{state.velocity[0], state.velocity[1], state.velocity[2]};
-    const auto to = [&](int axis) {
-      return before.position[axis] + rounded_product(velocity[axis], dt_);
-    };
-    const Position position{to(0), to(1), to(2)};
-    into = {before.id, position, state.velocity, before.mass, state.neighbourhood, state.user};
-    if (usual_.surrounds(position)) [[likely]]
-      return true;
-    wrap_or_refuse(phase, *space_, before, into);
-    return false;
+/// Returns true only if the point has ended in the drift's usual box. A refused point is reported.
+[[gnu::always_inline]] inline bool move_point(const Drift& drift, Phase& phase, const Point& before,
+                                              const PointState& state, Point& into) {
+  const Drift::End end = drift.move(before, state, into);
+  if (end == Drift::End::unusable) [[unlikely]] {
+    report_unusable(phase, into.id, {&into, 1});
+    into = before;  // The pass must be able to sort it.
   }
-
- private:
-  /// A point that would get an unusable coordinate is reported, and stays where it was: the pass
-  /// must be able to sort it.
-  [[gnu::noinline]] static void wrap_or_refuse(Phase& phase, const Space& space,
-                                               const Point& before, Point& moved) {
-    moved.position = space.wrap(moved.position);
-    if (is_usable(moved.position)) return;
-    report_unusable(phase, moved.id, {&moved, 1});
-    moved = before;
-  }
-
-  const Space* space_;
-  Box usual_;
-  double dt_;
-  bool has_remainders_;
-};
+  return end == Drift::End::usual;
+}
 
 /// Moves each of the `active` points to the next place of `into`, and calls `note_unusual` for
 /// those that may have left the drift's usual box.
@@ -102,7 +73,7 @@ void move_points(const Drift drift, const Batch& batch, std::span<const ActivePo
     prefetch_ahead(&one);
     prefetch_ahead(&points[one.place]);
     prefetch_ahead(into);
-    if (!drift.move(batch.phase, points[one.place], one.state, *into)) note_unusual(*into);
+    if (!move_point(drift, batch.phase, points[one.place], one.state, *into)) note_unusual(*into);
     ++into;
   }
 }
@@ -110,12 +81,15 @@ void move_points(const Drift drift, const Batch& batch, std::span<const ActivePo
 /// All of the batch's points must be `active`. Each is written at the index that it had in the
 /// tree.
 void write_moved(const Drift& drift, const Batch& batch, std::span<const ActivePoint> active,
-                 const Array<Point>& output) {
+                 const Array<Point>& output, bool as_changes) {
   for (Range rest = batch.range(); !rest.empty();) {
     const Range part{rest.begin, std::min(rest.end, output.block_of(rest.begin).end)};
     const Checkout<Point> moved = output.overwrite(part);
     move_points(drift, batch, active.subspan(part.begin - batch.first, part.size()), moved.data(),
                 [](const Point&) {});
+    for (std::size_t i = 0; as_changes && i < part.size(); ++i) {
+      toggle_carried(moved[i], batch.points[part.begin - batch.first + i]);
+    }
     rest.begin = part.end;
   }
 }
@@ -146,7 +120,7 @@ class BucketMover {
       : tree_(passes.saved.old),
         phase_(phase),
         cell_(tree_.buckets, bucket),
-        drift_(tree_.space, passes.saved.step, cell_.box()),
+        drift_(drift_of(passes.saved, cell_.box())),
         kicker_(passes.kick),
         room_(points.first(points.size() - tree_.migration->arrivals(bucket))),
         arrivals_(tree_, phase, bucket, points.subspan(room_.size()), workspace,
@@ -181,7 +155,7 @@ class BucketMover {
       batch.upcoming_scattered = arrivals_.due_by(index + kAnnouncedPoints);
       for (const auto& [place, state] : kicker_.run(batch)) {
         Point& moved = due->original_of(place);
-        if (!drift_.move(phase_, batch.points[place], state, moved)) note_stray(moved);
+        if (!move_point(drift_, phase_, batch.points[place], state, moved)) note_stray(moved);
       }
     }
   }
@@ -236,7 +210,9 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
                     saved.step.next_dt, [&](std::uint64_t bucket) { return home_of(old, bucket); });
   ItemScratch scratch(job, kUsualBucketShare * old.layout.points / buckets.count() * kBytesPerPoint,
                       buckets.most_points() * kBytesPerPoint);
-  const Pace pace = budget.pace(buckets.count());
+  // The direction alternates with the trees' names, so that a step begins with the blocks that the
+  // pass before it has left in the caches.
+  const Pace pace = budget.pace(buckets.count(), old.points.name().ends_with('0'));
   BatchPass batches(job, old, by_buckets(old));
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     const std::uint64_t count = buckets.points_of(bucket).size();
@@ -265,8 +241,12 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
 PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
   const Tree& old = saved.old;
   const Layout& layout = old.layout;
-  const Array<Point> output = fresh_array<Point>(job, old.name + ".moved", layout.points);
-  saved.settled = {old.name, layout, output, old.space};
+  const bool as_changes =
+      saved.step.then == Then::read && kick && !old.neighbourhoods && budget.may_keep_input();
+  const Array<Point> output(fresh_array(job, {old.name + ".moved", layout.points, sizeof(Point),
+                                              as_changes ? "" : record_type<Point>()}));
+  saved.settled = {old.name, layout, as_changes ? SetPoints(output, old.points) : output,
+                   old.space};
   const Pace pace = budget.pace(layout.items());
   BatchPass batches(job, old, std::bind_front(&Layout::item, &layout));
   const auto body = [&](Phase& phase, std::uint64_t item) {
@@ -274,10 +254,10 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
     Kicker kicker(kick);
     batches.for_each_batch(phase, item, [&](const Batch& batch) {
       const std::span<const ActivePoint> active = kicker.run(batch);
-      Phase::repeatable([&] { write_moved({old.space, saved.step}, batch, active, output); });
+      Phase::repeatable([&] { write_moved(drift_of(saved), batch, active, output, as_changes); });
       if (layout.exceeds_caches(sizeof(Point))) output.evict_first(batch.range());
     });
-    if (pace.must_discard(item)) discard_input(*this, layout.item(item));
+    if (!as_changes && pace.must_discard(item)) discard_input(*this, layout.item(item));
   };
   Pass pass = batches.pass(name, pace.schedule, body);
   pass.most_begun = pace.most_begun;
@@ -299,13 +279,13 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     auto migrants = migration.writer(phase, bucket, /*may_store_early=*/true);
     Kicker kicker(kick);
-    const Drift drift(tree.space, saved.step);
+    const Drift drift = drift_of(saved);
     std::vector<PointState> kicked;
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) {
       kicked.clear();
       for (const ActivePoint& active : kicker.run(batch)) {
         Point moved;  // Only to refuse it now if it is unusable.
-        drift.move(phase, batch.points[active.place], active.state, moved);
+        move_point(drift, phase, batch.points[active.place], active.state, moved);
         kicked.push_back(state_of(moved));
         const Point point = join(source_of(batch.points[active.place]), kicked.back());
         if (migrants) migrants->add({&point, 1});

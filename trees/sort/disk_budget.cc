@@ -63,6 +63,8 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
 
 bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= budget_; }
 
+bool DiskBudget::may_keep_input() const { return frees_at_saves_ && has_room_for_both(); }
+
 /// The peak is at the end, when only the last phase's part of the input is left. Refusing costs a
 /// whole extra pass, so this test allows all of kBudget, without the deduction for each worker.
 bool DiskBudget::is_possible() const {
@@ -77,7 +79,7 @@ Schedule DiskBudget::schedule(std::uint64_t items) const {
   return {items, shards_, cut(waves, std::ceil(waves / phases))};
 }
 
-Pace DiskBudget::pace(std::uint64_t items) const {
+Pace DiskBudget::pace(std::uint64_t items, bool prefers_backwards) const {
   if (!frees_at_saves_ || items > Items::kMostForSaves) {
     const Schedule phases = schedule(items);
     return {phases, nullptr,
@@ -90,7 +92,8 @@ Pace DiskBudget::pace(std::uint64_t items) const {
     *lacks_room = most < items;
     return most;
   };
-  return {Schedule::even(items, shards_, 1), most_begun,
+  const Schedule whole = Schedule::even(items, shards_, 1);
+  return {prefers_backwards ? whole.backwards() : whole, most_begun,
           [lacks_room](std::uint64_t) { return lacks_room->load(); }};
 }
 

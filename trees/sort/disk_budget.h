@@ -40,6 +40,8 @@ class DiskBudget {
 
   /// Whether the input may stay until all of the output is written.
   bool has_room_for_both() const;
+  /// Whether the output may refer to the input, which then stays for good.
+  bool may_keep_input() const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
   /// For a pass that discards its input as it goes: the fewest phases that keep it within the
@@ -47,7 +49,7 @@ class DiskBudget {
   Schedule schedule(std::uint64_t items) const;
   /// Threads idle at the end of each phase of a schedule. So this prefers a single one, whose saves
   /// free the space while the threads go on.
-  Pace pace(std::uint64_t items) const;
+  Pace pace(std::uint64_t items, bool prefers_backwards = false) const;
 
  private:
   /// The share of the output that there is room for, beyond the share `done` that has been saved.

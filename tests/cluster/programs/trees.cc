@@ -176,6 +176,21 @@ TEST_F(Trees, SmallStepsMoveOnlyTheMigrantsAndKeepResults) {
   EXPECT_TRUE(job_.arrays().empty());
 }
 
+TEST_F(Trees, ALastStepMayLeaveWhatItOnlyCarriesInTheOldPoints) {
+  build([](Point& point) { point.user = point.id % 5; });
+  const PointSet set = settle(job_, move(Then::read, nudge));
+  EXPECT_EQ(set.points.is_whole(), predicted() == kTwoPasses);
+  job_.phase("look", [&](Phase&) {
+    std::vector<Point> points(model_.size());
+    set.points.get(0, points);
+    expect_model(points);
+  });
+  tree_ = build_tree(job_, load_points(job_, set), {64, &id_sums_});
+  expect_tree_is_model();
+  drop(move(Then::read, nudge));
+  EXPECT_TRUE(job_.arrays().empty());
+}
+
 TEST_F(Trees, WildStepsFallBackOnAFullSort) {
   build();
   store_neighbours();

@@ -32,7 +32,7 @@ class Plain:
         if not isinstance(key, slice) or key.step:
             return np.array(self.mapped[key])
         rows = np.empty((key.stop - key.start, 3))
-        os.preadv(self.file.fileno(), [rows], self.mapped.offset + 24 * key.start)
+        os.preadv(self.file.fileno(), [rows.data], self.mapped.offset + 24 * key.start)
         return rows
 
 
@@ -68,6 +68,7 @@ def compare(command: str) -> None:
                "checkpoint": lambda: ea.open("checkpoints")["x"],
                "store": lambda: ea.open("store")["x"]}
     anywhere = random.integers(0, ROWS - 50_000, 2000).tolist()
+    cases: dict[str, list[Any]]
     cases = {"all 768 MiB": [slice(0, ROWS)],
              "all 768 MiB, cold": [slice(0, ROWS)],
              "1 MiB in order, cold": [slice(i * 43_690, (i + 1) * 43_690) for i in range(300)],

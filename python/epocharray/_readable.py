@@ -158,7 +158,8 @@ class Readable:
 
     def _get_records(self, axes: Sequence[Axis]) -> NDArray[Any]:
         *leading, last = axes
-        if isinstance(last, range) and not is_run(last) and self._dense_step(last) == abs(last.step):
+        if (isinstance(last, range) and not is_run(last)
+                and self._dense_step(last) == abs(last.step)):
             cover = range(min(last[0], last[-1]), max(last[0], last[-1]) + 1)
             skip = (*[slice(None)] * len(leading), slice(None, None, last.step))
             return np.ascontiguousarray(self._get_records([*leading, cover])[skip])

@@ -11,7 +11,8 @@ SOURCES = [path.relative_to(ROOT) for top in ("include", "src", "dataflow", "tre
 LAYERS = re.findall(r"^add_subdirectory\((\w+)\)", (ROOT / "src/CMakeLists.txt").read_text(), re.MULTILINE)
 
 # The simulator runs these, so they reach the outside world only through the interfaces of src/io.
-SIMULATED = re.compile(r"src/(base|io|rpc|storage|ledger/(record|agent)|cluster|checkpoint|data|recovery|commit|worker)/")
+SIMULATED = re.compile(r"src/(base|io|rpc|storage|ledger/(record|agent)|cluster"
+                       r"|checkpoint|data|recovery|commit|worker)/")
 REAL = re.compile(r"src/(platform|ledger/backends)/")
 READS_REAL_FILES = "src/recovery/reopen/disk_summary.cc"
 

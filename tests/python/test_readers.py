@@ -174,7 +174,8 @@ def test_a_later_checkpoint_writes_what_changed_and_the_earlier_stays(copy, star
     assert_array_equal(ea.open(copy / "saved", first)["x"], ARRAYS["x"])
     listing = start("ls", "--json", "--dir", f"saved@{first}").succeeds().result()
     assert listing["epoch"] == first
-    assert [one["epoch"] for one in listing["checkpoints"]] == [first, ea.open(copy / "store").epoch]
+    last = ea.open(copy / "store").epoch
+    assert [one["epoch"] for one in listing["checkpoints"]] == [first, last]
     assert f"@EPOCH: {first}, " in refusal(start("export", "x", "x.npy", "--dir", "saved@999"))
     with pytest.raises(ea.UsageError, match="Only checkpoints keep others"):
         ea.open(copy / "store", first)

@@ -110,3 +110,18 @@ Of 442 mixtures, four still miss the setting, by factors of 1.08 to 1.39. Two ar
 
 The fine region of a zoom is a lattice that is too dense for the mesh, so it costs what the table's multipoles do. A second,
 finer mesh would mend that. Those multipoles also open more cells than the solver's 3 MiB, and take the rest from the heap.
+
+## Small boxes on several workers
+
+A profile of GADGET-4's 32^3 run to z = 0, on four workers, had half of its samples in the mesh's probes. Each worker made
+its own small mesh, and measured it on the whole sample. These are single runs to z = 3, of 216 steps, on a crowded Xeon:
+
+| | CPU s |
+|---|---|
+| cf3b00f3 | 295 |
+| With the changes of [gravity-reference.md](gravity-reference.md#a-step-on-a-mesh) | 110 |
+| The workers share the probes, at three more syncs a step | 75 |
+| And a probe takes only the leaves that it reaches | 69 |
+
+The last three wrote the same bytes. We had feared the syncs, but the wall time fell with them, from 61 to 44 s. Each worker still
+spreads all masses over its mesh (8%) and sums the far images (11%). Sharing those would send megabytes through the syncs.

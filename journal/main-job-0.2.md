@@ -34,6 +34,24 @@ The bytes are as they were: 412 written and 231 read for each point, against mar
 
 Twelve steps, threaded workers, four times the points and `bench failover` have not been timed.
 
+## The second wrong guess: the disk sets the pace
+
+We had planned to spend most of the further effort on the flat profile. Then we ran 8dec5d0c on the EPYC with its store on the disk and in
+memory, in turns. These are medians of five runs each, after one that the hypervisor disturbed.
+
+| Seconds | Load | Sort | Step 1 | Step 2 | Step 3 | Job |
+|---|---|---|---|---|---|---|
+| On the disk | 1.9 | 3.3 | 9.2 | 7.0 | 5.0 | 26.7 |
+| In memory | 1.25 | 1.4 | 6.55 | 5.05 | 3.35 | 17.7 |
+
+Eight parallel `dd`s wrote 2.1 to 2.8 GB/s there. The load and the sort each moved 2.2 GB/s, reads and writes together. So 38 bytes a
+point cost a second, and the job's 643 cost 17 s, which is why the kernels' gains hardly showed. In the steps, most of the waiting was for reads
+that stood behind writes.
+
+Better compression was counted, and not built. Of about 40 bytes for a stored point, rounding to pages takes 5.5%, the codec's description and
+unpacked remainder 3%, and exponents and leading digits that entropy coding would save 3%. Each needs a new disk format, because healing
+relies on a block having one encoding.
+
 ## Earlier figures
 
 From docs/benchmarks.md, before 0.1.0:

@@ -94,3 +94,14 @@ that are checked out to be overwritten. No caller that the samples named had mor
 
 The event loops copy another 100 to 160 ns through the disks' bounce buffers, which pay on a real disk. The kick and the drift
 are four passes over a batch, of 12 to 23 ns each. They were left as they are.
+
+## The search with AVX2
+
+A second look found the profile flat: insertions 26%, the test by dot products 13%, boxes and their loops 35%, and the float64 pass 13%.
+Three guesses were tried, and none was kept.
+
+| Guess | Outcome |
+|---|---|
+| Keys order as integers, and a Zen 3 compares those on twice as many ports | In the job there, 433 to 441 ns a point, against 428 to 431. No change on the Xeon |
+| A minimum in place of an addition and an OR saves a fifth of the dot products' operations | 314 to 317 ns in memory, against 308 to 310 |
+| BMI's instructions shorten the loops over sets of groups | Within the noise |

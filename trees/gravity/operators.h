@@ -54,9 +54,9 @@ EA_INLINE inline T monomial(const T (&v)[3]) {
   }
 }
 
-/// Local to local: the terms up to LocalRank of `parent`, about a child's centre. `offset` and
+/// Local to local: the terms of `parent`, about a child's centre. `offset` and
 /// `child_radius` are in units of the parent's radius.
-template <int LocalRank, class T>
+template <class T>
 EA_INLINE inline void shift_local(const float* parent, float parent_radius, const T (&offset)[3],
                                   const T& child_radius, T* child) {
   T terms[kLocalTerms];
@@ -65,7 +65,7 @@ EA_INLINE inline void shift_local(const float* parent, float parent_radius, cons
     terms[k] = T(share) * monomial<k>(offset);
   });
   T scale = T(parent_radius);
-  unroll<0, LocalRank + 1>([&](auto rank) EA_INLINE {
+  unroll<0, kOrder + 1>([&](auto rank) EA_INLINE {
     constexpr int kTerms = terms_through(kOrder - rank);
     if constexpr (rank == 1) scale = T(1.0f);
     if constexpr (rank > 1) scale = scale * child_radius;
@@ -78,6 +78,24 @@ EA_INLINE inline void shift_local(const float* parent, float parent_radius, cons
       child[n] = n == 0 ? T(parent[0]) + scale * total : scale * total;
     });
   });
+}
+
+/// The value and the gradient of a polynomial, by Horner's rule in one axis after the other. This
+/// call sums the terms that are the term `kPrefix` times powers of the axes from `kAxis` on.
+template <int kAxis, int kPrefix, class T>
+EA_INLINE inline void horner(const float* coefficients, const T (&at)[3], T (&sum)[4]) {
+  constexpr int kDegree = kOrder - powers_at(kPrefix).rank();
+  if constexpr (kAxis == 3 || kDegree == 0) {
+    sum[0] = coefficients[kPrefix] - T{};
+  } else {
+    T higher[4];
+    horner<kAxis + 1, kPrefix>(coefficients, at, sum);
+    horner<kAxis, (powers_at(kPrefix) + along(kAxis)).index()>(coefficients, at, higher);
+    sum[0] += at[kAxis] * higher[0];
+    sum[1 + kAxis] = higher[0];
+    if constexpr (kDegree > 1)
+      unroll<1 + kAxis, 4>([&](auto i) EA_INLINE { sum[i] += at[kAxis] * higher[i]; });
+  }
 }
 
 /// Multipole to multipole: adds a child's moments to its parent's. `offset` is the parent's centre

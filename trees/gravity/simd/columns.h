@@ -84,6 +84,16 @@ EA_INLINE inline Mask sharing(Integers a, Integers b) {
 #endif
 }
 
+/// 1 << lane in every lane. From a table, that is a single load.
+EA_INLINE inline Integers bit_of(int lane) {
+  static constexpr auto kBits = [] {
+    std::array<std::int32_t, kLanes> bits{};
+    for (int i = 0; i < kLanes; ++i) bits[i] = 1 << i;
+    return bits;
+  }();
+  return Integers{} + kBits[lane];
+}
+
 /// Adds `bit` to `bits` in the lanes where a <= b.
 EA_INLINE inline void mark_at_most(Register a, Register b, Integers bit, Integers& bits) {
 #if EA_VECTOR_BITS == 512

@@ -39,16 +39,6 @@ EA_INLINE inline Doubles full_inverse_root(Doubles x) {
 /// Here `x` must be positive.
 EA_INLINE inline Register full_inverse_root(Register x) { return inverse_root<true>(x); }
 
-/// A vector's length is within a third of this times the `sum_of_sizes` of its parts.
-constexpr double kLengthOverSizes = 0.7;
-
-template <class Vector>
-EA_INLINE inline Vector sum_of_sizes(const Vector (&v)[3]) {
-  using Bits = decltype(v[0] > 0);
-  const auto size = [&](int i) EA_INLINE { return Vector(Bits(v[i]) & ~Bits(-Vector{})); };
-  return size(0) + size(1) + size(2);
-}
-
 EA_INLINE inline double total(Register values) { return trees::fold(values, kAdd); }
 EA_INLINE inline double total(Doubles values) {
   double sum = values[0];

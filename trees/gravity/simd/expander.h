@@ -3,6 +3,7 @@
 
 #include "trees/gravity/cell_shape.h"
 #include "trees/gravity/simd/cell_columns.h"
+#include "trees/gravity/simd/rounded_points.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -18,7 +19,8 @@ class Expander {
     const int count = groups_for(points.size());
     request(std::as_bytes(points));
     request(std::as_bytes(std::span(cells, 2 * count - 2)));
-    expander.load_points(points, units);
+    round_points(points, count * kLanes, leaf, units, FourDoubles{1, 1, 1, 1},
+                 expander.columns_[kMass], expander.columns_ + kX, [](std::size_t) {});
     request(std::as_bytes(std::span(groups, count)));
     expander.make_children(0, count);
     for (int first = 0; first < expander.count_; first += kLanes)
@@ -48,29 +50,6 @@ class Expander {
 
   EA_INLINE Register column(int which, int place) const {
     return load_register(&columns_[which][place]);
-  }
-
-  void load_points(std::span<const SourcePoint> points, const Units& units) {
-    const FourDoubles scale{units.mass, units.length, units.length, units.length};
-    const FourDoubles centre{0, leaf_.centre[0], leaf_.centre[1], leaf_.centre[2]};
-    const int count = points.size(), padded = groups_for(count) * kLanes;
-    FourFloats rows[kLeafPoints];
-    for (int i = 0; i < count; ++i) {
-      static_assert(offsetof(SourcePoint, position) == sizeof(double));
-      FourDoubles row = load<FourDoubles>(&points[i]);
-      row[kMass] = points[i].mass;  // In place of the id.
-      rows[i] = __builtin_convertvector(row * scale - centre, FourFloats);
-    }
-    FourFloats padding = rows[count - 1];
-    padding[kMass] = 0;
-    std::fill(rows + count, rows + padded, padding);
-    for (int place = 0; place < padded; place += kWidth) {
-      Register some[kColumns];
-      load_columns([&](int lane) EA_INLINE { return &rows[place + lane]; }, some);
-      unroll<0, kColumns>([&](auto i) EA_INLINE {
-        __builtin_memcpy(&columns_[i][place], &some[i], sizeof(Register));
-      });
-    }
   }
 
   /// Links the two cells that share the groups from `first` to `last`, and all below them.

@@ -84,13 +84,21 @@ class GroupSum {
     }
     const Interaction own = Interaction::of(cell_, leaf, kAllLanes);
     const float per_radius = reciprocal(cell_.radius);
-    Lanes offset[3];
-    unroll<0, 3>([&](auto axis) EA_INLINE {
-      const Lanes from_centre = Lanes::load(cell_.group->position[axis]);
-      view_.position[axis] = from_centre + own.offset[axis];
-      offset[axis] = from_centre * per_radius;
+    float coefficients[kLocalTerms] = {};
+    unroll<1, kLocalTerms>([&](auto k) EA_INLINE {
+      constexpr float share = 1.0f / powers_at(k).factorials();
+      coefficients[k] = share * target.local[k];
     });
-    shift_local<1>(target.local, cell_.radius, offset, Lanes(0.0f), far_);
+    for (int part = 0; part < kRegisters; ++part) {
+      Register offset[3];
+      unroll<0, 3>([&](auto axis) EA_INLINE {
+        const Register from_centre = load_register(cell_.group->position[axis] + part * kWidth);
+        view_.position[axis].part[part] = from_centre + own.offset[axis];
+        offset[axis] = from_centre * per_radius;
+      });
+      set_far(part, coefficients, offset);
+    }
+    far_[0] = target.local[0] + cell_.radius * far_[0];
   }
 
   /// The potential at the group's centre, and the acceleration.
@@ -140,6 +148,13 @@ class GroupSum {
  private:
   static constexpr std::size_t kMostCells = SplineSplit::kMost;
   static constexpr std::size_t kMostGroups = 128;
+
+  /// Not inlined, or GCC would spread all coefficients over registers first, and then spill those.
+  [[gnu::noinline]] void set_far(int part, const float* coefficients, const Register (&offset)[3]) {
+    Register field[4];
+    horner<0, 0>(coefficients, offset, field);
+    unroll<0, 4>([&](auto i) EA_INLINE { far_[i].part[part] = field[i]; });
+  }
 
   /// The place of a group's point in its leaf.
   EA_INLINE int place_of(const Group& group, int point) const {

@@ -215,6 +215,16 @@ EA_INLINE inline T squared_length(const T (&v)[3], const T& plus) {
   return plus + v[0] * v[0] + v[1] * v[1] + v[2] * v[2];
 }
 
+/// A vector's length is within a third of this times the `sum_of_sizes` of its parts.
+constexpr double kLengthOverSizes = 0.7;
+
+template <class Vector>
+EA_INLINE inline Vector sum_of_sizes(const Vector (&v)[3]) {
+  using Bits = decltype(v[0] > 0);
+  const auto size = [&](int i) EA_INLINE { return Vector(Bits(v[i]) & ~Bits(-Vector{})); };
+  return size(0) + size(1) + size(2);
+}
+
 /// Within a quarter of the length, and without the squares that could overflow.
 EA_INLINE inline Lanes rough_length(const Lanes* v) {
   return 0.7f * (abs(v[0]) + abs(v[1]) + abs(v[2]));

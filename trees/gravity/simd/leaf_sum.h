@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trees/gravity/simd/doubles.h"
+#include "trees/gravity/simd/rounded_points.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -47,30 +48,29 @@ class LeafSum {
                     std::span<const SourcePoint> upcoming, const Position& shift,
                     const Units& units, const Softening& softening)
       : source_(source),
+        points_(points),
+        upcoming_(upcoming),
         shift_(shift),
         units_(units),
         kernel_(softening.kernel),
         softening_(softening.with(source)) {
-    exact_.assign(points, upcoming);
-    rounded_.count = exact_.count;
-    for (int first = 0; first < exact_.count; first += kWidth)
-      unroll<0, kWidth / kDoubles>([&](auto half)
-                                       EA_INLINE { scale_and_round(first + half * kDoubles); });
+    EA_CHECK(!points.empty() && points.size() <= kLeafPoints);
+    exact_.count = rounded_.count = 0;
   }
 
   /// `own` is the place of the probe among the points, or any place beyond them.
   EA_INLINE void add_to(Probe& probe, const Position& at, std::uint64_t own) {
-    if (own < static_cast<std::uint64_t>(exact_.count)) {
-      const double mass = std::exchange(exact_.mass[own], 0);
+    if (own < points_.size()) {
+      const double mass = std::exchange(exact().mass[own], 0);
       add<Doubles>(exact_, at, {1, units_.mass}, probe);
       exact_.mass[own] = mass;
       probe.met_itself = true;
     } else if (may_round(probe, at)) {
       std::array<float, 3> offset;
       unroll<0, 3>([&](auto i) EA_INLINE { offset[i] = (at[i] - centre(i)) * per_radius_; });
-      add<Register>(rounded_, offset, {per_radius_, source_.mass}, probe);
+      add<Register>(rounded(), offset, {per_radius_, source_.mass}, probe);
     } else {
-      add<Doubles>(exact_, at, {1, units_.mass}, probe);
+      add<Doubles>(exact(), at, {1, units_.mass}, probe);
     }
   }
 
@@ -89,15 +89,33 @@ class LeafSum {
         : add_pairs<Vector, Kernel::spline>(points, at, softening, units, probe);
   }
 
-  EA_INLINE void scale_and_round(int first) {
-    unroll<0, 3>([&](auto i) EA_INLINE {
-      const Doubles position =
-          load<Doubles>(exact_.position[i] + first) * units_.length + shift_[i];
-      __builtin_memcpy(exact_.position[i] + first, &position, sizeof position);
-      store_rounded((position - centre(i)) * per_radius_, rounded_.position[i] + first);
-    });
-    store_rounded(load<Doubles>(exact_.mass + first) * per_mass_, rounded_.mass + first);
+  // Most leaves are needed in only one precision, so each is made when it is first used.
+  [[gnu::noinline]] PointColumns<double>& exact() {
+    if (exact_.count > 0) return exact_;
+    exact_.assign(points_, std::exchange(upcoming_, {}));
+    for (int first = 0; first < padded(); first += kDoubles) {
+      unroll<0, 3>([&](auto i) EA_INLINE {
+        const Doubles position =
+            load<Doubles>(exact_.position[i] + first) * units_.length + shift_[i];
+        __builtin_memcpy(exact_.position[i] + first, &position, sizeof position);
+      });
+    }
+    return exact_;
   }
+
+  [[gnu::noinline]] const PointColumns<float>& rounded() {
+    if (rounded_.count > 0) return rounded_;
+    rounded_.count = points_.size();
+    round_points(points_, padded(), source_, units_,
+                 FourDoubles{per_mass_, per_radius_, per_radius_, per_radius_}, rounded_.mass,
+                 rounded_.position,
+                 [upcoming = std::exchange(upcoming_, {})](std::size_t place) EA_INLINE {
+                   if (place < upcoming.size()) __builtin_prefetch(upcoming.data() + place, 0, 2);
+                 });
+    return rounded_;
+  }
+
+  int padded() const { return (points_.size() + kWidth - 1) / kWidth * kWidth; }
 
   /// Float32 moves a point by a share of the radius. Like a cell's moments, that is good enough if
   /// the pull is weak, even from the nearest place in the leaf's box.
@@ -114,12 +132,14 @@ class LeafSum {
   }
 
   const Cell& source_;
+  const std::span<const SourcePoint> points_;
+  std::span<const SourcePoint> upcoming_;
   const Position shift_;
   const Units units_;
   const Kernel kernel_;
   const double softening_;
   const double per_radius_ = source_.radius > 0 ? 1.0 / source_.radius : 0;
-  const double per_mass_ = source_.mass > 0 ? units_.mass / source_.mass : 0;
+  const double per_mass_ = source_.mass > 0 ? 1.0 / source_.mass : 0;
   PointColumns<double> exact_;
   PointColumns<float> rounded_;  // From the source's centre, in units of its radius and its mass.
 };

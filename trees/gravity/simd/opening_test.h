@@ -39,10 +39,9 @@ class GroupBoxes {
     const CellColumns& cells = sources.cells;
     const Register need = cells.error_coefficient * (cells.spread + blur_) * (cells.radius + blur_);
     const Register rim = kRimMargin * cells.radius + blur_;
-    Integers far{}, small{};
+    Integers far{};
     for (Mask left = sources.all_targets(); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
-      const Integers bit = Integers{} + (1 << lane);
       Register away[3];
       unroll<0, 3>([&](auto i) EA_INLINE {
         const Register at = sources.offset[i];
@@ -50,19 +49,18 @@ class GroupBoxes {
       });
       const Register squared = squared_length(away, softening_squared_);
       mark_at_most(need * strictness_[lane], Viewpoints::room(squared, softening_squared_, rim),
-                   bit, far);
-      mark_at_most(cells.radius, splat(small_[lane]), bit, small);
+                   bit_of(lane), far);
     }
-    const Integers unsure = sources.targets & ~far;
-    if (sharing(unsure, small) != 0) far |= far_from_points(sources, unsure & small, need, rim);
+    const Integers unsure = sources.targets & ~far & (cells.radius <= most_small_);
+    if (sharing(unsure, unsure) != 0) far |= far_from_points(sources, unsure, need, rim);
     far &= sources.targets;
     const Integers close = sources.targets & ~far, opening = sources.divisible() ? close : 0;
     return {far, close & ~opening, opening};
   }
 
  private:
-  /// Tests against the groups' points instead. The box of a few scattered points may hold any
-  /// number of sources that none of those points is near.
+  /// Tests small sources against the groups' points instead. The box of a few scattered points may
+  /// hold any number of sources that none of those points is near.
   [[gnu::noinline]] Integers far_from_points(const Candidates& sources, Integers unsure,
                                              Register need, Register rim) const {
     need *= std::sqrt(tuning::kBoxShare / tuning::kPointShare);
@@ -70,7 +68,8 @@ class GroupBoxes {
     std::uint32_t far[kWidth] = {};
     for (Mask left = sharing(unsure, unsure); left != 0; left &= left - 1) {
       const int source = __builtin_ctz(left);
-      for (Mask lanes = unsure[source]; lanes != 0; lanes &= lanes - 1) {
+      for (Mask lanes = unsure[source] & at_most(sources.cells.radius[source], small_); lanes != 0;
+           lanes &= lanes - 1) {
         const int lane = __builtin_ctz(lanes);
         Lanes away[3];
         unroll<0, 3>([&](auto i) EA_INLINE {
@@ -93,6 +92,7 @@ class GroupBoxes {
   Register softening_squared_;
   Lanes strictness_;
   float blur_;
+  float most_small_ = fold(small_, kLarger);
 };
 
 /// Goes down the source tree one level at a time, with a source in each lane. No step branches on

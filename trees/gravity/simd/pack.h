@@ -104,6 +104,7 @@ class Pack {
     const Cell& around = *parent.cell;
     view_.softening_squared = power<2>(softening.own());
     radius_ = view_.place(cells, origin);
+    largest_radius_ = fold(radius_, kLarger);
     reach_ = kRimMargin * radius_ + kResolution * rough_length(view_.position);
 
     const float per_radius = reciprocal(around.radius);
@@ -111,7 +112,7 @@ class Pack {
     view_.separate(Interaction::of(around, origin, kAllLanes), offset);
     for (Lanes& part : offset) part = part * per_radius;
     Lanes terms[kLocalTerms];
-    shift_local<kOrder>(parent.local, around.radius, offset, radius_ * per_radius, terms);
+    shift_local(parent.local, around.radius, offset, radius_ * per_radius, terms);
     set_series(terms);
   }
 
@@ -131,15 +132,8 @@ class Pack {
       is_periodic_ = true;
     }
     Lanes gross = 0.0f;
-    for (const Interaction& interaction : sources) {
-      const Cell& source = *interaction.source;
-      Lanes away[3];
-      const Lanes blur = radius_ * radius_ + (source.spread * source.spread + 1e-24f);
-      const Lanes inverse = inverse_root(view_.separate(interaction, away) + blur);
-      const Lanes strength = select(interaction.lanes, source.mass * inverse * inverse, 0.0f);
-      unroll<0, 3>([&](auto a) EA_INLINE { pull[a] = pull[a] - strength * (away[a] * inverse); });
-      gross = gross + strength * (rough_length(away) * inverse);
-    }
+    for (int part = 0; part < slices_for(size()); ++part)
+      add_rough_pulls(sources, part, pull, gross);
     // Where the pulls cancel at a cell's centre, they don't elsewhere in it.
     strength_ = max(rough_length(pull), 1e-2f * gross);
     if (evaluation.far_images) {
@@ -174,20 +168,25 @@ class Pack {
     const Register clump_mass = cells.mass * (1 / tuning::kClumpPull);
     const Register clump_weight = cells.error_coefficient * tuning::kClumpWeight;
     Integers far{}, large{}, bit = Integers{} + 1;
-    for (int lane = 0; lane < size(); ++lane, bit += bit) {
-      Register away[3];
-      unroll<0, 3>([&](auto i)
-                       EA_INLINE { away[i] = sources.offset[i] - view_.position[i][lane]; });
-      const Register squared = squared_length(away, softening_squared), radii = rim + reach_[lane];
-      // A clump may arrive in dozens of parts. The target's series errs alike for all of them.
-      const Register weight =
-          ((clump_size <= radius_[lane]) & (strength_[lane] * squared <= clump_mass))
-              ? clump_weight
-              : cells.error_coefficient;
-      const Register need = strictness_[lane] * weight * (cells.spread + reach_[lane]) * radii;
-      mark_at_most(need, Viewpoints::room(squared, softening_squared, radii), bit, far);
-      mark_at_most(opened, splat(radius_[lane]), bit, large);
-    }
+    with_constant(at_most(clump_size, splat(largest_radius_)) != 0, [&](auto has_clumps) EA_INLINE {
+      for (int lane = 0; lane < size(); ++lane, bit += bit) {
+        Register away[3];
+        unroll<0, 3>([&](auto i)
+                         EA_INLINE { away[i] = view_.position[i][lane] - sources.offset[i]; });
+        const Register squared = squared_length(away, softening_squared),
+                       radii = rim + reach_[lane];
+        Register weight = cells.error_coefficient;
+        // A clump may arrive in dozens of parts. The target's series errs alike for all of them.
+        if constexpr (has_clumps) {
+          weight = ((clump_size <= radius_[lane]) & (strength_[lane] * squared <= clump_mass))
+                       ? clump_weight
+                       : weight;
+        }
+        const Register need = strictness_[lane] * weight * (cells.spread + reach_[lane]) * radii;
+        mark_at_most(need, Viewpoints::room(squared, softening_squared, radii), bit, far);
+        mark_at_most(opened, splat(radius_[lane]), bit, large);
+      }
+    });
     far &= sources.targets;
     const Integers opening = sources.targets & ~far & ~large & may_open;
     const Integers going_on = opening != 0 ? far | opening : 0;
@@ -223,6 +222,27 @@ class Pack {
  private:
   static constexpr int kLocalRows = (kLocalTerms + 3) / 4;
 
+  /// Adds the sources' pulls as blurred points, and their sizes to `gross`, for one slice.
+  EA_INLINE void add_rough_pulls(Interactions sources, int part, Lanes (&pull)[3],
+                                 Lanes& gross) const {
+    const Slice slice = view_.slice(part);
+    const Register blur = view_.softening_squared.part[0] + power<2>(radius_.part[part]) + 1e-24f;
+    Register sums[3] = {}, sizes{};
+    for (const Interaction& interaction : sources) {
+      const Cell& source = *interaction.source;
+      Register away[3];
+      const Register inverse =
+          inverse_root(slice.separate(interaction, away, blur + power<2>(splat(source.spread))));
+      const Register strength =
+          select(interaction.lanes >> part * kWidth, source.mass * inverse * inverse, Register{});
+      const Bearing bearing(away, inverse);
+      unroll<0, 3>([&](auto i) EA_INLINE { sums[i] -= strength * bearing.u[i]; });
+      sizes += strength * sum_of_sizes(bearing.u);
+    }
+    unroll<0, 3>([&](auto i) EA_INLINE { pull[i].part[part] += sums[i]; });
+    gross.part[part] += float{kLengthOverSizes} * sizes;
+  }
+
   /// Gives each lane its row of `local_`.
   EA_INLINE void set_series(const Lanes* terms) {
     unroll<0, 3>([&](auto axis) EA_INLINE { inherited_pull_[axis] = terms[1 + axis]; });
@@ -257,6 +277,7 @@ class Pack {
   const Softening& softening_;
   float assumed_;
   float weakest_;
+  float largest_radius_;
   bool is_periodic_ = false;
   Viewpoints view_;
   Lanes radius_;

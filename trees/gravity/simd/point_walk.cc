@@ -99,10 +99,11 @@ class ProbeLanes {
     const Doubles pull = power<2>(double{source.mass}) * (squared + extent.squared_size);
     Mask far = at_most(pull, squared_most_pull_ * power<3>(softened)) | at_most(pull, Doubles{});
     if (source.radius > 0) {  // The opening test of the vector kernels, for a target without size.
-      const Doubles gap = softened * full_inverse_root(softened) - kRimMargin * extent.radius;
       const Doubles reach = squared + softening * softening * (1 - tuning::kSofteningDiscount);
       const Doubles need = strictness_ * (extent.radius * source.error_coefficient * source.spread);
-      far &= ~at_most(gap, Doubles{}) & at_most(need, reach * gap);
+      // Squared, since a root in float64 would take longer than all the rest.
+      far &=
+          ~at_most(reach * reach * softened, power<2>(need + reach * (kRimMargin * extent.radius)));
     }
     return far ^ kAllDoubles;
   }

@@ -32,7 +32,7 @@ class SeriesSum {
 
  private:
   /// About what stays in the first cache. A sum of more terms would also gather rounding errors.
-  static constexpr int kMostBlocks = 256 / kWidth;
+  static constexpr int kMostBlocks = 384 / kWidth;
 
   struct Block {
     CellColumns cells;

@@ -35,7 +35,7 @@ struct Settings {
   /// each other.
   double softening = 0;
   /// A bound on the rms of |error| / |acceleration|. The solver aims at about 0.6 of it, measures
-  /// the error on a sample, and works more finely where that is above 0.8 of it.
+  /// the error on a sample, and works more finely where that is above 0.85 of it.
   double accuracy = 1e-3;
   Kernel kernel = Kernel::plummer;
   /// In ascending order of `first_id`. A pair of points with unequal lengths uses the larger. If

@@ -130,8 +130,8 @@ inline constexpr std::uint64_t kPointsPerSample = 680;
 inline constexpr std::uint64_t kLeastSample = 6;
 inline constexpr std::uint64_t kWholeSample = 192;
 /// The sample doubles until its rms error is below these shares of the accuracy, of which there is
-/// one for each size: journal/gravity-reference.md.
-inline constexpr double kPassingShares[] = {0.7, 0.75, 0.8, 0.8};
+/// one for each size: journal/gravity-sample.md.
+inline constexpr double kPassingShares[] = {0.65, 0.7, 0.8, 0.85};
 /// From the second size on, an error of this many times the accuracy needs no more evidence.
 inline constexpr double kFailingShare = 2;
 /// Factors on the tolerance, for the tries of a call. After the last, every point gets a walk.

@@ -7,6 +7,7 @@
 #include "helpers.h"
 #include "trees/gravity/direct.h"
 #include "trees/gravity/ewald.h"
+#include "trees/gravity/reference.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -102,6 +103,39 @@ Outcome solve(const Catalogue& catalogue, bool scattered = false,
       input.size(), space.periodic() ? "periodic" : "open", settings.accuracy, outcome.error,
       outcome.work.missed_points, outcome.work.walked_points, outcome.work.mesh_points);
   return outcome;
+}
+
+/// A call passes on that one walk, so it must not make an error look smaller than it is.
+TEST(Accuracy, OneWalkMeasuresTheErrorOfASample) {
+  const Settings settings{.softening = 1e-6};
+  MemoryTree tree(generated(Distribution::clustered, 100'000), tree_shape());
+  std::vector<std::byte> memory(CellCache::memory_bytes());
+  CellCache cells(tree, settings, /*expander=*/nullptr, memory);
+  const std::vector<std::uint64_t> indices = draw_sample(tree.points().size(), 400, 1);
+  std::vector<Point> probes;
+  for (const std::uint64_t index : indices) probes.push_back(tree.points()[index]);
+  DirectSum direct(probes, settings.softening);
+  direct.add(tree.points());
+  const std::vector<double> exact = direct.sums();
+  Dice dice(1);
+  for (const InstructionSet instructions : instruction_sets()) {
+    for (const double error : {0.0, 0.8, 1.2, 10.0}) {
+      std::vector<Reference::Body> bodies;
+      for (std::size_t i = 0; i < probes.size(); ++i) {
+        const double* right = &exact[4 * i];
+        const Position miss =
+            dice.on_sphere(error * settings.accuracy * std::hypot(right[0], right[1], right[2]));
+        Force force;
+        for (int axis = 0; axis < 3; ++axis) force.acceleration[axis] = right[axis] + miss[axis];
+        bodies.push_back({indices[i], probes[i].position, probes[i].mass, 0, force});
+      }
+      Reference reference(cells, cells.start(), settings.accuracy, point_walker_for(instructions));
+      double mean = 0;
+      for (const double square : reference.estimate_errors(bodies)) mean += square / bodies.size();
+      EXPECT_GE(std::sqrt(mean), 0.99 * error);
+      EXPECT_LT(std::sqrt(mean), 1.01 * std::hypot(error, 0.35));
+    }
+  }
 }
 
 TEST(Accuracy, LightBodiesAroundACompactClump) {

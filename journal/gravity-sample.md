@@ -37,8 +37,8 @@ runs again. The table has the share of steps that are still above the accuracy a
 | 1% of the runs of 2,048, by 20 | 0 | 56% | 21% | 9% |
 | 0.2% of those, by 40 | 0 | 83% | 69% | 53% |
 
-A survey is far surer of errors in a few points everywhere, and far less sure of errors in a few places. Those are no invention: the
-[compact clump](bugs/accuracy-missed-around-a-compact-clump.md) was such a place. Only a point in every region finds them.
+A survey is far surer of errors in a few points everywhere, and far less sure of errors in a few places. A
+[compact clump](bugs/accuracy-missed-around-a-compact-clump.md) in a large set would have been such a place. Only a point in every region finds them.
 
 A survey together with 24 rough walks in each call would have both strengths. But a rough walk is not much cheaper:
 

@@ -101,9 +101,9 @@ class ProbeLanes {
     if (source.radius > 0) {  // The opening test of the vector kernels, for a target without size.
       const Doubles reach = squared + softening * softening * (1 - tuning::kSofteningDiscount);
       const Doubles need = strictness_ * (extent.radius * source.error_coefficient * source.spread);
-      // Squared, since a root in float64 would take longer than all the rest.
-      far &=
-          ~at_most(reach * reach * softened, power<2>(need + reach * (kRimMargin * extent.radius)));
+      // Squared, since a root in float64 would take longer than all the rest. An underflow fails.
+      const Doubles least = power<2>(need + reach * (kRimMargin * extent.radius)) + 1e-300;
+      far &= at_most(least, reach * reach * softened);
     }
     return far ^ kAllDoubles;
   }

@@ -43,10 +43,15 @@ std::uint64_t sum_in_page(std::uint64_t offset, std::span<const std::byte> bytes
            (std::to_integer<std::uint64_t>(*next++) << (8 * (at % sizeof(Word))));
   };
   for (; at < end && at % sizeof(Word) != 0; ++at) add_byte();
-  for (Word word = 0; at + sizeof word <= end; at += sizeof word, next += sizeof word) {
+  const auto weights = std::span(kWeights).subspan(at / sizeof(Word), (end - at) / sizeof(Word));
+#pragma GCC unroll 8
+  for (const std::uint64_t weight : weights) {
+    Word word = 0;
     std::memcpy(&word, next, sizeof word);
-    sum += kWeights[at / sizeof word] * word;
+    next += sizeof word;
+    sum += weight * word;
   }
+  at += weights.size() * sizeof(Word);
   for (; at < end; ++at) add_byte();
   return sum * (scramble(offset / kBytesPerPage + 1) | 1);
 }

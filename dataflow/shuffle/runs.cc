@@ -240,7 +240,8 @@ void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> record
     for (const Checkout<std::byte>& block : records_.overwrite_batch({&blocks, 1})) {
       std::byte* to = block.begin();
       for (; to != block.end() && i < order.size(); to += bytes, ++i) {
-        __builtin_prefetch(&records[order[std::min(i + kCopyAhead, order.size() - 1)] * bytes]);
+        prefetch_record(
+            records.subspan(order[std::min(i + kCopyAhead, order.size() - 1)] * bytes, bytes));
         std::memcpy(to, &records[order[i] * bytes], bytes);
       }
       for (; to != block.end(); to += bytes) std::memcpy(to, to - bytes, bytes);

@@ -17,6 +17,15 @@
 
 namespace epocharray::dataflow {
 
+/// Starts to load a record into the processor's cache. The processor finds the rest of a long one
+/// by itself.
+[[gnu::always_inline]] inline void prefetch_record(std::span<const std::byte> record) {
+  constexpr std::size_t kLineBytes = 64, kMostBytes = 4 * kLineBytes;
+  const std::size_t last = std::min(record.size(), kMostBytes) - 1;
+  for (std::size_t at = 0; at < last; at += kLineBytes) __builtin_prefetch(&record[at]);
+  __builtin_prefetch(&record[last]);
+}
+
 /// The memory in which a thread fills a run, before Runs::write groups and stores it.
 struct RunInMemory {
   std::span<std::byte> records;        ///< In any order.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "dataflow/formats/file_writer.h"
+#include "dataflow/shuffle/runs.h"
 #include "trees/sort/sort_plan.h"
 
 namespace epocharray::trees {
@@ -153,8 +154,10 @@ void RowShuffle::read(std::uint64_t bucket, std::span<const std::byte> missing_r
   const auto records = scratch_->get<std::byte>(arrived * record_bytes_, places.size_bytes());
   shuffle_.read(bucket, records);
   std::ranges::fill(places, kNoRecord);
-  for (std::uint32_t i = 0; i < arrived; ++i)
+  for (std::uint32_t i = 0; i < arrived; ++i) {
+    __builtin_prefetch(&records[std::min(i + kCopyAhead, arrived - 1) * record_bytes_]);
     places[row_of(&records[i * record_bytes_]) - first] = i;
+  }
   if (std::uint64_t(std::ranges::count(places, kNoRecord)) != count - arrived) {
     const auto gap = std::ranges::find(places, kNoRecord);
     refuse_ids(layout_.rows(), fmt::format("row {} has no result", first + (gap - places.begin())));
@@ -168,8 +171,7 @@ void RowShuffle::read(std::uint64_t bucket, std::span<const std::byte> missing_r
     for (std::uint64_t i = done; i < end; ++i) {
       if (const std::uint32_t later = places[std::min(i + kCopyAhead, count - 1)];
           later != kNoRecord) {
-        __builtin_prefetch(&records[later * record_bytes_]);
-        __builtin_prefetch(&records[(later + 1) * record_bytes_ - 1]);
+        dataflow::prefetch_record(records.subspan(later * record_bytes_, record_bytes_));
       }
       std::byte* row = &rows[(i - done) * row_bytes];
       if (places[i] == kNoRecord) {

@@ -162,8 +162,8 @@ void TreeWriter::write_points(std::uint64_t bucket, const Sort& sort) const {
         place(bucket);
         place_backups(bucket, cells);
       }
-      sources.append(leaf, [](const Point& point) { return source_of(point); });
-      states.append(leaf, [](const Point& point) { return state_of(point); });
+      sources.append(leaf);
+      states.append(leaf);
     });
   };
   sort(append, begin);

@@ -6,6 +6,9 @@
 // the states while other workers still read the old positions.
 #pragma once
 
+#include <cstddef>
+#include <cstring>
+
 #include "epocharray/job.hpp"
 #include "trees/point.h"
 
@@ -53,6 +56,18 @@ class PointColumns {
   std::shared_ptr<bool> locked_ = std::make_shared<bool>(false);
 };
 
+/// Like `source_of` and `state_of`, but adjacent fields move together, and through no temporary.
+inline void copy_part(const Point& point, SourcePoint& to) {
+  static_assert(offsetof(SourcePoint, mass) == offsetof(Point, velocity));
+  std::memcpy(&to, &point, offsetof(SourcePoint, mass));
+  to.mass = point.mass;
+}
+inline void copy_part(const Point& point, PointState& to) {
+  to.velocity = point.velocity;
+  to.neighbourhood = point.neighbourhood;
+  to.user = point.user;
+}
+
 /// Fills a range of an array from its start to its end, with checkouts of a few blocks at a time.
 template <class T>
 class Appender {
@@ -65,12 +80,12 @@ class Appender {
         batch_blocks_(batch_blocks),
         keeps_cached_(keeps_cached) {}
 
-  /// Appends `convert(point)` for each of the points.
-  void append(std::span<const Point> points, auto convert) {
+  /// Appends this column's part of each of the points.
+  void append(std::span<const Point> points) {
     while (!points.empty()) {
       if (room_.empty()) next_block();
       const std::size_t count = std::min(points.size(), room_.size());
-      std::ranges::transform(points.first(count), room_.begin(), convert);
+      for (T* to = room_.data(); const Point& point : points.first(count)) copy_part(point, *to++);
       points = points.subspan(count);
       room_ = room_.subspan(count);
     }

@@ -202,7 +202,9 @@ void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
       count += row.emplace_back(pieces[i]).records;
     }
     // After an abort there is no reader, and the next call throws.
-    homes.push_back({{place, place + count}, std::max(0, readers_->of_shard(shard, job_->rank()))});
+    homes.push_back({.range = {place, place + count},
+                     .rank = std::max(0, readers_->of_shard(shard, job_->rank())),
+                     .writer_keeps_backup = true});
     orders.push_back(contents.workspace.subspan(std::exchange(done, done + count), count));
     const std::uint64_t gap = ceil_div(count, extent) * extent - count;
     if (gap > 0) row.push_back({Directory::Piece::kGap, std::uint32_t(gap)});

@@ -33,6 +33,11 @@ enum class Intent { read, write, overwrite };
 struct Home {
   Range range;
   int rank = 0;
+  /// For `place`: the writer keeps the backup, so the records cross the network only once. Among
+  /// dozens of machines that saves up to half of the traffic. It is off because any two machines
+  /// that are lost at once may then hold both copies. Turn it on for short-lived data, such as a
+  /// shuffle's (journal/load-and-sort-waits.md).
+  bool writer_keeps_backup = false;
 };
 
 /// An array whose record type is known only at run time. Ranges count records; checkouts and

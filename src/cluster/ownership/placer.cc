@@ -34,7 +34,7 @@ bool Placer::has_room_for(int64_t extents) const {
 Placement Placer::choose(WorkerId preferred, WorkerId reader) {
   if (preferred != WorkerId::none && preferred != self_ &&
       is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
-    if (!may_back_up(preferred)) return place_at(preferred, reader);
+    if (!may_back_up(preferred, reader == self_)) return place_at(preferred);
     chosen_.move({}, {preferred, self_});
     return {preferred, self_};
   }
@@ -44,9 +44,11 @@ Placement Placer::choose(WorkerId preferred, WorkerId reader) {
 
 /// Whether this worker may be the backup of an extent that it writes for `owner`. A copy that stays
 /// with the writer costs no transfer. But that is allowed only if the two machines share data
-/// anyway. Otherwise there would be more pairs of machines whose simultaneous loss loses data.
-bool Placer::may_back_up(WorkerId owner) {
+/// anyway, or if the program has asked for it. Otherwise there would be more pairs of machines
+/// whose simultaneous loss loses data.
+bool Placer::may_back_up(WorkerId owner, bool is_asked) {
   if (layout_.copies() == 1 || limits_.disk_is_filling()) return false;
+  if (is_asked) return !layout_.roster().same_machine(owner, self_);
   return shares_data_with(layout_.roster().member(owner).machine);
 }
 

@@ -30,7 +30,8 @@ class Placer {
 
   /// Places a new extent. The owner is the `preferred` worker if that has room, or else this worker
   /// if it has room, or else a lightly loaded worker. The backup goes to the machine of the
-  /// `reader`, if that machine has room and kMaxExtraMachines allows it.
+  /// `reader`, if that machine has room and kMaxExtraMachines allows it. If this worker names
+  /// itself as the reader beside a preferred owner, that limit does not apply.
   Placement choose(WorkerId preferred = WorkerId::none, WorkerId reader = WorkerId::none);
   /// For another worker's extent that this one rewrites.
   bool may_take_over() const;
@@ -41,7 +42,7 @@ class Placer {
  private:
   bool is_within_share(int64_t extents) const;
   bool has_room_for(int64_t extents) const;
-  bool may_back_up(WorkerId owner);
+  bool may_back_up(WorkerId owner, bool is_asked);
   bool shares_data_with(int machine);
   bool admit_machine(int machine);
   Placement place_at(WorkerId owner, WorkerId reader = WorkerId::none);

@@ -327,7 +327,8 @@ wire::ExtentRequest Claimant::extent_request_for(ExtentId extent, const ClaimSta
   if (!layout_.at(extent) && !state.proposal) {
     const Placement proposal = placer_.choose(state.preferred_owner, state.reader);
     if (proposal.owner == state.preferred_owner) context_.counters.add(Counter::extents_placed);
-    if (state.reader != WorkerId::none && proposal.backup != WorkerId::none) {
+    if (state.reader != WorkerId::none && state.preferred_owner == WorkerId::none &&
+        proposal.backup != WorkerId::none) {
       const bool is_near = layout_.roster().same_machine(proposal.backup, state.reader);
       context_.counters.add(is_near ? Counter::backups_placed : Counter::backup_hints_ignored);
     }

@@ -89,6 +89,7 @@ class Claimant {
   /// Asks for one copy of a new extent to be at `worker` (the owner), or on its machine (the
   /// backup). This has an effect only if this worker goes on to propose the extent's placement.
   Task<> prefer(ExtentId extent, Copy copy, WorkerId worker);
+  Task<> prefer_backup_here(ExtentId extent) { return prefer(extent, Copy::backup, peers_.self()); }
   Task<> answer_recall(Incoming call);
   /// See ExtentTable::close.
   Task<> close() { return states_.close(); }

@@ -331,6 +331,9 @@ Task<> Access::place(ArrayId array, Copy copy, std::span<const Home> homes) {
     for (Range range = home.range; !range.empty() && extents.size() < cache_.frames();) {
       extents.push_back(shape.take_extent(range).first);
       co_await claimant_.prefer(extents.back(), copy, roster_.members()[home.rank].id);
+      if (copy == Copy::owner && home.writer_keeps_backup) {
+        co_await claimant_.prefer_backup_here(extents.back());
+      }
     }
   }
   scope_.spawn(claimant_.ask_for_delegations(std::move(extents)));

@@ -61,7 +61,7 @@ TEST_F(HaloReadersTest, ThePointsAlongAFaceGoToTheMachineAcrossIt) {
   const auto reader_at = [](const Position& position) {
     return position[0] < 0 ? 10 : position[0] > 4 ? 20 : std::optional<int>();
   };
-  for (const auto [range, rank] : homes(reader_at)) {
+  for (const auto [range, rank, writer_keeps_backup] : homes(reader_at)) {
     EXPECT_EQ(range.begin / kExtentPoints, (range.end - 1) / kExtentPoints);
     std::fill_n(&ranks[range.begin - kFirstRecord], range.size(), rank);
   }

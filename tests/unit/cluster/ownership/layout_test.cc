@@ -250,6 +250,21 @@ TEST(Placer, PlacingMakesNoMorePairsOfMachinesShareData) {
   EXPECT_LT(kept, kMachines / 2);
 }
 
+TEST(Placer, AWriterThatAsksKeepsTheBackupForEveryOtherMachine) {
+  const Roster roster(running_record(registrations_of(200, 2)));
+  OwnershipMap map;
+  const Layout layout(map, roster, 2);
+  sim::World world(1);
+  Placer placer(world.new_loop(), layout, worker(1),
+                {[] { return 1'000'000; }, [] { return false; }});
+  for (const auto& member : roster.members()) {
+    const auto [owner, backup] = placer.choose(member.id, worker(1));
+    EXPECT_EQ(owner, member.id);
+    EXPECT_FALSE(roster.same_machine(owner, backup));
+    EXPECT_EQ(backup == worker(1), !roster.same_machine(owner, worker(1)));
+  }
+}
+
 TEST(Placer, AWorkerThatPlacesExtentsEverywhereWritesToOneWorkerOfEachMachine) {
   constexpr int kMachines = 100, kWorkersEach = 10, kPlace = 3;
   const Roster roster(running_record(registrations_of(kMachines, kWorkersEach)));

@@ -61,6 +61,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [sort-capacity.md](sort-capacity.md) | Sorting with millions of buckets |
 | [results-by-row.md](results-by-row.md) | From a sweep's results to a file in the input's order |
 | [less-computing.md](less-computing.md) | A search in float32, a higher tolerance for the forces, and fewer waits for their sources |
+| [load-and-sort-waits.md](load-and-sort-waits.md) | The load and the sort wait only for the disk; fewer reads, faster routing and sorting, and the commands from file to file |
 | [search-and-sort-kernels.md](search-and-sort-kernels.md) | A sixth off the search, a quarter off the sort, a faster codec, and many ideas that gained nothing |
 | [gravity-kernels.md](gravity-kernels.md), [gravity-errors.md](gravity-errors.md), [gravity-measured.md](gravity-measured.md), [gravity-out-of-core.md](gravity-out-of-core.md) | The walk's speed, its error, and its waits |
 | [gravity-sources-in-lanes.md](gravity-sources-in-lanes.md) | Sources in the lanes of the walk, and what else was tried to speed it up |

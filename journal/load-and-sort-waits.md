@@ -70,3 +70,30 @@ nothing, nor did the same change in the leaves' order, and in routing a bit mask
 Within a leaf, neither interpolating in place of bisecting nor keeping the last 32 keys in registers gained anything.
 
 The sort remains at 1.7 times its roofline of 33. Of the 60 ns, 26 order the leaves, 11 partition, 10 make keys, and 8 are multipoles.
+
+## From file to file
+
+Against cf3b00f3 on four cores of the Xeon, with default options, in three alternating runs. Files and stores were in memory, since the shared
+disk moved some of these by a factor of three. The clustered inputs are 300 Gaussian clumps of mixed widths, and not the job's. The new code
+also has the search's and gravity's changes up to then, but no derived arrays.
+
+| Seconds | cf3b00f3 | New | Medians' ratio | Of CPU time |
+|---|---|---|---|---|
+| `knn`, 20,000 uniform, .npy | 0.20, 0.16, 0.17 | 0.23, 0.27, 0.21 | **1.35** | 1 |
+| `knn`, 8 million uniform, .npy | 5.08, 5.11, 4.99 | 4.50, 4.42, 4.50 | 0.89 | 0.83 |
+| `knn`, 4 million clustered, HDF5 | 3.08, 2.70, 2.91 | 2.45, 2.51, 2.49 | 0.86 | 0.87 |
+| `knn`, 2 million clustered, CSV | 4.07, 4.12, 4.06 | 3.04, 3.02, 2.79 | 0.74 | 0.71 |
+| `nbody`, 20,000 clustered, 50 steps | 1.86, 2.00, 1.92 | 1.73, 1.87, 1.72 | 0.90 | 0.92 |
+| `nbody`, 4 million clustered, 3 steps | 7.90, 7.66, 8.74 | 6.19, 6.59, 7.28 | 0.83 | 0.80 |
+| `ea.knn`, 20,000 | 0.54, 0.54, 0.48 | 0.57, 0.51, 0.45 | 0.94 | 1 |
+| `ea.knn`, 8 million | 5.99, 6.21, 6.59 | 5.62, 6.10, 5.79 | 0.93 | 0.88 |
+| `ea.nbody`, 4 million | 8.85, 8.70, 8.77 | 6.99, 7.24, 7.42 | 0.83 | 0.81 |
+
+Nine more pairs of the first row had medians of 0.14 and 0.15 s.
+
+Two causes were mended, each sized by one profile. Appending each number of a CSV to a string took a quarter of that command's CPU. And GCC 12
+compiles `std::ranges::copy` from constant bytes to a loop over single bytes, which took 6% of a large `knn`. Prefetching whole records, unrolling
+the output's checksum and splitting points without temporaries were not timed by themselves.
+
+What is left: the search is under a third of a large `knn`, and most of the rest moves its results through the store into the rows' order. A CSV is still
+printed twice, once to measure it. A small `nbody` makes four syncs a step, and on the busy disk its 50 steps took 3 to 10 s.

@@ -49,6 +49,8 @@ So the three heavy loops alone need 280 ns, and run at 56% of that peak. All loo
 | A group's close points in one list, in the lanes, with distances multiplied out (98e0f047) | 12 operations for 14, but as many multiplications. The loop took 155 for about 200, and the list took the difference. With prefetches and two sets of sums: 929 against 922 |
 | A test for each half of a group, by its points, with the halves sorted | 22% fewer pairs at the same error, but 36% more M2P, and the tests. No gain by the count of operations |
 | A level of 64 or 128 points between leaves and groups | A fifth fewer M2L, for 5% more error and longer lists. Slower, also since calls then ran again |
+| A fifth rank in the targets' series, from point masses | The error falls from 5.36e-4 to 4.92e-4. Spent again, that is 6% fewer M2L and 10% fewer M2P, for 30% more operations in each M2L |
+| No third moments in M2L | 6.03e-4. By the counts, making up for that costs more than it saves |
 | Cells of three aligned lines, of which a test reads one | 934 against 935 |
 | Clang; GCC's scheduling before allocation; its tuning for Zen 3 | 948, 939, 943 against 941 |
 | A close source's own pull raises the rounding that it may have | Half as many points in float64, no gain in time, and a little more error |

@@ -73,4 +73,7 @@ These are the calls that are rejected, of 60,000 that were dealt from real pairs
 With the [faster walk](gravity-arithmetic.md), all walks take about 90 ns, down from 207. They also stay within the blocks that the solver has fetched: in a job of two steps
 on three workers, the samples of 1,640 calls met one block that was missing.
 
+The hard catalogues of accuracy_test.cc ran on new seeds after each change. With the final rule, none of 23,298 balanced ones, 5,724 heaps and 995 mixtures missed, and the worst came to 0.88 of its accuracy.
+Of the mixtures, 225 had six times the usual points and ran with AVX-512. All others ran with AVX2.
+
 **Not taken.** Leaving the mildest weak points as they are would save about 17 ns, but it lengthens the tail of the errors. No rule here notices an error that lies in 2% of the points.

@@ -14,7 +14,7 @@ namespace epocharray::trees::gravity {
 namespace {
 
 /// The j-th derivative of 1 / r with respect to r^2 / 2, at r = 1.
-constexpr float kRadial[] = {1, -1, 3, -15, 105, -945};
+constexpr float kRadial[] = {1, -1, 3, -15, 105};
 
 template <class T>
 EA_INLINE inline T dot(const T (&a)[3], const T (&b)[3]) {
@@ -125,9 +125,9 @@ struct Products {
   T of[6];
 };
 
-/// The derivatives of one rank from 3 to 5, summed over many sources that are treated as point
-/// masses. Only weighted powers of u are summed for each source; `for_each_term` turns those sums
-/// into derivatives, once.
+/// The derivatives of rank 3 or 4, summed over many sources that are treated as point masses. Only
+/// weighted powers of u are summed for each source; `for_each_term` turns those sums into
+/// derivatives, once.
 template <int Rank, class T>
 class PowerSums {
  public:
@@ -141,10 +141,14 @@ class PowerSums {
   EA_INLINE void add(const auto& weight_of, const T (&u)[3], const Products<T>& products) {
     unroll<kBegin, kEnd>([&](auto i) EA_INLINE {
       constexpr Powers k = powers_at(i);
-      if constexpr ((Rank - k.rank()) % 2 == 0) {
-        constexpr Powers first = common_factor(k);
-        sums_[i] += times_power<(k - first).index()>(
-            times_power<first.index()>(weight_of((Rank + k.rank()) / 2), u, products), u, products);
+      if constexpr (k.rank() == Rank) {
+        // The weight goes to a power of one axis, so three such factors serve all terms.
+        constexpr int a = k.of[0] >= Rank - 2 ? 0 : k.of[1] >= Rank - 2 ? 1 : 2;
+        constexpr Powers first = Rank == 3 ? along(a) : along(a, a);
+        sums_[i] += (weight_of(Rank) * power_at<first.index()>(u, products)) *
+                    power_at<(k - first).index()>(u, products);
+      } else if constexpr ((Rank - k.rank()) % 2 == 0) {
+        sums_[i] += weight_of((Rank + k.rank()) / 2) * power_at<i>(u, products);
       }
     });
   }
@@ -166,27 +170,12 @@ class PowerSums {
   }
 
  private:
-  /// All of a power but two of its factors. Three or four of these serve all powers of one rank.
-  static constexpr Powers common_factor(Powers k) {
-    Powers factor;
-    for (int axis = 0; axis < 3; ++axis) {
-      if (k.of[axis] < k.rank() - 2) continue;
-      factor.of[axis] = std::max(k.rank() - 2, 0);
-      return factor;
-    }
-    return along(0, 1, 2);
-  }
-
   template <int kIndex>
-  EA_INLINE static T times_power(const T& value, const T (&u)[3], const Products<T>& products) {
-    constexpr Powers k = powers_at(kIndex);
-    if constexpr (k.rank() == 0) {
-      return value;
-    } else if constexpr (k.rank() == 2) {
-      return value * products.of[kIndex - kFirstMoment];
+  EA_INLINE static T power_at(const T (&u)[3], const Products<T>& products) {
+    if constexpr (kIndex < kFirstMoment) {
+      return monomial<kIndex>(u);
     } else {
-      constexpr int axis = k.first_axis();
-      return times_power<(k - along(axis)).index()>(value * u[axis], u, products);
+      return products.of[kIndex - kFirstMoment];
     }
   }
 

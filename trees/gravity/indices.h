@@ -62,10 +62,7 @@ constexpr Powers powers_at(int index) {
 /// Moments start at rank 2: rank 0 is the mass, and rank 1 vanishes about the centre of mass.
 inline constexpr int kFirstMoment = terms_through(1);
 inline constexpr int kMoments = terms_through(kOrder - 1) - kFirstMoment;
-/// A target's series has one rank more, for which the sources count as point masses. Without it,
-/// the size of the target would cause most of the error.
-inline constexpr int kLocalOrder = kOrder + 1;
-inline constexpr int kLocalTerms = terms_through(kLocalOrder);
+inline constexpr int kLocalTerms = terms_through(kOrder);
 
 template <int... Axes>
 inline constexpr int kTerm = along(Axes...).index();

@@ -65,8 +65,8 @@ EA_INLINE inline void shift_local(const float* parent, float parent_radius, cons
     terms[k] = T(share) * monomial<k>(offset);
   });
   T scale = T(parent_radius);
-  unroll<0, kLocalOrder + 1>([&](auto rank) EA_INLINE {
-    constexpr int kTerms = terms_through(kLocalOrder - rank);
+  unroll<0, kOrder + 1>([&](auto rank) EA_INLINE {
+    constexpr int kTerms = terms_through(kOrder - rank);
     if constexpr (rank == 1) scale = T(1.0f);
     if constexpr (rank > 1) scale = scale * child_radius;
     unroll<terms_through(rank - 1), terms_through(rank)>([&](auto n) EA_INLINE {
@@ -84,7 +84,7 @@ EA_INLINE inline void shift_local(const float* parent, float parent_radius, cons
 /// call sums the terms that are the term `kPrefix` times powers of the axes from `kAxis` on.
 template <int kAxis, int kPrefix, class T>
 EA_INLINE inline void horner(const float* coefficients, const T (&at)[3], T (&sum)[4]) {
-  constexpr int kDegree = kLocalOrder - powers_at(kPrefix).rank();
+  constexpr int kDegree = kOrder - powers_at(kPrefix).rank();
   if constexpr (kAxis == 3 || kDegree == 0) {
     sum[0] = coefficients[kPrefix] - T{};
   } else {

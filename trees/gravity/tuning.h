@@ -35,9 +35,6 @@ inline constexpr float kRegionShare = 2.0f;
 inline constexpr float kLeafShare = 8.0f;
 inline constexpr float kGroupShare = 21.0f;
 inline constexpr float kPointShare = 8.0f;
-/// In that estimate a target counts with this share of its radius, since its series has a rank
-/// more.
-inline constexpr float kTargetSizeShare = 0.7f;
 /// The same, if the distance is that to the box of a group and not to its points.
 inline constexpr float kBoxShare = 24.0f;
 /// A source whose radius is below this share of a group's is also tested against the group's

@@ -106,7 +106,6 @@ class Pack {
     radius_ = view_.place(cells, origin);
     largest_radius_ = fold(radius_, kLarger);
     reach_ = kRimMargin * radius_ + kResolution * rough_length(view_.position);
-    spread_ = tuning::kTargetSizeShare * reach_;
 
     const float per_radius = reciprocal(around.radius);
     Lanes offset[3];
@@ -183,7 +182,7 @@ class Pack {
                        ? clump_weight
                        : weight;
         }
-        const Register need = strictness_[lane] * weight * (cells.spread + spread_[lane]) * radii;
+        const Register need = strictness_[lane] * weight * (cells.spread + reach_[lane]) * radii;
         mark_at_most(need, Viewpoints::room(squared, softening_squared, radii), bit, far);
         mark_at_most(opened, splat(radius_[lane]), bit, large);
       }
@@ -282,8 +281,7 @@ class Pack {
   bool is_periodic_ = false;
   Viewpoints view_;
   Lanes radius_;
-  Lanes reach_;   // The radius, and what rounding may have moved the centre by.
-  Lanes spread_;  // What the error estimate takes for its size.
+  Lanes reach_;  // The radius, and what rounding may have moved the centre by.
   Lanes strength_ = 0.0f;
   Lanes discount_ = 1.0f;
   Lanes far_images_[4] = {0.0f, 0.0f, 0.0f, 0.0f};

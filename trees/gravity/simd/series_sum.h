@@ -44,7 +44,7 @@ class SeriesSum {
   struct Staged {
     Bearing<Register> bearing;
     Products<Register> products;
-    Register weight[kLocalOrder - 2];  // For the ranks from 3 on.
+    Register weight[2];  // For ranks 3 and 4.
   };
 
   [[gnu::noinline]] void load_chunk(const Selection& sources, std::size_t first,
@@ -96,13 +96,12 @@ class SeriesSum {
       beyond[beyond_count] = &block;
       beyond_count += (wanted != 0) & !softened;
     }
-    // In several loops, whose sums each fit in the registers.
+    // In three loops, whose sums each fit in the registers.
     Register sums[kLocalTerms];
     Staged staged[kMostBlocks];
     sum_low_ranks(law, target, bit, {beyond, beyond_count}, staged, sums);
-    unroll<3, kLocalOrder + 1>([&](auto rank) EA_INLINE {
-      sum_rank<rank>({staged, beyond_count}, sums);
-    });
+    sum_rank<3>({staged, beyond_count}, sums);
+    sum_rank<4>({staged, beyond_count}, sums);
     if (within_count > 0) add_within_spline(target, bit, {within, within_count}, sums);
     add_lanes(sums, target.terms, lost);
   }
@@ -143,8 +142,7 @@ class SeriesSum {
         const Sighting<traces, Register, CellColumns> seen(block->cells, source.bearing);
         const Register angle = target.radius * source.bearing.inverse, weight = seen.pull * angle;
         source.weight[0] = weight * angle;
-        unroll<1, kLocalOrder - 2>(
-            [&](auto i) EA_INLINE { source.weight[i] = source.weight[i - 1] * angle; });
+        source.weight[1] = weight * angle * angle;
         seen.add_tide(weight, sum + terms_through(1), isotropic);
         seen.add_field(sum);
       }
@@ -156,17 +154,17 @@ class SeriesSum {
   template <int Rank>
   [[gnu::noinline]] static void sum_rank(std::span<const Staged> staged, Register* sums) {
     PowerSums<Rank, Register> powers;
-    // With only 16 registers, the 22 sums of rank 4 take two loops, and the 34 of rank 5 three.
-    constexpr int kLoops = kWidth < kLanes ? Rank - 2 : (Rank - 1) / 2,
-                  kEach = kWidth < kLanes ? 11 : 21;
-    unroll<0, kLoops>([&](auto loop) EA_INLINE {
-      constexpr int kEnd = terms_through(Rank) - loop * kEach;
-      constexpr int kBegin = loop + 1 < kLoops ? kEnd - kEach : 0;
+    const auto add = [&]<int kBegin, int kEnd>() EA_INLINE {
       for (const Staged& source : staged) {
         const auto weight_of = [&](int) EA_INLINE { return source.weight[Rank - 3]; };
         powers.template add<kBegin, kEnd>(weight_of, source.bearing.u, source.products);
       }
-    });
+    };
+    // The 22 sums of rank 4 need two loops if there are only 16 registers.
+    constexpr int kEnd = terms_through(Rank);
+    constexpr int kCut = Rank == 4 && kWidth < kLanes ? kTerm<0, 0, 1, 1> : kEnd;
+    add.template operator()<0, kCut>();
+    add.template operator()<kCut, kEnd>();
     unroll<terms_through(Rank - 1), terms_through(Rank)>([&](auto i)
                                                              EA_INLINE { sums[i] = Register{}; });
     powers.for_each_term([&](int term, Register value) EA_INLINE { sums[term] += value; });

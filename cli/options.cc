@@ -63,12 +63,16 @@ void add_time_option(CLI::App& app, const std::string& name, std::chrono::millis
     double seconds = std::strtod(text.c_str(), &unit);
     if (unit == std::string_view("ms")) {
       seconds /= 1000;
+    } else if (unit == std::string_view("m")) {
+      seconds *= 60;
+    } else if (unit == std::string_view("h")) {
+      seconds *= 3600;
     } else if (*unit != '\0' && unit != std::string_view("s")) {
       seconds = 0;
     }
     if (!(seconds >= 0.001 && seconds <= kLongestTimeSeconds)) {
       throw UsageError(
-          fmt::format("{} takes a time such as 5, 2.5s or 500ms, not '{}'", name, text));
+          fmt::format("{} takes a time such as 5, 2.5s, 500ms, 30m or 2h, not '{}'", name, text));
     }
     time = std::chrono::milliseconds(std::llround(seconds * 1000));
   };

@@ -97,6 +97,29 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
                   "How long to wait for lost data or a lost ledger");
 }
 
+void add_checkpoint_options(CLI::App& app, CheckpointSettings& checkpoint) {
+  app.option_defaults()->group("Checkpoints");
+  CLI::Option* folder =
+      app.add_option("--checkpoint", checkpoint.folder,
+                     "Keep checkpoints in this folder, which all hosts share. SIGUSR1 takes one, "
+                     "and stops the job")
+          ->check(not_empty())
+          ->type_name("CKPT");
+  add_time_option(app, "--checkpoint-every", checkpoint.interval, "The time between checkpoints");
+  add_positive_option(app, "--keep-checkpoints", checkpoint.keep, "How many a run keeps");
+  // This saves the disk space of the blocks that change while a checkpoint is written. It is off
+  // since the program then stands still for about that long. Use it if the workers' disks are
+  // nearly full (journal/checkpoints.md).
+  app.add_flag("--blocking-checkpoints", checkpoint.blocks_commits,
+               "Syncs wait while a checkpoint is written");
+  for (const char* name : {"--checkpoint-every", "--keep-checkpoints", "--blocking-checkpoints"}) {
+    app.get_option(name)->needs(folder);
+  }
+  app.add_option("--from", checkpoint.from, "Start a new store as this checkpoint")
+      ->check(not_empty())
+      ->type_name("CKPT[@EPOCH]");
+}
+
 void add_monitor_options(CLI::App& app, monitoring::MonitorOptions& monitor) {
   using Progress = monitoring::MonitorOptions::Progress;
   static const std::map<std::string, Progress> kProgress{
@@ -162,6 +185,7 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
       [options = options.get()](const std::string&) { options->fits_cache_to_host = false; });
   if (options->fits_cache_to_host) app.get_option("--cache")->default_str("to fit the host");
   app.get_option("--threads")->check(CLI::Range(1, kMaxThreads).description(""));
+  add_checkpoint_options(app, options->worker.checkpoint);
   add_monitor_options(app, options->monitor);
   app.option_defaults()->group("Options");
   return options;

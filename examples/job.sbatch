@@ -1,32 +1,43 @@
 #!/bin/bash
-# A job under Slurm that goes on when a node fails.
+# A job under Slurm that goes on when a node fails, and from one allocation to the next.
 #
 #     sbatch --nodes 16 --time 12:00:00 job.sbatch ./simulate in.h5
 #
-# If Slurm stops it, at its time limit say, and the site has not wiped the nodes' disks, it can go on
-# from its last saved phase:
+# Before its time is up it takes a checkpoint, and puts itself back into the queue. It then goes on
+# from there, on whatever nodes it gets. To go on by hand, after scancel say:
 #
-#     STORE=/tmp/epocharray-$USER-JOB_ID sbatch --nodelist THE_SAME job.sbatch ./simulate in.h5
+#     CHECKPOINTS=checkpoints-JOB_ID sbatch --nodes 8 job.sbatch ./simulate in.h5
 #
 #SBATCH --nodes 4
 #SBATCH --ntasks-per-node 1
 #SBATCH --exclusive
 # Without this, Slurm ends the whole job when one of its nodes fails.
 #SBATCH --no-kill
-# A requeued job would get other nodes, whose disks don't have the store.
-#SBATCH --no-requeue
+# So many seconds before the time limit. Allow for two checkpoints: the logs say how long one takes.
+#SBATCH --signal USR1@600
+#SBATCH --requeue
+#SBATCH --open-mode append
 set -eu
 
-store=${STORE:-/tmp/epocharray-$USER-$SLURM_JOB_ID} # On each node's own disk.
-secret=$HOME/.epocharray-secret                     # In a folder that all nodes see.
+allocation=$SLURM_JOB_ID${SLURM_RESTART_COUNT:+-$SLURM_RESTART_COUNT}
+store=${STORE:-/tmp/epocharray-$USER-$allocation}     # On each node's own disk.
+checkpoints=${CHECKPOINTS:-checkpoints-$SLURM_JOB_ID} # These two in folders that all nodes see.
+secret=$HOME/.epocharray-secret
 [[ -e $secret ]] || (umask 077 && od -An -N32 -tx8 /dev/urandom > "$secret")
-export -n STORE WORKERS CACHE # They may change for a resume, which compares the environment.
 # A log for each node, since srun cuts long lines up when it merges them.
-logs=epocharray-$SLURM_JOB_ID${SLURM_RESTART_COUNT:+-$SLURM_RESTART_COUNT}
+logs=epocharray-$allocation
 mkdir "$logs"
 
 # The first three options of srun keep this step running when a node fails, whatever the site's
-# defaults are. A new store has nothing to resume, so --resume does no harm the first time.
+# defaults are. The run has a name so that its variables may differ between allocations.
+status=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --output "$logs/%N.log" \
   epocharray run --workers-per-host "${WORKERS:-8}" --cache "${CACHE:-1GiB}" \
-  --dir "$store" --secret-file "$secret" --resume --report "$logs/report.html" -- "$@"
+  --dir "$store" --checkpoint "$checkpoints" --run "${RUN:-batch}" --resume \
+  --secret-file "$secret" --report "$logs/report.html" -- "$@" || status=$?
+
+# srun exits with its tasks' highest code, which may be that of a node that failed long ago.
+if ((status == 75)) || { ((status > 0)) && grep -qs '^epocharray: stopped by SIGUSR1' "$logs"/*.log; }; then
+  scontrol requeue "$SLURM_JOB_ID"
+fi
+exit "$status"

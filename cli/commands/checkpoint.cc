@@ -1,11 +1,15 @@
 // checkpoint: copies a store's last commit into a folder of checkpoints.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "commands.h"
 #include "inspection/checkpoint_writer.h"
 #include "inspection/visit.h"
+#include "launcher/link/checkpoint_requests.h"
 #include "launcher/link/job_options.h"
 #include "launcher/link/launcher_link.h"
+#include "launcher/link/store_folder.h"
 #include "options.h"
 
 namespace epocharray::cli {
@@ -13,7 +17,8 @@ namespace {
 
 constexpr const char* kExamples =
     R"(It changes nothing in the store, and writes only what the folder's last checkpoint lacks.
-No run prunes a checkpoint that was taken in this way.
+If a job is running in --dir, it is asked for one, and must have this folder as its --checkpoint.
+No run prunes the checkpoint of a stopped store.
 
 Examples:
   epocharray checkpoint /shared/run1 --dir store
@@ -24,11 +29,46 @@ struct Options {
   std::string folder;
 };
 
-int checkpoint_stopped_store(const Options& options) {
+namespace fs = std::filesystem;
+
+/// The folder of a launcher that is running in --dir, or in a host's folder there.
+std::optional<fs::path> find_running_launcher(const fs::path& store) {
+  if (is_in_use(store)) return store;
+  std::error_code missing;
+  for (const fs::path& host : fs::directory_iterator(store, missing)) {
+    if (has_had_a_launcher(host) && is_in_use(host)) return host;
+  }
+  return std::nullopt;
+}
+
+int ask_running_job(const fs::path& launcher, const Options& options) {
+  const fs::path requests = launcher / kRequestFolder;
+  if (std::error_code error;
+      !fs::equivalent(requests / kLinkToCheckpoints, options.checkpoints, error)) {
+    throw UsageError(fmt::format("a job is running in {}, and {} is not its --checkpoint",
+                                 options.folder, options.checkpoints));
+  }
+  const uint64_t request = post_request(requests, /*stops=*/false);
+  for (bool is_running = true; is_running;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    is_running = is_in_use(launcher);
+    const std::optional<checkpoint::News> news = take_answer(requests, request);
+    if (!news) continue;
+    if (!news->error.empty()) throw std::runtime_error("the checkpoint failed: " + news->error);
+    report_result(fmt::format("saved epoch {} in {}: wrote {}", news->epoch, options.checkpoints,
+                              format_size(news->written_bytes)));
+    return 0;
+  }
+  throw std::runtime_error("the job has ended before it took the checkpoint");
+}
+
+int take_checkpoint(const Options& options) {
   if (settings_from_launcher()) {
     throw UsageError(
         "`checkpoint` is no job's program. Give `epocharray run` --checkpoint instead");
   }
+  if (const auto launcher = find_running_launcher(options.folder))
+    return ask_running_job(*launcher, options);
   if (!has_disks(options.folder)) throw UsageError("there is no store in " + options.folder);
   const OfflineStore store(options.folder, std::nullopt);
   require_a_commit(store.id().epoch(), options.folder);
@@ -49,7 +89,7 @@ Action define_checkpoint(CLI::App& app) {
       ->required();
   app.add_option("--dir", options->folder, "The store's folder")->check(not_empty())->required();
   app.footer(kExamples);
-  return [options] { return checkpoint_stopped_store(*options); };
+  return [options] { return take_checkpoint(*options); };
 }
 
 }  // namespace epocharray::cli

@@ -99,6 +99,8 @@ bool is_same_folder(const std::filesystem::path& one, const std::filesystem::pat
 bool contradicts(const JobOptions& job, std::string_view name, const std::string& value) {
   if (name == "--dir") return !is_same_folder(value, job.folder);
   if (name == "--run") return value != job.worker.command.name;
+  if (name == "--checkpoint") return !is_same_folder(value, job.worker.checkpoint.folder);
+  if (name == "--from") return value != job.worker.checkpoint.from;
   if (name == "--tls") return !job.worker.tls;
   const bool is_start = name == "--resume" || name == "--resume-changed" || name == "--start-over";
   return is_start && job.worker.start == Start::plain;

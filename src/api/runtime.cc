@@ -109,9 +109,12 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
                                     .workers = given.expected_workers});
       ledger_ = open_ledger(loop_, given);
       worker_ = std::make_unique<Worker>(
-          context_, Worker::Seams{*network_, *disk_, *ledger_, *shared_memory_}, hooks);
+          context_,
+          Worker::Seams{*network_, *disk_, *ledger_, *shared_memory_, checkpoint_link_.seams()},
+          hooks);
       recorder_->watch(*worker_);
     });
+    checkpoint_link_.pass_requests_to(worker_->checkpoints());
     updater_ = monitoring::start_ticker(monitoring::update_period(given.expected_workers), [this] {
       if (launcher_has_caught_up()) send_update();
     });
@@ -213,6 +216,7 @@ void Runtime::heed_interruption() {
 }
 
 void Runtime::tear_down() {
+  checkpoint_link_.stop_requests();
   loop_.enter([this] {
     calls_.clear();
     worker_.reset();

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "api/attempts.h"
+#include "api/checkpoint_link.h"
 #include "api/process_end.h"
 #include "api/save_gate.h"
 #include "io/loop.h"
@@ -220,6 +221,7 @@ class Runtime {
   std::unique_ptr<SharedMemory> shared_memory_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Ledger> ledger_;
+  CheckpointLink checkpoint_link_{loop_, context_.settings};
   std::unique_ptr<Worker> worker_;
   Scope calls_;
   std::mutex updating_;

@@ -38,6 +38,8 @@ namespace epocharray {
   X(network_bytes_between_machines)                                                               \
   /* The disk, and compression */                                                                 \
   X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                  \
+  /* Checkpoints */                                                                               \
+  X(checkpoint_bytes_written) X(checkpoint_bytes_restored) X(checkpoint_wait_us)                  \
   /* Scrubbing */                                                                                 \
   X(scrubbed_bytes) X(scrub_passes) X(corrupt_manifests)                                          \
   /* Sync */                                                                                      \

@@ -73,6 +73,20 @@ struct EarlierLaunch {
   Fate fate = Fate::unknown;
 };
 
+struct CheckpointSettings {
+  /// The shared folder in which the job keeps checkpoints. If empty, it keeps none.
+  std::string folder;
+  /// From the end of one checkpoint to the start of the next.
+  std::chrono::milliseconds interval = std::chrono::minutes(30);
+  uint32_t keep = 2;
+  /// Whether commits wait while a checkpoint is written.
+  bool blocks_commits = false;
+  /// CKPT or CKPT@EPOCH, as which a new store starts.
+  std::string from;
+  /// This host's folder, in which requests for a checkpoint appear.
+  std::string request_folder;
+};
+
 struct Settings {
   /// Unique in the job, and the same for a replacement: "host/3".
   std::string name;
@@ -113,6 +127,7 @@ struct Settings {
   std::optional<uint64_t> back_to_epoch;
   /// Likewise: go on although some extents have no copy on the listed hosts.
   bool allows_missing_data = false;
+  CheckpointSettings checkpoint;
 
   std::string data_folder;
   /// Only for the first worker of a host among several: see `StoreFolder::place`.

@@ -42,6 +42,18 @@ Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest, bool is_guest) {
   if (!is_running(ledger_.record(), generation_)) throw EpochAborted(kGenerationEnded);
 }
 
+Task<> CommitPoint::commit_restore(std::function<void(wire::LedgerRecord&)> restore) {
+  co_await wait_for_stale_leases();
+  co_await wait_for_fault_tolerance();
+  const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
+    if (!is_running(record, generation_)) return false;
+    restore(record);
+    return true;
+  };
+  co_await update_ledger(change);
+  throw EpochAborted(kGenerationEnded);
+}
+
 /// Aborts if the write keeps failing. A ledger that answers reads keeps the leases alive, so if it
 /// accepts no writes, nothing else would end this generation.
 Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {

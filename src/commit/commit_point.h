@@ -17,6 +17,8 @@ class CommitPoint {
   Task<> commit(Epoch prepared, uint64_t map_digest, bool is_guest);
   /// Ends the job cleanly. Throws EpochAborted if the generation ended in some other way first.
   Task<> end_job();
+  /// Commits a restored checkpoint, by a change that also ends the generation. So it always throws.
+  Task<> commit_restore(std::function<void(wire::LedgerRecord&)> restore);
   /// Whether a commit would have to wait for old leases to expire. Only a hint, because it ignores
   /// the clocks' drift.
   bool awaits_stale_leases() const;

@@ -99,7 +99,9 @@ Task<> SyncSteps::decide_on_changes(wire::Changes& changes, const Layout& layout
   finish(*changes.mutable_outcome());
   check_room_in_catalogue(changes.outcome(), durable_state_.metadata().catalogue());
   check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_.id()));
-  if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
+  if (changes.outcome().step().kind() != wire::Step::LEAVE) co_return;
+  co_await before_end_();
+  co_await commit_point_.end_job();
 }
 
 Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,

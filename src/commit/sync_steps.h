@@ -65,6 +65,10 @@ class SyncSteps {
   Task<> commit(uint64_t map_digest);
   bool awaits_stale_leases() const { return commit_point_.awaits_stale_leases(); }
 
+  CommitPoint& commit_point() { return commit_point_; }
+  /// The root awaits this once all workers have come to the job's end, before it ends the job.
+  void before_end(std::function<Task<>()> step) { before_end_ = std::move(step); }
+
   /// As in GenerationState.
   void give_up_unavailable() { gives_up_unavailable_ = true; }
 
@@ -90,6 +94,7 @@ class SyncSteps {
   /// that, an array could not be dropped to make the room.
   const bool may_skip_repairs_;
   bool gives_up_unavailable_ = false;
+  std::function<Task<>()> before_end_;
   CommitPoint commit_point_;
 };
 

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <random>
 
+#include "checkpoint/format/descent.h"
 #include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
 #include "inspection/checkpoint_reader.h"
@@ -21,12 +22,9 @@ constexpr size_t kWriteBytes = 1 << 20;
 constexpr size_t kLeastExtentsPerFile = 16;
 
 Manifest manifest_without_files(const OfflineStore& store, uint64_t sequence) {
-  Manifest manifest;
+  const Stamp commit{Generation{store.id().generation()}, Epoch{store.id().epoch()}};
+  Manifest manifest = name_commit(store.store(), commit, store.metadata());
   manifest.set_sequence(sequence);
-  manifest.set_store(raw(store.store()));
-  manifest.set_block_bytes(store.metadata().block_bytes());
-  *manifest.mutable_commit() = store.id();
-  *manifest.mutable_descent() = store.metadata().ledger().incarnation();
   manifest.set_unix_seconds(std::time(nullptr));
   manifest.set_metadata(portable_metadata(store.metadata()));
   return manifest;

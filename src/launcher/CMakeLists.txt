@@ -2,12 +2,12 @@
 ea_library(launcher_link
   SOURCES link/checked_json.cc link/command.cc link/folder_checks.cc link/host_resources.cc
           link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/starts.cc
-          link/store_folder.cc
+          link/checkpoint_requests.cc link/store_folder.cc
   DEPENDS ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
-  SOURCES local_cluster.cc lost_ledger.cc process.cc supervisor.cc
-  DEPENDS ea_display ea_launcher_link ea_ledger ea_reopen)
+  SOURCES checkpoint_watch.cc local_cluster.cc lost_ledger.cc process.cc supervisor.cc
+  DEPENDS ea_checkpoint_format ea_display ea_launcher_link ea_ledger ea_reopen)
 
 ea_library(hosts
   SOURCES hosts/checkpoints.cc hosts/etcd_process.cc hosts/host_launcher.cc hosts/host_list.cc

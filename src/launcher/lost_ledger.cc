@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/files.h"
+#include "checkpoint/format/series.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/command.h"
 #include "launcher/link/secret.h"
@@ -16,6 +17,8 @@
 #include "ledger/record/ledger_record.h"
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
+#include "monitoring/display/units.h"
+#include "platform/disk/posix_folder.h"
 #include "rpc/cause.h"
 
 namespace epocharray {
@@ -77,13 +80,21 @@ std::string own_command_with(Words start, const std::string& option, const JobOp
       option,     "--rebuild-ledger", "--back-to-epoch", "--allow-missing-data"};
   for (auto word = words.begin() + 2; word != words.end() && *word != "--";) {
     const bool goes = word->starts_with("--") && gone.contains(word->substr(0, word->find('=')));
-    const bool has_value = *word == "--back-to-epoch" || *word == kAskOption;
+    const bool has_value = *word == "--back-to-epoch" || *word == kAskOption || *word == "--dir";
     word = goes ? words.erase(word, word + (has_value ? 2 : 1)) : word + 1;
   }
   if (!option.empty()) start.insert(start.begin(), option);
   words.insert(words.begin() + 2, start.begin(), start.end());
   std::ranges::transform(words, words.begin(), quoted_for_shell);
   return boost::join(words, " ");
+}
+
+/// This launcher's command line, with --resume and another --dir.
+std::string own_command_in(const std::string& folder, const JobOptions& options) {
+  if (own_run_command().empty())
+    return "the same command, with --resume --dir " + quoted_for_shell(folder);
+  const bool is_changed = options.worker.start == Start::resume_changed;
+  return own_command_with({folder, is_changed ? "--resume-changed" : "--resume"}, "--dir", options);
 }
 
 bool show_a_commit_of(uint64_t launch, std::span<const DiskSummary> disks) {
@@ -302,6 +313,30 @@ std::string with_advice(std::string cause, const JobOptions& options,
   }
   return fmt::format("{}. {} this{}: {}", cause, advice, explanation_of(start),
                      own_command_with(start, "", options));
+}
+
+void show_way_to_checkpoint(const JobOptions& options, const std::vector<Settings>& workers) try {
+  const std::string& checkpoints = options.worker.checkpoint.folder;
+  if (checkpoints.empty() || options.folder.empty()) return;
+  const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
+  if (!last) return;
+  const uint64_t epoch = last->commit().epoch();
+  const uint64_t seen = latest_of(readable_disks(workers)).committed().commit().epoch();
+  const double age_s = std::max(std::difftime(std::time(nullptr), last->unix_seconds()), 0.0);
+  const std::string folder = (fs::absolute(options.folder) / "").lexically_normal().parent_path();
+  monitoring::announce(
+      LogLevel::warning,
+      fmt::format(
+          "if what the store lacks is gone for good, go back to the checkpoint {}@{}, which "
+          "is {} old. That gives up {} that this host's disks have seen, and erases "
+          "nothing. {}: {}",
+          checkpoints, epoch, monitoring::time_text(age_s),
+          monitoring::count_text(seen - std::min(seen, epoch), "later epoch"),
+          options.is_on_several_hosts ? "Leave lost hosts out of --hosts, and run this on each host"
+                                      : "Run",
+          own_command_in(fmt::format("{}-from-{}", folder, epoch), options)));
+} catch (const std::runtime_error& error) {
+  monitoring::announce(LogLevel::warning, error.what());
 }
 
 bool has_saved_here(const std::vector<Settings>& workers) {

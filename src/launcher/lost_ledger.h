@@ -32,6 +32,10 @@ std::string renaming_advice(const std::filesystem::path& folder, const JobOption
 std::string with_advice(std::string cause, const JobOptions& options,
                         const std::vector<Settings>& workers);
 
+/// For a job that can't get at its store: logs the command that goes back to its last checkpoint,
+/// if it has one, and what that gives up. The workers must have ended.
+void show_way_to_checkpoint(const JobOptions& options, const std::vector<Settings>& workers);
+
 /// Whether these workers' disks show a commit of their own launch's job.
 bool has_saved_here(const std::vector<Settings>& workers);
 

@@ -83,10 +83,11 @@ pid_t spawn(Process::Plan& plan, const std::vector<Pipe>& outputs, const Pipe& l
   posix_spawn_file_actions_adddup2(&actions, lifeline.read.get(), kLifelineDescriptor);
   if (!plan.folder.empty()) posix_spawn_file_actions_addchdir_np(&actions, plan.folder.c_str());
 
-  sigset_t none, all;
-  sigemptyset(&none);
+  sigset_t blocked, all;
+  sigemptyset(&blocked);
+  if (plan.blocks_usr1) sigaddset(&blocked, SIGUSR1);
   sigfillset(&all);
-  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setsigmask(&attributes, &blocked);
   posix_spawnattr_setsigdefault(&attributes, &all);
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
@@ -304,13 +305,14 @@ StopSignals::StopSignals(RealLoop& loop, std::function<void(int)> on_signal)
   struct sigaction hangup {};
   sigaction(SIGHUP, nullptr, &hangup);
   if (hangup.sa_handler != SIG_IGN) signals_.add(SIGHUP);  // Under nohup it must stay ignored.
-  scope_.spawn(listen(loop, std::move(on_signal)));
+  scope_.spawn(listen_for(signals_, loop, std::move(on_signal)));
 }
 
-Task<> StopSignals::listen(RealLoop& loop, std::function<void(int)> on_signal) {
+Task<> listen_for(boost::asio::signal_set& signals, RealLoop& loop,
+                  std::function<void(int)> on_signal) {
   while (true) {
     Future<int> caught(loop);
-    signals_.async_wait([&loop, done = caught.callback()](const auto& cancelled, int number) {
+    signals.async_wait([&loop, done = caught.callback()](const auto& cancelled, int number) {
       if (!cancelled) loop.enter([&] { done(number); });
     });
     on_signal(co_await caught.get());

@@ -43,6 +43,8 @@ class Process {
     std::string folder;
     /// The launcher's variables whose names begin with this, if it is not empty, are not passed on.
     std::string withheld_prefix;
+    /// SIGUSR1 is meant for the launcher, but Slurm sends it to every process of a step.
+    bool blocks_usr1 = false;
   };
   /// How many of the launcher's file descriptors a worker takes.
   static constexpr int kDescriptorsEach = 5;
@@ -79,6 +81,10 @@ std::string output_of(Process::Plan plan);
 /// still less than `needed`.
 void raise_descriptor_limit(uint64_t needed);
 
+/// Calls `on_signal` on the loop, whenever one of the signals comes.
+Task<> listen_for(boost::asio::signal_set& signals, RealLoop& loop,
+                  std::function<void(int)> on_signal);
+
 /// While it lives, SIGTERM, SIGINT and SIGHUP call `on_signal` on the loop instead of ending the
 /// process. Make and destroy it on the loop.
 class StopSignals {
@@ -86,8 +92,6 @@ class StopSignals {
   StopSignals(RealLoop& loop, std::function<void(int)> on_signal);
 
  private:
-  Task<> listen(RealLoop& loop, std::function<void(int)> on_signal);
-
   boost::asio::signal_set signals_;
   Scope scope_;
 };

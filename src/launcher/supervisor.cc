@@ -68,9 +68,11 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
       monitor_(loop, options.monitor, describe_job(options, folder, workers)) {
   raise_descriptor_limit(workers.size() * Process::kDescriptorsEach + kReservedDescriptors);
   std::signal(SIGCHLD, SIG_DFL);  // If our parent ignored it, exit codes would be thrown away.
+  monitor_.note_checkpoints(checkpoints_.status());
   for (Settings& settings : workers) {
     Worker& worker = workers_.emplace_back();
     worker.settings = std::move(settings);
+    checkpoints_.complete(worker.settings);
     worker.index = workers_.size() - 1;
   }
 }
@@ -97,7 +99,15 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
     outcome.exit_code = failure->exit_code;
     std::vector<Settings> settings;
     for (const Worker& worker : workers_) settings.push_back(worker.settings);
+    const auto is_stuck = [](const monitoring::WorkerState& one) { return !one.trouble.empty(); };
+    if (std::ranges::any_of(monitor_.status().workers, is_stuck))
+      show_way_to_checkpoint(options_, settings);
     outcome.cause = with_advice(failure->cause, options_, settings);
+  }
+  if (outcome.exit_code == kExitCheckpointed) outcome.exit_code = 1;
+  if (checkpoints_.why_stopped()) {
+    outcome.exit_code = kExitCheckpointed;
+    outcome.cause = *checkpoints_.why_stopped();
   }
   try {
     monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);
@@ -111,6 +121,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
 }
 
 void Supervisor::note_no_start(const Outcome& outcome) try {
+  show_way_to_checkpoint(options_, {workers_.front().settings});
   monitor_.finish(outcome.exit_code, outcome.cause);
 } catch (const UsageError& unwritten_report) {
   monitoring::announce(LogLevel::warning, unwritten_report.what());
@@ -186,6 +197,7 @@ void Supervisor::start(Worker& worker) {
                     if (!line.empty()) worker.heard.last_error_line = line.substr(0, 500);
                   },
                   [this, &worker](std::string_view line) { on_report(worker, line); }};
+  plan.blocks_usr1 = !options_.worker.checkpoint.folder.empty();
   EA_CHECK(plan.outputs.size() == kReportDescriptor);
   worker.process = std::make_unique<Process>(loop_, std::move(plan));
   worker.pid = worker.process->pid();
@@ -220,6 +232,9 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
     case Report::Kind::update:
       monitor_.hear(worker.index, report->text);
       break;
+    case Report::Kind::checkpoint:
+      hear_of_checkpoint(report->text);
+      break;
     case Report::Kind::leaving:
       if (!job_left_) last_seen_running_ = loop_.now();
       break;
@@ -247,6 +262,13 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
   }
   // A script has started two programs at once, and one of them found the other's job ended.
   if (heard.left && heard.retired) note_failure(kJoinedTwice);
+}
+
+void Supervisor::hear_of_checkpoint(const std::string& report) {
+  checkpoints_.hear(report);
+  monitor_.note_checkpoints(checkpoints_.status());
+  // The workers are stopped only after a while, in which they pass the news on to other hosts.
+  if (checkpoints_.why_stopped()) fail({loop_.now(), 1, *checkpoints_.why_stopped()});
 }
 
 void Supervisor::note_job_left() {

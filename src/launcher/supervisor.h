@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "launcher/checkpoint_watch.h"
 #include "launcher/link/job_options.h"
 #include "launcher/process.h"
 #include "monitoring/display/monitor.h"
@@ -133,6 +134,7 @@ class Supervisor {
   /// Decides what an exit means. True if the worker should be started again.
   bool handle_exit(Worker& worker, const Exit& exit);
   bool may_restart(Worker& worker, const Exit& exit);
+  void hear_of_checkpoint(const std::string& report);
   void note_job_left();
   void note_job_end(const std::string& report);
   Task<> hear_from_rank_zero();
@@ -162,6 +164,7 @@ class Supervisor {
   const Refresh refresh_;
   std::function<void()> check_folder_ = [] {};
   monitoring::Monitor monitor_;
+  CheckpointWatch checkpoints_{loop_, options_.worker.checkpoint, folder_};
   std::deque<Worker> workers_;
 
   bool any_joined_ = false;

@@ -6,7 +6,7 @@ ea_library(cache
   DEPENDS ea_io absl::flat_hash_map absl::function_ref)
 
 ea_library(store
-  SOURCES store/block_table.cc store/folder_guard.cc store/frame.cc store/inspect.cc
+  SOURCES store/block_table.cc store/folder_guard.cc store/frame.cc store/frozen_extents.cc store/inspect.cc
           store/manifest_recorder.cc store/manifest_writer.cc store/read_back.cc store/replay.cc
           store/shadow_store.cc store/slot_pool.cc store/watched_disk.cc
   DEPENDS ea_codec ea_io absl::btree absl::flat_hash_map absl::function_ref

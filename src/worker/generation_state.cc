@@ -9,7 +9,8 @@ namespace epocharray {
 
 GenerationState::GenerationState(Context& context, Network& network, LedgerClient& ledger,
                                  DurableState& durable_state, Memory& memory, Scrubber& scrubber,
-                                 DownReplicas& down_replicas, Observer observer)
+                                 DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
+                                 Observer observer)
     : context_(context),
       ledger_(ledger),
       durable_state_(durable_state),
@@ -34,7 +35,10 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
       steps_(context, ledger, peers_, rounds_, durable_state, down_replicas,
              observer_.sync_observer),
       confirmation_(context, peers_, durable_state.store()),
-      scope_([this](const std::exception_ptr& error) { on_error(error); }) {}
+      checkpoint_member_{context, peers_, durable_state, checkpoints},
+      scope_([this](const std::exception_ptr& error) { on_error(error); }) {
+  steps_.before_end([this] { return checkpointer_.take_last(run_); });
+}
 
 void GenerationState::start(Time confirmed) {
   lease_.start(confirmed);
@@ -114,6 +118,10 @@ void GenerationState::handle(Incoming call) try {
     watchers_.push_back(std::move(call));
     return is_end_announced_ ? announce_end() : void();
   }
+  if (request.round().kind() == wire::Round::CHECKPOINT) {
+    return checkpoint_member_.rounds.receive(std::move(call));
+  }
+  if (request.write().is_restored()) return scope_.spawn(restorer_.stage(std::move(call)));
   if (epoch < stamp().epoch) return context_.counters.add(Counter::requests_late);
 
   const bool needs_attempt = !request.has_round() && !request.has_get_snapshot();
@@ -140,6 +148,7 @@ void GenerationState::handle(Incoming call) try {
 Task<> GenerationState::assemble(wire::LedgerRecord record) {
   std::optional<Metadata> fetched;
   if (!durable_state_.has_last_commit(record)) {
+    checkpoint_member_.schedule.changed.reset();
     fetched = co_await fetch_metadata(context_, peers_, record);
     if (!fetched) {
       co_return block(
@@ -180,18 +189,27 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   if (!layout_) lay_out(metadata);
   co_await wait_until_all_have_caught_up(rounds_, lease_);
   durable_state_.note_confirmed();
+  const checkpoint::Restorer::Commit commit =
+      std::bind_front(&CommitPoint::commit_restore, &steps_.commit_point());
+  co_await restorer_.restore_if_needed(record, commit);
 
   Duties duties(*layout_, durable_state_, self());
   repairs_.strays = std::move(duties.strays);
   context_.counters.add(Counter::seals_reused, duties.seals_reused);
   context_.counters.add(Counter::generations_joined);
   begin_attempt();
-  if (duties.to_rebuild.empty() && !durable_state_.store().is_suspect()) co_return;
+  start_repairs(std::move(duties.to_rebuild));
+  scope_.spawn(checkpointer_.run(*layout_, [this] { return wait_for_repairs(); }));
+}
+
+void GenerationState::start_repairs(std::vector<ExtentId> to_rebuild) {
+  if (to_rebuild.empty() && !durable_state_.store().is_suspect()) return;
+  const Metadata& metadata = durable_state_.metadata();
   repairs_.repairer.emplace(
       context_, peers_, *layout_, durable_state_.store(), memory_.bases, [&](BlockId block) {
         return describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block));
       });
-  scope_.spawn(repairs_.repairer->run(std::move(duties.to_rebuild)));
+  scope_.spawn(repairs_.repairer->run(std::move(to_rebuild)));
 }
 
 void GenerationState::block(std::string obstacle, int fewest_copies) {
@@ -268,6 +286,7 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
   co_await checking.wait();
   end_step(Counter::sync_prepare_us);
+  co_await checkpointer_.before_commit(changes);
   co_await steps_.commit(map_digest);
   end_step(Counter::sync_commit_us);
   // The layout then stays in use. If it names extents that are gone, a view change must renew it.
@@ -278,6 +297,7 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   co_await confirmation_.confirm();
   end_step(Counter::sync_confirm_us);
   durable_state_.note_confirmed();
+  checkpointer_.after_confirmation();
   if (is_layout_stale) {
     co_return abort(
         {ErrorKind::epoch_aborted, "arrays were dropped, which makes room for repairs"});

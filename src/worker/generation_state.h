@@ -1,6 +1,8 @@
 // A worker's membership of one generation: from the block report, through its epochs, to the abort.
 #pragma once
 
+#include "checkpoint/checkpointer.h"
+#include "checkpoint/restorer.h"
 #include "cluster/membership/lease.h"
 #include "commit/commit_confirmation.h"
 #include "commit/sync_steps.h"
@@ -24,7 +26,8 @@ class GenerationState {
   /// The ledger's record must list this worker.
   GenerationState(Context& context, Network& network, LedgerClient& ledger,
                   DurableState& durable_state, Memory& memory, Scrubber& scrubber,
-                  DownReplicas& down_replicas, Observer observer);
+                  DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
+                  Observer observer);
   /// `confirmed` is the start time of a read of the ledger that showed this generation running.
   void start(Time confirmed);
 
@@ -83,6 +86,7 @@ class GenerationState {
   void note_silent(WorkerId worker);
   void block(std::string obstacle, int fewest_copies);
   void admit_joiners_if_blocked();
+  void start_repairs(std::vector<ExtentId> to_rebuild);
   void begin_attempt();
 
   Task<> sync(wire::Outcome contribution);
@@ -123,6 +127,9 @@ class GenerationState {
   std::vector<Incoming> early_;     // For an epoch that this worker has not begun yet.
   std::optional<Layout> layout_;
   SyncSteps::Repairs repairs_;
+  checkpoint::Member checkpoint_member_;
+  checkpoint::Restorer restorer_{checkpoint_member_};
+  checkpoint::Checkpointer checkpointer_{checkpoint_member_};
   std::unique_ptr<Attempt> attempt_;
   Scope scope_;
 };

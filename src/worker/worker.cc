@@ -109,9 +109,9 @@ Task<> Worker::serve_generation() {
     memory_->cache.erase_if([](const Cache::Entry&) { return true; });
   }
   drop_connections_to_former_members();
-  generation_state_ =
-      std::make_unique<GenerationState>(context_, seams_.network, ledger_, *durable_state_,
-                                        *memory_, *scrubber_, down_replicas_, observer);
+  generation_state_ = std::make_unique<GenerationState>(context_, seams_.network, ledger_,
+                                                        *durable_state_, *memory_, *scrubber_,
+                                                        down_replicas_, checkpoints_, observer);
   served_ = generation_state_->stamp().generation;
   const wire::Run run = run_after_commit(ledger_.record());
   generation_state_->start(admission_.confirmed_at());

@@ -117,6 +117,7 @@ class Worker {
     Disk& disk;
     Ledger& ledger;
     SharedMemory& shared_memory;
+    checkpoint::Seams checkpoints = {};
   };
   struct Hooks {
     /// Sets the time, by the loop's clock, until which cache hits may be used without asking the
@@ -214,6 +215,7 @@ class Worker {
   const Metadata& metadata() const { return durable_state_->metadata(); }
   /// As last read. Only the root's tells of the running generation's commits.
   const wire::LedgerRecord& ledger_record() const { return ledger_.record(); }
+  checkpoint::Schedule& checkpoints() { return checkpoints_; }
   /// Null between generations.
   const GenerationState* generation_state() const { return generation_state_.get(); }
 
@@ -253,6 +255,7 @@ class Worker {
   Admission admission_;
   Router router_;
   DownReplicas down_replicas_;
+  checkpoint::Schedule checkpoints_{context_, seams_.checkpoints};
   std::optional<DurableState> durable_state_;
   std::optional<Memory> memory_;
   std::optional<Scrubber> scrubber_;

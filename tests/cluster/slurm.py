@@ -21,6 +21,7 @@ SlurmdPidFile={folder}/%n.pid
 ProctrackType=proctrack/linuxproc
 MailProg=/bin/true
 SlurmdTimeout=10
+SchedulerParameters=sched_interval=1
 SlurmdParameters=config_overrides
 NodeName=compute[1-{nodes}] CPUs=1
 PartitionName=all Nodes=ALL Default=YES
@@ -86,10 +87,19 @@ class Slurm:
     def output(self, job):
         return "".join(log.read_text() for log in self.home.glob(f"epocharray-{job}/*.log"))
 
+    def drain(self, hosts):
+        """No further job starts on them."""
+        subprocess.run([*self._on(0), "scontrol", "update", "State=DRAIN", "Reason=test",
+                        f"NodeName={','.join(map(name_of, hosts))}"],
+                       env=self._environment, check=True)
+
+    def state(self, job):
+        return self.run("squeue", "--noheader", "--states=all", "--format=%T", "--job", job)
+
     def wait_for_end(self, job):
         """Returns the job's last state."""
         def ended():
-            state = self.run("squeue", "--noheader", "--states=all", "--format=%T", "--job", job)
+            state = self.state(job)
             return state if state not in ("", "PENDING", "RUNNING", "COMPLETING") else None
         return wait_until(ended, f"job {job} to end", timeout_s=300)
 

@@ -74,10 +74,30 @@ def test_a_cancelled_job_resumes_and_needs_neither_root_nor_io_uring(cluster, ri
     assert "sort: started" in cluster.output(first) and "sort: started" not in cluster.output(second)
 
 
+def test_a_job_requeues_itself_and_goes_on_elsewhere(cluster, right_answers):
+    job = cluster.run("sbatch", "--parsable", "--nodes", 2, "job.sbatch", "epocharray", *MAIN_JOB,
+                      STORE=str(cluster.scratch / "store"), WORKERS="1", CACHE="16MiB")
+    wait_for_gravity(cluster, job)
+    used = [host for host in range(1, 5) if (cluster.disk(host) / "store").exists()]
+    cluster.drain(used)
+    cluster.run("scancel", "--signal", "USR1", job)  # As --signal does before the time limit.
+    wait_until(lambda: cluster.state(job) == "PENDING", "the job to requeue itself")
+    assert cluster.output(job).count("stopped by SIGUSR1") == 2
+    for host in used:
+        shutil.rmtree(cluster.disk(host) / "store")
+    cluster.run("scontrol", "update", f"JobId={job}", "StartTime=now")  # Or it waits two minutes.
+
+    assert cluster.wait_for_end(job) == "COMPLETED"
+    assert [result_of(cluster, f"{job}-1")[key] for key in ANSWERS] == right_answers
+    assert "sort: started" not in cluster.output(f"{job}-1")
+    assert not any((cluster.disk(host) / "store").exists() for host in used)
+
+
 def test_a_requeued_job_gets_as_far_as_srun_and_keeps_its_earlier_logs(folder):
     (folder / "srun").symlink_to(shutil.which("echo"))
     job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "SLURM_JOB_ID": "7"}
     for requeued, logs in ({}, "epocharray-7"), ({"SLURM_RESTART_COUNT": "1"}, "epocharray-7-1"):
         said = subprocess.check_output(["bash", ROOT / "examples/job.sbatch", "true"], cwd=folder,
                                        env=job | requeued, text=True)
-        assert f"--output {logs}/%N.log" in said and "--dir /tmp/epocharray-me-7 " in said
+        assert f"--output {logs}/%N.log" in said and "--checkpoint checkpoints-7 " in said
+        assert f"--dir /tmp/{logs.replace('-', '-me-', 1)} " in said

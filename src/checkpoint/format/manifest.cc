@@ -8,8 +8,9 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "base/settings.h"
+#include "checkpoint/format/descent.h"
 #include "epocharray/errors.hpp"
-#include "ledger/record/incarnation.h"
+#include "rpc/wire/convert.h"
 
 namespace epocharray::checkpoint {
 namespace {
@@ -164,14 +165,11 @@ void check_descends(const Manifest& next, const Manifest& last, const std::strin
         fmt::format("the last checkpoint in {}, of epoch {}, {}. Choose another folder", folder,
                     last.commit().epoch(), why));
   };
-  const uint64_t epoch = next.commit().epoch();
-  if (last.store() != next.store() || last.block_bytes() != next.block_bytes()) {
-    refuse("is of another store");
-  }
-  if (!why_foreign(last.descent(), decode(last.commit()), next.descent(), epoch).empty()) {
-    refuse("is of a copy of this store that has gone another way");
-  }
-  if (last.commit().epoch() > epoch) refuse(fmt::format("is later than this epoch {}", epoch));
+  if (descends_from(next, last)) return;
+  if (descends_from(last, next))
+    refuse(fmt::format("is later than this epoch {}", next.commit().epoch()));
+  refuse(last.store() != next.store() ? "is of another store"
+                                      : "is of a copy of this store that has gone another way");
 }
 
 void share_files(const Manifest& base, std::string_view unchanged, Manifest& next) {

@@ -150,7 +150,8 @@ Task<> DurableState::finish_run() {
 
 Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                              std::vector<ExtentId> dropped) {
-  EA_CHECK(commit.epoch == next(store_->committed().epoch) && !store_->prepared());
+  EA_CHECK(commit.epoch == next(store_->committed().epoch) || !delta.restored().empty());
+  EA_CHECK(commit.epoch > store_->committed().epoch && !store_->prepared());
   prepared_ = std::move(delta);
   Store::Prepare record{commit, std::move(gained), std::move(dropped),
                         prepared_.SerializeAsString()};

@@ -53,6 +53,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
     between_phases_[each.ordinal()] = Catalogue(each.catalogue());
   }
   ledger_ = std::move(*parsed.mutable_ledger());
+  origin_ = parsed.origin();
   same_blocks_as_.assign(parsed.same_blocks_as().begin(), parsed.same_blocks_as().end());
   if (parsed.has_guest()) restore_guest(parsed.guest());
   guest_commits_ = parsed.guest_commits();
@@ -80,6 +81,7 @@ std::string Metadata::snapshot() const {
     *each.mutable_catalogue() = catalogue.encode();
   }
   *snapshot.mutable_ledger() = ledger_;
+  if (origin_.epoch() != 0) *snapshot.mutable_origin() = origin_;
   snapshot.mutable_same_blocks_as()->Assign(same_blocks_as_.begin(), same_blocks_as_.end());
   for (const Metadata& guest : guest_) {
     snapshot.mutable_guest()->set_metadata(guest.snapshot());
@@ -141,6 +143,12 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
 }
 
 void Metadata::apply(const wire::Delta& delta) {
+  if (!delta.restored().empty()) {
+    Metadata restored(block_bytes_, delta.restored());
+    restored.ledger_ = std::move(ledger_);
+    *this = std::move(restored);
+    return;
+  }
   if (delta.has_same_blocks_as()) {
     same_blocks_as_.push_back(delta.same_blocks_as());
   } else {

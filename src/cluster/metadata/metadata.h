@@ -24,6 +24,9 @@ class Metadata {
   const wire::LedgerCopy& ledger() const { return ledger_; }
   void set_ledger(wire::LedgerCopy copy) { ledger_ = std::move(copy); }
 
+  /// Its epoch is 0 unless the store was restored from a checkpoint.
+  const wire::Origin& origin() const { return origin_; }
+
   /// The run that made the commit. Its end is no commit, and is noted apart.
   const wire::Run& run() const { return run_; }
   void finish_run() { run_.set_state(wire::Run::FINISHED); }
@@ -91,6 +94,7 @@ class Metadata {
   bool has_setup_ = false;
   std::map<uint64_t, Catalogue> between_phases_;  // By the ordinal of the next phase.
   wire::LedgerCopy ledger_;
+  wire::Origin origin_;
   std::vector<wire::CommitId> same_blocks_as_;
   std::vector<Metadata> guest_;  // One at most. Its map is empty.
   std::vector<uint64_t> guest_generations_;

@@ -64,7 +64,8 @@ void check_options(const JobOptions& options) {
   if (options.worker.failure_timeout < kMinFailureTimeout) {
     throw UsageError("--failure-timeout must be at least 0.1 seconds");
   }
-  if (asks_to_resume(options.worker.start) && options.folder.empty()) {
+  if (asks_to_resume(options.worker.start) && options.folder.empty() &&
+      options.worker.checkpoint.folder.empty() && options.worker.checkpoint.from.empty()) {
     throw UsageError("--resume needs the --dir of the run to go on with");
   }
   if (options.rebuild_ledger && options.folder.empty()) {

@@ -36,12 +36,14 @@ namespace epocharray {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, name, resume_digest, is_own)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, folders, left_behind, previous_job)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, interval, keep, blocks_commits, from,
+                                   request_folder)
 
 // Everything but the secret and the command's words. These have variables of their own, so that the
 // settings' variable is safe to print.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, inputs, listed_hosts,
-                                   expected_workers, start_order, expected_machines, start,
-                                   spares_saved_run, only_reads, is_search, earlier_launches,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, checkpoint, name, machine, launch, command, inputs,
+                                   listed_hosts, expected_workers, start_order, expected_machines,
+                                   start, spares_saved_run, only_reads, is_search, earlier_launches,
                                    data_folder, folder_place, shared_disk, ledger_folder,
                                    etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
                                    etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls,
@@ -56,22 +58,25 @@ constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"joining", "failure", "result", "no_ledger", "leaving", "job_end",
-                                  "left",    "retired", "rerun",  "exit",      "update"};
+constexpr std::array kReportKinds{"joining", "failure", "result",     "no_ledger",
+                                  "leaving", "job_end", "left",       "retired",
+                                  "rerun",   "exit",    "checkpoint", "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
-constexpr std::array kPathSettings{"data_folder", "ledger_folder", "etcd_ca_file", "etcd_cert_file",
-                                   "etcd_key_file"};
+constexpr std::array kPathSettings{
+    "/data_folder",   "/ledger_folder",     "/etcd_ca_file",    "/etcd_cert_file",
+    "/etcd_key_file", "/checkpoint/folder", "/checkpoint/from", "/checkpoint/request_folder"};
+using Pointer = nlohmann::json::json_pointer;
 
 std::string text_of(const Settings& settings) {
   nlohmann::json json = settings;
-  for (const char* name : kPathSettings) json[name] = json_of_path(json[name]);
+  for (const char* name : kPathSettings) json[Pointer(name)] = json_of_path(json[Pointer(name)]);
   return json.dump();
 }
 
 Settings settings_in(const char* text) {
   nlohmann::json json = nlohmann::json::parse(text);
-  for (const char* name : kPathSettings) json[name] = path_in(json.at(name));
+  for (const char* name : kPathSettings) json[Pointer(name)] = path_in(json.at(Pointer(name)));
   return json;
 }
 
@@ -198,6 +203,8 @@ void report_left(int rank) {
   g_has_left = getenv(kSettingsVariable) != nullptr;
   send({Report::Kind::left, std::to_string(rank)});
 }
+
+void report_checkpoint(const std::string& news) { send({Report::Kind::checkpoint, news}); }
 
 void report_exit(int code) { send({Report::Kind::exit, std::to_string(code)}); }
 

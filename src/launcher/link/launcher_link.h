@@ -58,6 +58,8 @@ void report_left(int rank);
 /// Tells the launcher that the ledger has been out of reach for --unavailable-timeout. The launcher
 /// then decides whether to give up. False if there is none.
 bool report_no_ledger(const std::string& trouble);
+/// Tells the launcher how a checkpoint has ended (launcher/link/checkpoint_requests.h).
+void report_checkpoint(const std::string& news);
 /// Tells the launcher the code that exit() was given, which a wrapper script may lose.
 void report_exit(int code);
 
@@ -108,6 +110,7 @@ struct Report {
     retired,
     rerun,
     exit,
+    checkpoint,
     update
   };
   Kind kind{};

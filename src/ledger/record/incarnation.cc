@@ -5,11 +5,6 @@
 #include <algorithm>
 
 namespace epocharray {
-namespace {
-
-/// There is about one for each job. A disk that has missed more is refused, and must be emptied by
-/// hand.
-constexpr int kMaxAuthors = 1024;
 
 uint64_t author_of(const wire::Incarnation& incarnation, uint64_t epoch) {
   const auto& authors = incarnation.authors();
@@ -18,8 +13,6 @@ uint64_t author_of(const wire::Incarnation& incarnation, uint64_t epoch) {
   });
   return found == authors.rend() ? 0 : found->process();
 }
-
-}  // namespace
 
 CommitId decode(const wire::CommitId& id) {
   return {id.incarnation(), {Generation{id.generation()}, Epoch{id.epoch()}}, id.author()};

@@ -32,6 +32,12 @@ inline CommitId last_commit_id(const wire::LedgerRecord& record) {
   return commit_id(record.incarnation(), wire::last_commit(record));
 }
 
+/// There is about one for each job. A disk that has missed more is refused, and must be emptied by
+/// hand.
+constexpr int kMaxAuthors = 1024;
+/// 0 if the list does not go back so far.
+uint64_t author_of(const wire::Incarnation& incarnation, uint64_t epoch);
+
 /// Makes the record's first member the author of the commits to come.
 void begin_authorship(wire::LedgerRecord& record);
 

@@ -23,9 +23,10 @@ void check_swap(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
     EA_CHECK(to.commit_generation() == from.commit_generation());
     EA_CHECK(to.map_digest() == from.map_digest());
   } else {
-    // Only a running generation commits, and one epoch at a time.
+    // Only a running generation commits, and a program only one epoch at a time.
     EA_CHECK(was_running && to.commit_generation() == from.generation());
-    EA_CHECK(to.commit_epoch() == from.commit_epoch() + 1);
+    EA_CHECK(to.commit_epoch() > from.commit_epoch());
+    EA_CHECK(to.commit_epoch() == from.commit_epoch() + 1 || !to.has_job_committed());
   }
   if (was_running && to.generation() == from.generation()) {
     // A generation's members and its run are fixed.

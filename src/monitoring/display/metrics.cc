@@ -80,6 +80,15 @@ void add_job(Page& page, const Status& status, const Summary& summary) {
   }
 }
 
+void add_checkpoints(Page& page, const CheckpointStatus& checkpoint) {
+  if (checkpoint.folder.empty()) return;
+  page.single("checkpoint_epoch", "That of the last checkpoint.", double(checkpoint.epoch));
+  page.single("checkpoint_timestamp_seconds", "When it was saved, or 0.", checkpoint.saved_unix_s);
+  page.single("checkpoint_failing", "1 if the last attempt at a checkpoint failed.",
+              !checkpoint.error.empty());
+  page.single("checkpoint_failures_total", "Failed attempts.", double(checkpoint.failures));
+}
+
 void add_workers(Page& page, const Status& status, const Summary& summary) {
   const auto each = [&](const std::string& name, std::string_view help, const auto& value_of) {
     page.family("worker_" + name, help);
@@ -113,6 +122,7 @@ std::string metrics_text(const Status& status) {
   const Summary summary(status);
   Page page;
   add_job(page, status, summary);
+  add_checkpoints(page, status.checkpoint);
   add_workers(page, status, summary);
   return page.text();
 }

@@ -111,6 +111,11 @@ void Monitor::note_exit(size_t worker) {
   if (status_.workers[worker].stage != Stage::left) status_.workers[worker].stage = Stage::stopped;
 }
 
+void Monitor::note_checkpoints(const CheckpointStatus& checkpoint) {
+  const std::lock_guard lock(mutex_);
+  status_.checkpoint = checkpoint;
+}
+
 Status Monitor::status() const {
   const std::lock_guard lock(mutex_);
   Status now = status_;

@@ -34,6 +34,7 @@ class Monitor {
   /// Job::workers.
   void hear(size_t worker, std::string_view line);
   void note_exit(size_t worker);
+  void note_checkpoints(const CheckpointStatus& checkpoint);
   /// Removes the bar, and writes the status file for the last time, and the report. Throws
   /// UsageError if the report can't be written, and the status then shows a failure.
   void finish(int exit_code, std::string outcome);

@@ -87,6 +87,17 @@ std::string worker_table(const Status& status, const Summary& summary) {
   return table;
 }
 
+std::string checkpoint_text(const CheckpointStatus& checkpoint) {
+  if (checkpoint.folder.empty()) return "";
+  const double age_s = std::max(double(std::time(nullptr)) - checkpoint.saved_unix_s, 0.0);
+  std::string last = checkpoint.saved_unix_s == 0
+                         ? "no checkpoint yet in " + checkpoint.folder
+                         : fmt::format("checkpoint {}@{}, {} ago", checkpoint.folder,
+                                       checkpoint.epoch, time_text(age_s));
+  if (checkpoint.error.empty()) return last;
+  return fmt::format("{}; the last attempt FAILED: {}", last, checkpoint.error);
+}
+
 std::string set_aside_text(const std::vector<SetAsideFolder>& folders) {
   if (folders.empty()) return "";
   uint64_t bytes = 0;
@@ -141,6 +152,7 @@ std::string status_text(const Status& status) {
     add("disk", fmt::format("{} of {}", bytes_text(summary.disk_bytes),
                             bytes_text(summary.disk_quota_bytes)));
   }
+  add("saved", checkpoint_text(status.checkpoint));
   add("aside", set_aside_text(status.set_aside));
   add("lately", traffic_text(status));
   add("aborts", aborts_text(status.history));

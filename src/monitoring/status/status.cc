@@ -9,6 +9,10 @@
 
 namespace epocharray {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetAsideFolder, path, bytes)
+namespace monitoring {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointStatus, folder, epoch, saved_unix_s, failures, error,
+                                   has_stopped_job)
+}  // namespace monitoring
 }  // namespace epocharray
 
 namespace epocharray::monitoring {
@@ -83,6 +87,7 @@ bool does_count_hold(const Status& status, const WorkerState& foremost, int work
 }
 
 std::string state_of(const Status& status, const WorkerState& foremost) {
+  if (status.exit_code && status.checkpoint.has_stopped_job) return "stopped";
   if (status.exit_code) return *status.exit_code == 0 ? "succeeded" : "failed";
   if (foremost.stage <= Stage::recovering) return name_of(foremost.stage);
   // Nobody leaves before all have come to the last barrier.
@@ -135,6 +140,8 @@ void Status::add_host(Status other) {
     history = std::move(other.history);
   }
   shared_disk |= other.shared_disk;
+  const auto recency = [](const CheckpointStatus& of) { return std::pair(of.epoch, of.failures); };
+  if (recency(other.checkpoint) >= recency(checkpoint)) checkpoint = other.checkpoint;
   std::ranges::move(other.set_aside, std::back_inserter(set_aside));
   std::ranges::move(other.workers, std::back_inserter(workers));
   if (other.recent_s == 0) return;
@@ -304,6 +311,7 @@ std::string to_line(const Status& status) {
               {"copies", job.copies},
               {"copies_known", summary.are_copies_known},
               {"shared_disk", status.shared_disk},
+              {"checkpoint", status.checkpoint},
               {"set_aside", status.set_aside},
               {"repairing", summary.repairing},
               {"trouble", job.trouble},
@@ -327,6 +335,7 @@ std::optional<Status> parse_status(std::string_view line) try {
   const json all = json::parse(line);
   auto status = all.get<Status>();
   status.shared_disk = all.value("shared_disk", false);
+  status.checkpoint = all.value("checkpoint", status.checkpoint);
   status.set_aside = all.value("set_aside", status.set_aside);
   if (!all.at("exit_code").is_null()) status.exit_code = all.at("exit_code").get<int>();
   return status;

@@ -76,6 +76,18 @@ struct Update {
 /// host.
 std::chrono::milliseconds update_period(size_t workers_in_job);
 
+struct CheckpointStatus {
+  /// Empty if the job keeps no checkpoints.
+  std::string folder;
+  /// Of the last checkpoint. The time is 0 if there is none.
+  uint64_t epoch = 0;
+  double saved_unix_s = 0;
+  uint64_t failures = 0;
+  /// Empty unless the last attempt has failed.
+  std::string error;
+  bool has_stopped_job = false;
+};
+
 /// One launcher's view, or several put together.
 struct Status {
   std::string program;
@@ -86,6 +98,7 @@ struct Status {
   std::string outcome;
   /// The hosts keep both copies of each block on one disk or file server.
   bool shared_disk = false;
+  CheckpointStatus checkpoint;
 
   std::vector<WorkerState> workers;
   std::vector<std::string> silent_hosts;  ///< Those that did not answer.
@@ -105,7 +118,7 @@ struct Status {
 struct Summary {
   explicit Summary(const Status& status);
 
-  /// starting, running, syncing, recovering, finishing, succeeded or failed.
+  /// starting, running, syncing, recovering, finishing, succeeded, stopped or failed.
   std::string state;
   /// The worker with the latest generation and epoch. Facts about the whole job are taken from it.
   WorkerState foremost;

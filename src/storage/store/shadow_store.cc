@@ -176,21 +176,24 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
   EA_CHECK(into.size() == contents_.block_bytes);
   const auto location = locate(is_committed ? contents_.held : contents_.changes.staged, block);
   if (!location) co_return Read{Read::Status::zeros};
-
-  const Slot slot = location->slot;
-  const DiskRequest request = request_for(Kind::read, slot, into);
-  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, request.buffer.size());
   // A staged block can be made again, but a committed one may have no other copy.
   const int tries = is_committed ? SlotPool::kReadTries : 1;
+  co_return co_await read_slot(*location, tries, std::move(into), form);
+}
+
+Task<Store::Read> ShadowStore::read_slot(Location location, int tries, Buffer into, Form form) {
+  const Slot slot = location.slot;
+  const DiskRequest request = request_for(Kind::read, slot, into);
+  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, request.buffer.size());
   const std::error_code error = co_await slots_.read(slot, request, tries);
   bool is_intact = false;
   OffLoop verifying(loop_, slot.bytes, [&] {
-    is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum &&
+    is_intact = !error && checksum(into.span().first(slot.bytes)) == location.checksum &&
                 (form == Form::encoded || expand(into.span(), slot.bytes));
   });
   co_await verifying.done();
   if (!is_intact) read_back_.start_test();
-  co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location->checksum,
+  co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location.checksum,
                  slot.bytes};
 }
 

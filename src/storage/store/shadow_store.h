@@ -40,6 +40,7 @@ class ShadowStore final : public Store {
 
   Task<Read> read(BlockId block, Version version, Buffer into) override;
   Task<Read> read_encoded(BlockId block, Version version, Buffer into) override;
+  std::unique_ptr<Frozen> freeze(std::span<const ExtentId> extents) override;
   Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) override;
   void stage_zeros(BlockId block) override;
   Task<> restore(BlockId block, Buffer encoded, uint32_t checksum) override;
@@ -66,9 +67,12 @@ class ShadowStore final : public Store {
   Task<> close() override;
 
  private:
+  class FrozenExtents;
+
   Task<> test_disk_if_unreadable();
   enum class Form { encoded, expanded };
   Task<Read> read_and_verify(BlockId block, Version version, Buffer into, Form form);
+  Task<Read> read_slot(Location location, int tries, Buffer into, Form form);
   Task<> write_encoded(Slot slot, Buffer encoded);
   Task<> write_block(BlockTable& table, BlockId block, Buffer encoded, uint32_t checksum);
   bool is_epoch_ending() const { return recorder_.is_preparing() || contents_.prepared; }

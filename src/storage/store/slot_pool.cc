@@ -43,7 +43,7 @@ SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<vo
       background_([](const std::exception_ptr&) {}) {}
 
 void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
-  EA_CHECK(!resizing_ && pins_.empty());
+  EA_CHECK(!resizing_ && pins_.empty() && frozen_.empty());
   block_pages_ = block_bytes / kPageBytes;
   unused_ = holes_ = {};
   retired_ = {};
@@ -91,7 +91,7 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
       co_await release_unused(quota_.slot_bytes);
       refusals_before = refusals_;
       continue;
-    } else {
+    } else if (freed_but_frozen_slots_ == 0) {
       // Count as `obtainable_pages` does, so that the error can tell whether the quota is the
       // limit.
       const uint64_t blocks = whole_blocks(allocated_pages() + pages) / block_pages_;
@@ -105,7 +105,26 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
   co_return slot;
 }
 
+void SlotPool::freeze(Slot slot) {
+  const bool is_new = frozen_.emplace(slot.first_page, false).second;
+  EA_CHECK(is_new);
+}
+
+void SlotPool::thaw(Slot slot) {
+  const auto entry = frozen_.extract(slot.first_page);
+  EA_CHECK(!entry.empty());
+  if (frozen_.empty()) frozen_.rehash(0);
+  if (!entry.mapped()) return;
+  --freed_but_frozen_slots_;
+  free(slot);
+}
+
 void SlotPool::free(Slot slot) {
+  if (const auto frozen = frozen_.find(slot.first_page); frozen != frozen_.end()) {
+    frozen->second = true;
+    ++freed_but_frozen_slots_;
+    return changed_.notify_all();  // A `take` may have been waiting for this retired slot.
+  }
   if (const auto pin = pins_.find(slot.first_page); pin != pins_.end()) {
     EA_CHECK(!pin->second.freed);
     pin->second.freed = true;

@@ -117,6 +117,10 @@ class SlotPool {
   /// Call it once the durable manifest no longer names any retired slot.
   void free_retired();
 
+  /// Like a pin, but for minutes: `take` grows the file rather than wait for `thaw`.
+  void freeze(Slot slot);
+  void thaw(Slot slot);
+
   /// Keeps the slot from being reused until the result has been called.
   [[nodiscard]] std::function<void()> pin(Slot slot);
   /// Makes a read of the slot, which stays pinned meanwhile. An error may pass, so by default the
@@ -171,6 +175,8 @@ class SlotPool {
   uint64_t retired_pages_ = 0;
   absl::flat_hash_map<uint32_t, Pin> pins_;  ///< By first page.
   uint64_t freed_but_pinned_pages_ = 0;
+  absl::flat_hash_map<uint32_t, bool> frozen_;  ///< By first page: whether it has been freed.
+  uint64_t freed_but_frozen_slots_ = 0;
 
   bool resizing_ = false;      ///< One `grow` or `release` at a time.
   uint64_t wanted_pages_ = 0;  ///< By the calls of `take` that are waiting.

@@ -132,6 +132,18 @@ class Store {
   /// Like `read`, but does not expand the block. The encoded block lies at the start of `into`.
   virtual Task<Read> read_encoded(BlockId block, Version version, Buffer into) = 0;
 
+  /// Some extents as they were at one commit, whatever has been committed since. It must not
+  /// outlive the store. A write that finds no other room waits for the space that this keeps.
+  class Frozen {
+   public:
+    virtual ~Frozen() = default;
+    virtual BlockMask stored(ExtentId extent) const = 0;
+    /// Like `read_encoded`, for a stored block. It frees the block's space, so call it only once.
+    virtual Task<Read> take(BlockId block, Buffer into) = 0;
+  };
+  /// The extents must be held.
+  virtual std::unique_ptr<Frozen> freeze(std::span<const ExtentId> extents) = 0;
+
   /// Stages a block's new bytes, in any extent. Calls for one block must not overlap.
   virtual Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) = 0;
   virtual void stage_zeros(BlockId block) = 0;

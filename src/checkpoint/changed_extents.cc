@@ -1,0 +1,44 @@
+#include "checkpoint/changed_extents.h"
+
+#include "base/check.h"
+#include "base/run_list.h"
+
+namespace epocharray::checkpoint {
+
+void ChangedExtents::note(Epoch commit, const wire::Changes& changes, const Metadata& metadata) {
+  EA_CHECK(commit > since_);
+  if (raw(commit) - raw(since_) > UINT32_MAX) *this = ChangedExtents(Epoch{raw(commit) - 1});
+  const auto mark = [&](ExtentId extent, Placement = {}) {
+    pages_[raw(extent) / kPageExtents][raw(extent) % kPageExtents] = raw(commit) - raw(since_);
+  };
+  // The list of blocks may have been coarsened, so only the map bounds its runs. An extent that the
+  // map lacks is among the moves.
+  for (RunReader runs(changes.blocks()); runs.peek(); runs.skip_to(runs.peek()->end)) {
+    metadata.map().for_each(mark, extent_of(BlockId{runs.peek()->begin}),
+                            next(extent_of(BlockId{runs.peek()->end - 1})));
+  }
+  for_each_in(changes.moves(), [&](uint64_t extent, uint32_t) { mark(ExtentId{extent}); });
+  const auto first_page = [this](ArrayId array) {
+    return pages_.lower_bound(raw(extent_of(block_at(array, 0))) / kPageExtents);
+  };
+  for (const wire::Edit& edit : changes.outcome().step().edits()) {
+    const ArrayId id{edit.array().id()};
+    if (edit.kind() == wire::Edit::DROP) pages_.erase(first_page(id), first_page(next(id)));
+    if (edit.kind() != wire::Edit::SHRINK) continue;
+    const Geometry geometry(edit.array(), metadata.block_bytes());
+    mark(extent_of(block_at(id, edit.array().size() / geometry.records_per_block)));
+  }
+}
+
+std::string ChangedExtents::unchanged_since(Epoch ancestor, const OwnershipMap& map) const {
+  if (ancestor < since_) return "";
+  RunWriter unchanged;
+  map.scan([&](ExtentId extent, Placement) {
+    const auto page = pages_.find(raw(extent) / kPageExtents);
+    const uint32_t last = page == pages_.end() ? 0 : page->second[raw(extent) % kPageExtents];
+    if (raw(since_) + last <= raw(ancestor)) unchanged.add(raw(extent));
+  });
+  return unchanged.finish();
+}
+
+}  // namespace epocharray::checkpoint

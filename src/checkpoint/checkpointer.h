@@ -1,0 +1,65 @@
+// Takes a job's checkpoints, in the background.
+#pragma once
+
+#include "checkpoint/member.h"
+#include "checkpoint/part_writer.h"
+#include "cluster/ownership/layout.h"
+
+namespace epocharray::checkpoint {
+
+/// Lives for one generation. An abort ends the checkpoint that is under way, and the next
+/// generation begins it again. A checkpoint takes three rounds:
+///
+/// 1. The workers say whether they want one. If so, the root holds back its next commit, and plans
+///    a checkpoint of the last, which is confirmed.
+/// 2. Each worker has frozen the extents that it is to write. The root lets commits go on.
+/// 3. Each worker's file is durable. The root publishes the manifest, and prunes.
+///
+/// An error of the folder fails only the checkpoint.
+class Checkpointer {
+ public:
+  explicit Checkpointer(Member& member);
+
+  /// Every member runs this from its first attempt on.
+  Task<> run(const Layout& layout, std::function<Task<>()> wait_for_repairs);
+
+  /// A sync calls these two around its commit.
+  Task<> before_commit(const wire::Changes& changes);
+  void after_confirmation();
+  /// For the root, once all workers have come to the end of `run`.
+  Task<> take_last(uint64_t run);
+
+ private:
+  Task<Part> write(const Part& plan);
+  std::vector<ExtentId> own_share(const Part& plan, std::set<ExtentId>& missing) const;
+  Task<> write_file(PartWriter& writer, FileName name, Part& mine);
+  Task<> noting_error(Task<> step, Part& part) const;
+  Epoch epoch() const { return member_.state.store().committed().epoch; }
+
+  // The root's steps.
+  Task<> decide(Part& wishes);
+  Task<> make_plan(Part& plan);
+  Task<> note_all_frozen(Part& all);
+  Task<> conclude(Part& all);
+  Task<> publish_files(const Part& all);
+  Task<> remove_unpublished();
+  void let_commits_go_on();
+
+  Member& member_;
+  Schedule& schedule_;
+  SharedFolder* const folder_;
+  const Layout* layout_ = nullptr;
+  bool is_committing_ = false;
+  Signal changed_;
+
+  // Only at the root.
+  bool holds_commits_ = false;
+  std::optional<uint64_t> ended_run_;  // Until its checkpoint has been tried.
+  bool is_last_ = false;
+  Signal has_ended_;
+  Manifest manifest_;
+  uint64_t attempt_ = 0;
+  std::string from_backups_;
+};
+
+}  // namespace epocharray::checkpoint

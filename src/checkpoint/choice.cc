@@ -1,0 +1,125 @@
+#include "checkpoint/choice.h"
+
+#include <fmt/format.h>
+
+#include "checkpoint/format/descent.h"
+#include "checkpoint/format/location.h"
+#include "checkpoint/format/series.h"
+#include "epocharray/errors.hpp"
+#include "ledger/record/runs.h"
+#include "rpc/wire/convert.h"
+
+namespace epocharray::checkpoint {
+namespace {
+
+bool goes_on(const Settings& settings) {
+  return asks_to_resume(settings.start) || !settings.command.name.empty();
+}
+
+bool resumes(const Settings& settings, const wire::Run& run) {
+  const std::string& name = settings.command.name;
+  return asks_to_resume(settings.start) ||
+         (settings.start == Start::plain && !name.empty() && name == run.command().name());
+}
+
+/// Refuses what a store with this run would refuse, before any time is spent on restoring it.
+void check_may_follow(const wire::Run& run, Settings settings) {
+  wire::LedgerRecord record;
+  *record.mutable_saved_run() = run;
+  if (resumes(settings, run) && settings.start == Start::plain) settings.start = Start::resume;
+  std::string why = why_refused(record, settings);
+  *record.mutable_purpose() = purpose_of(settings);
+  if (why.empty() && !resumes(settings, run)) why = why_not_to_commit(record);
+  if (!why.empty()) throw UsageError(why);
+}
+
+Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifest, bool is_source) {
+  const Settings& settings = context.settings;
+  const wire::Run run = run_of(manifest);
+  Part plan;
+  plan.set_is_from_source(is_source);
+  plan.set_resumes(resumes(settings, run));
+  auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
+  if (is_source && !plan.resumes()) {
+    // The run goes on elsewhere, if at all, so it is in nobody's way here.
+    snapshot.mutable_whole_run()->set_state(wire::Run::FINISHED);
+  } else {
+    check_may_follow(run, settings);
+  }
+  wire::Origin& origin = *snapshot.mutable_origin();
+  origin.set_epoch(manifest.commit().epoch());
+  *origin.mutable_authors() = manifest.descent().authors();
+  // A stopped store may list an author that has committed nothing.
+  while (!origin.authors().empty() && origin.authors().rbegin()->first_epoch() > origin.epoch()) {
+    origin.mutable_authors()->RemoveLast();
+  }
+  origin.set_from(settings.checkpoint.from);
+  manifest.set_metadata(snapshot.SerializeAsString());
+  context.log(LogLevel::info,
+              fmt::format("restoring the checkpoint {}@{}", folder.path(), origin.epoch()));
+  if (origin.epoch() != 0) *plan.mutable_manifest() = std::move(manifest);
+  return plan;
+}
+
+/// The command that made a store with --from may be repeated, to go on with that store.
+void check_is_made_from_source(const Settings& settings, uint64_t epoch,
+                               const wire::Origin& origin) {
+  if (origin.from() == settings.checkpoint.from && (goes_on(settings) || epoch == origin.epoch()))
+    return;
+  throw UsageError(fmt::format(
+      "--from makes a new store, but --dir has one already, at epoch {}. Nothing was changed. "
+      "Choose another --dir, or leave out --from to use that store",
+      epoch));
+}
+
+}  // namespace
+
+Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& store,
+                        const Metadata& metadata) {
+  const Settings& settings = context.settings;
+  const uint64_t epoch = store.commit().epoch();
+  std::optional<Manifest> last;
+  if (seams.folder != nullptr) last = co_await read_last(*seams.folder);
+  if (last && !descends_from(store, *last)) {
+    if (!descends_from(*last, store)) throw UsageError(why_diverged(*seams.folder, *last, store));
+    if (goes_on(settings)) co_return plan_restore(context, *seams.folder, std::move(*last), false);
+    throw UsageError(fmt::format(
+        "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
+        "changed. Add --resume to go on from that checkpoint, or give --checkpoint another folder",
+        seams.folder->path(), run_of(*last).command().words(), last->commit().epoch(), epoch));
+  }
+  if (seams.source != nullptr && epoch == 0) {
+    const Location location = parse_checkpoint_path(settings.checkpoint.from);
+    Manifest source = co_await find_manifest(*seams.source, location.epoch);
+    co_return plan_restore(context, *seams.source, std::move(source), true);
+  }
+  if (seams.source != nullptr) check_is_made_from_source(settings, epoch, metadata.origin());
+  if (epoch != 0) {
+    context.log(
+        LogLevel::info,
+        fmt::format("going on from the store, at epoch {}, and not from a checkpoint", epoch));
+  } else if (goes_on(settings)) {
+    context.log(
+        LogLevel::warning,
+        fmt::format("starting from the beginning: neither the store nor {} has anything saved",
+                    settings.checkpoint.folder));
+  }
+  co_return Part();
+}
+
+std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,
+                         const Manifest& store) {
+  return fmt::format(
+      "the checkpoint {}@{}, of `{}`, is not in the history of this store, which is at epoch {}. "
+      "It "
+      "is another job's, or the two have diverged. Nothing was changed. To go on with the store, "
+      "give --checkpoint another folder. To go on from the checkpoint, give --dir a new folder",
+      folder.path(), checkpoint.commit().epoch(), run_of(checkpoint).command().words(),
+      store.commit().epoch());
+}
+
+wire::Run run_of(const Manifest& checkpoint) {
+  return Metadata(checkpoint.block_bytes(), checkpoint.metadata()).run();
+}
+
+}  // namespace epocharray::checkpoint

@@ -1,0 +1,20 @@
+// Whether a starting job goes on from its store or from a checkpoint.
+#pragma once
+
+#include "checkpoint/schedule.h"
+
+namespace epocharray::checkpoint {
+
+/// Returns a plan for restoring, or one without a manifest if the job runs on the store as it is.
+/// It logs which. `store` names the store's last commit, and `metadata` is that commit's. Throws
+/// UsageError if the job may do neither, and what the folders throw.
+Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& store,
+                        const Metadata& metadata);
+
+/// For a checkpoint and a store of which neither descends from the other.
+std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,
+                         const Manifest& store);
+
+wire::Run run_of(const Manifest& checkpoint);
+
+}  // namespace epocharray::checkpoint

@@ -1,0 +1,37 @@
+#include "checkpoint/format/descent.h"
+
+#include "ledger/record/incarnation.h"
+
+namespace epocharray::checkpoint {
+
+Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata) {
+  const wire::Incarnation& own = metadata.ledger().incarnation();
+  Manifest manifest;
+  manifest.set_store(raw(store));
+  manifest.set_block_bytes(metadata.block_bytes());
+  auto& authors = *manifest.mutable_descent()->mutable_authors();
+  authors = metadata.origin().authors();
+  for (wire::Incarnation::Author author : own.authors()) {
+    author.set_first_epoch(std::max(author.first_epoch(), metadata.origin().epoch() + 1));
+    if (author.first_epoch() > raw(commit.epoch)) break;
+    if (!authors.empty() && authors.rbegin()->first_epoch() == author.first_epoch()) {
+      authors.RemoveLast();
+    }
+    *authors.Add() = std::move(author);
+  }
+  authors.DeleteSubrange(0, std::max(authors.size() - kMaxAuthors, 0));
+  *manifest.mutable_commit() = encode(commit_id(own, commit));
+  manifest.mutable_commit()->set_author(author_of(manifest.descent(), raw(commit.epoch)));
+  return manifest;
+}
+
+bool descends_from(const Manifest& later, const Manifest& earlier) {
+  const wire::CommitId& commit = earlier.commit();
+  if (commit.epoch() == 0) return true;  // Every history begins with an empty store.
+  if (commit.epoch() > later.commit().epoch()) return false;
+  // The commits of the first ledger format have no authors.
+  if (commit.author() == 0 && later.store() != earlier.store()) return false;
+  return author_of(later.descent(), commit.epoch()) == commit.author();
+}
+
+}  // namespace epocharray::checkpoint

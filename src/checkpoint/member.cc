@@ -1,0 +1,30 @@
+#include "checkpoint/member.h"
+
+#include "base/run_list.h"
+#include "checkpoint/format/descent.h"
+
+namespace epocharray::checkpoint {
+namespace {
+
+void merge(Part& into, const Part& other) {
+  into.set_is_due(into.is_due() || other.is_due());
+  into.set_stops(into.stops() || other.stops());
+  for (const uint64_t request : other.requests()) {
+    if (std::ranges::count(into.requests(), request) == 0) into.add_requests(request);
+  }
+  if (into.error().empty()) into.set_error(other.error());
+  into.mutable_files()->MergeFrom(other.files());
+  into.set_unreadable(merge_runs(into.unreadable(), other.unreadable()));
+}
+
+}  // namespace
+
+Task<Part> Member::exchange(Part mine, const Decide& decide) {
+  return rounds.exchange<Part>(wire::Round::CHECKPOINT, std::move(mine), merge, decide);
+}
+
+Manifest Member::last_commit() const {
+  return name_commit(state.store().id(), state.store().committed(), state.metadata());
+}
+
+}  // namespace epocharray::checkpoint

@@ -1,0 +1,201 @@
+#include "checkpoint/restorer.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "base/run_list.h"
+#include "checkpoint/choice.h"
+#include "checkpoint/format/manifest.h"
+#include "ledger/record/transitions.h"
+#include "storage/codec/encoded_block.h"
+
+namespace epocharray::checkpoint {
+namespace {
+
+constexpr size_t kParallelExtents = 4;
+constexpr size_t kReadBytes = 1 << 20;
+
+/// Each worker owns one stretch of each array, since neighbouring records tend to be used together.
+OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copies) {
+  const std::string extents = extents_of(manifest);
+  std::map<ArrayId, uint64_t> counts;
+  for_each_in(extents, [&](uint64_t extent, uint32_t) { ++counts[array_of(ExtentId{extent})]; });
+  const uint64_t workers = roster.size();
+  std::vector<std::vector<WorkerId>> partners(workers);
+  std::map<ArrayId, uint64_t> placed;
+  uint64_t dealt = 0;
+  OwnershipMap map;
+  for_each_in(extents, [&](uint64_t extent, uint32_t) {
+    const ArrayId array = array_of(ExtentId{extent});
+    const uint64_t rank =
+        counts[array] < workers ? dealt++ % workers : placed[array]++ * workers / counts[array];
+    Placement placement{roster.members()[rank].id};
+    if (copies > 1) {
+      std::vector<WorkerId>& others = partners[rank];
+      if (others.empty()) others = roster.partners(placement.owner);
+      placement.backup = others[(rank + map.tally().owned(placement.owner)) % others.size()];
+    }
+    map.set(ExtentId{extent}, placement);
+  });
+  return map;
+}
+
+void commit_in_ledger(wire::LedgerRecord& record, const Part& plan, uint64_t map_digest) {
+  // Like a guest's commit, it is no step of the job's run.
+  commit(record, map_digest, /*is_guest=*/true);
+  record.clear_has_job_committed();
+  record.set_commit_epoch(plan.manifest().commit().epoch());
+  *record.mutable_saved_run() = run_of(plan.manifest());
+  if (plan.resumes()) {
+    record.set_run(record.saved_run().id());
+    record.clear_unsaved_commands();
+  }
+  if (record.state() != wire::LedgerRecord::RUNNING) return;
+  start_view_change(record, {ErrorKind::epoch_aborted, "a checkpoint was restored"});
+}
+
+/// A folder's error would otherwise be retried, as a fault of this worker.
+Task<> unavailable_on_error(Task<> step) {
+  try {
+    co_await step;
+  } catch (const std::system_error& error) {
+    throw DataUnavailable(error.what());
+  }
+}
+
+}  // namespace
+
+Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Commit& commit) {
+  const Seams& seams = member_.schedule.seams();
+  if ((seams.folder == nullptr && seams.source == nullptr) || record.has_job_committed()) co_return;
+  Task<Part> choosing =
+      member_.exchange({}, [this](Part& plan) { return unavailable_on_error(choose(plan)); });
+  const Part plan = co_await choosing;
+  member_.schedule.has_chosen = !plan.has_manifest();
+  if (!plan.has_manifest()) co_return;
+
+  member_.schedule.restoring = Epoch{plan.manifest().commit().epoch()};
+  member_.schedule.changed.reset();
+  map_ = place(plan.manifest(), member_.peers.roster(), record.copies());
+  co_await unavailable_on_error(copy_owned(plan));
+  Task<Part> staged = member_.exchange({}, [](Part&) -> Task<> { co_return; });
+  co_await staged;
+  co_await prepare(plan.manifest());
+  Task<Part> committing = member_.exchange({}, [&](Part&) {
+    return commit([&](wire::LedgerRecord& next) { commit_in_ledger(next, plan, map_.digest()); });
+  });
+  co_await committing;
+}
+
+Task<> Restorer::choose(Part& plan) {
+  const Schedule& schedule = member_.schedule;
+  const Manifest store = member_.last_commit();
+  if (schedule.has_chosen || schedule.restoring == Epoch{store.commit().epoch()}) co_return;
+  plan = co_await choose_start(member_.context, schedule.seams(), store, member_.state.metadata());
+  if (!plan.has_manifest() || plan.manifest().block_bytes() == store.block_bytes()) co_return;
+  throw UsageError(fmt::format(
+      "the checkpoint has blocks of {} bytes, and the store of {}. Choose a new --dir, and leave "
+      "out --block-size",
+      plan.manifest().block_bytes(), store.block_bytes()));
+}
+
+Task<> Restorer::copy_owned(const Part& plan) {
+  const Manifest& manifest = plan.manifest();
+  const Seams& seams = member_.schedule.seams();
+  SharedFolder* const folder = plan.is_from_source() ? seams.source : seams.folder;
+  if (folder == nullptr) throw UsageError("all hosts need the same --checkpoint and --from");
+  std::map<int, std::vector<ExtentId>> by_file;
+  for_each_in(extents_of(manifest), [&](uint64_t number, uint32_t file) {
+    const ExtentId extent{number};
+    if (map_.at(extent).owner == member_.peers.self()) by_file[int(file)].push_back(extent);
+  });
+  const uint32_t block_bytes = manifest.block_bytes();
+  buffers_.emplace(member_.context.loop, std::clamp<size_t>(2 * kReadBytes / block_bytes, 1, 64),
+                   block_bytes);
+  for (const auto& [index, extents] : by_file) {
+    const DataFileReader file =
+        co_await DataFileReader::open(*folder, manifest.files(index), block_bytes);
+    TaskGroup copies(member_.context.loop);
+    for (const ExtentId extent : extents) {
+      copies.spawn(copy_extent(file, extent));
+      co_await copies.wait(kParallelExtents - 1);
+    }
+    co_await copies.wait();
+  }
+}
+
+Task<> Restorer::copy_extent(const DataFileReader& file, ExtentId extent) {
+  const ExtentPlaces places = co_await file.locate(extent);
+  const size_t block_bytes = buffers_->buffer_bytes();
+  const size_t step = std::clamp<size_t>(kReadBytes / block_bytes, 1, kExtentBlocks);
+  for (uint32_t first = 0; first < kExtentBlocks; first += step) {
+    const auto blocks = std::span(places).subspan(first, step);
+    const uint64_t begin = blocks.front().offset;
+    const Buffer bytes =
+        Buffer::of(std::string(blocks.back().offset + blocks.back().encoded_bytes - begin, '\0'));
+    if (bytes.size() == 0) continue;
+    co_await file.read(blocks, bytes);
+    member_.context.counters.add(Counter::checkpoint_bytes_restored, bytes.size());
+    TaskGroup copies(member_.context.loop);
+    for (uint32_t position = first; position < first + step; ++position) {
+      const BlockPlace& place = places[position];
+      if (place.encoded_bytes == 0) continue;
+      const Buffer encoded = bytes.after(place.offset - begin).first(place.encoded_bytes);
+      if (!is_encoded_block(encoded.span(), block_bytes))
+        file.throw_damaged("a block is malformed");
+      copies.spawn(copy_block(block_at(extent, position), {encoded, place.checksum}));
+    }
+    co_await copies.wait();
+  }
+}
+
+Task<> Restorer::copy_block(BlockId block, Payload encoded) {
+  TaskGroup sending(member_.context.loop);
+  if (const WorkerId backup = map_.at(extent_of(block)).backup; backup != WorkerId::none) {
+    wire::Request request;
+    request.mutable_write()->set_block(raw(block));
+    request.mutable_write()->set_is_restored(true);
+    sending.spawn(member_.peers.tell(backup, std::move(request), encoded));
+  }
+  {
+    const Buffer aligned = co_await buffers_->acquire();
+    std::ranges::copy(encoded.bytes.span(), aligned.data());
+    co_await member_.state.store().stage(block, aligned.first(encoded.bytes.size()),
+                                         encoded.checksum);
+  }
+  co_await sending.wait();
+}
+
+Task<> Restorer::stage(Incoming call) {
+  Store& store = member_.state.store();
+  Payload encoded = call.take_payload();
+  if (!is_encoded_block(encoded.bytes.span(), store.block_bytes())) throw Malformed("write");
+  const BlockId block{call.request().write().block()};
+  co_await store.stage(block, std::move(encoded.bytes), encoded.checksum);
+  call.reply();
+}
+
+Task<> Restorer::prepare(const Manifest& manifest) {
+  Store& store = member_.state.store();
+  const WorkerId self = member_.peers.self();
+  std::vector<ExtentId> gained;
+  map_.scan([&](ExtentId extent, Placement placement) {
+    if (!placement.includes(self)) return;
+    if (!store.holds(extent)) return gained.push_back(extent);
+    for (BlockMask old = store.stored(extent); old != 0; old &= old - 1) {
+      const BlockId block = block_at(extent, std::countr_zero(old));
+      if (!store.is_staged(block)) store.stage_zeros(block);
+    }
+  });
+  std::vector<ExtentId> dropped = store.held();
+  std::erase_if(dropped, [&](ExtentId extent) { return map_.at(extent).includes(self); });
+  auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
+  snapshot.set_map(map_.encode());
+  wire::Delta delta;
+  delta.set_restored(snapshot.SerializeAsString());
+  const Stamp commit{member_.peers.stamp().generation, Epoch{manifest.commit().epoch()}};
+  return member_.state.prepare(commit, std::move(delta), std::move(gained), std::move(dropped));
+}
+
+}  // namespace epocharray::checkpoint

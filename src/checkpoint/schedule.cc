@@ -1,0 +1,45 @@
+#include "checkpoint/schedule.h"
+
+namespace epocharray::checkpoint {
+namespace {
+
+constexpr size_t kMaxAnswered = 4096;
+constexpr Duration kLongestRetryDelay = std::chrono::minutes(1);
+
+}  // namespace
+
+Schedule::Schedule(Context& context, Seams seams)
+    : context_(context),
+      seams_(std::move(seams)),
+      due_(context.loop.now() + context.settings.checkpoint.interval) {}
+
+void Schedule::ask(uint64_t request, bool stops) {
+  if (std::ranges::count(answered_, request) == 0) requests_[request] = stops;
+}
+
+Part Schedule::wishes() const {
+  Part part;
+  // The news of a stop is repeated, since an abort may have kept it from some workers.
+  part.set_stops(has_stopped_);
+  part.set_is_due(has_stopped_ || !requests_.empty() || context_.loop.now() >= due_);
+  for (const auto& [request, stops] : requests_) {
+    part.add_requests(request);
+    if (stops) part.set_stops(true);
+  }
+  return part;
+}
+
+void Schedule::hear(const News& news) {
+  const Duration interval = context_.settings.checkpoint.interval;
+  due_ = context_.loop.now() +
+         (news.error.empty() ? interval : std::min(interval, kLongestRetryDelay));
+  for (const uint64_t request : news.requests) {
+    requests_.erase(request);
+    answered_.push_back(request);
+    if (answered_.size() > kMaxAnswered) answered_.pop_front();
+  }
+  has_stopped_ |= news.stops;
+  seams_.tell(news);
+}
+
+}  // namespace epocharray::checkpoint

@@ -1,0 +1,54 @@
+// What a worker knows of checkpoints from one generation to the next.
+#pragma once
+
+#include <deque>
+
+#include "checkpoint/changed_extents.h"
+#include "checkpoint/news.h"
+#include "checkpoint/rounds.pb.h"
+#include "io/context.h"
+#include "io/shared_folder.h"
+
+namespace epocharray::checkpoint {
+
+struct Seams {
+  SharedFolder* folder = nullptr;  ///< That of --checkpoint, if any,
+  SharedFolder* source = nullptr;  ///< and that of --from.
+  std::function<void(const News&)> tell = [](const News&) {};
+  std::function<int64_t()> unix_seconds = [] { return 0; };
+};
+
+/// Says when this worker wants a checkpoint. The job takes one when any worker does.
+class Schedule {
+ public:
+  Schedule(Context& context, Seams seams);
+
+  const Seams& seams() const { return seams_; }
+
+  /// Asks for a checkpoint. A request may be repeated, also for a while after its answer.
+  void ask(uint64_t request, bool stops);
+  Part wishes() const;
+  void hear(const News& news);
+  bool has_stopped() const { return has_stopped_; }
+
+  // The rest is used only by the root.
+
+  /// Nothing unless this worker has been the root of every commit since it was made.
+  std::optional<ChangedExtents> changed;
+  /// The files of an attempt that has not been published, and never will be once it has ended.
+  std::vector<std::string> unpublished;
+  /// Whether the job is known to run on the right commit (checkpoint/choice.h).
+  bool has_chosen = false;
+  /// The epoch of the checkpoint that it has tried to restore.
+  std::optional<Epoch> restoring;
+
+ private:
+  Context& context_;
+  const Seams seams_;
+  Time due_;
+  std::map<uint64_t, bool> requests_;  // Whether each stops the job.
+  std::deque<uint64_t> answered_;
+  bool has_stopped_ = false;
+};
+
+}  // namespace epocharray::checkpoint

@@ -1,0 +1,107 @@
+#include "launcher/checkpoint_watch.h"
+
+#include <fmt/format.h>
+
+#include "checkpoint/format/location.h"
+#include "checkpoint/format/series.h"
+#include "epocharray/errors.hpp"
+#include "launcher/link/checkpoint_requests.h"
+#include "launcher/process.h"
+#include "monitoring/display/console.h"
+#include "monitoring/display/units.h"
+#include "platform/disk/posix_folder.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+using monitoring::announce;
+
+constexpr size_t kMaxAttemptsHeard = 64;
+
+}  // namespace
+
+CheckpointWatch::CheckpointWatch(RealLoop& loop, CheckpointSettings settings,
+                                 const fs::path& host_folder)
+    : settings_(std::move(settings)), signal_(loop.context(), SIGUSR1) {
+  std::error_code ignored;
+  fs::remove_all(host_folder / kRequestFolder, ignored);  // Those were meant for an earlier job.
+  if (!settings_.folder.empty()) prepare_folder(host_folder);
+  if (!settings_.from.empty()) prepare_source();
+  scope_.spawn(listen_for(signal_, loop, [this](int) { ask_to_stop(); }));
+}
+
+CheckpointWatch::~CheckpointWatch() {
+  if (settings_.request_folder.empty()) return;
+  std::error_code ignored;
+  fs::remove(fs::path(settings_.request_folder) / kLinkToCheckpoints, ignored);
+  fs::remove(settings_.request_folder, ignored);  // Unless an answer has yet to be taken.
+}
+
+/// The paths are made absolute, since a program may change its working folder.
+void CheckpointWatch::prepare_folder(const fs::path& host_folder) {
+  status_.folder = settings_.folder = fs::absolute(settings_.folder);
+  make_private_folder(settings_.folder);
+  if (const auto last = run_now(checkpoint::read_last(*posix_folder(settings_.folder)))) {
+    block_bytes_ = last->block_bytes();
+    status_.epoch = last->commit().epoch();
+    status_.saved_unix_s = double(last->unix_seconds());
+  }
+  const fs::path requests = fs::absolute(host_folder / kRequestFolder);
+  settings_.request_folder = requests;
+  fs::create_directory(requests);
+  fs::create_symlink(settings_.folder, requests / kLinkToCheckpoints);
+}
+
+void CheckpointWatch::prepare_source() {
+  settings_.from = fs::absolute(settings_.from);
+  const checkpoint::Location source = checkpoint::parse_checkpoint_path(settings_.from);
+  if (std::error_code ignored; fs::equivalent(source.folder, settings_.folder, ignored)) {
+    throw UsageError("--from begins another history, so --checkpoint needs another folder");
+  }
+  if (block_bytes_ != 0) return;  // The job has checkpoints of its own, and the source may be gone.
+  block_bytes_ =
+      run_now(checkpoint::find_manifest(*posix_folder(source.folder), source.epoch)).block_bytes();
+}
+
+void CheckpointWatch::complete(Settings& worker) const {
+  worker.checkpoint = settings_;
+  if (worker.block_bytes == 0) worker.block_bytes = block_bytes_;
+}
+
+void CheckpointWatch::ask_to_stop() const try {
+  if (settings_.folder.empty()) throw UsageError("the job was started without --checkpoint");
+  post_request(settings_.request_folder, /*stops=*/true);
+  announce(LogLevel::info, "got SIGUSR1: the job will take a checkpoint, and stop");
+} catch (const std::runtime_error& error) {
+  announce(LogLevel::warning, fmt::format("got SIGUSR1, but runs on: {}", error.what()));
+}
+
+void CheckpointWatch::hear(const std::string& report) {
+  const checkpoint::News news = decode_news(report);
+  if (why_stopped_ || std::ranges::count(attempts_heard_, news.attempt) != 0) return;
+  attempts_heard_.push_back(news.attempt);
+  if (attempts_heard_.size() > kMaxAttemptsHeard) attempts_heard_.pop_front();
+  answer_requests(settings_.request_folder, news);
+  const std::string name = fmt::format("{}@{}", settings_.folder, news.epoch);
+  status_.error = news.error;
+  if (!news.error.empty()) {
+    ++status_.failures;
+    return announce(
+        LogLevel::warning,
+        fmt::format("the checkpoint {} FAILED, and the job runs on: {}", name, news.error));
+  }
+  status_.epoch = news.epoch;
+  status_.saved_unix_s = double(std::time(nullptr));
+  status_.has_stopped_job = news.stops;
+  if (news.is_new) {
+    announce(LogLevel::info,
+             fmt::format("checkpoint {} is saved: {} written in {:.1f} s", name,
+                         monitoring::bytes_text(double(news.written_bytes)), news.seconds));
+  }
+  if (!news.stops) return;
+  why_stopped_ =
+      fmt::format("stopped by SIGUSR1 at the checkpoint {}; --resume goes on from there", name);
+}
+
+}  // namespace epocharray

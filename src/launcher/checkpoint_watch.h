@@ -1,0 +1,48 @@
+// A launcher's part in checkpoints: it prepares the folders, passes SIGUSR1 on to its workers, and
+// tells the operator what they report.
+#pragma once
+
+#include <boost/asio/signal_set.hpp>
+#include <deque>
+#include <filesystem>
+
+#include "base/settings.h"
+#include "monitoring/status/status.h"
+#include "platform/loop/real_loop.h"
+
+namespace epocharray {
+
+/// A launcher's exit code once a checkpoint has stopped the job, and at no other time.
+constexpr int kExitCheckpointed = 75;
+
+/// Make, use and destroy it on the loop.
+class CheckpointWatch {
+ public:
+  /// Throws if the folders of the settings can't be used.
+  CheckpointWatch(RealLoop& loop, CheckpointSettings settings,
+                  const std::filesystem::path& host_folder);
+  ~CheckpointWatch();
+
+  /// Fills in what a worker needs to know.
+  void complete(Settings& worker) const;
+  /// Takes a worker's report. All workers send the same.
+  void hear(const std::string& report);
+  /// Nothing unless a durable checkpoint has stopped the job.
+  const std::optional<std::string>& why_stopped() const { return why_stopped_; }
+  const monitoring::CheckpointStatus& status() const { return status_; }
+
+ private:
+  void prepare_folder(const std::filesystem::path& host_folder);
+  void prepare_source();
+  void ask_to_stop() const;
+
+  CheckpointSettings settings_;
+  uint32_t block_bytes_ = 0;  // Of the checkpoint that the job may restore.
+  monitoring::CheckpointStatus status_;
+  std::deque<uint64_t> attempts_heard_;
+  std::optional<std::string> why_stopped_;
+  boost::asio::signal_set signal_;
+  Scope scope_;
+};
+
+}  // namespace epocharray

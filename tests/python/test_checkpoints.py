@@ -1,0 +1,166 @@
+"""The checkpoints of running jobs. Step N of checkpointed.py runs in epoch N + 2."""
+import json
+import pathlib
+import re
+import shlex
+import shutil
+import signal
+import socket
+import sys
+import urllib.request
+
+import numpy as np
+import pytest
+
+from harness import BUILD, wait_until
+
+sys.path.insert(0, str(BUILD / "python"))
+import checkpointed  # noqa: E402
+import epocharray as ea  # noqa: E402
+
+PROGRAM = ["--", sys.executable, pathlib.Path(checkpointed.__file__), 12]
+ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
+SIZES = ["--cache", "4MiB", "--block-size", "4KiB"]
+STOPPED = 75
+
+
+@pytest.fixture
+def run(start):
+    def run_job(store, *options, workers=2, checkpoint=("--checkpoint", "ckpt")):
+        return start("run", "--dir", store, "--workers", workers, "--machines", workers, *SIZES,
+                     *checkpoint, *options, *PROGRAM, env=ENVIRONMENT)
+    return run_job
+
+
+@pytest.fixture
+def hold(folder):
+    """hold(3) makes programs wait in step 3, and in no other."""
+    def hold_at(*steps):
+        wanted = {folder / f"hold-{step}" for step in steps}
+        for file in wanted:
+            file.touch()
+        for file in set(folder.glob("hold-*")) - wanted:
+            file.unlink()
+    return hold_at
+
+
+def stop_in(step, job):
+    job.wait_for_output(f"step {step} runs")
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.wait(60) == STOPPED and f"ckpt@{step + 2};" in job.cause
+
+
+def steps_run(*jobs):
+    """Also checks that a restore leaves the epochs' numbers as they were."""
+    found = re.findall(r"step (\d+) runs in epoch (\d+)", "".join(job.stdout for job in jobs))
+    assert all(int(epoch) == int(step) + 2 for step, epoch in found)
+    return sorted({int(step) for step, _ in found})
+
+
+def finishes_from(step, job):
+    assert "the array is right" in job.succeeds(120).stdout
+    assert steps_run(job) == list(range(step, 12))
+    return job
+
+
+def test_each_increment_is_small_and_right_and_old_ones_are_pruned(folder, start, run, hold):
+    hold(0)
+    job = run("store", "--keep-checkpoints", 3)
+    for step in range(7):
+        hold(step)
+        job.wait_for_output(f"step {step} runs")
+        assert f"epoch {step + 2} " in start("checkpoint", "ckpt", "--dir", "store").succeeds().stdout
+        assert np.array_equal(ea.open(folder / "ckpt")["values"][:], checkpointed.model(step))
+        written = sum(file.stat().st_size for file in folder.glob(f"ckpt/data-{step + 1:06}-*"))
+        assert written > 7e6 if step == 0 else written < 4e5
+    assert start("checkpoint", "other", "--dir", "store").wait() == 2
+    hold()
+    finishes_from(0, job)
+    assert len(list(folder.glob("ckpt/checkpoint-*"))) == 3
+    assert np.array_equal(ea.open(folder / "ckpt")["values"][:], checkpointed.model(12))
+
+    finishes_from(5, run("branch", "--from", "ckpt@7", "--resume", workers=1, checkpoint=()))
+    again = run("branch", "--from", "ckpt@8", workers=1, checkpoint=())
+    assert again.wait() != 0 and "--from makes a new store" in again.cause
+
+
+def test_a_job_goes_on_from_whichever_descends_from_the_other(run, hold):
+    hold(2)
+    stop_in(2, run("first"))
+    hold(5)
+    stop_in(5, run("second", "--resume", workers=3))
+    hold(8)
+    behind = run("first", "--resume")
+    stop_in(8, behind)
+    assert "restoring the checkpoint" in behind.stderr and steps_run(behind) == [5, 6, 7, 8]
+    hold()
+    assert "going on from the store, at epoch 10" in finishes_from(8, run("first", "--resume")).stderr
+    finishes_from(12, run("third", "--resume", workers=1))
+
+
+def test_other_histories_and_damage_are_refused(folder, run, hold):
+    hold(2)
+    stop_in(2, run("first", workers=1))
+    hold(4)
+    stop_in(4, run("second", "--resume", workers=1))
+    hold()
+    finishes_from(2, run("first", "--resume", workers=1, checkpoint=()))
+    files = {file: file.read_bytes() for file in folder.glob("ckpt/*")}
+    for job, words in ((run("first", "--resume", workers=1), "have diverged"),
+                       (run("new", workers=1), "Add --resume")):
+        assert job.wait(60) not in (0, STOPPED) and words in job.cause and not steps_run(job)
+    assert files == {file: file.read_bytes() for file in folder.glob("ckpt/*")}
+
+    largest = max(files, key=lambda file: len(files[file]))
+    largest.write_bytes(bytes(4_000_000) + files[largest][4_000_000:])
+    damaged = run("third", "--resume")
+    assert damaged.wait(60) == 1 and f"{largest.name} is damaged" in damaged.cause
+    largest.write_bytes(files[largest])
+    finishes_from(4, run("third", "--resume"))
+
+
+def test_a_failed_checkpoint_is_loud_and_the_job_runs_on(folder, start, run, hold):
+    hold(3)
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    job = run("store", "--metrics", port)
+    job.wait_for_output("step 3 runs")
+    shutil.rmtree(folder / "ckpt")
+    job.process.send_signal(signal.SIGUSR1)
+    job.wait_for_output("FAILED, and the job runs on")
+    wait_until(lambda: "FAILED" in start("status", "--dir", "store").succeeds().stdout, "status")
+    address = f"http://127.0.0.1:{port}/metrics"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    assert b"epocharray_checkpoint_failing 1" in opener.open(address).read()
+
+    (folder / "ckpt").mkdir()
+    hold()
+    finishes_from(0, job)
+    status = json.loads(start("status", "--dir", "store", "--json").succeeds().stdout)["checkpoint"]
+    assert (status["epoch"], status["failures"], status["error"]) == (15, 1, "")
+
+
+def test_without_a_folder_nothing_exits_with_75(start, run, hold):
+    hold(1)
+    job = run("store", workers=1, checkpoint=())
+    job.wait_for_output("step 1 runs")
+    job.process.send_signal(signal.SIGUSR1)
+    job.wait_for_output("without --checkpoint")
+    hold()
+    finishes_from(0, job)
+    assert start("run", "--workers", 1, "--max-restarts", 0, "--", "sh", "-c", "exit 75").wait() == 1
+
+
+def test_the_printed_command_goes_back_after_two_machines_are_lost(folder, start, run, hold):
+    hold(2)
+    job = run("store", "--unavailable-timeout", 2, "--max-restarts", 0, workers=4)
+    job.wait_for_output("step 2 runs")
+    start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    hold(6)
+    job.wait_for_output("step 6 runs")
+    for machine in "machine-1", "machine-2":
+        job.signal_machine(machine, signal.SIGKILL)
+    assert job.wait(120) == 1
+    hold()
+    advice = re.search(r"ckpt@4, .* gives up 4 later epochs .* Run: (.*)", job.stderr)
+    finishes_from(2, start(*shlex.split(advice[1])[1:], env=ENVIRONMENT))

@@ -8,7 +8,7 @@ ANSWERS = "ok", "neighbour_digest", "motion_digest"
 
 
 def test_the_main_job_stops_on_four_hosts_and_finishes_on_three_others(folder, start, make_hosts):
-    clean = start(*MAIN_JOB, "--workers", 2, "--cache", "16MiB")
+    clean = start(*MAIN_JOB, "--workers", 4, "--cache", "16MiB")  # As many as the run begins with.
     hosts = make_hosts(7)
     job = ["--cache", "16MiB", "--checkpoint", folder / "ckpt", "--run", "main", "--",
            EPOCHARRAY, *MAIN_JOB]

@@ -76,7 +76,7 @@ def test_a_cancelled_job_resumes_and_needs_neither_root_nor_io_uring(cluster, ri
 
 def test_a_job_requeues_itself_and_goes_on_elsewhere(cluster, right_answers):
     job = cluster.run("sbatch", "--parsable", "--nodes", 2, "job.sbatch", "epocharray", *MAIN_JOB,
-                      STORE=str(cluster.scratch / "store"), WORKERS="1", CACHE="16MiB")
+                      STORE=str(cluster.scratch / "store"), WORKERS="2", CACHE="16MiB")
     wait_for_gravity(cluster, job)
     used = [host for host in range(1, 5) if (cluster.disk(host) / "store").exists()]
     cluster.drain(used)

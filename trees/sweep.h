@@ -65,6 +65,9 @@ class StoredTreeReader : public TreeReader {
   bool has_contents(const Node& node) override;
   bool request_contents(const Node& node) override;
   void release() { leaf_.release(); }
+  /// Holds back the requests for sources that `explore` makes, and then sends them together and in
+  /// order, so that the disk can merge them.
+  void request_together(const std::function<void()>& explore);
 
  private:
   /// Calls `test(array, range)` for each range that holds the node's children or points. Returns
@@ -74,6 +77,7 @@ class StoredTreeReader : public TreeReader {
   const Tree& tree_;
   std::size_t summary_bytes_;
   bool reads_states_ = false;  // After the first `read_points`, requests fetch states too.
+  std::optional<std::vector<Range>> held_requests_;
   Checkout<const SourcePoint> leaf_;
   std::vector<SourcePoint> straddling_leaf_;
   std::vector<Point> whole_points_;

@@ -111,9 +111,11 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   }
   const absl::Cleanup release = [&] { mine->reader.release(); };
   mine->forces.resize(batch.points.size());
-  for (const Range upcoming : batch.upcoming) mine->solver.expect(upcoming);
-  if (const Batch* next = batch.upcoming_scattered)
-    mine->solver.expect_scattered(targets_of(*next));
+  mine->reader.request_together([&] {
+    for (const Range upcoming : batch.upcoming) mine->solver.expect(upcoming);
+    if (const Batch* next = batch.upcoming_scattered)
+      mine->solver.expect_scattered(targets_of(*next));
+  });
   if (batch.indices.empty()) {
     mine->solver.evaluate({batch.first, batch.first + batch.points.size()}, mine->forces);
   } else {

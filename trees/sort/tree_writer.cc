@@ -32,6 +32,15 @@ std::uint64_t bucket_near(const Buckets& buckets, const Position& position) {
   return buckets.top().leaf_of(position, 0) * buckets.per_partition() + buckets.per_partition() / 2;
 }
 
+/// The next pass begins at one end of each shard.
+bool may_be_found_cached(const Tree& tree, std::uint64_t bucket) {
+  constexpr std::uint64_t kCachedBucketsPerThread = 2;
+  const Layout& layout = tree.layout;
+  const std::uint64_t count = tree.buckets.count(), place = bucket * layout.shards % count;
+  return !layout.exceeds_caches(sizeof(Point)) ||
+         std::min(place, count - 1 - place) < kCachedBucketsPerThread * layout.threads();
+}
+
 Tree with_new_arrays(Job& job, Tree tree, const std::string& previous) {
   const std::string name = tree.name + (previous == tree.name + ".tree0" ? ".tree1" : ".tree0");
   tree.points = PointColumns(job, name, tree.layout.points);
@@ -143,7 +152,7 @@ void TreeWriter::place(std::uint64_t bucket) const {
 /// cancels the placement hints, so they are given again after it.
 void TreeWriter::write_points(std::uint64_t bucket, const Sort& sort) const {
   const Range range = tree_.buckets.points_of(bucket);
-  const bool keeps_cached = !tree_.layout.exceeds_caches(sizeof(Point));
+  const bool keeps_cached = may_be_found_cached(tree_, bucket);
   Appender sources(tree_.points.sources(), range, batch_blocks(tree_), keeps_cached);
   Appender states(tree_.points.states(), range, batch_blocks(tree_), keeps_cached);
   const std::function<void()> release = [&] {

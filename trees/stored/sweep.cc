@@ -1,4 +1,7 @@
 #include "trees/sweep.h"
+
+#include <absl/cleanup/cleanup.h>
+
 #include "trees/memory/local_tree.h"
 #include "trees/stored/batch_pass.h"
 
@@ -15,7 +18,11 @@ bool is_cached(const RawArray& array, Range range) {
          (is_in_one_block(array, range) || array.cached(range.end - 1));
 }
 
-constexpr std::uint64_t kReadAheadPoints = 1 << 16;
+/// How far a thread reads ahead, and how many bytes of memory it must have for each such point.
+constexpr std::uint64_t kMostPointsAhead = 1 << 16, kMemoryPerPointAhead = 512;
+/// Sources are read further ahead, in long requests. Otherwise traversals would ask for many of
+/// them first, as halo, a block at a time.
+constexpr std::uint64_t kMostSourcesAhead = 1 << 18, kMemoryPerSourceAhead = 256;
 
 /// Copies the part of a tree that holds a batch's points, `range`, into `nodes`. A node with only
 /// one child in the range is passed over.
@@ -55,10 +62,10 @@ class Clipper {
   }
 };
 
-/// The next kReadAheadPoints that a thread expects to work on.
-std::array<Range, 2> upcoming(Range rest_of_item, Range next_item) {
-  const std::uint64_t here = std::min(rest_of_item.size(), kReadAheadPoints);
-  const std::uint64_t there = std::min(next_item.size(), kReadAheadPoints - here);
+/// The next `points` that a thread expects to work on.
+std::array<Range, 2> upcoming(std::uint64_t points, Range rest_of_item, Range next_item) {
+  const std::uint64_t here = std::min(rest_of_item.size(), points);
+  const std::uint64_t there = std::min(next_item.size(), points - here);
   return {Range{rest_of_item.begin, rest_of_item.begin + here},
           Range{next_item.begin, next_item.begin + there}};
 }
@@ -103,10 +110,12 @@ bool StoredTreeReader::all_contents(const Node& node, auto test) const {
 bool StoredTreeReader::has_contents(const Node& node) { return all_contents(node, is_cached); }
 
 bool StoredTreeReader::request_contents(const Node& node) {
-  return all_contents(node, [](const RawArray& array, Range range) {
+  return all_contents(node, [this](const RawArray& array, Range range) {
     if (!is_cached(array, range)) {
       // A traversal will want the blocks' other nodes and leaves too.
-      array.prefetch({array.block_of(range.begin).begin, array.block_of(range.end - 1).end});
+      const Range blocks{array.block_of(range.begin).begin, array.block_of(range.end - 1).end};
+      const bool is_held = held_requests_ && &array == &tree_.points.sources();
+      is_held ? held_requests_->push_back(blocks) : array.prefetch(blocks);
       return false;
     }
     // Touch the blocks, so that the cache does not evict them before the traversal reads them.
@@ -114,6 +123,20 @@ bool StoredTreeReader::request_contents(const Node& node) {
     if (!is_in_one_block(array, range)) array.read({range.end - 1, range.end});
     return true;
   });
+}
+
+void StoredTreeReader::request_together(const std::function<void()>& explore) {
+  std::vector<Range>& requests = held_requests_.emplace();
+  const absl::Cleanup stop_holding = [this] { held_requests_.reset(); };
+  explore();
+  if (requests.empty()) return;
+  std::ranges::sort(requests, {}, &Range::begin);
+  std::vector<Range> merged{requests.front()};
+  for (const Range request : requests) {
+    if (request.begin > merged.back().end) merged.push_back(request);
+    merged.back().end = std::max(merged.back().end, request.end);
+  }
+  tree_.points.sources().prefetch(merged);
 }
 
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
@@ -159,14 +182,19 @@ void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody
 void BatchPass::run_batches(Phase& phase, std::uint64_t item, const BatchBody& body) {
   const Range range = cut_(item);
   const Range next = next_item() ? cut_(*next_item()) : Range{};
+  const std::uint64_t memory = tree_.layout.thread_bytes;
+  const std::uint64_t points_ahead =
+      std::clamp(memory / kMemoryPerPointAhead, Batch::kMaxPoints, kMostPointsAhead);
+  const std::uint64_t sources_ahead = std::min(memory / kMemoryPerSourceAhead, kMostSourcesAhead);
   std::vector<Point> points;
   std::vector<Node> nodes;
   for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
     Phase::safepoint();
     const std::uint64_t end = std::min(first + batch_points_, range.end);
-    const std::array<Range, 2> later = upcoming({end, range.end}, next);
+    const std::array<Range, 2> later = upcoming(points_ahead, {end, range.end}, next);
     tree_.prefetch({first, later[0].end});
     tree_.prefetch(later[1]);
+    tree_.points.sources().prefetch(upcoming(sources_ahead, {end, range.end}, next));
     points.resize(end - first);
     tree_.get(first, points);
     if (tree_.layout.exceeds_caches(sizeof(Point))) tree_.points.states().evict_first({first, end});

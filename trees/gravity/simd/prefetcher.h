@@ -23,6 +23,7 @@ class Prefetcher {
   /// wide to be a good guide. Returns whether it finished.
   bool explore(std::span<const Cell> roots, std::span<const Cell> groups) {
     roots_ = roots;
+    points_ = {};
     leaves_.clear();
     for (const Cell& group : groups) leaves_.push_back(&group);
     return explore_around_leaves();
@@ -88,7 +89,10 @@ class Prefetcher {
   }
 
   EA_INLINE bool open(const Cell& source) {
-    if (!source.divisible) return true;
+    const Range range = source.node->points;
+    // The pass itself fetches the points that it will ask for.
+    if (!source.divisible || (points_.begin <= range.begin && range.end <= points_.end))
+      return true;
     if (source.is_leaf()) {
       cells_.request(source);
       return true;

@@ -31,12 +31,6 @@ class RefusedStep : public UnusableRow {
   Motion motion_;
 };
 
-/// A point of a batch that is to be kicked.
-struct ActivePoint {
-  std::uint32_t place;  ///< The point's index in the batch's `points`.
-  PointState state;     ///< Starts as the point's present state.
-};
-
 /// Gives the active points their new velocities, and any results. Every point of the tree is active
 /// in exactly one batch. A point may also appear in a second batch without being active there, and
 /// the kick must then ignore it.

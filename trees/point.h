@@ -80,6 +80,12 @@ struct PointState {
 };
 static_assert(sizeof(SourcePoint) + sizeof(PointState) == sizeof(Point));
 
+/// A point of a batch that is to be kicked.
+struct ActivePoint {
+  std::uint32_t place;  ///< The point's index in the batch's `points`.
+  PointState state;     ///< Starts as the point's present state.
+};
+
 inline SourcePoint source_of(const Point& point) {
   return {point.id, {point.position[0], point.position[1], point.position[2]}, point.mass};
 }

@@ -27,26 +27,22 @@ inline Velocity nearest_float32(const Velocity64& velocity) {
 
 /// A component that is beyond the normal range of float32 has no remainder.
 inline Remainders remainders_of(const Velocity64& velocity) {
-  Remainders remainders{};
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto nearest = static_cast<float>(velocity[axis]);
-    if (!std::isnormal(nearest)) continue;
+  const auto remainder_of = [](double part) {
+    const auto nearest = static_cast<float>(part);
     const std::int64_t lacking =
-        std::bit_cast<std::int64_t>(velocity[axis]) - std::bit_cast<std::int64_t>(double{nearest});
-    remainders[axis] = static_cast<std::int32_t>(lacking * kRemainderScale);
-  }
-  return remainders;
+        std::bit_cast<std::int64_t>(part) - std::bit_cast<std::int64_t>(double{nearest});
+    return std::isnormal(nearest) ? static_cast<std::int32_t>(lacking * kRemainderScale) : 0;
+  };
+  return {remainder_of(velocity[0]), remainder_of(velocity[1]), remainder_of(velocity[2])};
 }
 
 inline Velocity64 with_remainders(const Velocity& nearest, const Remainders& remainders) {
-  Velocity64 velocity;
-  for (int axis = 0; axis < 3; ++axis) {
+  const auto part = [&](int axis) {
     const std::int64_t lacking =
         std::isnormal(nearest[axis]) ? remainders[axis] / kRemainderScale : 0;
-    velocity[axis] =
-        std::bit_cast<double>(std::bit_cast<std::int64_t>(double{nearest[axis]}) + lacking);
-  }
-  return velocity;
+    return std::bit_cast<double>(std::bit_cast<std::int64_t>(double{nearest[axis]}) + lacking);
+  };
+  return {part(0), part(1), part(2)};
 }
 
 /// For a Point or a PointState.
@@ -68,21 +64,21 @@ void set_velocity64(auto& point, const Velocity64& velocity) {
 /// most 2^-24 of the kick, as that of a force in float32 is. So the remainders take only as much
 /// disk as the kicks need: none if those are as large as the velocity, and one more bit for each
 /// factor of two that they are smaller.
-inline Velocity64 rounded_to_kick(Velocity64 velocity, double kick) {
+inline Velocity64 rounded_to_kick(const Velocity64& velocity, double kick) {
   constexpr int kMantissaBits = std::numeric_limits<double>::digits - 1;
   constexpr int kRemainderBits =
       std::numeric_limits<double>::digits - std::numeric_limits<float>::digits;
   const auto exponent = [](double x) {
     return int(std::bit_cast<std::uint64_t>(std::abs(x)) >> kMantissaBits);
   };
-  for (double& part : velocity) {
-    if (!std::isnormal(part)) continue;
+  const auto round = [&](double part) {
+    if (!std::isnormal(part)) return part;
     const int needless =
         std::clamp(kRemainderBits + exponent(kick) - exponent(part), 0, kRemainderBits);
     const std::uint64_t unit = std::uint64_t{1} << needless;
-    part = std::bit_cast<double>((std::bit_cast<std::uint64_t>(part) + unit / 2) & -unit);
-  }
-  return velocity;
+    return std::bit_cast<double>((std::bit_cast<std::uint64_t>(part) + unit / 2) & -unit);
+  };
+  return {round(velocity[0]), round(velocity[1]), round(velocity[2])};
 }
 
 /// As `drift`, for a point that has remainders.

@@ -14,7 +14,7 @@ def test_the_main_job_keeps_to_its_bytes_and_interactions(start):
     assert figures["ok"] and figures["recoveries"] == 0
     assert 200 < figures["disk_written_bytes_per_point"] <= 450
     # What the small caches evict depends on the order of the work, which moves this by a twentieth.
-    assert 100 < figures["disk_read_bytes_per_point"] <= 850
+    assert 100 < figures["disk_read_bytes_per_point"] <= 750
     assert 100 < figures["network_bytes_per_point"] <= 220
     assert 1 < figures["interactions_per_point_and_step"] <= 7.4
 

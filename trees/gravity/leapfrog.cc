@@ -177,6 +177,22 @@ Velocity64 Leapfrog::kicked64(const Measured& now, const Step& step) const {
       largest_part(now.acceleration) * (state_.closing_kick + step.opening_kick));
 }
 
+/// With everything inlined, a point's values and the sums stay in registers.
+[[gnu::flatten]] Sums Leapfrog::kick(std::span<const Point> points, std::span<const Force> forces,
+                                     const Settings& settings, const Step& step,
+                                     std::span<ActivePoint> active) const {
+  Sums sums;
+  for (auto& [place, state] : active) {
+    const Measured now = measure(points[place], forces[place], settings, sums);
+    if (has_remainders()) {
+      set_velocity64(state, kicked64(now, step));
+    } else {
+      state.velocity = kicked(now, step);
+    }
+  }
+  return {sums.values, sums.steepest};
+}
+
 Velocity64 Leapfrog::velocity_for_output(const Measured& now, double factor) const {
   Velocity64 velocity = now.velocity;
   for (double& part : velocity) part *= factor;

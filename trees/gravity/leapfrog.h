@@ -140,6 +140,9 @@ class Leapfrog {
   static Velocity kicked(const Measured& now, const Step& step);
   /// The same with `has_remainders`. Give it to `set_velocity64`.
   Velocity64 kicked64(const Measured& now, const Step& step) const;
+  /// Measures each of the `active` points, and gives it its velocity for the step's drift.
+  Sums kick(std::span<const Point> points, std::span<const Force> forces, const Settings& settings,
+            const Step& step, std::span<ActivePoint> active) const;
   /// The measured velocity times `factor`, without the digits that mean nothing.
   Velocity64 velocity_for_output(const Measured& now, double factor) const;
 

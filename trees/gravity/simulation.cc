@@ -38,16 +38,6 @@ Sums sums_in(const PassResults& results) {
   return sums;
 }
 
-/// For a Point or a PointState.
-void give_kick(auto& point, const Leapfrog& leapfrog, const Measured& now,
-               const Leapfrog::Step& step) {
-  if (leapfrog.has_remainders()) {
-    set_velocity64(point, leapfrog.kicked64(now, step));
-  } else {
-    point.velocity = Leapfrog::kicked(now, step);
-  }
-}
-
 StepRemainders remainders_for(const Leapfrog& leapfrog) {
   if (!leapfrog.has_remainders()) return StepRemainders::none;
   return leapfrog.state().step == 0 ? StepRemainders::fresh : StepRemainders::kept;
@@ -60,10 +50,11 @@ Sums step_in_memory(std::vector<Point>& points, const Tree& stored, const Leapfr
   MemoryTree tree(points, stored.shape, 1, stored.space);
   std::vector<Force> forces(points.size());
   Solver(tree, settings, instruction_sets().back(), memory).evaluate({0, points.size()}, forces);
-  Sums sums;
-  for (std::size_t i = 0; i < points.size(); ++i) {
-    Point& point = points[i] = tree.points()[i];
-    give_kick(point, leapfrog, leapfrog.measure(point, forces[i], settings, sums), step);
+  std::vector<ActivePoint> active(points.size());
+  for (std::uint32_t i = 0; i < points.size(); ++i) active[i] = {i, state_of(tree.points()[i])};
+  const Sums sums = leapfrog.kick(tree.points(), forces, settings, step, active);
+  for (const auto& [i, state] : active) {
+    Point& point = points[i] = join(source_of(tree.points()[i]), state);
     if (leapfrog.has_remainders()) {
       drift64(point, step.drift, stored.space);
     } else {
@@ -138,13 +129,8 @@ void Simulation::step(const Goal& goal, bool is_followed) {
     const Settings settings = leapfrog_.settings();
     TreeForces solvers(job_, *tree_, settings);
     const auto kick = [&](const Batch& batch, std::span<ActivePoint> active) {
-      const std::span<const Force> forces = solvers.of(batch);
-      Sums sums;
-      for (auto& [i, state] : active) {
-        const Measured now = leapfrog_.measure(batch.points[i], forces[i], settings, sums);
-        give_kick(state, leapfrog_, now, step);
-      }
-      contribute(batch.phase, sums);
+      contribute(batch.phase,
+                 leapfrog_.kick(batch.points, solvers.of(batch), settings, step, active));
     };
     try {
       Motion moved = kick_and_drift(job_, "gravity", *tree_, plan, kick);

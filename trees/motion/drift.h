@@ -19,14 +19,20 @@ class Drift {
       : space_(&space), usual_(space.clip(usual)), dt_(dt), has_remainders_(has_remainders) {}
 
   /// `state` is the point's after its kick. `into` must not be `before`.
-  [[gnu::always_inline]] End move(const Point& before, const PointState& state, Point& into) const {
-    const Velocity64 velocity =
-        has_remainders_ ? velocity64_of(state)
-                        : Velocity64{state.velocity[0], state.velocity[1], state.velocity[2]};
-    const auto to = [&](int axis) {
-      return before.position[axis] + rounded_product(velocity[axis], dt_);
+  [[gnu::always_inline, gnu::flatten]] End move(const Point& before, const PointState& state,
+                                                Point& into) const {
+    // An array of velocities would pass through memory, and stall the loads that follow.
+    double x = state.velocity[0], y = state.velocity[1], z = state.velocity[2];
+    if (has_remainders_) {
+      const Velocity64 exact = velocity64_of(state);
+      x = exact[0];
+      y = exact[1];
+      z = exact[2];
+    }
+    const auto to = [&](int axis, double velocity) {
+      return before.position[axis] + rounded_product(velocity, dt_);
     };
-    const Position position{to(0), to(1), to(2)};
+    const Position position{to(0, x), to(1, y), to(2, z)};
     into = {before.id, position, state.velocity, before.mass, state.neighbourhood, state.user};
     if (usual_.surrounds(position)) [[likely]]
       return End::usual;

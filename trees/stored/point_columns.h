@@ -18,9 +18,9 @@ namespace epocharray::trees {
 /// prefetcher stops at the end of each page.
 [[gnu::always_inline]] inline void prefetch_ahead(const void* record) {
   constexpr std::uintptr_t kAheadBytes = 2048;
+  const std::uintptr_t ahead = reinterpret_cast<std::uintptr_t>(record) + kAheadBytes;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer may not leave its object.
-  __builtin_prefetch(
-      reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(record) + kAheadBytes));
+  __builtin_prefetch(reinterpret_cast<const void*>(ahead));
 }
 
 /// A cheap handle that may be copied. Any thread may use it. Ranges count points.

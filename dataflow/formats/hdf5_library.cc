@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <cstdio>
 #include <cstdlib>
@@ -125,10 +126,17 @@ void Handle::close(const std::string& failure) {
   if (!release(std::exchange(id_, H5I_INVALID_HID))) fail(failure);
 }
 
+Handle access_to(const std::string& path) {
+  const File file(path, O_RDONLY);  // Unlike the library, this says why it can't be opened.
+  const bool has_locks = flock(file.descriptor(), LOCK_SH | LOCK_NB) == 0 || errno == EWOULDBLOCK;
+  flock(file.descriptor(), LOCK_UN);  // Closing would not do, if another thread has just forked.
+  Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  H5Pset_file_locking(*access, has_locks, /*ignore_when_disabled=*/true);
+  return access;
+}
+
 Handle open_for_reading(const std::string& path) {
-  const File says_why_not(path, O_RDONLY);
-  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
-  H5Pset_file_locking(*access, /*use=*/true, /*ignore_when_disabled=*/true);  // As on Lustre.
+  const Handle access = access_to(path);
   return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access), path + ": HDF5 can't open it");
 }
 

@@ -36,6 +36,9 @@ class Handle {
   hid_t id_;
 };
 
+/// The properties with which to open a file that exists. They ask for a lock unless its file system
+/// has none, as some mounts of NFS and Lustre don't.
+Handle access_to(const std::string& path);
 Handle open_for_reading(const std::string& path);
 /// In the order of their creation, if the file records that.
 std::vector<std::string> names_in(hid_t group);

@@ -53,7 +53,7 @@ Handle create_file(const std::string& path, std::uint64_t rows, std::uint64_t by
   const std::string failure = path + ": HDF5 can't write this file";
   const Handle properties(H5Pcreate(H5P_FILE_CREATE), failure);
   H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
-  const Handle access(H5Pcreate(H5P_FILE_ACCESS), failure);
+  const Handle access = access_to(path);
   if (bytes >= kLargeFileBytes) H5Pset_alignment(*access, /*threshold=*/rows, kPageBytes);
   return Handle(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, *properties, *access), failure);
 }
@@ -82,7 +82,7 @@ std::vector<Placement> add_hdf5_table(const std::string& path, const std::string
                                       const TableHeader& header) {
   const auto held = lock();
   const std::string failure = path + ": HDF5 can't write this file";
-  Handle file(H5Fopen(path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT), failure);
+  Handle file(H5Fopen(path.c_str(), H5F_ACC_RDWR, *access_to(path)), failure);
   const Handle properties(H5Pcreate(H5P_GROUP_CREATE), failure);
   H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
   Handle group(H5Gcreate2(*file, name.c_str(), H5P_DEFAULT, *properties, H5P_DEFAULT), failure);

@@ -37,6 +37,7 @@ class File {
   /// Call it after writing. A network file system may report a failed write only now, and only to
   /// the descriptor that wrote.
   void close();
+  int descriptor() const { return descriptor_; }
 
  private:
   void check(bool succeeded) const;

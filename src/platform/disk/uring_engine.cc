@@ -1,5 +1,7 @@
 #include <liburing.h>
 #include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -115,7 +117,9 @@ std::shared_ptr<DiskEngine> make_uring_engine(boost::asio::io_context& context,
   }
   // Before Linux 5.12, which brought this feature, io_uring's workers were not threads of the
   // process.
-  if ((ring.features & IORING_FEAT_NATIVE_WORKERS) == 0) {
+  const bool is_recent = (ring.features & IORING_FEAT_NATIVE_WORKERS) != 0;
+  // A seccomp filter may allow a ring's setup, but not its use.
+  if (!is_recent || syscall(SYS_io_uring_enter, ring.ring_fd, 0, 0, 0, nullptr, size_t{0}) < 0) {
     io_uring_queue_exit(&ring);
     return nullptr;
   }

@@ -109,6 +109,25 @@ Context strict_context() {
   return context;
 }
 
+/// The system's policy may forbid our algorithms. Every connection would then fail, as if its peer
+/// had another secret. So this shakes hands with itself, in memory.
+void check_policy_allows(const Context& context) {
+  const Owned<SSL, SSL_free> client(SSL_new(context.get())), server(SSL_new(context.get()));
+  BIO *near = nullptr, *far = nullptr;
+  EA_CHECK(client && server && BIO_new_bio_pair(&near, 0, &far, 0) == 1);
+  SSL_set_bio(client.get(), near, near);
+  SSL_set_bio(server.get(), far, far);
+  constexpr int kMostRoundTrips = 4;
+  for (int trip = 0; trip < kMostRoundTrips; ++trip) {
+    SSL_connect(client.get());
+    if (SSL_accept(server.get()) == 1) return;
+  }
+  ERR_clear_error();
+  throw UsageError(
+      "this host's OpenSSL does not allow TLS with Ed25519 and X25519, by which a job's hosts know "
+      "each other. Ask for them to be allowed in its policy (openssl.cnf, or OPENSSL_CONF)");
+}
+
 void check_loaded(int result, const std::string& file) {
   if (result == 1) return;
   ERR_clear_error();
@@ -137,6 +156,7 @@ Tls tls_from_secret(const std::string& secret, const std::string& host) {
   // Ours has under 1 KB, with the longest name that a host can have.
   EA_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519") == 1);
   SSL_CTX_set_max_cert_list(context.get(), 1 << 10);
+  [[maybe_unused]] static const bool kIsAllowed = (check_policy_allows(context), true);
   return {context};
 }
 

@@ -19,7 +19,7 @@ ea_numeric_library(tables
 
 ea_numeric_library(formats
   SOURCES formats/csv_head.cc formats/csv_input.cc formats/csv_output.cc formats/csv_text.cc
-          formats/file_checksum.cc formats/finished_file.cc
+          formats/csv_separator.cc formats/file_checksum.cc formats/finished_file.cc
           formats/file_writer.cc formats/fits_compressed.cc formats/fits_input.cc
           formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
           formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc

@@ -1,12 +1,12 @@
 #include "dataflow/formats/csv_head.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <charconv>
 
+#include "dataflow/formats/csv_separator.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/units.h"
 
@@ -25,12 +25,6 @@ bool is_finite_number(std::string_view field) {
   return is_number(field) && field.find_first_of("nN") == std::string_view::npos;
 }
 
-/// As R, astropy and databases write one. In a row it makes text of its column.
-bool is_word_for_missing(std::string_view field) {
-  constexpr std::string_view kWords[] = {"NA", "N/A", "n/a", "<NA>", "None", "NULL", "\\N", "--"};
-  return std::ranges::count(kWords, field) > 0;
-}
-
 /// Whether these are the numbers 0, 1, 2, ... that pandas writes above a plain array, perhaps after
 /// the empty name of its index.
 bool are_column_numbers(std::span<const std::string_view> fields) {
@@ -42,13 +36,15 @@ bool are_column_numbers(std::span<const std::string_view> fields) {
 }
 
 /// The names in the last line of the comments, as numpy.savetxt writes its header. Returns no names
-/// unless that line has one word for each of `count` columns.
-std::vector<std::string> names_in_comment(const std::string& comments, std::size_t count) {
-  const std::vector<std::string> lines = absl::StrSplit(comments, '\n', absl::SkipEmpty());
+/// unless that line has one word for each column.
+std::vector<std::string> names_in_comment(const Head& head) {
+  const std::size_t count = head.columns.size();
+  const std::vector<std::string> lines = absl::StrSplit(head.comments, '\n', absl::SkipEmpty());
   if (lines.empty() || count < 2) return {};
   std::string last = lines.back().substr(1);
   std::ranges::replace(last, '\r', ' ');
   std::ranges::replace(last, '\t', ',');
+  if (head.dialect.separator == ';') std::ranges::replace(last, ';', ',');
   const char separator = last.find(',') != std::string::npos ? ',' : ' ';
   std::vector<std::string> names = absl::StrSplit(last, separator, absl::SkipWhitespace());
   for (std::string& name : names) {
@@ -60,9 +56,7 @@ std::vector<std::string> names_in_comment(const std::string& comments, std::size
   return names.size() == count && are_distinct ? names : std::vector<std::string>();
 }
 
-char separator_of(const std::string& path, const std::string& comments) {
-  if (!comments.starts_with("# %ECSV"))
-    return absl::EndsWithIgnoreCase(std::string(without_gz(path)), ".tsv") ? '\t' : ',';
+char separator_of_ecsv(const std::string& comments) {
   const std::size_t at = comments.find("\n# delimiter:");
   return at < comments.size() && comments.find(',', at) < comments.find('\n', at + 1) ? ',' : ' ';
 }
@@ -205,7 +199,9 @@ Head read_head(const InputFile& file) {
     comments_end = std::min(text.find('\n', comments_end), text.size() - 1) + 1;
   }
   Head head{.comments = text.substr(start, comments_end - start), .data = {start, file.size()}};
-  head.dialect.separator = separator_of(path, head.comments);
+  const bool is_ecsv = head.comments.starts_with("# %ECSV");
+  head.dialect = is_ecsv ? Dialect{separator_of_ecsv(head.comments)}
+                         : find_separator(path, std::string_view(text).substr(start));
   const std::string original = text;  // `lines` rewrites quoted fields.
   Lines lines(std::span<char>{text}.subspan(start), head.dialect);
   if (!lines.next() || lines.fields().empty()) {
@@ -213,8 +209,8 @@ Head read_head(const InputFile& file) {
   }
   Dialect spanning = head.dialect;  // The first rows tell whether that is allowed.
   spanning.quotes_span_lines = true;
-  const bool is_named = head.comments.starts_with("# %ECSV") ||
-                        starts_with_names(std::string_view(original).substr(start), spanning);
+  const bool is_named =
+      is_ecsv || starts_with_names(std::string_view(original).substr(start), spanning);
   head.columns = named_by(lines, is_named, path);
   head.text_columns = text_columns_in_comment(head.comments);
   if (is_named) {
@@ -224,8 +220,7 @@ Head read_head(const InputFile& file) {
                        head);
     head.data.begin = text.size() - lines.bytes_left();
     head.lines = lines.count();
-  } else if (const auto names = names_in_comment(head.comments, head.columns.size());
-             !names.empty()) {
+  } else if (const auto names = names_in_comment(head); !names.empty()) {
     for (std::size_t i = 0; i < names.size(); ++i) head.columns[i].name = names[i];
     head.data.begin = comments_end;
     head.lines = std::ranges::count(head.comments, '\n');

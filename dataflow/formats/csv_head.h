@@ -29,7 +29,7 @@ bool starts_with_names(std::string_view text, const Dialect& dialect = {});
 /// the value below it, while another such name is bare, then its column is text.
 bool is_word(std::string_view name);
 
-/// Knows ECSV by its first line, and TSV by the file's name.
+/// Knows ECSV by its first line. For other files, see `find_separator`.
 Head read_head(const InputFile& file);
 
 }  // namespace epocharray::dataflow::csv

@@ -74,6 +74,7 @@ class CsvReader : public TableReader {
     const std::vector<Summary> summaries = results.gathered<Summary>("summaries");
     count_rows(heads, summaries);
     choose_types(results.integers("evidence"), results.integers("first_text"));
+    take_decimal_commas(results.integers("commas"));
     check_comments(summaries);
   }
 
@@ -196,6 +197,7 @@ class CsvReader : public TableReader {
     std::string text = text_of(chunks_[chunk]);
     std::vector<Evidence> evidence(columns.size());
     std::vector<std::int64_t> text_places(columns.size(), kNowhere);
+    std::vector<std::int64_t> commas(dialect_.separator == ';' ? columns.size() : 0);
     Summary summary;
     const Dialect dialect = dialect_of(chunks_[chunk]);
     Lines lines(text, dialect);
@@ -210,6 +212,8 @@ class CsvReader : public TableReader {
           text_places[index] = static_cast<std::int64_t>(chunk << 32 | lines.count());
         }
       }
+      for (std::size_t index = 0; index < commas.size(); ++index)
+        commas[index] = std::max<std::int64_t>(commas[index], commas_in(lines.fields()[index]));
     }
     summary.lines = lines.count();
     summary.doubtful_comment = lines.doubtful_comment();
@@ -218,10 +222,18 @@ class CsvReader : public TableReader {
     phase.gather("summaries", chunk, summary);
     phase.reduce("evidence", Reduce::max, words);
     phase.reduce("first_text", Reduce::min, text_places);
+    if (!commas.empty()) phase.reduce("commas", Reduce::max, commas);
   }
 
   std::string place(const Chunk& chunk, std::uint64_t line) const {
     return fmt::format("{}: line {}", paths_[chunk.file], chunk.lines_before + line);
+  }
+
+  std::string advice_on_fields(bool is_at_top) const {
+    std::string advice = is_at_top ? ". If the file begins with a title, put # before that" : "";
+    if (dialect_.tab_is_space)
+      advice += ". Blanks separate its fields, so quote text that has one, and write NA in a gap";
+    return advice;
   }
 
   void count_rows(std::vector<Head> heads, const std::vector<Summary>& summaries) {
@@ -234,8 +246,9 @@ class CsvReader : public TableReader {
         throw UsageError(place(chunk, lines) + " has a quote that does not close its field");
       }
       if (fields > 0) {
-        throw UsageError(
-            fmt::format("{} has {} fields, not {}", place(chunk, lines), fields, columns.size()));
+        const bool is_at_top = index == 0 && row_count <= 1;
+        throw UsageError(fmt::format("{} has {} fields, not {}{}", place(chunk, lines), fields,
+                                     columns.size(), advice_on_fields(is_at_top)));
       }
       rows_by_chunk_.add(row_count);
     }
@@ -255,6 +268,26 @@ class CsvReader : public TableReader {
       if (!has_text) continue;
       const std::int64_t at = text_places[index];
       first_text[columns[index].name] = place(chunks_[at >> 32], at & UINT32_MAX);
+    }
+  }
+
+  /// Spreadsheets write semicolons where the comma is the decimal mark. One number that shows this
+  /// settles it for the whole table.
+  void take_decimal_commas(const std::vector<std::int64_t>& commas) {
+    const auto sure = std::ranges::find(commas, kDecimalComma);
+    has_decimal_commas_ = sure != commas.end();
+    for (std::size_t index = 0; has_decimal_commas_ && index < columns.size(); ++index) {
+      Column& column = columns[index];
+      if (commas[index] == kNoComma || text_columns_.contains(column.name)) continue;
+      if (commas[index] != kPointOrText) {
+        column.type = "<f8";
+        first_text.erase(column.name);
+      } else if (column.type == "<f8") {
+        throw UsageError(fmt::format(
+            "{}: '{}' has decimal commas, so the points in '{}' may set off thousands. Write all "
+            "numbers with one decimal mark, and no other",
+            origin, columns[sure - commas.begin()].name, column.name));
+      }
     }
   }
 
@@ -281,8 +314,11 @@ class CsvReader : public TableReader {
     for (std::span<std::byte> rest = *all; !rest.empty(); rest = rest.subspan(bytes)) {
       bool fits = lines.next() && lines.fields().size() == columns.size();
       for (std::size_t i = 0; fits && i < columns.size(); ++i) {
-        fits =
-            parse(lines.fields()[i], columns[i].type[1], rest.subspan(places[i].offset, sizes[i]));
+        const std::string_view field = lines.fields()[i];
+        const char kind = columns[i].type[1];
+        const std::span<std::byte> value = rest.subspan(places[i].offset, sizes[i]);
+        fits = has_decimal_commas_ && kind == 'f' ? parse(with_decimal_point(field), kind, value)
+                                                  : parse(field, kind, value);
       }
       if (!fits) {
         throw UsageError(place(chunks_[chunk], lines.count()) + " changed while it was being read");
@@ -294,6 +330,7 @@ class CsvReader : public TableReader {
   std::vector<std::string> paths_;
   InputFiles inputs_;
   Dialect dialect_;
+  bool has_decimal_commas_ = false;
   std::set<std::string> text_columns_;
   std::uint64_t step_ = 0;  // Between the first cuts, in bytes.
   std::vector<Chunk> chunks_;

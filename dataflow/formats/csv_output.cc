@@ -123,6 +123,9 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
       row += field.column->type[1] == 'S' ? "a," : field.null.empty() ? "1," : "\"\",";
     }
     line.back() = row.back() = '\n';
+    const char* rivals_of_comma = fields.size() == 1 ? "; \t" : ";";
+    if (!line.starts_with('"') && line.find_first_of(rivals_of_comma) != std::string::npos)
+      continue;
     if (csv::starts_with_names(rows > 0 ? line + row : line)) return line;
   }
   throw UsageError(path +
@@ -149,7 +152,7 @@ class Readings {
     if (text.empty()) return raise(reals_, kEmpty);
     if (text.find('\n') != std::string_view::npos) return raise(kinds_, kSeveralLines);
     if (!csv::is_plain_number(text))
-      return raise(kinds_, csv::is_number(text) || csv::is_missing(text) ? kOtherNumbers : kText);
+      return raise(kinds_, csv::is_number(text) || csv::has_no_value(text) ? kOtherNumbers : kText);
     csv::Evidence number;
     number.add(text);
     if (number.has_real != 0) return raise(reals_, kReal);

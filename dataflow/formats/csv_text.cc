@@ -104,7 +104,7 @@ bool Lines::next() {
   while (!rest_.empty()) {
     char *const start = rest_.data(), *const end = take_line(start);
     ++count_;
-    if (is_comment({start, end})) {
+    if (is_comment({start, end}, dialect_->tab_is_space)) {
       note_comment(start, end);
     } else if (!is_empty({start, end})) {
       split(start, end, dialect_->quotes_span_lines);
@@ -129,8 +129,11 @@ void Lines::note_comment(char* at, char* end) {
 
 void Lines::split(char* at, char* end, bool may_span_lines) {
   const char separator = dialect_->separator;
-  const auto is_padding = [separator](char c) { return is_blank(c) && c != separator; };
-  const auto is_leading = [&](char c) { return is_padding(c) || c == ' '; };
+  const auto is_separator = [&](char c) {
+    return c == separator || (c == '\t' && dialect_->tab_is_space);
+  };
+  const auto is_padding = [&](char c) { return is_blank(c) && !is_separator(c); };
+  const auto is_leading = [&](char c) { return is_blank(c) && (c != '\t' || separator != '\t'); };
   while (separator == ' ' && is_blank(end[-1])) --end;
   fields_.clear();
   for (std::size_t index = 0;; ++at, ++index) {
@@ -144,11 +147,12 @@ void Lines::split(char* at, char* end, bool may_span_lines) {
         end = take_line(at);
       }
       at = std::find_if_not(at, end, is_padding);
-      if (at < end && *at != separator) return fields_.clear();
+      if (at < end && !is_separator(*at)) return fields_.clear();
       add_field(index, *field);
     } else {
       char* const start = at;
-      at = std::find(at, end, separator);
+      at = dialect_->tab_is_space ? std::find_if(at, end, is_separator)
+                                  : std::find(at, end, separator);
       std::string_view field(start, at);
       while (!field.empty() && is_blank(field.back())) field.remove_suffix(1);
       add_field(index, field);
@@ -180,7 +184,7 @@ void Evidence::add(std::string_view field) {
     note_integer(*negative < 0 ? ~*negative : 0);
   } else {
     if (loses_digits_as_double(field)) integer_bits = kMoreThanAnyInteger;
-    (is_missing(field) || is_number(field) ? has_real : has_text) = 1;
+    (is_number(field) || has_no_value(field) ? has_real : has_text) = 1;
   }
 }
 
@@ -191,15 +195,42 @@ std::string Evidence::type() const {
   return fmt::format("|S{}", width);
 }
 
-bool is_comment(std::string_view text) {
+bool is_comment(std::string_view text, bool blanks_separate) {
   if (!text.starts_with('#')) return false;
-  text = text.substr(0, text.find_first_of(",\t\n"));
+  text = text.substr(0, text.find_first_of(blanks_separate ? " \t\n" : ",;\t\n"));
   while (is_blank(text.back())) text.remove_suffix(1);
   return !is_error_of_spreadsheet(text);
 }
 
 bool is_missing(std::string_view field) {
   return field.empty() || field == "null" || is_error_of_spreadsheet(field);
+}
+
+bool is_word_for_missing(std::string_view field) {
+  constexpr std::string_view kWords[] = {"NA", "N/A", "n/a", "<NA>", "None", "NULL", "\\N", "--"};
+  return std::ranges::count(kWords, field) > 0;
+}
+
+bool has_no_value(std::string_view field) {
+  return is_missing(field) || is_word_for_missing(field);
+}
+
+std::string with_decimal_point(std::string_view field) {
+  std::string text(field);
+  std::ranges::replace(text, ',', '.');
+  return text;
+}
+
+Commas commas_in(std::string_view field) {
+  if (has_no_value(field)) return kNoComma;
+  if (field.find('.') != std::string_view::npos || !is_number(with_decimal_point(field)))
+    return kPointOrText;
+  if (field.starts_with('+') || field.starts_with('-')) field.remove_prefix(1);
+  const std::size_t comma = field.find(',');
+  if (comma == std::string_view::npos) return kNoComma;
+  const bool may_be_thousands =
+      comma >= 1 && comma <= 3 && field.size() == comma + 4 && !field.starts_with('0');
+  return may_be_thousands ? kDoubtfulComma : kDecimalComma;
 }
 
 bool is_number(std::string_view field) { return number_in<double>(field).has_value(); }
@@ -220,7 +251,8 @@ bool parse(std::string_view field, char kind, std::span<std::byte> value) {
     case 'u':
       return store(number_in<std::uint64_t>(field), value);
     case 'f':
-      return store(is_missing(field) ? double{NAN} : number_in<double>(field), value);
+      return store(number_in<double>(field), value) ||
+             (has_no_value(field) && store<double>(NAN, value));
     default:
       std::ranges::copy(std::as_bytes(std::span(field.substr(0, value.size()))), value.begin());
       return field.size() <= value.size();

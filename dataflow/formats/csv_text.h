@@ -25,6 +25,8 @@ struct Dialect {
   /// outputs do, since two stray quotes would otherwise swallow the rows between them
   /// (journal/bugs/exported-csv-with-a-newline-is-not-read-back.md).
   bool quotes_span_lines = false;
+  /// Whether a tab separates fields too, where a space does. In ECSV it is part of a field.
+  bool tab_is_space = false;
 };
 
 /// Goes through lines, and passes over those that are blank or comments.
@@ -70,9 +72,23 @@ struct Evidence {
   std::string type() const;
 };
 
+/// What a field between semicolons tells of its column. The greatest over the column counts.
+enum Commas : std::int64_t {
+  kNoComma,        ///< "12", or no value.
+  kDoubtfulComma,  ///< "1,234", whose comma may set off thousands.
+  kDecimalComma,   ///< "1,5".
+  kPointOrText,    ///< "1.5" or "Vega".
+};
+Commas commas_in(std::string_view field);
+std::string with_decimal_point(std::string_view field);
+
 /// Whether the text begins with a comment.
-bool is_comment(std::string_view text);
+bool is_comment(std::string_view text, bool blanks_separate = false);
 bool is_missing(std::string_view field);
+/// As R, astropy and databases write one. Unlike an empty field, it may also be a column's name.
+bool is_word_for_missing(std::string_view field);
+/// Whether the field is NaN in a column of numbers: either of the two above.
+bool has_no_value(std::string_view field);
 bool is_number(std::string_view field);
 /// Whether the field is a number in its shortest form, which reading it as a number does not
 /// change.

@@ -20,7 +20,8 @@ std::span<const Format> formats() {
       {{".fits", ".fit"}, open_fits, create_fits, encode_fits, nullptr, true},
       {{".csv"}, open_csv, create_csv, nullptr, write_csv},
       {{".fits.gz", ".fit.gz", ".fz"}, open_fits},
-      {{".ecsv", ".tsv", ".csv.gz", ".ecsv.gz", ".tsv.gz"}, open_csv},
+      {{".ecsv", ".tsv", ".txt", ".dat"}, open_csv},
+      {{".csv.gz", ".ecsv.gz", ".tsv.gz", ".txt.gz", ".dat.gz"}, open_csv},
   };
   return kFormats;
 }

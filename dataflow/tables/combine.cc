@@ -11,10 +11,38 @@
 namespace epocharray::dataflow {
 namespace {
 
-bool have_same_layout(const Columns& some, const Columns& others) {
+bool is_text(const Column& column) { return column.type[1] == 'S' || column.type[1] == 'U'; }
+
+/// Text may differ in width, since writers make it as wide as each file's longest value.
+bool can_be_joined(const Columns& some, const Columns& others) {
   return std::ranges::equal(some, others, [](const Column& a, const Column& b) {
-    return a.name == b.name && a.type == b.type && a.shape == b.shape;
+    const bool are_alike = is_text(a) ? b.type.starts_with(a.type.substr(0, 2)) : a.type == b.type;
+    return a.name == b.name && are_alike && a.shape == b.shape;
   });
+}
+
+bool is_no_wider(const Column& a, const Column& b) {
+  return a.element_bytes() <= b.element_bytes();
+}
+
+/// Reads rows of `file` as rows of `columns`, whose text may be wider.
+void read_padded(const TableReader& file, const Columns& columns, const TableReader::Wanted& wanted,
+                 std::uint64_t first_row, std::span<std::byte> into) {
+  const std::uint64_t narrow = row_bytes(file.columns), wide = row_bytes(columns);
+  if (narrow == wide) return file.read(wanted, first_row, into);
+  const std::uint64_t count = into.size() / wide;
+  std::vector<std::byte> source(count * narrow);
+  file.read(wanted, first_row, source);
+  std::ranges::fill(into, std::byte{0});
+  std::uint64_t from = 0, to = 0;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const std::uint64_t bytes = file.columns[index].element_bytes();
+    for (const std::uint64_t end = to + columns[index].bytes(); to < end;
+         to += columns[index].element_bytes(), from += bytes) {
+      for (std::uint64_t row = 0; wanted[index] && row < count; ++row)
+        std::memcpy(&into[row * wide + to], source.data() + row * narrow + from, bytes);
+    }
+  }
 }
 
 class Concatenation : public TableReader {
@@ -38,7 +66,8 @@ class Concatenation : public TableReader {
             std::span<std::byte> into) const override {
     ranges_.read(first_row, row_bytes(columns), into,
                  [&](std::size_t range, std::uint64_t first, std::span<std::byte> part) {
-                   opened_.get(range, [&] { return reopen(range); })->read(wanted, first, part);
+                   const auto file = opened_.get(range, [&] { return reopen(range); });
+                   read_padded(*file, columns, wanted, first, part);
                  });
   }
 
@@ -49,16 +78,21 @@ class Concatenation : public TableReader {
       columns = file.columns;
       header = file.header;
       snapshot_file = file.snapshot_file;
-    } else if (!have_same_layout(file.columns, columns)) {
+    } else if (!can_be_joined(file.columns, columns)) {
       throw UsageError(fmt::format("{}: its rows are {}, but those of {} are {}", file.origin,
                                    record_type_of(file.columns), origin, record_type_of(columns)));
+    }
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (!is_no_wider(file.columns[index], columns[index]))
+        columns[index].type = file.columns[index].type;
     }
     merge_annotations(file, *this);
   }
 
   std::shared_ptr<const TableReader> reopen(std::size_t range) const {
     auto file = open_(paths_[range]);
-    if (!file || !have_same_layout(file->columns, columns) ||
+    if (!file || !can_be_joined(file->columns, columns) ||
+        !std::ranges::equal(file->columns, columns, is_no_wider) ||
         file->rows != ranges_.rows_of(range)) {
       throw UsageError(paths_[range] + ": the file changed while it was being read");
     }

@@ -31,8 +31,8 @@ void merge_annotations(const TableReader& file, TableReader& whole);
 /// May return null for a file that adds no rows.
 using OpenOne = std::function<std::shared_ptr<const TableReader>(const std::string& path)>;
 
-/// The rows of all the files, which must have the same columns. Only a few files are open at a
-/// time: one for each of the `threads` that read.
+/// The rows of all the files, which must have the same columns, but for the widths of text.
+/// Only a few files are open at a time: one for each of the `threads` that read.
 std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
                                                OpenOne open);
 

@@ -7,7 +7,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<char> text(data, data + size);
   std::vector<std::string_view> column;
   Evidence evidence;
-  const Dialect dialects[] = {{}, {'\t'}, {' ', {false, true}}, {.quotes_span_lines = true}};
+  const Dialect dialects[] = {{},
+                              {'\t'},
+                              {' ', {false, true}},
+                              {.quotes_span_lines = true},
+                              {';'},
+                              {.separator = ' ', .tab_is_space = true}};
   for (Lines lines(text, dialects[size % std::size(dialects)]); lines.next();) {
     for (const std::string_view field : lines.fields()) evidence.add(column.emplace_back(field));
   }

@@ -5,6 +5,7 @@
 
 #include "commands.h"
 #include "epocharray/errors.hpp"
+#include "help.h"
 #include "launcher/link/launcher_link.h"
 #include "monitoring/display/console.h"
 
@@ -79,6 +80,7 @@ void add_commands(CLI::App& parent, std::span<const Command> commands, Action& c
 int parse_and_run(int argc, char** argv) {
   CLI::App app("Arrays larger than memory, shared by the workers of a cluster.", "epocharray");
   app.set_version_flag("--version", "epocharray " EPOCHARRAY_VERSION);
+  app.formatter(std::make_shared<OwnOptionsFirst>());
   app.footer(kExamples);
   app.require_subcommand(0, 1);
   Action chosen;

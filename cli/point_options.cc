@@ -1,11 +1,64 @@
 #include "point_options.h"
 
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "dataflow/tables/units.h"
+#include "help.h"
+
 namespace epocharray::cli {
 namespace {
 
+constexpr char kInputGroup[] = "Columns, units and space";
+
+/// Takes the units off a command's lengths, one length after another.
+class LengthUnits {
+ public:
+  LengthUnits(const CLI::Option* option, std::string& common) : option_(option), common_(common) {}
+
+  /// The number alone, in the common unit: that of --length-unit, or else of the first length.
+  std::string convert(const std::string& name, const std::string& text) {
+    char* end = nullptr;
+    const double number = std::strtod(text.c_str(), &end);
+    if (end == text.c_str()) return text;  // CLI11 refuses it.
+    const std::string unit(absl::StripAsciiWhitespace(end));
+    (unit.empty() ? bare_ : with_unit_) = fmt::format("{} has '{}'", name, text);
+    if (!unit.empty()) check_is_known(unit);
+    if (option_->count() > 0) {
+      common_ = option_->results().back();
+    } else if (!bare_.empty() && !with_unit_.empty()) {
+      throw UsageError(
+          fmt::format("{}, but {}: give a unit to every length, or to none", with_unit_, bare_));
+    }
+    if (unit.empty()) return text;
+    if (common_.empty()) common_ = unit;
+    const std::optional<double> factor = dataflow::conversion_factor(unit, common_);
+    if (!factor)
+      throw UsageError(fmt::format("{}, which can't be converted to '{}'", with_unit_, common_));
+    return fmt::format("{:a}",
+                       number * *factor);  // In hexadecimal, so that it is not rounded again.
+  }
+
+ private:
+  void check_is_known(const std::string& unit) const {
+    if (dataflow::degrees_in(unit)) return;
+    // A unit may begin with a factor, but here that is a slip, as in "1.5.2kpc".
+    if (absl::ascii_isalpha(unit[0]) &&
+        dataflow::parse_unit(unit).value_or(dataflow::Unit()).is_length())
+      return;
+    throw UsageError(
+        fmt::format("{}, but '{}' is no unit such as deg, arcmin, arcsec, mas, rad, pc or Mpc/h",
+                    with_unit_, unit));
+  }
+
+  const CLI::Option* option_;
+  std::string& common_;
+  std::string bare_, with_unit_;  // The last length of each kind, for messages.
+};
+
 void add_column_options(CLI::App& app, const std::string& prefix, trees::ColumnChoice& columns) {
   add_names_option(app, prefix + "position", columns.position,
-                   "The columns with the coordinates, as in x,y,z");
+                   "The columns with the coordinates, as in x,y,z or x,y");
   add_names_option(app, prefix + "sky", columns.sky,
                    "Or those with RA and Dec, and perhaps a distance or parallax");
   add_names_option(app, prefix + "units", columns.units,
@@ -18,6 +71,7 @@ void add_column_options(CLI::App& app, const std::string& prefix, trees::ColumnC
 void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOptions& options) {
   app.add_option("input", points.name, "A stored array, or FILE or FILE:PART, as for `import`")
       ->required();
+  app.option_defaults()->group(kInputGroup);
   add_column_options(app, "--", points.columns);
   app.add_option("--box", options.box, "Space is a periodic box; by default, if the header has one")
       ->delimiter(',')
@@ -36,11 +90,24 @@ void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOpt
   // rows. Use it if such rows may be left out (journal/catalogues.md).
   app.add_flag("--skip-bad", options.skip_bad,
                "Leave out and count the rows with missing or impossible values");
+  app.option_defaults()->group(kOwnGroup);
+}
+
+void accept_units_in_lengths(CLI::App& app, trees::InputOptions& options) {
+  const auto units =
+      std::make_shared<LengthUnits>(app.get_option("--length-unit"), options.length_unit);
+  for (const char* name : {"--box", "--radius", "--link", "--edges", "--softening"}) {
+    if (CLI::Option* option = app.get_option_no_throw(name))
+      option->transform(
+          [units, name](const std::string& text) { return units->convert(name, text); });
+  }
 }
 
 void add_reference_options(CLI::App& app, trees::PointInput& references, const std::string& help) {
   app.add_option("--reference", references.name, help);
+  app.option_defaults()->group(kInputGroup);
   add_column_options(app, "--reference-", references.columns);
+  app.option_defaults()->group(kOwnGroup);
 }
 
 void add_dynamics_options(CLI::App& app, trees::ColumnChoice& columns) {

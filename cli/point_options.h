@@ -11,6 +11,9 @@ namespace epocharray::cli {
 void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOptions& options);
 /// --reference, with that `help`, and its own --reference-position and so on.
 void add_reference_options(CLI::App& app, trees::PointInput& references, const std::string& help);
+/// Lets --box, --radius and the command's other lengths end in a unit, as in 1arcsec. They are all
+/// converted to one, which becomes `options.length_unit`. Call it once they have been added.
+void accept_units_in_lengths(CLI::App& app, trees::InputOptions& options);
 /// --velocity and --mass.
 void add_dynamics_options(CLI::App& app, trees::ColumnChoice& columns);
 

@@ -182,7 +182,7 @@ Action define_generate(CLI::App& app) {
 
 Action define_import(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("file", options->path, "A .npy, .h5, .fits or .csv file, or FILE:PART")
+  app.add_option("file", options->path, "A .npy, .h5, .fits, .csv or .txt file, or FILE:PART")
       ->required();
   CLI::Option* array = app.add_option("array", options->array, "The new array's name")->required();
   add_names_option(app, "--columns", options->columns, "Only these");
@@ -198,7 +198,9 @@ Action define_import(CLI::App& app) {
       "          epocharray import snap_099.0.hdf5:PartType1 dark_matter --dir store");
   Action action = worker_program(app, {}, [options] {
     Job job = Job::join();
-    return to_array(job, select_columns(open_file(job, options->path), options->columns), *options);
+    return to_array(
+        job, select_columns(open_file(job, options->path, options->columns), options->columns),
+        *options);
   });
   require_dir_for(app, array);
   return action;

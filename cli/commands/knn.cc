@@ -52,6 +52,7 @@ Action define_knn(CLI::App& app) {
       "          epocharray knn stars.csv --sky alpha,delta --reference gaia.fits -k 1 -o "
       "m.csv\n"
       "          epocharray knn snap_099.0.hdf5:PartType1 -k 32 --kth-only -o radii.npy");
+  accept_units_in_lengths(app, task->input);
   return worker_program(app, {.takes_whole_host = true}, [=] { return run(*task, *json); });
 }
 

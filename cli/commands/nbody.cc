@@ -126,6 +126,7 @@ Action define_nbody(CLI::App& app) {
   add_dynamics_options(app, task.bodies.columns);
   add_force_options(app, task);
   add_step_options(app, task);
+  accept_units_in_lengths(app, task.input);
   app.add_option("-o,--output", task.output.name,
                  "A .h5, .npy, .fits or .csv file for the final points");
   app.add_option("--snapshot-every", task.snapshot_every,

@@ -33,7 +33,7 @@ constexpr const char* kPairsHelp =
 Without --reference each pair of two points counts once. In a periodic box the distance is to
 the nearest image. With weights, a pair counts as their product.
 
-Examples: epocharray pairs points.npy --box 1 --edges 0.001,0.002,0.005,0.01 --json
+Examples: epocharray pairs points.npy --box 1 --edges 0.001,0.1 --log-bins 10 --json
           epocharray pairs galaxies.fits --reference randoms.fits --weight w --edges 0.1,1 -o dr.csv)";
 
 constexpr const char* kMatchHelp =
@@ -41,7 +41,7 @@ constexpr const char* kMatchHelp =
 apart: by row, and then nearest first. Rows count from 0. Without --reference it has each pair of
 two points once, with the lower row first.
 
-Example: epocharray match stars.csv --sky ra,dec --reference gaia.fits --radius 0.0005 -o m.h5)";
+Example: epocharray match stars.csv --sky ra,dec --reference gaia.fits --radius 1arcsec -o m.h5)";
 
 constexpr const char* kTreeHelp =
     R"(Every command then takes the name in place of a file, and the searches skip their sort. The
@@ -62,6 +62,7 @@ Action task_program(CLI::App& app, std::shared_ptr<Task> task, Report (*run)(Job
   auto json = std::make_shared<bool>();
   // For scripts, and off since people read text. No gain was measured; no journal entry has it.
   app.add_flag("--json", *json, "End with the figures as one line of JSON");
+  accept_units_in_lengths(app, task->input);
   return worker_program(app, {.takes_whole_host = true}, [=] {
     Job job =
         std::is_same_v<Task, TreeTask> ? Job::join() : join_to_search(*settings_from_launcher());
@@ -132,8 +133,9 @@ Action define_tree(CLI::App& app) {
 Action define_fof(CLI::App& app) {
   auto task = std::make_shared<FofTask>();
   add_point_options(app, task->points, task->input);
-  app.add_option("--link", task->link,
-                 "The linking length, in the points' unit; on the sky, degrees")
+  app.add_option(
+         "--link", task->link,
+         "The linking length, as in 40kpc; a bare number is in the points' unit, or degrees")
       ->required();
   add_positive_option(app, "--min-members", task->min_members, "Leave out smaller groups");
   app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
@@ -145,11 +147,17 @@ Action define_fof(CLI::App& app) {
 Action define_pairs(CLI::App& app) {
   auto task = std::make_shared<PairsTask>();
   add_point_options(app, task->points, task->input);
-  app.add_option("--edges", task->edges, "Of the bins, in the points' unit; on the sky, degrees")
+  app.add_option(
+         "--edges", task->edges,
+         "Of the bins, as in 1arcsec,1deg; bare numbers are in the points' unit, or degrees")
       ->required()
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("E0,E1,...");
+  // CLI11 takes the options in the order of their definition, so the edges are known by then.
+  app.add_option_function<int>(
+      "--log-bins", [task](int bins) { task->edges = logarithmic_edges(task->edges, bins); },
+      "So many logarithmic bins between two --edges");
   app.add_option("--weight", task->points.columns.weight, "The column with each point's weight");
   add_reference_options(app, task->references, "Pair each point with each of these");
   app.add_option("--reference-weight", task->references.columns.weight,
@@ -164,7 +172,9 @@ Action define_match(CLI::App& app) {
   auto task = std::make_shared<MatchTask>();
   add_point_options(app, task->points, task->input);
   add_reference_options(app, task->references, "Match each point with these");
-  app.add_option("--radius", task->radius, "In the points' unit; on the sky, degrees")->required();
+  app.add_option("--radius", task->radius,
+                 "As in 1arcsec or 2kpc; a bare number is in the points' unit, or degrees")
+      ->required();
   app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
   app.footer(kMatchHelp);
   return task_program(app, task, match);

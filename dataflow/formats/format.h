@@ -11,6 +11,7 @@ class PartialFile;
 struct Location {
   std::vector<std::string> paths;
   std::string part;  ///< Which of a file's tables. Empty leaves the choice to the format.
+  std::vector<std::string> key_columns;  ///< See open_file.
 };
 
 /// An output of at least this size has its data on a boundary of pages, if its format allows that.

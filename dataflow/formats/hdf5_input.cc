@@ -36,14 +36,21 @@ std::string column_name(hid_t group, const std::string& dataset) {
   return fits ? recorded : dataset;
 }
 
+std::string path_in(const std::string& group, const std::string& name) {
+  return group.empty() ? name : fmt::format("{}/{}", group, name);
+}
+
 class Hdf5Reader : public TableReader {
  public:
   Hdf5Reader(Handle file, const std::string& path, const std::string& part,
-             const Snapshot& snapshot, std::shared_ptr<Windows> windows)
+             const Snapshot& snapshot, std::shared_ptr<Windows> windows,
+             const std::vector<std::string>& key_columns)
       : file_(std::move(file)), path_(path), windows_(std::move(windows)) {
     origin = part.empty() ? path : path + ":" + part;
     const Handle object = open_object(part);
     if (H5Iget_type(*object) == H5I_GROUP) {
+      // Among particles, a dataset of another length is a sign of damage.
+      if (type_of(part) == SIZE_MAX) find_key_rows(*object, part, key_columns);
       add_group(*object, part);
     } else {
       add(Dataset(*file_, path, part, windows_->threads()), part, "");
@@ -110,6 +117,22 @@ class Hdf5Reader : public TableReader {
                                  fmt::join(names_in(*file_), ", ")));
   }
 
+  /// Sets `key_rows_` if the group has some of those datasets, and they are equally long.
+  void find_key_rows(hid_t group, const std::string& part, const std::vector<std::string>& keys) {
+    Columns names;
+    for (const std::string& name : names_in(group)) names.push_back({name});
+    std::set<std::uint64_t> lengths;
+    for (const std::string& key : keys) {
+      const std::optional<std::size_t> index = find_column(names, key);
+      if (!index) continue;
+      const std::string name = path_in(part, names[*index].name);
+      if (H5Iget_type(*open_object(name)) != H5I_DATASET) continue;
+      if (const Dataset dataset(*file_, path_, name); !dataset.columns().empty())
+        lengths.insert(dataset.rows());
+    }
+    if (lengths.size() == 1) key_rows_ = *lengths.begin();
+  }
+
   void add_group(hid_t group, const std::string& part) {
     std::vector<std::string> names = names_in(group);
     std::erase_if(names, [&](const std::string& name) {
@@ -117,7 +140,7 @@ class Hdf5Reader : public TableReader {
              text_attribute(group, name, "NAME").starts_with(kNetcdfDimension);
     });
     for (const std::string& name : names) {
-      const std::string full_name = part.empty() ? name : fmt::format("{}/{}", part, name);
+      const std::string full_name = path_in(part, name);
       if (const Handle object = open_object(full_name); H5Iget_type(*object) != H5I_DATASET) {
         // A group that has only attributes, such as a run's settings, is no part of the table.
         if (H5Iget_type(*object) == H5I_GROUP && !names_in(*object).empty())
@@ -157,11 +180,13 @@ class Hdf5Reader : public TableReader {
     const auto qualified = [&](const std::string& member) {
       return prefix + (prefix.empty() || member.empty() ? "" : ".") + member;
     };
-    if (dataset.columns().empty()) return header.left_out.push_back(prefix);
+    if (dataset.columns().empty() || (key_rows_ && dataset.rows() != *key_rows_))
+      return header.left_out.push_back(prefix);
     if (!columns.empty() && dataset.rows() != rows) {
       throw UsageError(
-          fmt::format("{}: '{}' has {} rows, but '{}' has {}; choose one, as in {}:NAME", origin,
-                      columns[0].name, rows, prefix, dataset.rows(), path_));
+          fmt::format("{}: '{}' has {} rows, but '{}' has {}; choose one, as in {}:NAME, or name "
+                      "columns of one length",
+                      origin, columns[0].name, rows, prefix, dataset.rows(), path_));
     }
     rows = dataset.rows();
     Columns added = dataset.columns();
@@ -190,6 +215,7 @@ class Hdf5Reader : public TableReader {
   std::string path_;
   std::shared_ptr<Windows> windows_;
   std::vector<Dataset> datasets_;
+  std::optional<std::uint64_t> key_rows_;  // If set, datasets of another length are left out.
   std::string astropys_annotations_;
   std::vector<std::string> astropys_history_;
   double common_mass_ = 0;  // If above 0, it is the last column.
@@ -197,12 +223,13 @@ class Hdf5Reader : public TableReader {
 
 std::shared_ptr<const TableReader> open_one(const std::string& part,
                                             const std::shared_ptr<Windows>& windows, bool is_alone,
-                                            const std::string& path) {
+                                            const std::string& path,
+                                            const std::vector<std::string>& key_columns = {}) {
   const auto held = lock();
   Handle file = open_for_reading(path);
   const Snapshot snapshot(*file);
   if (!is_alone && snapshot.is_elsewhere(part)) return nullptr;
-  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot, windows);
+  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot, windows, key_columns);
 }
 
 /// "PartType1,PartType4" names several kinds. An empty part stands for the collisionless kinds, or
@@ -265,8 +292,11 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
               }};
   }
   for (const std::string& part : parts) {
-    auto table = concatenate(windows->threads(), paths,
-                             std::bind_front(open_one, part, windows, paths.size() == 1));
+    auto table = concatenate(
+        windows->threads(), paths,
+        [=, is_alone = paths.size() == 1, keys = location.key_columns](const std::string& path) {
+          return open_one(part, windows, is_alone, path, keys);
+        });
     snapshot.check_is_whole(part, *table, paths);
     for (const std::vector<std::string>& same : copies) {
       // Files without rows may well be the same.

@@ -8,6 +8,10 @@ namespace epocharray::dataflow {
 
 /// Collective. Opens "PATH" or "PATH:PART". Wildcards in the path make one table of many files.
 /// Throws UsageError if this is a resumed run, and the files have changed since the run began.
-std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part);
+///
+/// If the datasets of an HDF5 group differ in length, those among `key_columns` tell the table's
+/// length, and datasets of another are left out.
+std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part,
+                                             const std::vector<std::string>& key_columns = {});
 
 }  // namespace epocharray::dataflow

@@ -2,14 +2,13 @@
 import contextlib
 import functools
 import os
-import re
 import sys
 import tempfile
 from typing import Any, Callable, Iterator, Mapping, Optional
 
 import numpy as np
 
-from . import _command, _tables, _units
+from . import _command, _tables, _units, _wording
 from .array import Array
 from .errors import UsageError
 from .job import Job, _is_at_prompt, join
@@ -73,13 +72,14 @@ class Call(contextlib.ExitStack):
             self.output = default_array if self.job else os.path.join(self.folder, "output.h5")
         if self.output:
             self.options["output"] = self.output
-        with _in_pythons_words():
-            if self.job is None:
-                return _command.run(self.command, self.options, self.folder, self._say, self._reword)
+        if self.job is None:
+            return _command.run(self.command, self.options, self.folder, self._say, self._reword)
+        with _wording.rewording_errors(self._reword):
             with _ending_at_ctrl_c(self.job):
                 from . import _science  # Only now, since it loads HDF5 and CFITSIO.
                 run: Callable[..., dict[str, Any]] = getattr(_science, self.command)
-                figures = run(self.job._job, {**self.options, **callbacks, "explain": self._say,
+                figures = run(self.job._job, {**self.options, **callbacks,
+                                              "explain": lambda line: self._say(self._reword(line)),
                                               "is_array": not _is_file(self.output)})
                 if _is_at_prompt():  # Or the call's last drops would wait for the user's next sync.
                     self.job.sync()
@@ -135,7 +135,10 @@ class Call(contextlib.ExitStack):
         prefix = "" if role == "input" else "reference_"
         given = [name for name in (prefix + "position", prefix + "sky") if name in self.options]
         named = [column for name in given for column in _plain(name, self.options[name])]
-        rows = _tables.Rows(self.options[role], keeps_text=self.command == "nbody", named=named)
+        table = self.options[role]
+        if "reference" in self.options:
+            table = _tables.with_single_point_as_row(table)
+        rows = _tables.Rows(table, keeps_text=self.command == "nbody", named=named)
         for option, columns in rows.choice.items():
             del self.options[given[0]]
             self.options[prefix + option] = columns
@@ -227,8 +230,9 @@ class Call(contextlib.ExitStack):
 
     def _reword(self, line: str) -> str:
         for role, words in WORDS.items():
-            line = line.replace(os.path.join(self.folder, f"{role}.npy"), words)
-        return line
+            ours = f"array '_{role}'" if self.job else os.path.join(self.folder, f"{role}.npy")
+            line = line.replace(ours, words)
+        return _wording.with_arguments(line, self.command, has_job=self.job is not None)
 
     def _say(self, line: str) -> None:
         if not self.quiet and (self.job is None or self.job.rank == 0):
@@ -253,19 +257,6 @@ def _holds_values(option: Any) -> bool:
 
 def _is_file(output: str) -> bool:
     return bool(os.path.splitext(output)[1])
-
-
-@contextlib.contextmanager
-def _in_pythons_words() -> Iterator[None]:
-    """The library's messages name the options of the command line."""
-    try:
-        yield
-    except UsageError as error:
-        options = re.findall(r"--(\w[\w-]*)", str(error))
-        if options and "help" not in options:
-            error.args = (f"{error} (in Python, --{options[-1]} is the argument "
-                          f"`{options[-1].replace('-', '_')}`)",)
-        raise
 
 
 @contextlib.contextmanager

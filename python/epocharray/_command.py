@@ -6,6 +6,7 @@ keeps no state, and neither an earlier call nor an interrupted one can affect th
 import json
 import os
 import pathlib
+import re
 import shutil
 import subprocess
 from typing import Any, Callable, Mapping
@@ -41,10 +42,22 @@ def run(command: str, options: Mapping[str, Any], folder: str,
         child.wait()
     finally:
         _stop(child)
+    if child.returncode == EXIT_USAGE:
+        _check_keywords(command, options)
     if child.returncode != 0:
         kind: type[Error] = UsageError if child.returncode == EXIT_USAGE else JobFailed
         raise kind(cause or f"`epocharray {command}` ended with the code {child.returncode}")
     return figures
+
+
+def _check_keywords(command: str, options: Mapping[str, Any]) -> None:
+    """The command's help lists its options. It is asked only once the command has refused."""
+    usage = subprocess.run([_executable(), command, "--help"], capture_output=True, text=True,
+                           check=True).stdout
+    known = {"input", *re.findall(r"(?:^  |,)--?(\w[\w-]*)", usage, re.MULTILINE)}
+    for name in options:
+        if name.replace("_", "-") not in known:
+            raise TypeError(f"{command}() got an unexpected keyword argument '{name}'")
 
 
 def _stop(child: "subprocess.Popen[str]") -> None:

@@ -261,6 +261,23 @@ class Rows:
                 file.write(self[first:first + step].data)
 
 
+def with_single_point_as_row(table: Any) -> Any:
+    """Two or three numbers, or one row of a table, become a table of one row."""
+    if _coordinates.are_coordinates(table):
+        return table
+    if _units.comes_from("pandas", table) and table.ndim == 1 and table.index.dtype.kind == "O":
+        table = dict(table.items())
+    columns = _columns_of(table)
+    if columns.get("position") is table:
+        is_short = len(table) <= 3 if isinstance(table, (list, tuple)) else np.ndim(table) == 1
+        is_single = is_short and _as_column(table).values.shape in ((2,), (3,))
+    else:
+        is_single = (isinstance(table, np.void) or hasattr(type(table), "as_void")  # astropy's Row.
+                     or all(np.isscalar(value) or getattr(value, "shape", None) == ()
+                            for value in columns.values()))
+    return {name: [value] for name, value in columns.items()} if is_single else table
+
+
 def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given

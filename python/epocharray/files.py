@@ -6,6 +6,7 @@ import os
 import warnings
 from typing import Sequence, Union
 
+from ._wording import rewording_errors, with_arguments
 from .array import Array
 from .job import Job, _spare_saved_run
 
@@ -21,7 +22,9 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
     job._job.spare_saved_run()
-    left_out, others = _science.import_file(job._job, os.fspath(path), name, _names(columns), check)
+    with rewording_errors(lambda text: with_arguments(text, "import_file", has_job=True)):
+        left_out, others = _science.import_file(job._job, os.fspath(path), name, _names(columns),
+                                                check)
     if others:
         warnings.warn(f"{path}: imported {others}", stacklevel=2)
     if left_out:

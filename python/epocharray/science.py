@@ -1,7 +1,8 @@
 """Neighbours, matches, pair counts, groups and gravity. docs/python.md has examples.
 
-The points are a file's name, N x 3 numbers, a structured array, a dict of arrays, a DataFrame, an
-astropy Table or SkyCoord, or an Array of the store.
+The points are a file's name, N x 3 or N x 2 numbers, a structured array, a dict of arrays, a
+DataFrame, an astropy Table or SkyCoord, or an Array of the store. With a reference, either may be a
+single point, which counts as a table of one row.
 
 Without a job, a call runs on all cores of this host. It returns a structured array, or a QTable with
 units if it was given something of astropy's. The bodies of a snapshot are a QTable too.
@@ -16,7 +17,8 @@ output      A file, and the call then returns no table. With a job, a name witho
 position, sky, units
             Which columns hold the points, and units that they lack: sky="alpha,delta",
             units={"alpha": "rad"}. There are also reference_position and so on.
-box, open   One length or three make space periodic. By default the header says; open=True ignores it.
+box, open   One length, or one for each axis, makes space periodic. By default the header says;
+            open=True ignores it.
 skip_bad    Leave out rows whose coordinates are masked or impossible, instead of refusing them.
 table       Whether to return a QTable, whatever was given.
 quiet       Don't say on stderr which columns and units are used.
@@ -70,7 +72,8 @@ def pairs(points: Any, edges: Any, *, reference: Any = None, weight: Optional[st
 
     Without a reference, each pair of two points counts once. `weight` names a column, and a pair
     then counts as the product of its weights. `reference_weight` is by default the same column, or 1
-    if the reference has none of that name.
+    if the reference has none of that name. With `log_bins=20`, `edges` has only the lowest and the
+    highest edge, and there are 20 logarithmic bins between them.
     """
     with Call("pairs", points, dict(options, edges=edges, reference=reference, weight=weight)) as call:
         return np.array(call.run(None)["counts"])

@@ -18,7 +18,7 @@ std::pair<Names, std::string> import_file(Session& session, const std::string& p
                                           const std::string& name, const Names& columns,
                                           bool check) {
   return session.call([&](Job& job) {
-    const auto table = select_columns(open_file(job, path), columns);
+    const auto table = select_columns(open_file(job, path, columns), columns);
     import_table(job, name, table, check);
     return std::pair(table->header.left_out, describe_other_particles(*table));
   });

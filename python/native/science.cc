@@ -50,7 +50,10 @@ py::dict pairs(Session& session, const py::dict& keywords) {
                  .output = options.output(),
                  .input = options.input()};
   options.take("edges", task.edges);
+  std::optional<int> log_bins;
+  options.take("log_bins", log_bins);
   options.finish();
+  if (log_bins) task.edges = logarithmic_edges(task.edges, *log_bins);
   const auto [counts, weights] =
       session.call([&](Job& job) { return run_pairs(job, task); }).totals;
   return py::dict("counts"_a = weights.empty() ? py::cast(counts) : py::cast(weights));

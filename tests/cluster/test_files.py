@@ -57,7 +57,7 @@ def test_knn_reads_a_stored_array(start, folder):
 def test_bad_input_is_named_and_leaves_the_store_as_it_was(start, folder):
     good = np.random.default_rng(2).random((400_000, 3))
     np.save(folder / "good.npy", good)
-    np.save(folder / "flat.npy", good[:, :2])
+    np.save(folder / "flat.npy", good[:, :1])
     np.save(folder / "few.npy", good[:8])
     np.save(folder / "objects.npy", np.array([None, 1]))
     (folder / "cut.npy").write_bytes((folder / "good.npy").read_bytes()[:-1])

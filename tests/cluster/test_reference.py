@@ -28,12 +28,21 @@ def test_every_command_and_option_is_in_the_reference():
 
 
 def test_every_command_has_an_example_and_it_uses_options_that_exist():
-    commands = {command: text.partition("\nExample") for command, text in helps()}
-    for command, (_, _, examples) in commands.items():
+    commands = dict(helps())
+    for command, text in commands.items():
+        examples = re.split(r"\n\n.*:\n  -", text.partition("\nExample")[2])[0]
         assert " ".join(["epocharray", *command]) in examples, command
         for first, second, rest in re.findall(r"epocharray (\w+) ?(\w*)((?:(?! -- )[^\n|])*)", examples):
-            usage, *_ = commands.get((first, second)) or commands[first,]
+            usage = commands.get((first, second)) or commands[first,]
             assert set(re.findall(r"--[-\w]+", rest)) <= options_in(usage), (command, rest)
+
+
+def test_a_commands_own_options_and_examples_come_before_those_that_it_shares():
+    commands = dict(helps())
+    for command, text in commands.items():
+        assert not options_in(text.partition("\nExample")[0]) & {"--tls", "--metrics", "--units"}, command
+    first = options_in(commands["match",].partition("\nExample")[0])
+    assert first == {"--help", "--reference", "--radius", "--output", "--json"}
 
 
 def test_every_counter_and_key_of_the_status_is_in_the_reference(start):

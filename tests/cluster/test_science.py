@@ -981,7 +981,7 @@ def test_skipped_rows_are_counted_and_keep_their_place(start, run, folder, count
 PYTHON_CALLS = """
 import numpy as np, pytest, epocharray as ea
 job = ea.join()
-with pytest.raises(ea.UsageError, match="--mass"):
+with pytest.raises(ea.UsageError, match="`mass`"):
     ea.nbody(job, "m.csv", steps=0, dt=0, velocity="U,V,W")
 given = ea.nbody(job, "m.csv", steps=0, dt=0, velocity="U,V,W", mass="m", G=2)[0]
 still = ea.nbody(job, "m.csv", steps=0, dt=0, velocity=0, mass=0.5, quiet=True)[0]

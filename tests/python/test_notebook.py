@@ -158,8 +158,32 @@ def test_a_masked_value_is_refused_in_pythons_words(dtype):
     table["y"].mask[7] = True
     with pytest.raises(ea.UsageError, match="^the points: row 7 "):
         ea.knn(table, **SMALL)
-    with pytest.raises(ea.UsageError, match="the argument `sky`"):
-        ea.knn(table["x", "y"], **SMALL)
+    with pytest.raises(ea.UsageError, match="`position` or `sky`"):
+        ea.knn(table["x", "z"], **SMALL)
+
+
+def test_a_single_point_is_a_table_of_one_row():
+    table = QTable(list(POINTS.T * u.kpc), names=[*"xyz"])
+    for one in (POINTS[7], tuple(POINTS[7]), POINTS[7] * 1000 * u.pc, table[7], table.as_array()[7],
+                dict(zip("xyz", POINTS[7]))):
+        assert ea.knn(one, 4, reference=table, **SMALL)["ids"].tolist() == [[7, *IDS[7]]]
+
+
+def test_logarithmic_bins_in_a_plane():
+    tree = cKDTree(POINTS[:, :2])
+    expected = np.diff(tree.count_neighbors(tree, np.geomspace(0.01, 0.2, 5))) // 2
+    assert_array_equal(ea.pairs(POINTS[:, :2], (0.01, 0.2), log_bins=4, **SMALL), expected)
+
+
+def test_errors_name_arguments_and_leave_the_users_words_alone():
+    with pytest.raises(ea.UsageError, match="give `skip_bad=True`$"):
+        ea.knn(POINTS * [1, 1, np.nan], **SMALL)
+    with pytest.raises(ea.UsageError, match="among: a--box. Name it with `mass`, .* as in `mass=1`$"):
+        ea.nbody({"position": POINTS, "a--box": POINTS[:, 0]}, steps=0, **SMALL)
+    with pytest.raises(ea.UsageError, match="as in `units={'ra': 'deg'}`"):
+        ea.knn({"ra": POINTS[:, 0] * u.m, "dec": POINTS[:, 1]}, **SMALL)
+    with pytest.raises(TypeError, match="unexpected keyword argument 'box_size'"):
+        ea.knn(POINTS, box_size=1, **SMALL)
 
 
 INTERRUPTED = """

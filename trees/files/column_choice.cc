@@ -41,7 +41,7 @@ Names all_present(const Columns& columns, const Names& lower_case) {
   return found;
 }
 
-Names first_present(const Columns& columns, std::initializer_list<Names> choices) {
+Names first_present(const Columns& columns, const std::vector<Names>& choices) {
   for (const Names& choice : choices) {
     if (Names found = all_present(columns, choice); !found.empty()) return found;
   }
@@ -54,6 +54,29 @@ Names usual_position(const Columns& columns) {
                                  {"coordinates"},
                                  {"position_0", "position_1", "position_2"},
                                  {"coordinates_0", "coordinates_1", "coordinates_2"}});
+}
+
+std::vector<Names> usual_sky_names() {
+  return {{"ra", "dec"},
+          {"ra_deg", "dec_deg"},
+          {"ra_icrs", "de_icrs"},
+          {"raj2000", "dej2000"},
+          {"raj2000", "decj2000"}};
+}
+
+/// Nothing if the table may have a third coordinate under another name, such as `z_kpc`.
+Names usual_position_in_plane(const TableReader& table) {
+  const Columns& columns = table.columns;
+  if (columns.size() == 1 && columns[0].name.empty() &&
+      columns[0].shape == std::vector<std::uint64_t>{2})
+    return {columns[0].name};
+  const auto may_be_third = [](const std::string& name) {
+    return absl::StartsWithIgnoreCase(name, "z") || name == "col3";
+  };
+  if (std::ranges::any_of(columns, may_be_third, &Column::name) ||
+      std::ranges::any_of(table.header.left_out, may_be_third))
+    return {};
+  return first_present(columns, {{"position_0", "position_1"}, {"x", "y"}, {"col1", "col2"}});
 }
 
 /// The names that `nbody` writes come first, since its output may also have the input's others.
@@ -170,6 +193,14 @@ Columns with_chosen_units(const TableReader& table, const ColumnChoice& chosen) 
   return columns;
 }
 
+Names coordinate_names(const ColumnChoice& chosen) {
+  if (!chosen.position.empty()) return chosen.position;
+  if (!chosen.sky.empty()) return chosen.sky;
+  Names names{"position", "coordinates", "x", "y", "z"};
+  for (const Names& angles : usual_sky_names()) add_new_names(angles, names);
+  return names;
+}
+
 void choose_coordinates(const TableReader& table, ColumnChoice& chosen) {
   if (!chosen.position.empty() && !chosen.sky.empty()) {
     throw UsageError("name either a position or sky coordinates, not both");
@@ -179,11 +210,7 @@ void choose_coordinates(const TableReader& table, ColumnChoice& chosen) {
   chosen.position = usual_position(columns);
   if (!chosen.position.empty()) return;
   chosen.position = first_present(columns, {{"x", "y", "z"}});
-  chosen.sky = first_present(columns, {{"ra", "dec"},
-                                       {"ra_deg", "dec_deg"},
-                                       {"ra_icrs", "de_icrs"},
-                                       {"raj2000", "dej2000"},
-                                       {"raj2000", "decj2000"}});
+  chosen.sky = first_present(columns, usual_sky_names());
   if (columns.size() == 3 && chosen.position.empty()) {
     chosen.position = first_present(columns, {{"col1", "col2", "col3"}});
   }
@@ -192,11 +219,17 @@ void choose_coordinates(const TableReader& table, ColumnChoice& chosen) {
     throw UsageError(fmt::format("{}: choose between --position {} and --sky {}", table.origin,
                                  fmt::join(chosen.position, ","), fmt::join(chosen.sky, ",")));
   }
+  if (chosen.position.empty() && chosen.sky.empty())
+    chosen.position = usual_position_in_plane(table);
   if (chosen.position.empty() && chosen.sky.empty()) {
+    const bool has_only_text = table.first_text.size() == columns.size();
     throw UsageError(fmt::format(
-        "{}: points must have the shape N x 3, or columns such as 'position', or x, y and z, or ra "
-        "and dec, unless you name them with --position or --sky; but its rows are {}",
-        table.origin, record_type_of(columns)));
+        "{}: points must have the shape N x 3 or N x 2, or columns such as 'position', or x, y and "
+        "z, or ra and dec, unless you name them with --position or --sky; but its rows are {}{}",
+        table.origin, record_type_of(columns),
+        has_only_text ? ". All columns have text: if a title or units stand above or below the "
+                        "names, put # before those lines"
+                      : ""));
   }
 }
 

@@ -9,7 +9,7 @@ namespace epocharray::trees {
 
 /// What a user says about a table's columns. What is left empty is found as docs/files.md tells.
 struct ColumnChoice {
-  /// One column of three numbers, or three columns.
+  /// One column of three numbers, or three columns. Two numbers are a point in the plane z = 0.
   std::vector<std::string> position;
   /// Right ascension and declination, and perhaps a distance or a parallax.
   std::vector<std::string> sky;
@@ -28,6 +28,8 @@ struct ColumnChoice {
 /// The table's columns, with the units that `chosen` gives them.
 Columns with_chosen_units(const TableReader& table, const ColumnChoice& chosen);
 
+/// The columns that may hold the coordinates: those that are chosen, or else all usual names.
+std::vector<std::string> coordinate_names(const ColumnChoice& chosen);
 /// Fills in `position` or `sky`.
 void choose_coordinates(const TableReader& table, ColumnChoice& chosen);
 /// Whether the table may hold velocities, or masses, in a column whose name doesn't show it.

@@ -80,9 +80,10 @@ RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std
   return job.array(array_for(job, name, rows, columns));
 }
 
-std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path) {
+std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path,
+                                              const std::vector<std::string>& key_columns) {
   if (job.exists(name_or_path)) return table_of(job, job.open(name_or_path));
-  return open_file(job, name_or_path);
+  return open_file(job, name_or_path, key_columns);
 }
 
 ArrayInfo array_for(const Job& job, const std::string& name, std::uint64_t rows,

@@ -8,7 +8,8 @@
 namespace epocharray::trees {
 
 /// Collective. The store's array of that name if there is one, and otherwise as open_file.
-std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path);
+std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path,
+                                              const std::vector<std::string>& key_columns = {});
 /// The table in an array. If the array is a saved tree, the table that the tree was built from.
 std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array);
 

@@ -80,9 +80,10 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
       dynamics_(dynamics) {
   choose_coordinates(*table_, chosen);
   if (chosen.sky.empty()) {
-    position_ = take(chosen.position, 3, "a position");
+    position_ =
+        take(chosen.position, 3, "a position", /*may_be_planar=*/dynamics != Dynamics::read);
     units_.length = unify(position_, "a position");
-    describe("positions", position_);
+    describe(is_in_plane() ? "positions in a plane, not on the sky," : "positions", position_);
   } else {
     take_sky(chosen.sky);
   }
@@ -92,14 +93,17 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
 }
 
 PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
-                                        std::string_view meaning) {
+                                        std::string_view meaning, bool may_be_planar) {
   Fields fields;
   for (const std::string& name : names) {
     const std::size_t index = column_named(*table_, name);
     const Column& column = columns_[index];
     const auto convert = converter_for(column);
     if (const auto text = table_->first_text.find(column.name); text != table_->first_text.end()) {
-      throw UsageError(fmt::format("{} has no number in column '{}'", text->second, column.name));
+      throw UsageError(
+          fmt::format("{} has no number in column '{}'. Write numbers as in -1234.5, without units "
+                      "or marks for thousands, and angles as decimals",
+                      text->second, column.name));
     }
     if (convert == nullptr) {
       throw UsageError(fmt::format("{}: column '{}' holds {}, which can't be {}", table_->origin,
@@ -124,7 +128,7 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
       field.mask = mask_reader_for(columns_[*mask]);
     }
   }
-  if (fields.size() != count) {
+  if (fields.size() != count && !(may_be_planar && fields.size() == 2)) {
     throw UsageError(fmt::format("{}: {} takes {} numbers, but '{}' holds {}", table_->origin,
                                  meaning, count, fmt::join(names, ","), fields.size()));
   }
@@ -235,7 +239,7 @@ void PointDecoder::take_velocity(const ColumnChoice& chosen) {
     description_ +=
         doubts_.velocity ? "; velocities unknown (see --velocity)" : "; all velocities 0";
   } else {
-    velocity_ = take(chosen.velocity, 3, "a velocity");
+    velocity_ = take(chosen.velocity, 3, "a velocity", is_in_plane());
     units_.velocity = unify(velocity_, "a velocity");
     describe("velocities", velocity_);
   }
@@ -353,7 +357,7 @@ double PointDecoder::factor_from_header(Quantity quantity, const Field& field) c
 
 std::optional<Position> PointDecoder::box() const {
   std::optional<Position> box = position_.empty() ? std::nullopt : table_->header.box;
-  for (int axis = 0; box && axis < 3; ++axis)
+  for (std::size_t axis = 0; box && axis < position_.size(); ++axis)
     (*box)[axis] *= factor_from_header(kOfLength, position_[axis]) * position_[axis].factor;
   return box;
 }
@@ -363,6 +367,12 @@ std::optional<Position> PointDecoder::sure_box() const {
   if (!header.box && !header.box_doubt.empty() && !is_on_sky()) {
     throw UsageError(fmt::format("{}: {}. Give the box with --box, or give --open", table_->origin,
                                  header.box_doubt));
+  }
+  const auto [x, y, z] = header.box.value_or(Position{});
+  if (is_in_plane() && (x != y || y != z)) {
+    throw UsageError(table_->origin +
+                     ": its box is no cube, and the plane may lie along any two of its sides. Give "
+                     "those with --box, or give --open");
   }
   return box();
 }

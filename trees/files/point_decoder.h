@@ -77,6 +77,8 @@ class PointDecoder {
   bool has_sky_coordinates() const { return !sky_.empty(); }
   /// Whether the points are directions, and so on the unit sphere.
   bool is_on_sky() const { return sky_.size() == 2; }
+  /// Whether the points have two coordinates. Their z is then 0.
+  bool is_in_plane() const { return position_.size() == 2; }
 
   /// A row with a value that is missing or impossible gets a position of NaN.
   void read(std::uint64_t first_row, std::span<Point> points) const;
@@ -102,8 +104,9 @@ class PointDecoder {
   };
   using Fields = std::vector<Field>;
 
-  /// The columns must have `count` numbers between them.
-  Fields take(const Names& names, std::size_t count, std::string_view meaning);
+  /// The columns must have `count` numbers between them; or two, if they `may_be_planar`.
+  Fields take(const Names& names, std::size_t count, std::string_view meaning,
+              bool may_be_planar = false);
   /// Converts the fields to the unit of the first, and returns that.
   std::string unify(Fields& fields, std::string_view meaning) const;
   void take_sky(const Names& names);

@@ -100,7 +100,8 @@ PointOrigin PointDecoder::origin() const {
 
 /// Impossible sky coordinates become NaN, so that the row is refused.
 Position PointDecoder::position_in(const std::byte* row) const {
-  if (sky_.empty()) return {position_[0].in(row), position_[1].in(row), position_[2].in(row)};
+  if (sky_.empty())
+    return {position_[0].in(row), position_[1].in(row), is_in_plane() ? 0 : position_[2].in(row)};
   std::array<double, 3> sky{0, 0, 1};
   for (std::size_t i = 0; i < sky_.size(); ++i) {
     sky[i] = sky_[i].in(row);

@@ -20,6 +20,30 @@ constexpr double kRoundingOfG = 2e-3;
 constexpr char kExamplesOfG[] =
     "It is 43009.2 in kpc, km/s and 1e10 solar masses, and 43.0092 in Mpc";
 
+/// Every pass works on one thread in the least cache, which can pin about so many blocks.
+constexpr std::uint64_t kPinnedBlocksPerThread = 24;
+
+/// A plain list of two or three numbers, as a table of one point.
+class SinglePoint : public TableReader {
+ public:
+  static bool fits(const TableReader& table) {
+    const Columns& columns = table.columns;
+    return (table.rows == 2 || table.rows == 3) && columns.size() == 1 && columns[0].name.empty() &&
+           columns[0].shape.empty();
+  }
+  explicit SinglePoint(std::shared_ptr<const TableReader> numbers)
+      : TableReader(*numbers), numbers_(std::move(numbers)) {
+    columns[0].shape = {std::exchange(rows, 1)};
+  }
+  void read(const Wanted& wanted, std::uint64_t, std::span<std::byte> into) const override {
+    numbers_->read(wanted, 0, into);
+  }
+  void check_unchanged() const override { numbers_->check_unchanged(); }
+
+ private:
+  std::shared_ptr<const TableReader> numbers_;
+};
+
 /// G in these units. Returns nothing unless they are a length, a velocity and a mass in which the
 /// powers of h cancel.
 std::optional<double> constant_in(const Units& units) {
@@ -178,6 +202,10 @@ void make_comparable(const PointDecoder& points, PointDecoder& references) {
     throw UsageError(fmt::format("of {} and {}, one has directions and the other positions",
                                  points.table().origin, references.table().origin));
   }
+  if (points.is_in_plane() != references.is_in_plane()) {
+    throw UsageError(fmt::format("of {} and {}, one has two coordinates and the other three",
+                                 points.table().origin, references.table().origin));
+  }
   if (!points.units().length.empty() && !references.units().length.empty()) {
     references.convert_lengths_to(points.units().length);
   }
@@ -202,8 +230,9 @@ Space given_space(const InputOptions& options, const PointDecoder& points) {
   if (points.is_on_sky()) {
     throw UsageError(points.table().origin + ": it has directions, and the sky has no --box");
   }
-  if (box.size() != 1 && box.size() != 3) {
-    throw UsageError(fmt::format("--box takes one length or three, not {}", box.size()));
+  if (box.size() != 1 && box.size() != 3 && !(box.size() == 2 && points.is_in_plane())) {
+    throw UsageError(fmt::format("--box takes one length or {}, not {}",
+                                 points.is_in_plane() ? "two" : "three", box.size()));
   }
   return Space({box.front(), box[box.size() / 2], box.back()});
 }
@@ -221,8 +250,10 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
   }
   for (PointDecoder& set : inputs.sets) set.set_space(inputs.space);
   if (!inputs.space.periodic()) return;
+  const Position lengths = inputs.space.lengths();
+  const auto sides = std::span(lengths).first(inputs.points().is_in_plane() ? 2 : 3);
   inputs.explanation.push_back(
-      fmt::format("space is a periodic box of {:.9g}, {}", fmt::join(inputs.space.lengths(), " x "),
+      fmt::format("space is a periodic box of {:.9g}, {}", fmt::join(sides, " x "),
                   options.box.empty() ? "from the header (--open turns that off)" : "as given"));
 }
 
@@ -283,6 +314,8 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
                          const InputOptions& options, PointDecoder::Dynamics dynamics) {
   OpenedInputs inputs{
       .origins = {with_saved_choice(job, points)}, .options = options, .dynamics = dynamics};
+  inputs.thread_limit = job.limit_threads(
+      static_cast<int>(job.pinnable_bytes() / job.block_bytes() / kPinnedBlocksPerThread));
   if (references.name.empty()) {
     refuse_columns_of_no_reference(references.columns);
   } else {
@@ -290,7 +323,9 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
   }
   const std::string& weight = inputs.origins[0].columns.weight;
   for (auto& [name, columns] : inputs.origins) {
-    const auto table = open_table(job, name);
+    auto table = open_table(job, name, coordinate_names(columns));
+    if (!references.name.empty() && SinglePoint::fits(*table))
+      table = std::make_shared<SinglePoint>(table);
     if (columns.weight.empty() && !(weight + references.columns.weight).empty()) {
       const bool has_it_too = !inputs.sets.empty() && find_column(table->columns, weight) &&
                               find_column(inputs.points().table().columns, weight);

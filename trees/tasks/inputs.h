@@ -18,7 +18,8 @@ using Explain = std::function<void(const std::string& line)>;
 
 /// What a user says about all inputs of a command.
 struct InputOptions {
-  /// One length or three, which make space periodic. By default they come from the header.
+  /// One length, or one for each axis, which make space periodic. By default they come from the
+  /// header.
   std::vector<double> box;
   /// Space is open, although a header has a box.
   bool open = false;
@@ -47,6 +48,8 @@ struct OpenedInputs {
   std::shared_ptr<std::uint64_t> skipped_rows = std::make_shared<std::uint64_t>(0);
   /// What a length among the options is multiplied by, to be in the points' unit or in degrees.
   double length_factor = 1;
+  /// While it lives, the job's loops use only as many threads as the cache has room for.
+  std::shared_ptr<void> thread_limit;
 
   const PointDecoder& points() const { return sets.front(); }
   /// The points themselves, if no others were named.

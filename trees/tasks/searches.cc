@@ -196,6 +196,20 @@ MatchOutcome run_match(Job& job, const MatchTask& task) {
   }
 }
 
+std::vector<double> logarithmic_edges(const std::vector<double>& ends, int bins) {
+  constexpr int kMostBins = 1'000'000;
+  if (bins < 1 || bins > kMostBins)
+    throw UsageError(fmt::format("--log-bins must be from 1 to {}, not {}", kMostBins, bins));
+  if (ends.size() != 2 || !(0 < ends[0] && ends[0] < ends[1] && std::isfinite(ends[1])))
+    throw UsageError(
+        "with --log-bins, --edges takes only the lowest edge, above 0, and the highest");
+  std::vector<double> edges{ends[0]};
+  const double low = std::log10(ends[0]), span = std::log10(ends[1]) - low;
+  for (int bin = 1; bin < bins; ++bin) edges.push_back(std::pow(10.0, low + span * bin / bins));
+  edges.push_back(ends[1]);
+  return edges;
+}
+
 PairsOutcome run_pairs(Job& job, const PairsTask& task) {
   PairBins bins{task.edges};
   bins.check();

@@ -36,6 +36,10 @@ struct PairsTask {
   InputOptions input;
 };
 
+/// The edges of so many bins of equal ratio between the two `ends`. Throws UsageError if there are
+/// none.
+std::vector<double> logarithmic_edges(const std::vector<double>& ends, int bins);
+
 struct PairsOutcome {
   PairTotals totals;
   /// The sizes of the two sets. Without references, both are the size of the one set.

@@ -36,7 +36,7 @@ inline Remainders remainders_of(const Velocity64& velocity) {
   return {remainder_of(velocity[0]), remainder_of(velocity[1]), remainder_of(velocity[2])};
 }
 
-inline Velocity64 with_remainders(const Velocity& nearest, const Remainders& remainders) {
+[[gnu::always_inline]] inline Velocity64 with_remainders(const Velocity& nearest, const Remainders& remainders) {
   const auto part = [&](int axis) {
     const std::int64_t lacking =
         std::isnormal(nearest[axis]) ? remainders[axis] / kRemainderScale : 0;
@@ -47,7 +47,7 @@ inline Velocity64 with_remainders(const Velocity& nearest, const Remainders& rem
 
 /// For a Point or a PointState.
 template <class AnyPoint = Point>
-Velocity64 velocity64_of(const AnyPoint& point) {
+[[gnu::always_inline]] inline Velocity64 velocity64_of(const AnyPoint& point) {
   return with_remainders(point.velocity,
                          {std::int32_t(point.neighbourhood.checksum), std::int32_t(point.user),
                           std::int32_t(point.user >> 32)});

@@ -36,6 +36,7 @@ moves only 38 bytes a point in a second, so bytes and blocking reads count for m
 | **A pass reads its own sources 2^18 points ahead** | Another 9% fewer, for 1.3 more bytes read. A request costs the disk as much as 25 KB, so that about breaks even in the first step, and gains in the last. |
 | **The prefetcher skips the points that the pass fetches anyway** | About 7 ns. |
 | **Small caches read less far ahead** | With 32 MiB, 1,515 and 554 blocking reads in a million points, for 2,738 and 830. |
+| **Each worker of a small machine takes a stretch of consecutive items,** and not those that it wrote. On the Zen 3 the rows above had not lowered the reads of 16 workers, since our runs had one worker to a machine. | With 12 workers on 3 machines, the last step reads 50 bytes for 58, and the first 73 as before. They load 31% and 17% fewer blocks, and block a sixth less often. With 9 workers, 51 for 57 and 68 for 72. Machines of more than four workers were not measured, and keep their order. |
 | **Steps alternate their direction,** and the buckets at a shard's ends stay cached | The direction alone gave nothing. With all output kept, 6% of the states were found cached, and the bytes read were the same. Keeping only the ends was not measured by itself. |
 
 The quota and the last step's form are saved with the phase that measures the disks, so a run that cf3b00f3 stopped
@@ -49,6 +50,7 @@ in a step resumes with that step's old phases. We tried that with an `nbody` of 
 | Smaller buckets at the end of each shard | Simulated only: the idle end falls from 4.8% to 3.4-4.2%. |
 | Buckets dealt strictly in turn to a machine's workers, and not by their homes | 55.6 bytes read for 54.7. |
 | A prefetcher with cells of 768 points in its lanes, and not leaves | The same CPU time, and 2 more bytes read. It makes only one test a point; the tests wait for cold cells. |
+| Exploring around the start of the next item three times as early | With 9 workers, as many blocking reads: they are spread evenly over an item. |
 | No rehearsal of the walk's first step | 10 ns less, and up to 70% more blocking reads. |
 | Reading and exploring twice as far ahead | 2 more bytes read, and as many blocking reads. |
 | A last step that stores only its kicks: 22 bytes for 83, and 52 for a reader, who repeats the drift | Written, and dropped before it ran: the job must store the drifted positions while it is timed. |

@@ -36,7 +36,8 @@ inline Remainders remainders_of(const Velocity64& velocity) {
   return {remainder_of(velocity[0]), remainder_of(velocity[1]), remainder_of(velocity[2])};
 }
 
-[[gnu::always_inline]] inline Velocity64 with_remainders(const Velocity& nearest, const Remainders& remainders) {
+[[gnu::always_inline]] inline Velocity64 with_remainders(const Velocity& nearest,
+                                                         const Remainders& remainders) {
   const auto part = [&](int axis) {
     const std::int64_t lacking =
         std::isnormal(nearest[axis]) ? remainders[axis] / kRemainderScale : 0;

@@ -11,8 +11,8 @@ namespace epocharray::dataflow {
 /// phase takes the same fraction of every shard. So every phase has work for every machine, and a
 /// machine keeps the same records from pass to pass, however the passes are cut into phases.
 ///
-/// A machine's workers take the items of its shard round-robin, and so need the same blocks at the
-/// same time. Workers that don't share their blocks have a shard each.
+/// Unless the items have homes, a machine's workers take those of its shard round-robin, and so
+/// need the same blocks at the same time. Workers that don't share their blocks have a shard each.
 class Schedule {
  public:
   /// `ends` has, for each phase, the fraction of each shard that is done after it. They rise to 1.
@@ -29,6 +29,10 @@ class Schedule {
   int phases() const { return static_cast<int>(ends_.size()); }
   int phase_of(std::uint64_t item) const;
   std::vector<std::uint64_t> items_of(int phase) const;
+  /// Which of `parts` equal stretches of its shard holds the item.
+  std::uint64_t part_of_shard(std::uint64_t item, std::uint64_t parts) const {
+    return item * shards_ % items_ * parts / items_;
+  }
   /// The item that runs `waves` positions after `item` in the same shard, if there is one. It may
   /// belong to a later phase.
   std::optional<std::uint64_t> after(std::uint64_t item, std::uint64_t waves = 1) const;

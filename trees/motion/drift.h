@@ -19,8 +19,7 @@ class Drift {
       : space_(&space), usual_(space.clip(usual)), dt_(dt), has_remainders_(has_remainders) {}
 
   /// `state` is the point's after its kick. `into` must not be `before`.
-  [[gnu::always_inline]] End move(const Point& before, const PointState& state,
-                                                Point& into) const {
+  [[gnu::always_inline]] End move(const Point& before, const PointState& state, Point& into) const {
     // An array of velocities would pass through memory, and stall the loads that follow.
     double x = state.velocity[0], y = state.velocity[1], z = state.velocity[2];
     if (has_remainders_) {

@@ -25,8 +25,10 @@ class BatchPass {
   std::optional<std::uint64_t> next_item() const { return expected_[Phase::thread_index()]; }
 
  private:
+  int home_of(std::uint64_t item, const Schedule& schedule) const;
   void run_batches(Phase& phase, std::uint64_t item, const BatchBody& body);
 
+  const Job& job_;
   const Tree& tree_;
   Cut cut_;
   std::uint64_t batch_points_;

@@ -157,13 +157,28 @@ PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
 }
 
 BatchPass::BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points)
-    : tree_(tree), cut_(std::move(cut)), batch_points_(batch_points), expected_(job.threads()) {}
+    : job_(job),
+      tree_(tree),
+      cut_(std::move(cut)),
+      batch_points_(batch_points),
+      expected_(job.threads()) {}
+
+/// A worker that takes consecutive items finds much of each halo in its own cache. The many workers
+/// of a larger machine gain more from working side by side, as they did when they wrote the points.
+int BatchPass::home_of(std::uint64_t item, const Schedule& schedule) const {
+  constexpr std::uint64_t kMostWorkersWithStretches = 4;
+  const Range range = cut_(item);
+  const int owner = range.empty() ? -1 : tree_.points.home_of(range.begin + range.size() / 2);
+  if (owner < 0 || schedule.phases() > 1) return owner;
+  const Range ranks = job_.ranks_on(job_.machine_of(owner));
+  // After a change of the workers, a machine's items no longer make up one shard.
+  const bool has_shard = ranks.size() * schedule.shards() == std::uint64_t(job_.size());
+  if (!has_shard || ranks.size() > kMostWorkersWithStretches) return owner;
+  return static_cast<int>(ranks.begin + schedule.part_of_shard(item, ranks.size()));
+}
 
 Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
-  const auto home = [this](std::uint64_t item) {
-    const Range range = cut_(item);
-    return range.empty() ? -1 : tree_.points.home_of(range.begin + range.size() / 2);
-  };
+  const auto home = [this, schedule](std::uint64_t item) { return home_of(item, schedule); };
   const auto ahead = [this](std::uint64_t item) { expected_[Phase::thread_index()] = item; };
   return {.name = std::move(name),
           .schedule = std::move(schedule),

@@ -8,5 +8,5 @@ target_include_directories(epocharray_cli PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(epocharray_cli PRIVATE EPOCHARRAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(epocharray_cli PRIVATE absl::strings CLI11::CLI11 ea_bench_array ea_bench_failover
                       ea_bench_job ea_bench_par ea_hosts ea_inspection ea_launch ea_display
-                      ea_tree_tasks)
+                      ea_bench_checkpoint ea_tree_tasks)
 add_dependencies(products epocharray_cli)

@@ -39,6 +39,7 @@ Action define_nbody(CLI::App& app);
 
 Action define_bench_job(CLI::App& app);
 Action define_bench_failover(CLI::App& app);
+Action define_bench_checkpoint(CLI::App& app);
 Action define_bench_par(CLI::App& app);
 Action define_bench_hit(CLI::App& app);
 Action define_bench_read(CLI::App& app);

@@ -53,6 +53,7 @@ constexpr Command kCommands[] = {
 constexpr Command kBenchmarks[] = {
     {"job", "The main job: sort, nearest neighbours and gravity", define_bench_job},
     {"failover", "The main job, clean and with a machine lost", define_bench_failover},
+    {"checkpoint", "Writing and restoring checkpoints", define_bench_checkpoint},
     {"par", "The main job's yardstick: nanoflann's rate and the disk's limit", define_bench_par},
     {"hit", "Checkout and release of a cached block", define_bench_hit},
     {"read", "Reads of whole blocks", define_bench_read},

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "bench/array/benchmarks.h"
+#include "bench/checkpoint/checkpoint.h"
 #include "bench/measure/stopwatch.h"
 #include "launcher/link/launcher_link.h"
 #include "options.h"
@@ -40,16 +41,22 @@ std::string as_lines(const bench::Figures& figures) {
   return text;
 }
 
+/// Returns the value of --json.
+std::shared_ptr<bool> add_shared_options(CLI::App& app, uint64_t& seed) {
+  auto json = std::make_shared<bool>(false);
+  app.add_option("--seed", seed, "Decides the data and the order")->capture_default_str();
+  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
+  app.add_flag("--json", *json, "End with one line of JSON");
+  return json;
+}
+
 /// Adds the options that all benchmarks share, and those of the cluster. A benchmark's workers have
 /// one compute thread.
 template <class Options>
 Action benchmark(CLI::App& app, ClusterDefaults defaults, std::shared_ptr<Options> options,
                  bench::Figures (*run)(Job&, const Options&)) {
   defaults.threads = 1;
-  auto json = std::make_shared<bool>(false);
-  app.add_option("--seed", options->seed, "Decides the data and the order")->capture_default_str();
-  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
-  app.add_flag("--json", *json, "End with one line of JSON");
+  const std::shared_ptr<bool> json = add_shared_options(app, options->seed);
   return worker_program(app, defaults, [=, name = app.get_name()] {
     const bench::Stopwatch starting;
     Job job = Job::join();
@@ -68,6 +75,25 @@ Action benchmark(CLI::App& app, ClusterDefaults defaults, std::shared_ptr<Option
 }
 
 }  // namespace
+
+Action define_bench_checkpoint(CLI::App& app) {
+  auto options = std::make_shared<bench::CheckpointOptions>();
+  const std::shared_ptr<bool> json = add_shared_options(app, options->seed);
+  add_positive_option(app, "--over-cache", options->array_over_cache,
+                      "The array's size over that of all caches");
+  app.footer("Example: epocharray bench checkpoint --checkpoint /shared/new-folder");
+  const auto cluster =
+      add_job_options(app, {.workers = 8, .machines = 4, .cache_bytes = 64 * kMiB, .threads = 1});
+  return [=] {
+    if (settings_from_launcher()) {
+      report_result(bench::checkpoint_worker(*options).dump());
+    } else {
+      const bench::Figures figures = bench::checkpoint_costs(*cluster);
+      report_result(*json ? figures.dump() : as_lines(figures));
+    }
+    return 0;
+  };
+}
 
 Action define_bench_hit(CLI::App& app) {
   auto options = std::make_shared<bench::HitOptions>();

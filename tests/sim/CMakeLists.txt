@@ -1,5 +1,5 @@
 # The simulated forms of the seams.
-ea_library(sim SOURCES links.cc sim_disk.cc sim_ledger.cc sim_network.cc sim_shared_memory.cc
+ea_library(sim SOURCES links.cc sim_disk.cc sim_folder.cc sim_ledger.cc sim_network.cc sim_shared_memory.cc
            sim_socket.cc world.cc DEPENDS ea_io fmt::fmt)
 target_include_directories(ea_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 ea_test(sim_seams_test SOURCES seams_test.cc DEPENDS ea_sim)

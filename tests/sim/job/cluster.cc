@@ -67,8 +67,21 @@ void Process::start() {
     ++cluster_.report.counts["sim.outdated_workers"];
     cluster_.exit(node_, false);
   };
+  context.settings.checkpoint = cluster_.scenario.checkpoint;
+  if (!context.settings.checkpoint.folder.empty()) {
+    checkpoints_ = cluster_.checkpoints.attach(cluster_.world, loop);
+  }
+  const auto count_news = [&counts = cluster_.report.counts](const checkpoint::News& news) {
+    if (!news.error.empty()) ++counts["sim.checkpoints_failed"];
+    if (news.stops) ++counts["sim.stops_told"];
+  };
   worker_.emplace(
-      context, Worker::Seams{network, *disk_, ledger_, shared_memory_},
+      context,
+      Worker::Seams{network,
+                    *disk_,
+                    ledger_,
+                    shared_memory_,
+                    {.folder = checkpoints_.get(), .tell = count_news}},
       Worker::Hooks{[this](Time until) { hits_until_ = until; }, exit_for_disk, start_again});
   client_.emplace(context, *worker_, hits_until_, cluster_.oracle, cluster_.report);
   scope_.spawn(run_program());

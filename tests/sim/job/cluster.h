@@ -6,6 +6,7 @@
 #include "sim/job/client.h"
 #include "sim/job/scenario.h"
 #include "sim/sim_disk.h"
+#include "sim/sim_folder.h"
 #include "sim/sim_ledger.h"
 #include "sim/sim_shared_memory.h"
 
@@ -43,6 +44,7 @@ class Process {
   SimLedger ledger_;
   std::unique_ptr<Disk> disk_;
   SimSharedMemory shared_memory_;
+  std::unique_ptr<SharedFolder> checkpoints_;
   Time hits_until_{};
   std::optional<Worker> worker_;
   std::optional<Client> client_;
@@ -98,6 +100,7 @@ class Cluster {
   Fabric fabric;
   LedgerService ledger;
   SharedTables shared_tables;
+  SimFolder checkpoints;
   Oracle oracle;
   const Program program;
   std::deque<Machine> machines;

@@ -87,6 +87,14 @@ void for_each_block(const wire::Array& array, Range range,
 
 bool Oracle::observe(const wire::LedgerRecord& record) {
   const wire::LedgerRecord before = std::exchange(ledger_, record);
+  if (record.commit_epoch() != 0 && record.commit_epoch() < restorable_.size()) {
+    commits_ = std::exchange(restorable_, {});
+    commits_.resize(record.commit_epoch() + 1);
+    commits_.back().stamp = wire::last_commit(record);
+    commits_.back().incarnation = record.incarnation().id();
+    check_saved_run();
+    return true;
+  }
   if (before.run() != 0 && record.run() != before.run() &&
       record.purpose().command().digest() == before.purpose().command().digest()) {
     report_.fail("the job lost its run id");

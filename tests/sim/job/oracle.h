@@ -100,6 +100,8 @@ class Oracle {
   /// Call it with the first record of a ledger that was made from the disks. That may undo the last
   /// commit, if no program has been told of it.
   void observe_reopening(const wire::LedgerRecord& record);
+  /// The ledger's first commit will be the restore of one of that job's.
+  void allow_restore_from(const Oracle& earlier) { restorable_ = earlier.commits_; }
   const wire::LedgerRecord& ledger() const { return ledger_; }
   const Commit& last_commit() const { return commits_.back(); }
   const Commit& commit_at(Epoch epoch) const { return commits_.at(raw(epoch)); }
@@ -152,6 +154,7 @@ class Oracle {
   const bool may_skip_repairs_;
   wire::LedgerRecord ledger_;
   std::deque<Commit> commits_;  // By epoch.
+  std::deque<Commit> restorable_;
   std::map<AttemptId, Attempt> attempts_;
   Epoch last_seen_{};
   /// What a reopening has undone. Until a program runs, the next reopening may still choose it.

@@ -48,6 +48,7 @@ struct Scenario {
   bool machine_sharing = true;
   /// If not, the job commits without repairs that find no room, as `export` does.
   bool leaves_two_copies = true;
+  CheckpointSettings checkpoint;
 
   uint64_t phases = 4;
   uint64_t array_extents = 4;

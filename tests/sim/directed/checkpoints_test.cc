@@ -1,0 +1,212 @@
+// Jobs that write and restore checkpoints. Whenever the folder changes, every checkpoint that a
+// loss of power would leave in it is compared with the oracle's commit.
+#include "base/run_list.h"
+#include "checkpoint/choice.h"
+#include "checkpoint/format/series.h"
+#include "platform/disk/posix_folder.h"
+#include "sim/directed/script.h"
+#include "storage/codec/encoded_block.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using checkpoint::Manifest;
+using Blocks = std::map<BlockId, std::string>;
+
+constexpr uint64_t kPhases = 14;
+
+Blocks blocks_of(SharedFolder& folder, const Manifest& manifest) {
+  Blocks blocks;
+  const Buffer bytes = Buffer::of(std::string(zero_block()));
+  for (const checkpoint::DataFile& file : manifest.files()) {
+    const auto reader = run_now(checkpoint::DataFileReader::open(folder, file, kBlockBytes));
+    for_each_in(file.extents(), [&](uint64_t extent, uint32_t) {
+      const checkpoint::ExtentPlaces places = run_now(reader.locate(ExtentId{extent}));
+      for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+        if (places[position].encoded_bytes == 0) continue;
+        run_now(reader.read({&places[position], 1}, bytes));
+        EXPECT_TRUE(expand(bytes.span(), places[position].encoded_bytes));
+        if (bytes.view() != zero_block())
+          blocks[block_at(ExtentId{extent}, position)] = bytes.view();
+      }
+    });
+  }
+  return blocks;
+}
+
+void audit_checkpoints(Cluster& cluster) try {
+  SimFolder durable = cluster.checkpoints.durable_part();
+  const auto folder = durable.look();
+  for (const uint64_t sequence : run_now(checkpoint::list_sequences(*folder))) {
+    const Manifest manifest = run_now(checkpoint::read_manifest(*folder, sequence)).value();
+    Blocks expected;
+    for (const auto& [block, bytes] :
+         cluster.oracle.commit_at(Epoch{manifest.commit().epoch()}).blocks) {
+      expected[block] = *bytes;
+    }
+    if (blocks_of(*folder, manifest) != expected) throw std::runtime_error("it has wrong bytes");
+    for (const checkpoint::DataFile& file : manifest.files()) {
+      ++cluster.report.counts[file.name().sequence() < sequence ? "shared_files" : "own_files"];
+    }
+  }
+} catch (const std::exception& error) {
+  cluster.report.fail(std::string("checkpoint: ") + error.what());
+}
+
+Task<> change_a_little(Client& client) {
+  const uint64_t phase = client.phases_passed();
+  const uint64_t size = whole_array(client).end;
+  const uint64_t begin = scramble(phase) % (size - 2 * kExtentBytes);
+  const Range range{begin, begin + (phase % 5 == 2 ? 2 * kExtentBytes : 5000)};
+  if (phase % 5 >= 3) {
+    wire::Array array = client.arrays().at(kArray);
+    array.set_size(phase % 5 == 3 ? size - kExtentBytes - 9999 : size + kExtentBytes + 9999);
+    const wire::Edit::Kind kind = phase % 5 == 3 ? wire::Edit::SHRINK : wire::Edit::GROW;
+    co_await client.edit(kind, array);
+  } else if (client.rank_info().rank == client.rank_info().size - 1) {
+    Task<bool> change = phase % 5 == 2 ? client.discard(kArray, range) : client.put(kArray, range);
+    co_await change;
+  }
+  co_await sleep(client.loop(), 30ms);
+}
+
+/// A job that takes one checkpoint after another.
+struct Job : Script {
+  explicit Job(Scenario scenario, const Body& body = change_a_little)
+      : Script(with_checkpoints(std::move(scenario)), program(body)) {
+    cluster.checkpoints.on_change = [this] { audit_checkpoints(cluster); };
+  }
+
+  static Scenario with_checkpoints(Scenario scenario) {
+    scenario.checkpoint = {.folder = "shared", .interval = 5ms};
+    return scenario;
+  }
+  static std::vector<Body> program(const Body& body) {
+    std::vector<Body> bodies(kPhases + 1, body);
+    bodies.front() = create_and_fill;
+    bodies.back() = read_all;
+    return bodies;
+  }
+
+  Manifest last() {
+    return run_now(checkpoint::read_last(*cluster.checkpoints.durable_part().look()))
+        .value_or(Manifest());
+  }
+  void go_on_from(Job& earlier) {
+    cluster.checkpoints.files = earlier.cluster.checkpoints.durable_part().files;
+    cluster.oracle.allow_restore_from(earlier.cluster.oracle);
+    cluster.relaunch();
+  }
+  void strike_soon() {
+    Random& random = cluster.world.random();
+    cluster.world.run_for(random.between(0ms, 80ms));
+    Machine& victim = random.pick(cluster.machines);
+    const Duration duration = random.between(1ms, 3 * timeout());
+    const std::function<void()> kinds[] = {
+        [&] { faults.crash(*victim.nodes.front(), duration); },
+        [&] { faults.cut_power(victim, duration); },
+        [&] { faults.wipe(victim, duration); },
+        [&] { faults.pause(victim.nodes, duration); },
+        [&] { faults.cut({victim.id}, faults.all_but(victim), duration); },
+        [&] { faults.cut_all_power(duration); }};
+    random.pick(kinds)();
+  }
+  std::map<std::string, uint64_t> finish_with_a_checkpoint() {
+    auto counts = finish();
+    EXPECT_EQ(last().commit().epoch(), kPhases);
+    EXPECT_EQ(checkpoint::run_of(last()).state(), wire::Run::FINISHED);
+    return counts;
+  }
+};
+
+TEST(Checkpoints, HoldTheirCommitWhileLaterOnesRewriteIt) {
+  with_many_seeds({2, 1}, [](const Scenario& scenario) {
+    Job job(scenario, rewrite);
+    job.cluster.checkpoints.latency = job.cluster.world.random().between(1ms, 60ms);
+    return job.finish_with_a_checkpoint();
+  });
+}
+
+TEST(Checkpoints, SurviveFaultsWhileTheyAreWrittenAndRestored) {
+  auto counts = with_many_seeds({2, 1, 1}, [](Scenario scenario) {
+    Job first(scenario);
+    for (const uint64_t epoch : {1, 4, 7}) {
+      first.run_to_epoch(std::max(epoch, first.cluster.oracle.ledger().commit_epoch() + 1));
+      first.strike_soon();
+    }
+    scenario.machines.assign(3 + scenario.seed % 2, 1 + int(scenario.seed % 2));
+    scenario.seed += 1000;
+    Job second(scenario);
+    second.go_on_from(first);
+    second.run_until(
+        [&] { return second.cluster.oracle.ledger().state() == wire::LedgerRecord::RUNNING; });
+    second.strike_soon();
+    return second.finish_with_a_checkpoint();
+  });
+  EXPECT_GT(counts["checkpoint_bytes_restored"], 0);
+  EXPECT_GT(counts["shared_files"], 0);
+}
+
+TEST(Checkpoints, AFolderThatFailsHarmsNeitherTheJobNorAnEarlierOne) {
+  auto counts = with_many_seeds({2, 1}, [](const Scenario& scenario) {
+    Job job(scenario);
+    job.run_to_epoch(2);
+    job.cluster.checkpoints.error_percent = 6;
+    return job.finish();
+  });
+  EXPECT_GT(counts["sim.checkpoints_failed"], 0);
+  EXPECT_EQ(counts["aborts"], 0);
+}
+
+TEST(Checkpoints, ACorruptCopyIsTakenFromTheOtherReplica) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Job job(scenario, computing_for(30ms));
+    job.run_to_epoch(1);
+    job.faults.rot_blocks(job.machine(1), 20);
+    return job.finish_with_a_checkpoint();
+  });
+  EXPECT_GT(counts["corrupt_blocks"], 0);
+  EXPECT_EQ(counts["sim.checkpoints_failed"], 0);
+}
+
+TEST(Checkpoints, AStopIsToldOnlyOnceTheLastCommitIsDurable) {
+  with_many_seeds({2, 1, 1}, [](const Scenario& scenario) {
+    Job job(scenario);
+    job.run_to_epoch(3);
+    job.cluster.world.run_for(job.cluster.world.random().between(0ms, 50ms));
+    job.cluster.nodes.back().process->worker()->checkpoints().ask(1, /*stops=*/true);
+    job.run_until([&] { return job.cluster.report.counts["sim.stops_told"] > 0; });
+    const uint64_t epoch = job.last().commit().epoch();
+    job.cluster.world.run_for(2s);
+    EXPECT_EQ(job.cluster.oracle.ledger().commit_epoch(), epoch);
+    EXPECT_EQ(job.cluster.report.counts["sim.stops_told"], 4);
+    return job.cluster.report.counts;
+  });
+}
+
+TEST(Checkpoints, OfAnotherHistoryAreNeitherSharedNorPruned) {
+  Job other({.seed = 1000});
+  other.run_to_epoch(5);
+  Job job({.seed = 1});
+  job.run_to_epoch(1);
+  job.cluster.checkpoints.on_change = [] {};
+  job.cluster.checkpoints.files = other.cluster.checkpoints.durable_part().files;
+  EXPECT_GT(job.finish()["sim.checkpoints_failed"], 0);
+  EXPECT_EQ(job.last().SerializeAsString(), other.last().SerializeAsString());
+}
+
+TEST(Checkpoints, NeverHoldACommitThatAReopeningUndoes) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Job job(scenario);
+    job.run_to_epoch(2 + scenario.seed % 8);
+    job.cluster.world.run_for(job.cluster.world.random().between(0ms, 2ms));
+    job.faults.destroy(job.machine(0));
+    job.faults.lose_ledger({});
+    return job.finish_with_a_checkpoint();
+  });
+  EXPECT_GT(counts["sim.commits_undone"], 0);
+}
+
+}  // namespace
+}  // namespace epocharray::sim

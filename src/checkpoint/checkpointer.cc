@@ -39,6 +39,7 @@ Checkpointer::Checkpointer(Member& member)
 Task<> Checkpointer::run(const Layout& layout, std::function<Task<>()> wait_for_repairs) {
   if (folder_ == nullptr) co_return;
   layout_ = &layout;
+  schedule_.tell_if_interrupted();
   Loop& loop = member_.context.loop;
   const Member::Decide decide = std::bind_front(&Checkpointer::decide, this);
   for (bool has_stopped = false; !has_stopped;) {
@@ -48,6 +49,7 @@ Task<> Checkpointer::run(const Layout& layout, std::function<Task<>()> wait_for_
     const Time began = loop.now();
     Part result = plan;
     if (plan.has_name()) {
+      schedule_.note_begun(plan);
       // The news of the planned commit may still be on its way here.
       while (raw(epoch()) < plan.epoch()) co_await changed_.wait();
       co_await wait_for_repairs();

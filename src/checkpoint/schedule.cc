@@ -29,7 +29,19 @@ Part Schedule::wishes() const {
   return part;
 }
 
+void Schedule::note_begun(const Part& plan) {
+  // Its id differs from the attempt's, whose real end other workers may have told of.
+  if_interrupted_ = {~plan.attempt(), plan.epoch(), "an abort interrupted it, so it begins again"};
+}
+
+void Schedule::tell_if_interrupted() {
+  if (!if_interrupted_) return;
+  seams_.tell(*std::exchange(if_interrupted_, std::nullopt));
+  due_ = context_.loop.now();
+}
+
 void Schedule::hear(const News& news) {
+  if_interrupted_.reset();
   const Duration interval = context_.settings.checkpoint.interval;
   due_ = context_.loop.now() +
          (news.error.empty() ? interval : std::min(interval, kLongestRetryDelay));

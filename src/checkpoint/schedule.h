@@ -28,6 +28,10 @@ class Schedule {
   /// Asks for a checkpoint. A request may be repeated, also for a while after its answer.
   void ask(uint64_t request, bool stops);
   Part wishes() const;
+  /// From here to `hear`, a checkpoint is under way.
+  void note_begun(const Part& plan);
+  /// At the start of a generation. Aborts could otherwise keep checkpoints from ending, unnoticed.
+  void tell_if_interrupted();
   void hear(const News& news);
   bool has_stopped() const { return has_stopped_; }
 
@@ -48,6 +52,7 @@ class Schedule {
   Time due_;
   std::map<uint64_t, bool> requests_;  // Whether each stops the job.
   std::deque<uint64_t> answered_;
+  std::optional<News> if_interrupted_;
   bool has_stopped_ = false;
 };
 

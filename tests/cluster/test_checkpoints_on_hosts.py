@@ -1,7 +1,7 @@
 """The main job moves between pretend hosts by way of its checkpoints."""
 import signal
 
-from harness import EPOCHARRAY
+from harness import EPOCHARRAY, wait_until
 
 MAIN_JOB = ["bench", "job", "--points", 300_000, "--steps", 6, "--json"]
 ANSWERS = "ok", "neighbour_digest", "motion_digest"
@@ -23,3 +23,35 @@ def test_the_main_job_stops_on_four_hosts_and_finishes_on_three_others(folder, s
         assert [result[key] for key in ANSWERS] == [clean.succeeds().result()[key] for key in ANSWERS]
     said = second[4].stdout + second[4].stderr
     assert "restoring the checkpoint" in said and "gravity 1: started" not in said
+
+
+def test_hosts_are_paused_cut_off_and_killed_while_checkpoints_are_written_and_restored(
+        folder, start, make_hosts):
+    clean = start(*MAIN_JOB, "--workers", 4, "--cache", "16MiB")
+    hosts = make_hosts(7)
+    job = ["--cache", "16MiB", "--checkpoint", folder / "ckpt", "--checkpoint-every", "1ms",
+           "--failure-timeout", 2, "--resume", "--", EPOCHARRAY, *MAIN_JOB]
+
+    def wait_for_a_new_data_file():
+        before = set(folder.glob("ckpt/data-*"))
+        wait_until(lambda: set(folder.glob("ckpt/data-*")) - before, "a checkpoint to begin")
+
+    first = hosts.launch_all(*job, among=range(4))
+    for strike, undo in (
+            (lambda: hosts.signal(1, signal.SIGSTOP), lambda: hosts.signal(1, signal.SIGCONT)),
+            (lambda: hosts.isolate(1), hosts.heal)):
+        wait_for_a_new_data_file()
+        strike()
+        saved = first[0].stderr.count("is saved")
+        first[0].wait_for_output("is saved", times=saved + 2)
+        undo()
+    wait_for_a_new_data_file()
+    hosts.crash(*range(4))
+    start("verify", "--dir", "ckpt").succeeds()
+
+    second = hosts.launch_all(*job, among=range(4, 7))
+    second[4].wait_for_output("restoring the checkpoint")
+    hosts.destroy(4)
+    result = second[5].succeeds().result()
+    assert [result[key] for key in ANSWERS] == [clean.succeeds().result()[key] for key in ANSWERS]
+    start("verify", "--dir", "ckpt").succeeds()

@@ -48,7 +48,9 @@ class OpenFile final : public SharedFile {
     });
   }
   Task<> sync() override {
-    return connection_.call([file = file_, bytes = file_->bytes] { file->durable = bytes; });
+    return connection_.call([file = file_, bytes = file_->bytes] {
+      file->durable = std::make_shared<SimFolder::File>(SimFolder::File{bytes});
+    });
   }
 
  private:
@@ -114,7 +116,7 @@ SimFolder SimFolder::durable_part() const {
   SimFolder left;
   for (const auto& [name, file] : files) {
     if (file->durable)
-      left.files[name] = std::make_shared<File>(File{*file->durable, file->durable});
+      left.files[name] = file->durable->bytes == file->bytes ? file : file->durable;
   }
   return left;
 }

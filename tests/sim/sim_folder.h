@@ -12,7 +12,7 @@ class SimFolder {
  public:
   struct File {
     std::string bytes;
-    std::optional<std::string> durable;
+    std::shared_ptr<File> durable;  ///< As of its last sync.
   };
 
   /// A process's view. A call takes effect after a delay, even if the process has died meanwhile.

@@ -40,7 +40,8 @@ def test_every_command_has_an_example_and_it_uses_options_that_exist():
 def test_a_commands_own_options_and_examples_come_before_those_that_it_shares():
     commands = dict(helps())
     for command, text in commands.items():
-        assert not options_in(text.partition("\nExample")[0]) & {"--tls", "--metrics", "--units"}, command
+        first = options_in(text.partition("\nExample")[0])
+        assert not first & {"--tls", "--metrics", "--units"}, command
     first = options_in(commands["match",].partition("\nExample")[0])
     assert first == {"--help", "--reference", "--radius", "--output", "--json"}
 

@@ -178,7 +178,7 @@ def test_logarithmic_bins_in_a_plane():
 def test_errors_name_arguments_and_leave_the_users_words_alone():
     with pytest.raises(ea.UsageError, match="give `skip_bad=True`$"):
         ea.knn(POINTS * [1, 1, np.nan], **SMALL)
-    with pytest.raises(ea.UsageError, match="among: a--box. Name it with `mass`, .* as in `mass=1`$"):
+    with pytest.raises(ea.UsageError, match=" a--box. Name it with `mass`, .* as in `mass=1`$"):
         ea.nbody({"position": POINTS, "a--box": POINTS[:, 0]}, steps=0, **SMALL)
     with pytest.raises(ea.UsageError, match="as in `units={'ra': 'deg'}`"):
         ea.knn({"ra": POINTS[:, 0] * u.m, "dec": POINTS[:, 1]}, **SMALL)

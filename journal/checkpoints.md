@@ -25,13 +25,15 @@ so the times are rough. "Over plain" is the rate over that of eight threads that
 | | | blocking | 1.32 s | 0.63 | 1.31 s | 2.56 s | 0.21 |
 | | in memory | background | 0.91 s | 0.80 | 0.19 s | 1.94 s | 0.25 |
 | | | blocking | 0.82 s | 0.98 | 0.77 s | 1.90 s | 0.21 |
+| 9.7 GB | in memory | background | 7.45 s | 0.96 | 0.16 s | 12.7 s | 0.36 |
+| | | blocking | 9.35 s | 0.77 | 9.34 s | 10.4 s | 0.45 |
 
-After 1.08% of the extents changed, a checkpoint wrote 1.09% of the bytes. A worker's peak memory was 28 MiB over its cache, and it writes one file.
+After 1.08% of the extents changed, a checkpoint wrote 1.09% of the bytes. A worker's peak memory was 28 MiB over its cache (36 with the large array), and it writes one file.
 
 The blocking version stops the program for the whole write and gains little, so the background is the default. `--blocking-checkpoints` remains for full disks.
 
 On one disk, writing takes the plain read plus the plain write (0.49 + 0.85 s), which is that disk's limit. Restoring misses its mark of 0.7. It reads once and writes
-two copies, so on one disk it can't pass 0.23. With the stores in memory it was no nearer, perhaps because that took processors which others were using. That was not profiled.
+two copies, so on one disk it can't pass 0.23. With the stores in memory it still fell short, perhaps because that took processors which others were using. That was not profiled.
 
 ## Limits
 

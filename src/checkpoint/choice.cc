@@ -19,14 +19,14 @@ bool goes_on(const Settings& settings) {
 bool resumes(const Settings& settings, const wire::Run& run) {
   const std::string& name = settings.command.name;
   return asks_to_resume(settings.start) ||
-         (settings.start == Start::plain && !name.empty() && name == run.command().name());
+         (settings.spares_saved_run && !name.empty() && name == run.command().name());
 }
 
 /// Refuses what a store with this run would refuse, before any time is spent on restoring it.
 void check_may_follow(const wire::Run& run, Settings settings) {
   wire::LedgerRecord record;
   *record.mutable_saved_run() = run;
-  if (resumes(settings, run) && settings.start == Start::plain) settings.start = Start::resume;
+  if (resumes(settings, run) && !asks_to_resume(settings.start)) settings.start = Start::resume;
   std::string why = why_refused(record, settings);
   *record.mutable_purpose() = purpose_of(settings);
   if (why.empty() && !resumes(settings, run)) why = why_not_to_commit(record);

@@ -98,6 +98,20 @@ def test_a_job_goes_on_from_whichever_descends_from_the_other(run, hold):
     finishes_from(12, run("third", "--resume", workers=1))
 
 
+def test_a_named_run_needs_no_resume_and_another_name_is_refused(run, hold):
+    hold(2)
+    stop_in(2, run("first", "--run", "a", workers=1))
+    hold()
+    other = run("second", "--run", "b", workers=1)
+    assert other.wait(60) != 0 and "would replace an unfinished run" in other.cause
+    finishes_from(2, run("second", "--run", "a", workers=1))
+
+
+def test_the_benchmark_checks_what_it_restores(start):
+    result = start("bench", "checkpoint", "--workers", 2, *SIZES, "--json").succeeds().result()
+    assert result["ok"] and 0 < result["increment_over_full"] < 0.03
+
+
 def test_other_histories_and_damage_are_refused(folder, run, hold):
     hold(2)
     stop_in(2, run("first", workers=1))

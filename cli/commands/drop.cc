@@ -74,6 +74,10 @@ int drop(const Names& patterns) {
     finished.add_integers(are_dropped(patterns, names, job));
     if (reduce_now(finished).integers(0) > 0) return;
     names = arrays_named_by(patterns, job);
+    for (const std::string& name : names) {  // Their sources can't go before them.
+      forget_dropped_derived(job, name);
+      if (job.exists(name) && job.open(name).is_derived()) job.open(name).drop();
+    }
     for (const std::string& name : names) {
       if (job.exists(name)) trees::drop_with_parts(job, name);
     }

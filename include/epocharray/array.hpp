@@ -63,6 +63,8 @@ class RawArray {
   const std::string& name() const { return info().name; }
   std::uint64_t size() const;
   std::uint64_t records_per_block() const;
+  /// Whether the array has one copy and a recipe, in place of two copies. See Job::derive.
+  bool is_derived() const;
   /// An *extent* is a run of consecutive blocks that one worker owns. A worker that rewrites a
   /// whole extent becomes its owner, if that worker has room.
   std::uint64_t records_per_extent() const;
@@ -170,6 +172,7 @@ class RawArray {
 
  private:
   friend class Accumulating;
+  friend class detail::Client;
   std::shared_ptr<detail::ArrayState> state_;
   detail::AttemptId attempt_{};  // Set by Accumulating::on.
 };

@@ -175,6 +175,23 @@ struct PhaseLoop {
   std::function<void()> step;
 };
 
+/// How to make derived arrays, one *part* at a time. See Job::derive.
+struct Recipe {
+  std::vector<RawArray> arrays;   ///< What it makes. They have one size, and are dropped together.
+  std::vector<RawArray> sources;  ///< All arrays that `make` reads. None may be derived.
+  std::uint64_t parts = 0;
+  /// The records that a part makes in each array. The parts must cover the arrays in order. It is
+  /// called inside a phase, so it may read the sources.
+  std::function<Range(std::uint64_t part)> records_of;
+  /// Overwrites those records. It runs as an item of a loop. In a remake its reductions are
+  /// dropped.
+  std::function<void(Phase&, std::uint64_t part)> make;
+  /// Set it if other arrays depend on the exact bytes, as an index does on an order. A remake that
+  /// gives other bytes then throws DataUnavailable. It gains nothing
+  /// otherwise, and so is off (journal/derived-arrays.md).
+  bool must_match = false;
+};
+
 /// One worker's membership of a job. A process has one, which a child that it forks can't use.
 ///
 /// A program deals with failures in one of two ways, and can't mix them. Either it uses `phase`,
@@ -270,6 +287,34 @@ class Job : public Accumulating {
   /// What `set_attribute` has set, as of the last sync that this program has passed.
   std::optional<std::string> attribute(std::string_view name) const;
   std::vector<std::string> attribute_names() const;
+
+  // ---- Derived arrays
+
+  /// Collective, between phases. Fills an array by calling `make` for each of its chunks, and keeps
+  /// only one copy of it. That halves its disk space and writes, and sends none of it to another
+  /// machine. If a machine is lost or a block is corrupt, the library calls `make` for the missing
+  /// chunks before the next attempt at a phase:
+  ///
+  ///     const Array<float> speed = job.array<float>("speed", stars.size());
+  ///     job.derive(speed.chunks(speed.records_per_extent()), {stars}, [=](Range range) { ... });
+  ///
+  /// So `make` must stay valid until the array is dropped. It must overwrite its range, and depend
+  /// only on `sources` and on values that a replay sees again: not on files, the time or the rank.
+  /// If it gives other bytes than it did at first, as another processor's rounding may, the whole
+  /// array is remade.
+  ///
+  /// Until the array is dropped, its sources can't be written, resized or dropped. Nor can the
+  /// array be written or resized, except that whole extents may be discarded. It belongs to this
+  /// run: no other run sees it, and it is dropped when the program ends well. To keep its contents,
+  /// copy them into an ordinary array.
+  ///
+  /// Another call makes the array anew. But if an earlier step of a `loop` has derived it, the call
+  /// only gives the recipe again. Each step must do so before its first phase, since a worker may
+  /// skip steps.
+  void derive(const Chunks& chunks, std::vector<RawArray> sources, std::function<void(Range)> make);
+  /// The same for several arrays that are made together, or for uneven parts. If `make_all` is
+  /// given, it fills the arrays the first time, in phases of its own that may do other work too.
+  void derive(const Recipe& recipe, const std::function<void()>& make_all = nullptr);
 
   // ---- Phases, or explicit syncs
 

@@ -27,6 +27,11 @@ class Array(Readable):
 
     _native: _native.Array
 
+    @property
+    def is_derived(self) -> bool:
+        """Whether it has one copy and a recipe, in place of two copies. See Job.derive."""
+        return self._native.is_derived()
+
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # Its contents change, so no two graphs may share its tasks.
 

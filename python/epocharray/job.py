@@ -214,6 +214,30 @@ class Job(Reductions):
         """The names of the store's arrays."""
         return iter(self._job.array_names())
 
+    def derive(self, array: Array, sources: Sequence[Array], make: Callable[[slice], object],
+               rows: Optional[int] = None) -> None:
+        """Collective, between phases. Fills `array` by calling `make` with slices of `rows`, and
+        keeps one copy of it. What a lost machine had is made again before the next phase.
+
+        `make` must overwrite its slice, and read only `sources`. Those can't change until the array
+        is dropped, which the program's end does at the latest. A step of a `loop` must repeat the
+        call for an array that an earlier step has derived. That only gives the recipe again.
+        """
+        if isinstance(sources, Array) or not all(isinstance(x, Array) for x in (array, *sources)):
+            raise TypeError("derive takes an array of the store, and a list of such arrays")
+        step, length = operator.index(array.chunks[0] if rows is None else rows), len(array)
+        if step < 1:
+            raise ValueError("a slice must have at least one row")
+
+        def make_slice(index: int) -> None:
+            if make(slice(index * step, min((index + 1) * step, length))) is not None:
+                raise UsageError("a recipe must write its slice of the array, and return nothing")
+            _views.release_leftovers()
+
+        _views.release_leftovers()
+        self._job.derive(array._native, [source._native for source in sources],
+                         step * array._records_per_row, make_slice)
+
     def phase(self, name: str, body: Callable[[Phase], object]) -> Results:
         """Collective. Runs `body` and syncs; after a failure, recovers and runs it again.
 

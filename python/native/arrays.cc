@@ -162,6 +162,7 @@ void bind_arrays(py::module_& module) {
       .def_property_readonly("record_bytes", info(&ArrayInfo::record_bytes))
       .def_property_readonly("type", info(&ArrayInfo::type))
       .def("records_per_block", [](Handle self) { return self.array.records_per_block(); })
+      .def("is_derived", [](Handle self) { return self.array.is_derived(); })
       .def("records_per_extent", [](Handle self) { return self.array.records_per_extent(); })
       .def("get", get)
       .def("put", put)

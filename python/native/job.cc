@@ -85,6 +85,22 @@ void run_loop(Session& session, const std::string& name, const py::function& sav
   session.call([&](Job& job) { job.loop(name, loop); });
 }
 
+/// The Job keeps the recipe, and copies and destroys it without the GIL.
+void derive(Session& session, const ArrayHandle& made, const py::list& from, std::uint64_t records,
+            const py::function& make) {
+  std::vector<RawArray> sources;
+  for (const py::handle source : from) sources.push_back(source.cast<const ArrayHandle&>().array);
+  const std::shared_ptr<py::function> kept(new py::function(make),
+                                           [](const py::function* function) {
+                                             const py::gil_scoped_acquire gil;
+                                             delete function;
+                                           });
+  session.call([&](Job& job) {
+    job.derive(made.array.chunks(records), sources,
+               [kept, records](Range range) { call_back(*kept, range.begin / records); });
+  });
+}
+
 template <class T>
 void reduce(const ReductionsHandle& handle, const std::string& name, Reduce how,
             const py::buffer& values) {
@@ -212,6 +228,7 @@ void bind_job(py::module_& module) {
       .def("fail", &Session::fail)
       .def("phase", run_phase)
       .def("loop", run_loop)
+      .def("derive", derive)
       .def("set_progress",
            [](Session& self, const std::string& words, double done, double total) {
              self.call([&](Job& job) { job.set_progress(words, done, total); });

@@ -8,6 +8,10 @@ using detail::ArrayState;
 namespace {
 
 wire::Edit edit_of(const ArrayState& array, wire::Edit::Kind kind) {
+  array.check_is_no_source();
+  if (array.is_derived() && kind != wire::Edit::DROP) {
+    throw UsageError("array '" + array.info.name + "' is derived, so it can't be resized");
+  }
   wire::Edit edit;
   edit.set_kind(kind);
   edit.set_drops_all_attributes(kind == wire::Edit::DROP);
@@ -24,6 +28,7 @@ uint64_t RawArray::size() const {
   return info().size;
 }
 
+bool RawArray::is_derived() const { return existing(state_).is_derived(); }
 uint64_t RawArray::records_per_block() const { return existing(state_).records_per_block; }
 uint64_t RawArray::records_per_extent() const { return records_per_block() * kExtentBlocks; }
 

@@ -3,6 +3,18 @@
 #include <fmt/format.h>
 
 namespace epocharray {
+namespace {
+
+void note_derivations(detail::ArrayState& state, const Catalogue& catalogue) {
+  const wire::Array* array = catalogue.find(state.id);
+  const ArrayId recipe{array != nullptr ? array->derivation().recipe() : 0};
+  const wire::Array* made = catalogue.made_from(state.id);
+  const std::string source_of = made != nullptr ? made->name() : "";
+  if (state.recipe != recipe) state.recipe = recipe;
+  if (state.source_of != source_of) state.source_of = source_of;
+}
+
+}  // namespace
 
 void check_type(const wire::Array& array, std::string_view type) {
   if (!type.empty() && !array.type().empty() && array.type() != type) {
@@ -25,7 +37,7 @@ wire::Array encode(const ArrayInfo& info, ArrayId id) {
   return array;
 }
 
-RawArray ArrayHandles::handle(const wire::Array& array) {
+RawArray ArrayHandles::handle(const wire::Array& array, const Catalogue& catalogue) {
   for (const auto& handle : handles_) {
     auto state = handle.lock();
     if (state && state->exists && state->id == ArrayId{array.id()}) return RawArray(state);
@@ -33,6 +45,7 @@ RawArray ArrayHandles::handle(const wire::Array& array) {
   auto state = std::make_shared<detail::ArrayState>(
       detail::ArrayState{client_, ArrayId{array.id()}, info_of(array),
                          Geometry(array, block_bytes_).records_per_block, true});
+  note_derivations(*state, catalogue);
   handles_.push_back(state);
   return RawArray(state);
 }
@@ -51,6 +64,7 @@ void ArrayHandles::update(const Catalogue& catalogue) {
     // Store only what has changed: a long loop's items may be reading the other arrays' states.
     if (state->exists != exists) state->exists = exists;
     if (state->info.size != size) state->info.size = size;
+    note_derivations(*state, catalogue);
     return false;
   });
 }

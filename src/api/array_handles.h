@@ -19,7 +19,7 @@ class ArrayHandles {
   ~ArrayHandles() { update({}); }
 
   /// All handles of one array share their state.
-  RawArray handle(const wire::Array& array);
+  RawArray handle(const wire::Array& array, const Catalogue& catalogue);
   void update(const Catalogue& catalogue);
 
  private:

@@ -14,6 +14,12 @@ struct ArrayState {
   ArrayInfo info;  ///< With a size of 0 while the array does not exist.
   uint64_t records_per_block = 1;
   bool exists = false;
+  ArrayId recipe{};       ///< As in wire::Derivation, if the array is derived.
+  std::string source_of;  ///< The name of an array that is derived from this one, if there is any.
+
+  bool is_derived() const { return recipe != ArrayId{}; }
+  /// Throws UsageError.
+  void check_is_no_source() const;
 
   BlockId block_of(uint64_t record) const { return block_at(id, record / records_per_block); }
   /// The record at which `blocks` blocks end, starting with the block that holds `record`. The
@@ -42,5 +48,7 @@ struct Target {
 /// As `for_access`, for a call that changes what the epoch commits. `handle` is the attempt that
 /// the RawArray names, if any.
 Target for_writing(const std::shared_ptr<ArrayState>& state, AttemptId handle);
+/// The same, but it also allows whole extents of a derived array.
+Target for_discarding(const std::shared_ptr<ArrayState>& state, AttemptId handle, Range range);
 
 }  // namespace epocharray::detail

@@ -109,7 +109,7 @@ RawArray Job::open(std::string_view name, std::string_view type) {
     const wire::Array* array = find_shown(*client_, catalogue, name);
     if (array == nullptr) return std::nullopt;
     check_type(*array, type);
-    return client_->handles().handle(*array);
+    return client_->handles().handle(*array, catalogue);
   };
   std::optional<RawArray> array = client_->look(open_if_there);
   if (!array && exists(name)) array = client_->look(open_if_there);  // `exists` may catch up.
@@ -154,7 +154,7 @@ RawArray detail::Client::open_or_create(const ArrayInfo& info) {
 RawArray detail::Client::handle(const wire::Array& array) {
   return look([&](const Catalogue& catalogue) {
     const wire::Array* now = catalogue.find(ArrayId{array.id()});
-    RawArray handle = handles_.handle(now != nullptr ? *now : array);
+    RawArray handle = handles_.handle(now != nullptr ? *now : array, catalogue);
     if (now == nullptr) handles_.update(catalogue);
     return handle;
   });
@@ -166,7 +166,7 @@ void detail::Client::edit(const wire::Edit& wanted, AttemptId handle) {
   if (handle != AttemptId{}) runtime_.attempts().check(handle);
   rules_.note_try_to_change();
   if (rules_.is_in_phase()) return edit_now(edit, handle);
-  if (rules_.style() == Style::phases) return edit_in_small_phase(edit);
+  if (rules_.style() == Style::phases) return edit_in_small_phase(name_of(edit), {edit});
   if (!rules_.is_in_setup()) {
     runtime_.enter([&](Worker&) { setup_.check_is_not_repeated(edit); });
     make_setup();
@@ -194,12 +194,13 @@ void detail::Client::edit_now(const wire::Edit& edit, AttemptId handle) {
                         monitoring::Use::others);
 }
 
-void detail::Client::edit_in_small_phase(const wire::Edit& edit) {
+void detail::Client::edit_in_small_phase(std::string_view name,
+                                         const std::vector<wire::Edit>& edits) {
   const Body body = [&] {
-    edit_now(edit);
+    for (const wire::Edit& edit : edits) edit_now(edit);
     return wire::Outcome();
   };
-  check_same_edit(edit, run_phase(name_of(edit), body).step());
+  check_same_edit(edits.back(), run_phase(name, body).step());
 }
 
 // ---- The setup

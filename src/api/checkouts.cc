@@ -147,7 +147,7 @@ std::optional<size_t> detail::wants_single_reads(const ArrayState& array,
     return {};
   }
   const Hit hit{pin.data + offset * array->info.record_bytes, pin.count};
-  if (client.allows_hits()) [[likely]] {
+  if (client.allows_hits() && (!client.may_run_recipe() || recipe_may_use(*array))) [[likely]] {
     return hit;
   }
   Cache::unpin(pin.count);
@@ -270,7 +270,7 @@ bool RawArray::cached(uint64_t record) const {
 }
 
 void RawArray::discard(Range range) const {
-  const Target target = for_writing(state_, attempt_);
+  const Target target = for_discarding(state_, attempt_, range);
   target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
     return attempt.access().discard(target.array.id, range);
   });

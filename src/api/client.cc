@@ -161,7 +161,7 @@ void Client::begin_phases(std::string_view call) {
     return replay_.take_deferred();
   });
   const Finally thaw([this] { runtime_.enter([this](Worker&) { replay_.thaw(); }); });
-  for (const wire::Edit& edit : setup) edit_in_small_phase(edit);
+  for (const wire::Edit& edit : setup) edit_in_small_phase(name_of(edit), {edit});
 }
 
 /// What an interactive program has done between phases must not share the fate of the next phase.
@@ -180,7 +180,7 @@ wire::Outcome Client::phase(std::string_view name, const std::function<void(Phas
   save_interactive_epoch();
   const Finally exit_phase([this] { end_phase(); });
   const wire::Outcome given_before = contribution_.close();  // Only in an interactive job.
-  return run_phase(name, [&] {
+  const Body attempt = [&] {
     contribution_.clear();
     contribution_.add(given_before);
     rules_.enter_phase();
@@ -196,7 +196,8 @@ wire::Outcome Client::phase(std::string_view name, const std::function<void(Phas
     runtime_.attempts().check_all_were_named();
     rules_.check_no_items_skipped();
     return contribution_.close();
-  });
+  };
+  return run_phase(name, attempt, Uses::contents);
 }
 
 void Client::end_phase() {
@@ -214,7 +215,7 @@ wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
 
 /// Before each attempt this checks whether the phase is saved already. An attempt that was aborted
 /// on this worker may have been committed all the same.
-wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
+wire::Outcome Client::run_phase(std::string_view name, const Body& body, Uses uses) {
   runtime_.attempts().lead();
   for (;;) {
     replay_.count_failure_of([&] {
@@ -225,6 +226,11 @@ wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
     // An exception from `skip_if_saved` is not counted as a failed phase. If it were, it could be
     // mistaken for a failure that the saved run had at this place.
     std::optional<wire::Outcome> outcome = skip_if_saved(name);
+    if (!outcome && uses == Uses::contents && is_remake_due()) {
+      if (runtime_.save_gate().is_in_use()) throw RemakeDue();
+      remake_if_due();
+      continue;
+    }
     if (!outcome) replay_.count_failure_of([&] { outcome = try_phase(name, body); });
     if (outcome) return std::move(*outcome);
   }
@@ -253,12 +259,18 @@ void Client::run_checks_after_replay() {
 
 /// Returns nothing if the attempt was aborted and should be retried.
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
+  return try_epoch(name, [&] {
+    for (const wire::Edit& edit : replay_.deferred()) edit_now(edit);
+    return commit_phase(name, body());
+  });
+}
+
+std::optional<wire::Outcome> Client::try_epoch(std::string_view name, const Body& epoch) {
   note_attempt(name);
   runtime_.attempts().begin_next();
   try {
     run_checks_after_replay();
-    for (const wire::Edit& edit : replay_.deferred()) edit_now(edit);
-    wire::Outcome outcome = commit_phase(name, body());
+    wire::Outcome outcome = epoch();
     runtime_.attempts().begin_next();
     return outcome;
   } catch (...) {
@@ -326,16 +338,21 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
     throw;
   }
   forget_epoch();
+  count_commit([&] { replay_.committed(outcome); });
+  return outcome;
+}
+
+/// `apply` runs on the loop.
+void Client::count_commit(const std::function<void()>& apply) {
   if (!unsaved_) has_prefetched_parts_ = false;
   has_committed_ = true;
   runtime_.record([&](Recorder& recorder) {
-    finish_or_die("applying a commit", [&] { replay_.committed(outcome); });
+    finish_or_die("applying a commit", apply);
     const std::lock_guard lock(rank_info_mutex_);
     rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
     recorder.committed(unsaved_ ? stored_epoch_
                                 : Epoch{raw(rank_info_.stamp.epoch) - epoch_offset_});
   });
-  return outcome;
 }
 
 /// For a commit outside phases. If it is refused, the attempt goes on.
@@ -360,10 +377,17 @@ void Client::forget_epoch() {
 void Client::loop(std::string_view name, const PhaseLoop& loop) {
   begin_phases("loop");
   const Replay::Loop open = replay_.enter_loop(name);
-  const Finally close([this] { replay_.exit_loop(); });
+  recipes_.enter_loop();
+  const Finally close([this] {
+    replay_.exit_loop();
+    recipes_.exit_loop();
+  });
   // The state is also saved on entry, so that nested loops never begin at the same ordinal.
   loop.restore(iterate(open, loop, /*is_entry=*/true));
-  while (loop.goes_on()) loop.restore(iterate(open, loop, /*is_entry=*/false));
+  while (loop.goes_on()) {
+    loop.restore(iterate(open, loop, /*is_entry=*/false));
+    recipes_.end_step();
+  }
 }
 
 /// Runs one step (none on entry), and saves the loop's state. Returns the saved state, which is
@@ -509,6 +533,7 @@ void Client::leave() {
           "rank 0 was lost, so this worker starts again to end the program in its place");
     }
     run_checks_after_replay();
+    if (try_to_drop_derived()) continue;
     wire::Outcome farewell;
     parameters_.add_unsaved_to(farewell);
     report_leaving();

@@ -8,6 +8,7 @@
 #include "api/contribution.h"
 #include "api/kept_reads.h"
 #include "api/parameters.h"
+#include "api/recipes.h"
 #include "api/rules.h"
 #include "api/runtime.h"
 #include "api/unsaved_phases.h"
@@ -100,6 +101,17 @@ class Client {
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
+  /// As in Job. These five are in derived.cc.
+  void derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all);
+  /// Collective. Makes one attempt to remake the lost extents of derived arrays.
+  void remake_if_due();
+  /// Throws UsageError if a derivation forbids the write.
+  void check_may_write(const ArrayState& array) const;
+  /// For a derived array. Throws DataUnavailable.
+  void check_is_whole(const ArrayState& array);
+  static ArrayId id_of(const RawArray& array);
+  bool may_run_recipe() const { return is_remaking_ || recipe_at_work_ != ArrayId{}; }
+
   /// Returns `question(catalogue)`, asked on the loop, for the catalogue at the program's present
   /// position. During a replay that is older than the store's.
   template <class Question>
@@ -148,7 +160,12 @@ class Client {
   void end_phase();
   void save_interactive_epoch();
   void note_attempt(std::string_view phase);
-  wire::Outcome run_phase(std::string_view name, const Body& body);
+  /// Whether a phase may use the contents of arrays, and so needs the derived ones whole.
+  enum class Uses { catalogue, contents };
+  wire::Outcome run_phase(std::string_view name, const Body& body, Uses uses = Uses::catalogue);
+  /// Runs `epoch`, which must commit, as an attempt. Returns nothing if that should be retried.
+  std::optional<wire::Outcome> try_epoch(std::string_view name, const Body& epoch);
+  void count_commit(const std::function<void()>& apply);
   std::optional<wire::Outcome> skip_if_saved(std::string_view name);
   std::string iterate(const Replay::Loop& open, const PhaseLoop& loop, bool is_entry);
   std::optional<wire::Outcome> try_phase(std::string_view name, const Body& body);
@@ -164,8 +181,16 @@ class Client {
   void roll_back_or_retire();
   void abort_if_a_handle_said_so();
 
+  std::string lost_extents();
+  bool is_remake_due();
+  wire::Outcome commit_remake();
+  void run_recipes(const std::string& lost);
+  void check_has_matched(const RawArray& array);
+  wire::Outcome commit_between_phases(wire::Outcome mine);
+  bool try_to_drop_derived();
+
   void edit_now(const wire::Edit& edit, AttemptId handle = {});
-  void edit_in_small_phase(const wire::Edit& edit);
+  void edit_in_small_phase(std::string_view name, const std::vector<wire::Edit>& edits);
   bool add_to_setup(const wire::Edit& edit);
   void make_setup();
   void save_edits_at_end();
@@ -192,6 +217,9 @@ class Client {
   Accumulators accumulators_;
   Rules rules_;
   KeptReads kept_reads_;
+  Recipes recipes_;
+  std::atomic<ArrayId> recipe_at_work_{};  // It is making its arrays for the first time.
+  std::atomic<bool> is_remaking_ = false;
   const Generation first_generation_ = rank_info_.stamp.generation;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;

@@ -39,16 +39,21 @@ std::vector<Results> LongLoop::run() {
   attempts.lead();
   const Finally lead_again([&] { attempts.lead(); });  // The saver leads meanwhile.
   check_saved_count();
+  while (!run_threads()) client_.remake_if_due();
+  return std::move(results_);
+}
+
+/// Returns false if the loop has stopped early, since derived arrays have lost extents.
+bool LongLoop::run_threads() {
   gate_.begin_loop(client_.loop_threads());
   const Finally end_loop([this] { gate_.end_loop(); });
-  std::future<void> saver;
+  std::future<bool> saver;
   const auto start_saver = [&] {
-    saver = std::async(std::launch::async, [this] { run_phases(); });
+    saver = std::async(std::launch::async, [this] { return run_phases(); });
   };
   run_on_threads(
       client_, [this] { work(); }, start_saver);
-  saver.get();
-  return std::move(results_);
+  return saver.get();
 }
 
 /// This comes before the loop's saved phases are skipped, so that `describe` sees the catalogue
@@ -82,12 +87,16 @@ void LongLoop::check_count(uint64_t count, uint64_t saved) const {
 
 /// A worker that has unfinished items saves from within the phase's body. A worker that has none
 /// returns from the body, and learns from the phase's results whether other workers have any left.
-void LongLoop::run_phases() {
+bool LongLoop::run_phases() {
   SaveGate::enter_as_saver();
   const Finally end_loop([this] { gate_.end_loop(); });
   for (;;) {
     const auto body = [this](Phase& phase) { run_attempt(phase); };
-    if (!take_in(client_.phase(name_, body))) return;
+    try {
+      if (!take_in(client_.phase(name_, body))) return true;
+    } catch (const RemakeDue&) {
+      return false;
+    }
     client_.runtime().record([](Recorder& recorder) { recorder.continue_phase(); });
   }
 }

@@ -35,7 +35,8 @@ class LongLoop {
   void check_saved_count();
   void check_count(uint64_t count, uint64_t saved) const;
   void describe_in_phase();
-  void run_phases();
+  bool run_threads();
+  bool run_phases();
   void run_attempt(const Phase& phase);
   Assignment assign_items();
   void begin_phase(Assignment assignment);

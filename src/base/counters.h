@@ -30,6 +30,7 @@ namespace epocharray {
   X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(parts_logged)          \
   X(extents_moved) X(extents_released) X(peak_disk_bytes) X(prepared_disk_bytes) X(part_messages) \
   X(extents_placed) \
+  X(parts_remade) \
   X(backups_placed) \
   X(backup_hints_ignored) \
   X(log_pages_read) X(log_runs_spilled) X(frames_borrowed) X(frames_recalled)                     \

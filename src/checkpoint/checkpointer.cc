@@ -176,6 +176,7 @@ Task<> Checkpointer::make_plan(Part& plan) {
     throw UsageError(why_diverged(*folder_, *last, manifest_));
   if (!layout_->unavailable().empty()) throw DataUnavailable("some records have no copy");
   Metadata portable(metadata.block_bytes(), portable_metadata(metadata));
+  portable.note_lost(layout_->lost());
   if (is_last_ && ended_run_ == metadata.run().id() &&
       member_.context.settings.start != Start::visit) {
     portable.finish_run();
@@ -196,6 +197,8 @@ Task<> Checkpointer::make_plan(Part& plan) {
         base.commit().epoch() == plan.epoch() && base.files_size() == last->files_size();
     if (is_same && (!is_last_ || run_of(base).state() == portable.run().state())) co_return;
     if (!schedule_.changed) schedule_.changed.emplace(epoch());
+    // An extent that counts as lost must not come back with an older file.
+    if (layout_->lost() != metadata.derived().lost()) base.clear_files();
     share_files(base,
                 schedule_.changed->unchanged_since(Epoch{base.commit().epoch()}, metadata.map()),
                 manifest_);

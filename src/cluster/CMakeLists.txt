@@ -4,7 +4,8 @@ ea_library(membership
   DEPENDS ea_ledger_record)
 
 ea_library(ownership
-  SOURCES ownership/layout.cc ownership/ownership_map.cc ownership/placer.cc
+  SOURCES ownership/derived_extents.cc
+          ownership/layout.cc ownership/ownership_map.cc ownership/placer.cc
   DEPENDS ea_rpc absl::btree absl::flat_hash_map)
 
 ea_library(metadata

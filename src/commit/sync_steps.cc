@@ -2,6 +2,7 @@
 
 #include "base/run_list.h"
 #include "cluster/collectives/changes.h"
+#include "commit/derived_commit.h"
 #include "ledger/record/runs.h"
 #include "recovery/block_report.h"
 
@@ -121,12 +122,17 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
     *delta.mutable_same_blocks_as() = encode(durable_state_.committed());
     strays = dropped_among(std::move(strays), changes.outcome().step());
   } else {
-    delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));
+    delta.set_moves(merge_runs(layout.amendments().encode(), moves_with_losses(changes, layout)));
   }
   CommitPlan plan(durable_state_.metadata(), layout, delta, peers_.self(), strays);
 
   co_await attempt.close_claims();
   co_await wait_if_curable(finish_blocks(attempt.merger(), plan, layout, delta));
+  co_await record_derived(rounds_, durable_state_.store(), durable_state_.metadata(), layout,
+                          changes, delta);
+  if (may_lose_derived(changes)) {
+    plan = CommitPlan(durable_state_.metadata(), layout, delta, peers_.self(), strays);
+  }
   if (!changes.skips_repairs()) co_await wait_if_curable(add_repairs(plan, layout, repairs));
 
   const Store& store = durable_state_.store();

@@ -35,6 +35,7 @@ class Comparison {
     for (const DiskAudit& audit : audits) audits_[audit.worker] = &audit;
     for (const DiskAudit& audit : audits) add(audit);
     commit.metadata.map().for_each([this](ExtentId extent, Placement placement) {
+      if (commit_.metadata.derived().includes(extent)) return;
       if (commit_.ledger.copies() == 1 || spans_two_machines(placement)) return;
       ++on_one_machine_;
       add_problem(describe(raw(block_at(extent, 0)), kExtentBlocks) + " is on one machine only");
@@ -46,12 +47,15 @@ class Comparison {
     RunWriter lost;
     RunReader spare(spare_extents_);
     for_each_in(unsound_everywhere_, [&](uint64_t block, uint32_t) {
-      if (!spare.contains(raw(extent_of(BlockId{block})))) lost.add(block);
+      const ExtentId extent = extent_of(BlockId{block});
+      if (!spare.contains(raw(extent)) && !commit_.metadata.derived().includes(extent))
+        lost.add(block);
     });
     return lost.finish();
   }
 
   Findings findings() const {
+    const DerivedExtents& derived = commit_.metadata.derived();
     const std::string lost = lost_blocks();
     return {{"ok", problems_.empty()},
             {"epoch", commit_.ledger.commit_epoch()},
@@ -61,6 +65,8 @@ class Comparison {
             {"corrupt_copies", corrupt_},
             {"missing_extent_copies", missing_},
             {"extents_on_one_machine", on_one_machine_},
+            {"derived_extents", derived.are_dropped() ? 0 : size_of(derived.checksums())},
+            {"derived_extents_to_remake", derived.are_dropped() ? 0 : size_of(derived_to_remake())},
             {"disagreeing_pairs", disagreeing_},
             {"blocks_without_a_sound_copy", size_of(lost)},
             {"lost", list_lost_records(lost, commit_.metadata)},
@@ -112,6 +118,18 @@ class Comparison {
       add_problem(fmt::format("{} and {} hold different bytes for some block",
                               roster_.describe(audit.worker), roster_.describe(backup.worker)));
     }
+  }
+
+  std::string derived_to_remake() const {
+    RunWriter unsound;
+    std::optional<ExtentId> last;
+    for_each_in(unsound_everywhere_, [&](uint64_t block, uint32_t) {
+      const ExtentId extent = extent_of(BlockId{block});
+      if (std::exchange(last, extent) != extent && commit_.metadata.derived().includes(extent)) {
+        unsound.add(raw(extent));
+      }
+    });
+    return merge_runs(commit_.metadata.derived().lost(), unsound.finish());
   }
 
   bool spans_two_machines(Placement placement) const {
@@ -249,6 +267,11 @@ std::string format_findings(const Findings& findings) {
     text += fmt::format("replaced {} corrupt copies of blocks, and rebuilt {} copies of extents\n",
                         count("corrupt_copies_replaced"), count("extent_copies_rebuilt"));
   }
+  if (count("derived_extents") > 0) {
+    text += fmt::format(
+        "{} extents of derived arrays need no second copy, and a resume will remake {} of them\n",
+        count("derived_extents"), count("derived_extents_to_remake"));
+  }
   text += fmt::format("read {} copies of blocks on {} disks: ", count("block_copies_read"),
                       count("disks"));
   if (findings["ok"] && findings.value("shared_disk", false) && count("copies") > 1) {
@@ -290,6 +313,7 @@ Findings audit_as_worker(const Settings& worker, bool repair) {
     LastCommit commit = last_commit_seen_by(worker);
     DiskAudit audit = audit_own_disk(worker, commit);
     if (repair) {
+      give_up_corrupt_derived(audit.corrupt_blocks);
       read_to_heal(job, commit.metadata.catalogue(), audit.corrupt_blocks);
       job.sync();
       commit = last_commit_seen_by(worker);

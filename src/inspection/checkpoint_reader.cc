@@ -45,6 +45,7 @@ std::vector<ExtentId> CheckpointReader::extents() const {
 }
 
 void CheckpointReader::read_block(BlockId block, std::span<std::byte> into) const {
+  check_is_not_lost(block);
   try {
     read_from_file(block, into);
   } catch (const DataUnavailable& error) {

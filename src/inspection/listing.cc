@@ -32,6 +32,7 @@ Json list_array(const wire::Array& array, uint32_t block_bytes, std::span<const 
           {"records", array.size()},
           {"record_bytes", array.record_bytes()},
           {"type", array.type()},
+          {"derived", array.has_derivation()},
           {"bytes", array.size() * array.record_bytes()},
           {"bytes_in_written_extents", records_in_use * array.record_bytes()}};
 }
@@ -86,6 +87,7 @@ std::string format_arrays(const Json& arrays) {
     text += row(array["name"].get<std::string>(), array["records"].get<uint64_t>(),
                 format_size(array["bytes"]), format_size(array["bytes_in_written_extents"]),
                 type.empty() ? array["record_bytes"].dump() + " opaque bytes" : type);
+    if (array["derived"]) text += " (derived: one copy)";
   }
   return text;
 }
@@ -93,11 +95,12 @@ std::string format_arrays(const Json& arrays) {
 Json list_commit(uint64_t store, uint64_t epoch, const Metadata& metadata,
                  std::span<const ExtentId> written) {
   Json arrays = Json::array();
-  for (const auto& [id, array] : metadata.catalogue().arrays()) {
+  const Catalogue shown = metadata.shown_catalogue();
+  for (const auto& [id, array] : shown.arrays()) {
     arrays.push_back(list_array(array, metadata.block_bytes(), written));
   }
   Json attributes = Json::object();
-  for (const auto& [name, value] : metadata.catalogue().attributes()) attributes[name] = value;
+  for (const auto& [name, value] : shown.attributes()) attributes[name] = value;
   const Json trees = take_trees(arrays, attributes);
   return {{"store", fmt::format("{:016x}", store)},
           {"epoch", epoch},

@@ -79,6 +79,7 @@ void OfflineStore::warn_of_missing_disks() const {
 wire::CommitId OfflineStore::id() const { return encode(last_commit_id(commit_->ledger)); }
 
 void OfflineStore::read_block(BlockId block, std::span<std::byte> into) const {
+  check_is_not_lost(block);
   if (!metadata().map().at(extent_of(block))) {
     std::ranges::fill(into, std::byte{0});  // It was never written.
     return;

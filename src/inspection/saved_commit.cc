@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/run_list.h"
 #include "checkpoint/format/names.h"
 #include "epocharray/errors.hpp"
 #include "inspection/checkpoint_reader.h"
@@ -52,6 +53,11 @@ std::shared_ptr<const std::byte[]> SavedCommit::cached_block(BlockId block) cons
 const wire::Array& SavedCommit::array(std::string_view name) const {
   if (const wire::Array* found = metadata().catalogue().find(name)) return *found;
   throw UsageError(fmt::format("there is no array '{}' in {}", name, folder()));
+}
+
+void SavedCommit::check_is_not_lost(BlockId block) const {
+  if (!RunReader(metadata().derived().lost()).contains(raw(extent_of(block)))) return;
+  throw DataUnavailable(describe(block) + " are derived, and lost until their run is resumed");
 }
 
 std::string SavedCommit::describe(BlockId block) const {

@@ -28,6 +28,10 @@ class SavedCommit {
   /// "records [10, 20) of array 'stars'"
   std::string describe(BlockId block) const;
 
+ protected:
+  /// Throws DataUnavailable for a block that only its program could remake.
+  void check_is_not_lost(BlockId block) const;
+
  private:
   Recent<std::byte[]> blocks_{64};
 };

@@ -65,12 +65,13 @@ RawSavedArray Store::array(std::string_view name, std::string_view type,
 }
 
 bool Store::exists(std::string_view name) const {
-  return commit_->metadata().catalogue().find(name) != nullptr;
+  return commit_->metadata().shown_catalogue().find(name) != nullptr;
 }
 
 std::vector<ArrayInfo> Store::arrays() const {
   std::vector<ArrayInfo> infos;
-  for (const auto& [id, array] : commit_->metadata().catalogue().arrays()) {
+  const Catalogue shown = commit_->metadata().shown_catalogue();
+  for (const auto& [id, array] : shown.arrays()) {
     if (!array.is_scratch()) infos.push_back(info_of(array));
   }
   return infos;

@@ -4,6 +4,7 @@
 
 #include "api/client.h"
 #include "api/process_end.h"
+#include "base/run_list.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/launcher_link.h"
 
@@ -40,7 +41,8 @@ Task<bool> wait_in_attempt(Worker& worker) {
     co_await worker.generation_state()->wait_for_repairs();
     const Layout& layout = worker.layout();
     co_return layout.unavailable().empty() &&
-        (layout.needs_rebuilding() || !layout.amendments().empty());
+        (layout.needs_rebuilding() || !layout.amendments().empty() ||
+         layout.lost() != worker.metadata().derived().lost());
   };
   co_return co_await worker.in_attempt<bool>(wait);
 }
@@ -50,6 +52,19 @@ Task<> give_up_in_attempt(Worker& worker) {
     co_return worker.give_up_unavailable();
   };
   co_await worker.in_attempt<void>(give_up);
+}
+
+Task<> abort_if_derived_are_corrupt(Worker& worker, std::string_view blocks) {
+  bool has_found_any = false;
+  for (RunReader runs(blocks); runs.peek(); runs.skip_to(runs.peek()->begin + 1)) {
+    const BlockId block{runs.peek()->begin};
+    Store& store = worker.durable_state().store();
+    if (!worker.layout().is_derived(extent_of(block)) || !store.holds(extent_of(block))) continue;
+    const Buffer buffer = co_await worker.memory().bases.acquire();
+    const Store::Read read = co_await store.read_encoded(block, Store::Version::committed, buffer);
+    has_found_any |= read.status == Store::Read::Status::corrupt;
+  }
+  if (has_found_any) throw EpochAborted("corrupt blocks of derived arrays are given up");
 }
 
 }  // namespace
@@ -117,6 +132,26 @@ std::string unavailable_extents() {
 }
 
 void give_up_unavailable_extents() { detail::own_client().runtime().wait(give_up_in_attempt); }
+
+void give_up_corrupt_derived(std::string_view blocks) {
+  detail::own_client().runtime().wait([blocks](Worker& worker) {
+    return worker.in_attempt<void>(
+        [&worker, blocks](Attempt&) { return abort_if_derived_are_corrupt(worker, blocks); });
+  });
+}
+
+void forget_dropped_derived(Job& job, const std::string& source) {
+  const bool is_held = detail::own_client().runtime().enter([&](Worker& worker) {
+    const Catalogue& catalogue = worker.metadata().catalogue();
+    const wire::Array* array = catalogue.find(source);
+    return worker.metadata().derived().are_dropped() && array != nullptr &&
+           catalogue.made_from(ArrayId{array->id()}) != nullptr;
+  });
+  if (!is_held) return;
+  for (const ArrayInfo& info : job.arrays()) {
+    if (const RawArray array = job.open(info.name); array.is_derived()) array.drop();
+  }
+}
 
 LastCommit last_commit_seen_by(const Settings& worker) {
   for (int tries = 0;; ++tries) {

@@ -53,6 +53,12 @@ std::string unavailable_extents();
 /// Collective. The next sync releases those extents, unless there is an abort before it.
 void give_up_unavailable_extents();
 
+/// If this disk's copy of a derived block in the run list is corrupt, this aborts the epoch. The
+/// extents of all such blocks then count as lost.
+void give_up_corrupt_derived(std::string_view blocks);
+/// Collective. Lets `source` be dropped, if only a run that has ended has derived arrays from it.
+void forget_dropped_derived(Job& job, const std::string& source);
+
 /// The job's last commit, from this worker's own disk.
 LastCommit last_commit_seen_by(const Settings& worker);
 

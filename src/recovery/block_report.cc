@@ -81,6 +81,13 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
       describe_extents(metadata.catalogue(), metadata.block_bytes(), layout.unavailable()));
 }
 
+void leave_out_damaged_derived(std::vector<ExtentId>& held, const DerivedExtents& derived,
+                               const Store& store) {
+  std::erase_if(held, [&](ExtentId extent) {
+    return derived.includes(extent) && (store.is_suspect() || store.has_corrupt_block(extent));
+  });
+}
+
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
                                                std::span<const ExtentId> held, WorkerId self,
                                                bool is_old, Epoch job_began_at) {
@@ -118,7 +125,7 @@ Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, cons
   std::erase_if(held, [&](ExtentId extent) { return corrupt.contains(extent); });
   const wire::BlockReport intact = co_await exchange(rounds, wire::Round::CHECKED_BLOCK_REPORT,
                                                      report_of(metadata.map(), held, self, false));
-  Layout checked(metadata.map(), layout.roster(), layout.copies());
+  Layout checked(metadata.map(), layout.roster(), layout.copies(), &metadata.derived());
   checked.amend(intact);
   if (checked.unavailable().empty()) co_return "";
   co_return keep_for(checked, "The copies that are here are corrupt");

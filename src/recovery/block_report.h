@@ -12,6 +12,10 @@ namespace epocharray {
 /// Names the records of the layout's unavailable extents, and the machines that had them.
 std::string describe_unavailable(const Layout& layout, const Metadata& metadata);
 
+/// No other copy could mend a derived extent, so one that may be damaged counts as lost.
+void leave_out_damaged_derived(std::vector<ExtentId>& held, const DerivedExtents& derived,
+                               const Store& store);
+
 /// Tells everyone how each member's disk differs from the map. `held` are the extents that this one
 /// has as of the last commit, in ascending order. A disk `is_old` if it has other blocks instead.
 /// The result has the earliest `job_began_at` of all members.

@@ -103,6 +103,7 @@ Task<> Repairer::check_held_blocks() {
   context_.counters.add(Counter::suspect_disks);
   TaskGroup checks(context_.loop);
   for (const ExtentId extent : store_.held()) {
+    if (layout_.is_derived(extent)) continue;  // It counts as lost.
     for (uint32_t position = 0; position < kExtentBlocks; ++position) {
       const BlockId block = block_at(extent, position);
       if ((store_.stored(extent) & mask_of(block)) == 0) continue;

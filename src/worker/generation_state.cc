@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/timeouts.h"
+#include "commit/derived_commit.h"
 #include "recovery/block_report.h"
 
 namespace epocharray {
@@ -93,7 +94,10 @@ void GenerationState::keep_only_committed_frames() {
     const bool is_committed =
         drained_ ? cache.is_visible(entry) : attempt_->view().committed(entry.block) != nullptr;
     // A checkout that is still held must go on showing its bytes, whatever the next attempt writes.
-    const bool is_kept = is_committed && !cache.is_pinned(entry);
+    // Nor does the cache show which of a remake's blocks count.
+    const bool may_be_remade =
+        !layout_->lost().empty() && layout_->is_derived(extent_of(entry.block));
+    const bool is_kept = is_committed && !cache.is_pinned(entry) && !may_be_remade;
     if (is_kept) context_.counters.add(Counter::frames_kept);
     return !is_kept;
   });
@@ -168,12 +172,13 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   const bool is_old =
       !keeps_blocks && (!held.empty() || store.prepared() || !store.damage().empty());
   if (!keeps_blocks) held.clear();
+  leave_out_damaged_derived(held, last_commit.derived(), store);
   const Epoch began_at = durable_state_.note_job_began_by(Epoch{record.commit_epoch()});
   const wire::BlockReport holdings =
       co_await exchange_block_reports(rounds_, last_commit.map(), held, self(), is_old, began_at);
   durable_state_.note_job_began_by(Epoch{holdings.job_began_at()});
   const auto lay_out = [&](const Metadata& commit) {
-    layout_.emplace(commit.map(), roster_, record.copies()).amend(holdings);
+    layout_.emplace(commit.map(), roster_, record.copies(), &commit.derived()).amend(holdings);
   };
   lay_out(last_commit);
   std::string obstacle = find_obstacle(*layout_, last_commit, context_.settings);
@@ -244,6 +249,7 @@ Task<> GenerationState::wait_if_curable(std::exception_ptr error) {
 void GenerationState::begin_attempt() {
   EA_CHECK(durable_state_.store().committed().epoch == stamp().epoch &&
            !durable_state_.store().prepared());
+  if (!layout_->lost().empty()) forget_unowned_blocks(memory_.cache, *layout_);
   sharing_.open(*layout_);
   attempt_ = std::make_unique<Attempt>(
       context_, peers_, rounds_, *layout_, durable_state_, memory_, sharing_, fetch_peer_stats_,
@@ -319,7 +325,6 @@ void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_di
     if (layout_->copies() > 1) durable_state_.store().clear_suspicion();
     repairs_.repairer.reset();
     repairs_.strays.clear();
-    layout_->forget_amendments();
   } else if (!rounds_.parent() && layout_->unavailable().empty() &&
              !std::exchange(has_warned_of_one_copy_, true)) {
     context_.log(
@@ -329,6 +334,8 @@ void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_di
   }
   scrubber_.note_prepared_blocks();
   durable_state_.commit();
+  if (!changes.skips_repairs()) layout_->forget_amendments();
+  if (may_lose_derived(changes)) forget_unowned_blocks(memory_.cache, *layout_);
   EA_CHECK(durable_state_.metadata().map().digest() == map_digest);
   peers_.enter_next_epoch();
   begin_attempt();

@@ -131,6 +131,8 @@ void Replay::roll_back() {
 
 void Replay::jump_to(const Catalogue& catalogue) {
   at_last_sync_ = catalogue;
+  // The program has no recipes for those. Its first commit drops them, unless it is a guest.
+  for (const ArrayId id : catalogue.derived_by_others(run_)) at_last_sync_.drop(id);
   roll_back();
 }
 
@@ -166,10 +168,11 @@ std::optional<wire::Outcome> Replay::skip_to_saved_state(const Loop& loop) {
 // ---- Edits outside phases
 
 std::string name_of(const wire::Edit& edit) {
-  const char* verb = edit.kind() == wire::Edit::CREATE ? "create"
-                     : edit.kind() == wire::Edit::DROP ? "drop"
-                     : edit.kind() == wire::Edit::HIDE ? "hide"
-                                                       : "resize";
+  const char* verb = edit.kind() == wire::Edit::CREATE   ? "create"
+                     : edit.kind() == wire::Edit::DROP   ? "drop"
+                     : edit.kind() == wire::Edit::HIDE   ? "hide"
+                     : edit.kind() == wire::Edit::DERIVE ? "derive"
+                                                         : "resize";
   return fmt::format("{} {}", verb, edit.array().name());
 }
 

@@ -91,6 +91,7 @@ class Replay {
   /// Loops nest: `exit_loop` ends the latest.
   Loop enter_loop(std::string_view name);
   void exit_loop() { open_loops_.pop_back(); }
+  bool is_overtaken() const { return overtaken_by_.has_value(); }
   /// Call it whenever an exception leaves an iteration, since the program may have turned Overtaken
   /// into a different exception. If `loop` is the loop that was overtaken, this advances past all
   /// phases up to the saved state, and returns the outcome of the phase that saved that state.

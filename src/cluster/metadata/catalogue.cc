@@ -58,6 +58,29 @@ const wire::Array* Catalogue::find(std::string_view name) const {
   return found == arrays_->end() ? nullptr : &found->second;
 }
 
+const wire::Array* Catalogue::made_from(ArrayId source) const {
+  for (const ArrayId id : derived_) {
+    if (std::ranges::count(find(id)->derivation().sources(), raw(source)) > 0) return find(id);
+  }
+  return nullptr;
+}
+
+std::vector<ArrayId> Catalogue::derived_by_others(uint64_t run) const {
+  std::vector<ArrayId> found;
+  for (const ArrayId id : derived_) {
+    if (find(id)->derivation().run() != run) found.push_back(id);
+  }
+  return found;
+}
+
+void Catalogue::drop(ArrayId id) {
+  wire::Edit edit;
+  edit.set_kind(wire::Edit::DROP);
+  edit.set_drops_all_attributes(true);
+  edit.mutable_array()->set_id(raw(id));
+  apply(edit);
+}
+
 std::optional<std::string> Catalogue::attribute(std::string_view name) const {
   const auto found = attributes_->find(name);
   if (found == attributes_->end()) return std::nullopt;
@@ -66,6 +89,7 @@ std::optional<std::string> Catalogue::attribute(std::string_view name) const {
 
 void Catalogue::put(const wire::Array& array) {
   arrays_.to_change()[ArrayId{array.id()}] = array;
+  if (array.has_derivation()) derived_.insert(ArrayId{array.id()});
   last_id_ = std::max(last_id_, array.id());
 }
 
@@ -103,6 +127,7 @@ void Catalogue::apply(const wire::Edit& edit) {
     if (array != nullptr && !array->is_scratch())
       drop_attributes_of(array->name(), edit.drops_all_attributes());
     arrays_.to_change().erase(ArrayId{edit.array().id()});
+    derived_.erase(ArrayId{edit.array().id()});
   } else {
     put(edit.array());
   }

@@ -3,7 +3,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "cluster/metadata/copy_on_write.h"
@@ -38,11 +40,17 @@ class Catalogue {
   const std::map<ArrayId, wire::Array>& arrays() const { return *arrays_; }
   const wire::Array* find(ArrayId id) const;
   const wire::Array* find(std::string_view name) const;
+  const std::set<ArrayId>& derived() const { return derived_; }
+  /// One of the derived arrays that have this source, or null.
+  const wire::Array* made_from(ArrayId source) const;
+  /// The derived arrays whose recipes are in the program of another run than `run`.
+  std::vector<ArrayId> derived_by_others(uint64_t run) const;
   std::optional<std::string> attribute(std::string_view name) const;
   const auto& attributes() const { return *attributes_; }
   ArrayId unused_id() const { return ArrayId{last_id_ + 1}; }
 
   void apply(const wire::Edit& edit);
+  void drop(ArrayId id);
   /// Applies the outcome's edits and attributes.
   void apply(const wire::Outcome& outcome);
 
@@ -57,6 +65,7 @@ class Catalogue {
 
   CopyOnWrite<std::map<ArrayId, wire::Array>> arrays_;
   CopyOnWrite<std::map<std::string, std::string, std::less<>>> attributes_;
+  std::set<ArrayId> derived_;
   size_t attribute_bytes_ = 0;  // Of their names and values.
   uint32_t last_id_ = 0;
 };

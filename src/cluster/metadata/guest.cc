@@ -52,15 +52,16 @@ void Metadata::apply_for_guest(const wire::Delta& delta) {
 /// A commit that skips repairs leaves the map as it is.
 std::set<ArrayId> Metadata::scratch_dropped_by(const wire::Delta& delta) const {
   if (guest(delta.run()) != nullptr || delta.has_same_blocks_as()) return {};
-  return scratch_;
+  std::set<ArrayId> dropped = scratch_;
+  if (delta.outcome().step().is_of_guest()) return dropped;
+  // Nobody can remake the derived arrays of a run that another has replaced.
+  for (const ArrayId id : catalogue_.derived_by_others(delta.run())) dropped.insert(id);
+  return dropped;
 }
 
 void Metadata::drop_scratch(const std::set<ArrayId>& arrays) {
   for (const ArrayId id : arrays) {
-    wire::Edit drop;
-    drop.set_kind(wire::Edit::DROP);
-    drop.mutable_array()->set_id(raw(id));
-    catalogue_.apply(drop);
+    catalogue_.drop(id);
     scratch_.erase(id);
   }
 }

@@ -42,6 +42,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   catalogue_ = Catalogue(parsed.catalogue());
   for_each_placement(parsed.map(), {},
                      [this](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
+  take_in(parsed.derived());
   run_ = parsed.whole_run();
   run_.set_id(parsed.run());
   catalogue_at_run_start_ = Catalogue(parsed.catalogue_at_run_start());
@@ -62,10 +63,25 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   }
 }
 
+void Metadata::note_lost(const std::string& extents) {
+  wire::Derived change;
+  change.set_lost(extents);
+  change.set_are_dropped(derived_.are_dropped());
+  take_in(change);
+}
+
+Catalogue Metadata::shown_catalogue() const {
+  Catalogue shown = catalogue_;
+  if (!derived_.are_dropped()) return shown;
+  for (const ArrayId id : catalogue_.derived()) shown.drop(id);
+  return shown;
+}
+
 std::string Metadata::snapshot() const {
   wire::Snapshot snapshot;
   snapshot.set_map(map_.encode());
   *snapshot.mutable_catalogue() = catalogue_.encode();
+  if (!derived_.empty()) *snapshot.mutable_derived() = derived_.encoded();
   snapshot.set_run(run_.id());
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
   snapshot.mutable_saved_setup()->Assign(setup_.begin(), setup_.end());
@@ -157,6 +173,18 @@ void Metadata::apply(const wire::Delta& delta) {
   for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
   drop_scratch(scratch_dropped_by(delta));
   delta.outcome().step().is_of_guest() ? apply_for_guest(delta) : apply_for_run(delta);
+  take_in(delta.derived());
+}
+
+void Metadata::take_in(const wire::Derived& derived) {
+  derived_.apply(derived, catalogue_.derived());
+  if (derived.checksums().empty() && derived.lost().empty()) return;
+  for (const std::string* list : {&derived_.checksums(), &derived_.lost()}) {
+    for (RunReader runs(*list); runs.peek(); runs.skip_to(runs.peek()->end)) {
+      const wire::Array& array = *catalogue_.find(array_of(ExtentId{runs.peek()->begin}));
+      if (runs.peek()->end > raw(end_of(array, block_bytes_))) throw Malformed("derived extents");
+    }
+  }
 }
 
 void Metadata::apply_for_run(const wire::Delta& delta) {

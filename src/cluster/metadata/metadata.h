@@ -6,6 +6,7 @@
 
 #include "cluster/metadata/catalogue.h"
 #include "cluster/metadata/saved_phases.h"
+#include "cluster/ownership/derived_extents.h"
 #include "cluster/ownership/ownership_map.h"
 
 namespace epocharray {
@@ -19,6 +20,11 @@ class Metadata {
   uint32_t block_bytes() const { return block_bytes_; }
   const OwnershipMap& map() const { return map_; }
   const Catalogue& catalogue() const { return catalogue_; }
+  const DerivedExtents& derived() const { return derived_; }
+  /// For a checkpoint, which may come between the loss of derived extents and the next commit.
+  void note_lost(const std::string& extents);
+  /// The catalogue for anybody but the run: without the derived arrays that its end has dropped.
+  Catalogue shown_catalogue() const;
 
   /// The copy of the ledger's record, which changes between commits and not by a delta.
   const wire::LedgerCopy& ledger() const { return ledger_; }
@@ -76,6 +82,7 @@ class Metadata {
   using Ends = std::map<ArrayId, ExtentId>;
   void for_each_placement(std::string_view list, const Ends& new_ends, const Visit& visit) const;
   void save_phase(wire::Outcome outcome);
+  void take_in(const wire::Derived& derived);
   void save_sync(const wire::Outcome& outcome);
   void apply_for_run(const wire::Delta& delta);
   void apply_for_guest(const wire::Delta& delta);
@@ -86,6 +93,7 @@ class Metadata {
   uint32_t block_bytes_;
   OwnershipMap map_;
   Catalogue catalogue_;
+  DerivedExtents derived_;
   wire::Run run_;
   Catalogue catalogue_at_run_start_;
   SavedPhases phases_;

@@ -78,12 +78,15 @@ class Layout::Holdings {
   absl::flat_hash_map<ExtentId, Workers> extra_;
 };
 
-Layout::Layout(const OwnershipMap& committed, const Roster& roster, uint32_t copies)
-    : committed_(committed), roster_(roster), copies_(copies) {}
+Layout::Layout(const OwnershipMap& committed, const Roster& roster, uint32_t copies,
+               const DerivedExtents* derived)
+    : committed_(committed), roster_(roster), copies_(copies), derived_(derived) {
+  forget_amendments();
+}
 
 Placement Layout::at(ExtentId extent) const {
   const Placement amended = amendments_.at(extent);
-  return amended ? amended : committed_.at(extent);
+  return amended || newly_lost_.at(extent) ? amended : committed_.at(extent);
 }
 
 bool Layout::is_unavailable(ExtentId extent) const {
@@ -114,6 +117,9 @@ void Layout::forget_amendments() {
   replaced_ = {};
   unavailable_.clear();
   needs_rebuilding_ = false;
+  newly_lost_ = {};
+  lost_ = derived_ != nullptr ? derived_->lost() : "";
+  has_damaged_copies_ = false;
 }
 
 void Layout::set(ExtentId extent, Placement from, Placement to) {
@@ -134,6 +140,7 @@ void Layout::amend(const wire::BlockReport& block_report) {
   committed_.scan([&](ExtentId extent, Placement placement) {
     if (!rebalance && copies_ == 2 && holdings.is_plainly_sound(extent, placement)) return;
     const Workers sources = holdings.sources(extent, placement);
+    if (is_derived(extent)) return amend_derived(extent, placement, sources);
     if (sources.empty()) {
       unavailable.add(raw(extent));
       const WorkerId stand_in = members[raw(extent) % members.size()].id;
@@ -156,6 +163,17 @@ void Layout::amend(const wire::BlockReport& block_report) {
     if (third_copy != sources.end()) third_copies_.set(extent, {*third_copy});
   });
   unavailable_ = unavailable.finish();
+  RunWriter lost;
+  newly_lost_.scan([&](ExtentId extent, Placement) { lost.add(raw(extent)); });
+  lost_ = merge_runs(lost_, lost.finish());
+}
+
+void Layout::amend_derived(ExtentId extent, Placement placement,
+                           std::span<const WorkerId> sources) {
+  if (!sources.empty()) return set(extent, placement, {sources.front()});
+  newly_lost_.set(extent, placement);
+  replaced_.move(placement, {});
+  has_damaged_copies_ |= roster_.contains(placement.owner) || roster_.contains(placement.backup);
 }
 
 int64_t Layout::fair_share() const {

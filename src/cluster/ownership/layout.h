@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "cluster/ownership/derived_extents.h"
 #include "cluster/ownership/ownership_map.h"
 #include "rpc/roster.h"
 #include "rpc/wire/messages.pb.h"
@@ -18,10 +19,14 @@ namespace epocharray {
 ///
 /// The exception is an unavailable extent, which no member holds. It gets two stand-ins that always
 /// answer "not here", so every way of reading it ends in DataUnavailable. No commit records them.
+///
+/// An extent of a derived array needs only an owner. If no member holds it, it is *lost*, and has
+/// no placement at all.
 class Layout {
  public:
-  /// The map and the roster must outlive it.
-  Layout(const OwnershipMap& committed, const Roster& roster, uint32_t copies);
+  /// The arguments must outlive it. Without `derived`, all extents are ordinary.
+  Layout(const OwnershipMap& committed, const Roster& roster, uint32_t copies,
+         const DerivedExtents* derived = nullptr);
 
   /// Throws Malformed.
   void amend(const wire::BlockReport& block_report);
@@ -43,6 +48,19 @@ class Layout {
   /// A sentence that says that `records` have no copy, and where the unavailable extents were.
   std::string describe_loss(std::string_view records) const;
 
+  bool is_derived(ExtentId extent) const {
+    return derived_ != nullptr && derived_->includes(extent);
+  }
+  /// A run list of the lost extents, whether a commit has recorded their loss or not.
+  const std::string& lost() const { return lost_; }
+  /// Whether a member may hold a corrupt copy of a lost extent. A commit must then take that copy
+  /// away before the extent is written again.
+  bool has_damaged_copies() const { return has_damaged_copies_; }
+  /// Leaves out the backup that the Placer has chosen, if the extent needs none.
+  Placement trim(ExtentId extent, Placement chosen) const {
+    return is_derived(extent) ? Placement{chosen.owner} : chosen;
+  }
+
   int64_t held(WorkerId worker) const {
     return committed_.tally().held(worker) + replaced_.held(worker);
   }
@@ -62,10 +80,15 @@ class Layout {
   Placement share_with_newcomer(Placement placement, int64_t fair_share) const;
   int64_t fair_share() const;
   void set(ExtentId extent, Placement from, Placement to);
+  void amend_derived(ExtentId extent, Placement placement, std::span<const WorkerId> sources);
 
   const OwnershipMap& committed_;
   const Roster& roster_;
   const uint32_t copies_;
+  const DerivedExtents* const derived_;
+  OwnershipMap newly_lost_;  // Where the map still has them.
+  std::string lost_;
+  bool has_damaged_copies_ = false;
   OwnershipMap amendments_;
   OwnershipMap third_copies_;
   Tally replaced_;  // By how much the amendments change the map's tally.

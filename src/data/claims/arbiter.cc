@@ -230,7 +230,9 @@ Arbiter::Progress Arbiter::try_decide(Waiting& part, uint32_t batch_id) {
   ExtentClaims& extent = *part.extent;
   if (must_give_way(part)) return Progress::batch_fails;
   if (!recall_obstacles(part.id, extent, part.claimant, part.bytes)) return Progress::must_wait;
-  if (extent.is_free() && !layout_.at(part.id)) extent.proposal = placer_.choose();
+  if (extent.is_free() && !layout_.at(part.id)) {
+    extent.proposal = layout_.trim(part.id, placer_.choose());
+  }
   std::optional<wire::Grant> grant = extent.decide(part.claimant, part.bytes, batch_id);
   if (!grant) {
     return extent.overlaps_batch_of_lower_id(part.claimant, part.bytes) ? Progress::batch_fails

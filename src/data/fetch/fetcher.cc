@@ -78,6 +78,7 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
   if (read.status == Store::Read::Status::data) co_return into;
 
   context_.counters.add(Counter::corrupt_blocks);
+  if (layout_.is_derived(extent_of(block))) throw_unavailable(block, placement);
   context_.log(LogLevel::warning,
                describe_(block) + " is corrupt on this disk; replacing it from the other copy");
   const Buffer sound = co_await from_peers(block, placement, into);
@@ -163,6 +164,10 @@ bool Fetcher::was_in_demand(BlockId block) const {
 }
 
 void Fetcher::throw_unavailable(BlockId block, Placement placement) const {
+  // The owner has noted the damage, and will leave the extent out of its next block report.
+  if (layout_.is_derived(extent_of(block))) {
+    throw EpochAborted(describe_(block) + " is corrupt, and must be remade");
+  }
   if (layout_.is_unavailable(extent_of(block))) {
     throw DataUnavailable(layout_.describe_loss(describe_(block)));
   }

@@ -176,11 +176,11 @@ bool Writer::is_finished(BlockId block) const {
 
 Placement Writer::target_of(ExtentId extent, ExtentWrites& writes) {
   if (is_rewritten(writes) && may_move(extent, writes)) {
-    writes.target = placer_.take_over();
+    writes.target = layout_.trim(extent, placer_.take_over());
     context_.counters.add(Counter::extents_moved);
   }
   if (!writes.target) writes.target = claimant_.placement_of(extent);
-  EA_CHECK(layout_.is_safe(writes.target));
+  EA_CHECK(layout_.is_safe(writes.target) || layout_.is_derived(extent));
   return writes.target;
 }
 

@@ -149,6 +149,10 @@ std::string status_text(const Status& status) {
                       ? "1 of some blocks, until those are rebuilt"
                       : fmt::format("{} of each block{}", job.copies,
                                     status.shared_disk ? ", on a disk that the hosts share" : ""));
+    if (job.derived_arrays > 0) {
+      add("derived",
+          fmt::format("{} of the arrays, with one copy and a recipe", job.derived_arrays));
+    }
     add("disk", fmt::format("{} of {}", bytes_text(summary.disk_bytes),
                             bytes_text(summary.disk_quota_bytes)));
   }

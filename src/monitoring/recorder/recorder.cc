@@ -314,6 +314,7 @@ void Recorder::note_rank_info(const GenerationState& generation_state) {
   state_.machines = generation_state.roster().machines();
   state_.generation = raw(generation_state.stamp().generation);
   state_.epoch = raw(generation_state.stamp().epoch);
+  state_.derived_arrays = static_cast<int>(worker_->metadata().catalogue().derived().size());
   state_.copies = generation_state.fewest_copies().value_or(state_.copies);
   if (generation_state.fewest_copies()) state_.awaits_repairs = generation_state.awaits_repairs();
 }

@@ -253,10 +253,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, slow_m
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, words, fraction_done, seconds_left)
 // A folder may have the status of an earlier version, which lacks some of these.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stale, stage, silent_s,
-                                                rank, members, machines, copies, generation, epoch,
-                                                phase, phase_s, trouble, repairing, awaits_repairs,
-                                                run, items_done, items, disk_quota_bytes, traffic,
-                                                counters)
+                                                rank, members, machines, copies, derived_arrays,
+                                                generation, epoch, phase, phase_s, trouble,
+                                                repairing, awaits_repairs, run, items_done, items,
+                                                disk_quota_bytes, traffic, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)
@@ -309,6 +309,7 @@ std::string to_line(const Status& status) {
               {"members", job.members},
               {"machines", job.machines},
               {"copies", job.copies},
+              {"derived_arrays", job.derived_arrays},
               {"copies_known", summary.are_copies_known},
               {"shared_disk", status.shared_disk},
               {"checkpoint", status.checkpoint},

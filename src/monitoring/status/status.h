@@ -43,6 +43,7 @@ struct WorkerState {
   int members = 0;
   int machines = 0;
   int copies = 0;
+  int derived_arrays = 0;       ///< Those have one copy, and don't count in `copies`.
   bool is_count_stale = false;  ///< The generation that counted `copies` is over.
   uint64_t generation = 0;
   uint64_t epoch = 0;

@@ -20,10 +20,14 @@ DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& met
                                          metadata.same_blocks_as().end());
 
   RunWriter written;
-  metadata.map().for_each([&](ExtentId extent, Placement) { written.add(raw(extent)); });
+  metadata.map().for_each([&](ExtentId extent, Placement) {
+    if (!metadata.derived().includes(extent)) written.add(raw(extent));
+  });
   state.set_written(written.finish());
   RunWriter held;
-  for (const auto& [extent, blocks] : manifest.held) held.add(raw(extent));
+  for (const auto& [extent, blocks] : manifest.held) {
+    if (!metadata.derived().includes(extent)) held.add(raw(extent));
+  }
   state.set_held(held.finish());
 
   *state.mutable_catalogue() = metadata.catalogue().encode();

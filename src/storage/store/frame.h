@@ -13,7 +13,12 @@
 
 namespace epocharray::store {
 
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kFormatVersion = 4;
+/// Format 3 has the same frames. But its readers would take a derived array's lost extents for
+/// zeros, so they must refuse what this version has written.
+constexpr bool is_known_format(uint32_t version) {
+  return version == 3 || version == kFormatVersion;
+}
 
 struct FrameLabel {
   uint32_t format_version = kFormatVersion;

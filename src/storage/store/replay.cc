@@ -95,7 +95,7 @@ class FileReplay {
  private:
   std::optional<Frame> frame_at(uint64_t offset) const {
     const auto frame = decode_frame(file_, offset);
-    const bool is_ours = frame && frame->label.format_version == kFormatVersion &&
+    const bool is_ours = frame && is_known_format(frame->label.format_version) &&
                          frame->label.store == store_.id &&
                          frame->label.salt == store_.position.salt;
     return is_ours ? frame : std::nullopt;
@@ -165,10 +165,10 @@ std::vector<Replayed> read_heads(const ManifestBytes& files, std::string_view wh
   for (const FileId file : {FileId{0}, FileId{1}}) {
     const std::string_view bytes = files[raw(file)];
     const auto frame = decode_frame(bytes, 0);
-    if (frame && frame->label.format_version != kFormatVersion) {
-      throw UsageError(
-          fmt::format("the data of {} is in disk format {}, and this epocharray knows only {}",
-                      whose, frame->label.format_version, kFormatVersion));
+    if (frame && !is_known_format(frame->label.format_version)) {
+      throw UsageError(fmt::format(
+          "the data of {} is in disk format {}, and this epocharray knows only 3 and {}", whose,
+          frame->label.format_version, kFormatVersion));
     }
     if (auto head = frame ? read_head(*frame, file) : std::nullopt) {
       heads.push_back(std::move(*head));

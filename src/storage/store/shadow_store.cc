@@ -154,6 +154,21 @@ std::vector<ExtentId> ShadowStore::prepared_extents() const {
   return extents;
 }
 
+std::vector<ExtentId> ShadowStore::staged_extents() const {
+  return extents_in(contents_.changes.staged);
+}
+
+uint32_t ShadowStore::checksum_after_commit(ExtentId extent) const {
+  uint64_t digest = 0;
+  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+    const BlockId block = block_at(extent, position);
+    const auto location =
+        locate(is_staged(block) ? contents_.changes.staged : contents_.held, block);
+    digest = scramble(digest + (location ? location->checksum + uint64_t{2} : 1));
+  }
+  return static_cast<uint32_t>(digest);
+}
+
 bool ShadowStore::is_staged(BlockId block) const {
   const auto found = contents_.changes.staged.find(extent_of(block));
   return found != contents_.changes.staged.end() &&
@@ -178,7 +193,11 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
   if (!location) co_return Read{Read::Status::zeros};
   // A staged block can be made again, but a committed one may have no other copy.
   const int tries = is_committed ? SlotPool::kReadTries : 1;
-  co_return co_await read_slot(*location, tries, std::move(into), form);
+  const Read read = co_await read_slot(*location, tries, std::move(into), form);
+  if (read.status == Read::Status::corrupt && is_committed && holds(extent_of(block))) {
+    corrupt_.insert(extent_of(block));
+  }
+  co_return read;
 }
 
 Task<Store::Read> ShadowStore::read_slot(Location location, int tries, Buffer into, Form form) {
@@ -344,6 +363,7 @@ Task<> ShadowStore::close() {
 }
 
 void ShadowStore::commit() {
+  for (const ExtentId extent : contents_.changes.dropped) corrupt_.erase(extent);
   EA_CHECK(contents_.prepared.has_value() && !recorder_.is_preparing());
   uint64_t written_pages = 0;
   for_each_slot(contents_.changes.staged, [&](Slot slot) { written_pages += slot.run().pages; });

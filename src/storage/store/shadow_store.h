@@ -32,6 +32,9 @@ class ShadowStore final : public Store {
   uint64_t stored_bytes(ExtentId extent) const override;
   std::optional<BlockId> next_stored(BlockId block) const override;
   FileRange place_of(BlockId block) const override;
+  std::vector<ExtentId> staged_extents() const override;
+  uint32_t checksum_after_commit(ExtentId extent) const override;
+  bool has_corrupt_block(ExtentId extent) const override { return corrupt_.contains(extent); }
   std::vector<ExtentId> prepared_extents() const override;
   bool is_staged(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
@@ -91,6 +94,7 @@ class ShadowStore final : public Store {
   uint64_t attempt_ = 0;
   BlockTable restored_;  ///< Blocks of extents that are being rebuilt, and have no seal yet.
   uint64_t stages_under_way_ = 0;
+  absl::btree_set<ExtentId> corrupt_;  ///< Only extents that are held.
 
   Quota quota_;
   WatchedDisk disk_;

@@ -111,6 +111,13 @@ class Store {
   /// The extents that the prepared epoch gains, drops or changes, in no order and with repeats.
   virtual std::vector<ExtentId> prepared_extents() const = 0;
   virtual bool is_staged(BlockId block) const = 0;
+  /// In ascending order.
+  virtual std::vector<ExtentId> staged_extents() const = 0;
+  /// Of the extent's encoded blocks, with the staged ones in place of the committed ones.
+  virtual uint32_t checksum_after_commit(ExtentId extent) const = 0;
+  /// Whether a read has found one of the extent's committed blocks corrupt, since the store gained
+  /// it.
+  virtual bool has_corrupt_block(ExtentId extent) const = 0;
   virtual uint64_t allocated_bytes() const = 0;
   /// The part of `allocated_bytes` that is kept for future blocks.
   virtual uint64_t unused_bytes() const = 0;

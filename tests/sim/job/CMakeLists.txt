@@ -1,5 +1,5 @@
 # Whole jobs of real workers on the simulated seams.
-ea_library(sim_job SOURCES audit.cc client.cc client_overlap.cc client_phases.cc cluster.cc fault_kinds.cc faults.cc
+ea_library(sim_job SOURCES audit.cc client.cc client_overlap.cc client_phases.cc client_remake.cc cluster.cc fault_kinds.cc faults.cc
            ledger_loss.cc moments.cc nemesis.cc oracle.cc program.cc scenario.cc simulation.cc
            workload.cc
            DEPENDS ea_reopen ea_sim ea_worker)

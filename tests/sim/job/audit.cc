@@ -16,6 +16,11 @@ Buffer aligned_block() {
   return {std::shared_ptr<std::byte>(memory, std::free), kBlockBytes};
 }
 
+bool is_derived(const Commit& commit, ExtentId extent) {
+  const auto array = commit.arrays.find(array_of(extent));
+  return array != commit.arrays.end() && array->second.has_derivation();
+}
+
 }  // namespace
 
 bool Audit::add(SimDisk disk, MachineId machine, Corrupt corrupt) {
@@ -49,8 +54,9 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
   if (!is_at_commit) co_return;
   if (!owned_) {
     owned_.emplace();
-    durable_state.metadata().map().for_each(
-        [&](ExtentId extent, Placement) { owned_->push_back(extent); });
+    durable_state.metadata().map().for_each([&](ExtentId extent, Placement) {
+      if (!is_derived(commit_, extent)) owned_->push_back(extent);
+    });
   }
 
   const Buffer buffer = aligned_block();
@@ -79,6 +85,7 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
 
 std::optional<BlockId> Audit::short_of(size_t copies) const {
   for (const auto& [block, bytes] : commit_.blocks) {
+    if (is_derived(commit_, extent_of(block))) continue;
     std::set<MachineId> machines = credited_;
     if (const auto found = replicas_.find(block); found != replicas_.end()) {
       machines.insert(found->second.begin(), found->second.end());

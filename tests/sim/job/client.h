@@ -70,6 +70,10 @@ class Client {
   Task<> prefetch(ArrayId array, Range range, Intent intent);
   Task<> place(ArrayId array, Home home, Copy copy = Copy::owner);
 
+  /// Collective. Makes this phase a remake of the lost extents of derived arrays.
+  enum class Remade { alike, otherwise };
+  Task<> remake(Remade how);
+
   /// Collective. Returns false if it was refused. The elements are bytes.
   Task<bool> accumulate(ArrayId array, Reduce how);
   Task<> add(ArrayId array, Reduce how, std::vector<uint64_t> indices);
@@ -135,6 +139,7 @@ class Client {
                       std::vector<OpenWrite> writes, WriteStyle style);
   void end_writes(std::vector<OpenWrite> writes, int cancel_percent);
   Task<> put_in_block(ArrayId array, Range range);
+  Task<> remake_block(BlockId block, Remade how);
   std::string_view draw_bytes(size_t count);
   void scribble(std::span<std::byte> bytes);
   void check_bytes(BlockId block, Interval bytes, std::string_view seen, std::string_view expected,

@@ -1,0 +1,225 @@
+// Job and Client: deriving arrays, and remaking what they have lost.
+//
+// A remake is an epoch between two phases. It is no phase itself, so a replay never meets it. All
+// workers see the same lost extents, and so all begin it before the first phase that is not saved.
+#include <fmt/format.h>
+
+#include "api/client.h"
+#include "base/log.h"
+
+namespace epocharray {
+namespace detail {
+namespace {
+
+std::vector<ArrayId> ids_of(const std::vector<RawArray>& arrays) {
+  std::vector<ArrayId> ids(arrays.size());
+  std::ranges::transform(arrays, ids.begin(), Client::id_of);
+  return ids;
+}
+
+void check_parts(const Recipe& recipe) {
+  for (const RawArray& array : recipe.arrays) {
+    uint64_t end = 0;
+    bool are_in_order = true;
+    for (uint64_t part = 0; part < recipe.parts && are_in_order; ++part) {
+      const Range records = recipe.records_of(part);
+      are_in_order = std::exchange(end, records.end) == records.begin && end >= records.begin;
+    }
+    if (are_in_order && end == array.size()) continue;
+    throw UsageError(fmt::format("a recipe's parts must cover array '{}' in order", array.name()));
+  }
+}
+
+/// The edits that make the arrays derived. There are none if that has been done.
+std::vector<wire::Edit> edits_to_derive(const std::vector<ArrayId>& arrays,
+                                        const wire::Derivation& derivation,
+                                        const Catalogue& catalogue) {
+  for (const uint32_t id : derivation.sources()) {
+    const wire::Array& source = *catalogue.find(ArrayId{id});
+    if (!source.has_derivation() && std::ranges::count(arrays, ArrayId{id}) == 0) continue;
+    throw UsageError(fmt::format("array '{}' can't be both derived and a source", source.name()));
+  }
+  const bool is_new = !catalogue.find(arrays.front())->has_derivation();
+  std::vector<wire::Edit> edits;
+  for (const auto& [id, array] : catalogue.arrays()) {
+    const bool is_named = std::ranges::count(arrays, id) > 0;
+    if (!is_named && array.derivation().recipe() != derivation.recipe()) continue;
+    const std::string expected = is_new || !is_named ? "" : derivation.SerializeAsString();
+    if (array.derivation().SerializeAsString() != expected || catalogue.made_from(id) != nullptr) {
+      throw UsageError(fmt::format("array '{}' belongs to another recipe", array.name()));
+    }
+    if (!is_new) continue;
+    wire::Edit& edit = edits.emplace_back();
+    edit.set_kind(wire::Edit::DERIVE);
+    *edit.mutable_array() = array;
+    *edit.mutable_array()->mutable_derivation() = derivation;
+  }
+  return edits;
+}
+
+}  // namespace
+
+ArrayId Client::id_of(const RawArray& array) { return existing(array.state_).id; }
+
+void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all) {
+  begin_phases("derive");
+  const std::vector<ArrayId> arrays = ids_of(recipe.arrays);
+  if (arrays.empty() || !recipe.records_of || !recipe.make) {
+    throw UsageError("a recipe needs an array, and both of its functions");
+  }
+  wire::Derivation derivation;
+  derivation.set_run(rank_info_.run);
+  derivation.set_recipe(raw(arrays.front()));
+  for (const ArrayId source : ids_of(recipe.sources)) derivation.add_sources(raw(source));
+  const std::vector<wire::Edit> edits = runtime_.enter(
+      [&](Worker&) { return edits_to_derive(arrays, derivation, replay_.catalogue()); });
+  // A guest's arrays stay ordinary, since a remake is a commit of the run.
+  if (is_beside_run_) return make_all(recipe);
+  if (!edits.empty()) edit_in_small_phase(name_of(edits.front()), edits);
+  const bool must_make = recipes_.was_given(arrays.front()) || !edits.empty();
+  const Recipe checked = recipes_.add(recipe, arrays, ids_of(recipe.sources)).recipe;
+  if (!must_make) return;
+  const ArrayId outer = recipe_at_work_.exchange(arrays.front());
+  const Finally end([&] { recipe_at_work_ = outer; });
+  try {
+    make_all(checked);
+  } catch (...) {
+    if (!replay_.is_overtaken()) recipes_.note_failed(arrays.front());
+    throw;
+  }
+}
+
+void Client::check_may_write(const ArrayState& array) const {
+  array.check_is_no_source();
+  if (array.is_derived() && !is_remaking_ && array.recipe != recipe_at_work_) {
+    throw UsageError(
+        fmt::format("array '{}' is derived, so only its recipe may write it", array.info.name));
+  }
+}
+
+/// Inside a phase nothing is lost. Outside one, a lost extent would read as zeros.
+void Client::check_is_whole(const ArrayState& array) {
+  if (rules_.is_in_phase() || !has_extent_of(lost_extents(), array.id)) return;
+  throw DataUnavailable(fmt::format(
+      "derived array '{}' has lost records. Its program remakes them before its next phase",
+      array.info.name));
+}
+
+/// After an abort any answer will do: the attempt's next call will throw.
+std::string Client::lost_extents() {
+  return runtime_.enter([](Worker& worker) {
+    return worker.attempt() != nullptr ? worker.layout().lost() : std::string();
+  });
+}
+
+bool Client::is_remake_due() {
+  recipes_.match(runtime_.enter([this](Worker&) { return replay_.catalogue(); }));
+  return !recipes_.all().empty() && !lost_extents().empty();
+}
+
+void Client::remake_if_due() {
+  runtime_.attempts().lead();
+  replay_.count_failure_of([this] {
+    if (is_remake_due()) try_epoch("remake", [this] { return commit_remake(); });
+  });
+}
+
+wire::Outcome Client::commit_remake() {
+  const bool must_release_first = runtime_.enter([](Worker& worker) {
+    return worker.attempt() != nullptr && worker.layout().has_damaged_copies();
+  });
+  if (!must_release_first) run_recipes(lost_extents());
+  wire::Outcome mine;
+  mine.mutable_step()->set_is_remake(!must_release_first);
+  return commit_between_phases(std::move(mine));
+}
+
+/// The Replay hears nothing of it, and so keeps its deferred edits for the next phase.
+wire::Outcome Client::commit_between_phases(wire::Outcome mine) {
+  // The code around a long loop may hold read checkouts, such as a cache of its own.
+  wire::Outcome outcome = sync_worker(std::move(mine), Reads::go_on);
+  forget_epoch();
+  count_commit([] {});
+  return outcome;
+}
+
+void Client::run_recipes(const std::string& lost) {
+  rules_.enter_phase();
+  is_remaking_ = true;
+  const Finally end([this] {
+    is_remaking_ = false;
+    end_phase();  // This drops the recipes' reductions, which the first making has counted.
+  });
+  contribution_.clear();
+  Phase phase(this);
+  for (const auto& [id, entry] : recipes_.all()) {
+    const Recipe& recipe = entry.recipe;
+    const std::vector<uint64_t> parts = entry.parts_in(lost);
+    check_parts(recipe);
+    if (recipe.must_match && id != recipe_at_work_) check_has_matched(recipe.arrays.front());
+    if (rank_info_.rank == 0 && !parts.empty()) {
+      write_log_line(LogLevel::info,
+                     fmt::format("remaking {} of the {} parts of '{}'", parts.size(), recipe.parts,
+                                 recipe.arrays.front().name()));
+    }
+    phase.for_each(parts.size(), [&](uint64_t item) {
+      recipe.make(phase, parts[item]);
+      runtime_.count(Counter::parts_remade, 1);
+    });
+  }
+  runtime_.attempts().close();
+  runtime_.attempts().check_all_were_named();
+}
+
+void Client::check_has_matched(const RawArray& array) {
+  const auto has_differed = [id = id_of(array)](Worker& worker) {
+    return worker.metadata().derived().has_differed(id);
+  };
+  if (!runtime_.enter(has_differed)) return;
+  throw DataUnavailable(
+      fmt::format("derived array '{}' has lost records, and this program can't make the same bytes "
+                  "again. Start the run over",
+                  array.name()));
+}
+
+/// Only the program could remake them, and it is ending. This is no phase, since a resume may go on
+/// with others. Returns whether it has made an attempt.
+bool Client::try_to_drop_derived() {
+  if (rules_.style() != Style::phases && !rules_.is_interactive()) return false;
+  // An interactive job must not commit its last changes. The next run then drops the arrays.
+  if (is_beside_run_ || rules_.has_changes() || has_unsaved_edits_) return false;
+  const auto has_any = [this](Worker& worker) {
+    const DerivedExtents& derived = worker.metadata().derived();
+    return !replay_.catalogue().derived().empty() && !derived.checksums().empty() &&
+           !derived.are_dropped();
+  };
+  if (!runtime_.enter(has_any)) return false;
+  wire::Outcome last;
+  last.mutable_step()->set_drops_derived(true);
+  try_epoch("drop the derived arrays", [&] { return commit_between_phases(last); });
+  return true;
+}
+
+}  // namespace detail
+
+void Job::derive(const Recipe& recipe, const std::function<void()>& make_all) {
+  client_->derive(recipe, [&](const Recipe& checked) {
+    if (make_all) return make_all();
+    const auto describe = [&] {
+      if (client_->rules().is_in_phase()) detail::check_parts(checked);
+      return Items{checked.parts};
+    };
+    for_each("make " + checked.arrays.front().name(), describe, checked.make);
+  });
+}
+
+void Job::derive(const Chunks& chunks, std::vector<RawArray> sources,
+                 std::function<void(Range)> make) {
+  derive({.arrays = {chunks.array},
+          .sources = std::move(sources),
+          .parts = chunks.count(),
+          .records_of = [chunks](uint64_t part) { return chunks[part]; },
+          .make = [chunks, make = std::move(make)](Phase&, uint64_t part) { make(chunks[part]); }});
+}
+
+}  // namespace epocharray

@@ -1,0 +1,95 @@
+#include "api/recipes.h"
+
+#include <fmt/format.h>
+
+#include "api/array_state.h"
+#include "base/run_list.h"
+#include "io/task.h"
+
+namespace epocharray::detail {
+namespace {
+
+thread_local const std::vector<ArrayId>* t_usable = nullptr;
+
+}  // namespace
+
+bool recipe_may_use(const ArrayState& array) {
+  return t_usable == nullptr || std::ranges::count(*t_usable, array.id) > 0;
+}
+
+void check_recipe_may_use(const ArrayState& array) {
+  if (recipe_may_use(array)) return;
+  throw UsageError(fmt::format("array '{}' is not among the sources of the recipe that uses it",
+                               array.info.name));
+}
+
+std::vector<uint64_t> Recipes::Entry::parts_in(std::string_view extents) const {
+  std::vector<uint64_t> listed;
+  for_each_in(extents, [&](uint64_t extent, uint32_t) { listed.push_back(extent); });
+  const auto is_listed = [&](size_t array, Range records) {
+    const uint64_t first = raw(extent_of(block_at(arrays[array], 0)));
+    const uint64_t each = recipe.arrays[array].records_per_extent();
+    const auto next = std::ranges::lower_bound(listed, first + records.begin / each);
+    return !records.empty() && next != listed.end() && *next <= first + (records.end - 1) / each;
+  };
+  std::vector<uint64_t> parts;
+  for (uint64_t part = 0; part < recipe.parts; ++part) {
+    const Range records = recipe.records_of(part);
+    for (size_t array = 0; array < arrays.size(); ++array) {
+      if (!is_listed(array, records)) continue;
+      parts.push_back(part);
+      break;
+    }
+  }
+  return parts;
+}
+
+const Recipes::Entry& Recipes::add(Recipe recipe, std::vector<ArrayId> arrays,
+                                   std::vector<ArrayId> sources) {
+  sources.insert(sources.end(), arrays.begin(), arrays.end());
+  recipe.make = [make = std::move(recipe.make), usable = std::move(sources)](Phase& phase,
+                                                                             uint64_t part) {
+    t_usable = &usable;
+    const Finally end([] { t_usable = nullptr; });
+    make(phase, part);
+  };
+  const ArrayId id = arrays.front();
+  failed_.erase(id);
+  return entries_[id] = {std::move(recipe), std::move(arrays), loop_depth_};
+}
+
+bool Recipes::was_given(ArrayId id) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return failed_.contains(id);
+  if (found->second.loop_depth == loop_depth_) return true;
+  throw UsageError(fmt::format("array '{}' was derived before this loop, so no step may derive it",
+                               found->second.recipe.arrays.front().name()));
+}
+
+void Recipes::note_failed(ArrayId id) {
+  entries_.erase(id);
+  failed_.insert(id);
+}
+
+void Recipes::match(const Catalogue& catalogue) {
+  const auto is_dropped = [&](ArrayId id) { return catalogue.find(id) == nullptr; };
+  std::erase_if(entries_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.arrays, is_dropped);
+  });
+  for (const ArrayId id : catalogue.derived()) {
+    const wire::Array& array = *catalogue.find(id);
+    if (entries_.contains(ArrayId{array.derivation().recipe()})) continue;
+    throw UsageError(fmt::format(
+        "derived array '{}' has no recipe. Drop the arrays of one recipe together. In a loop, call "
+        "`derive` again before each step's first phase and after the loop, or drop the array in "
+        "the step that made it",
+        array.name()));
+  }
+}
+
+void Recipes::end_step() {
+  std::erase_if(entries_,
+                [&](const auto& entry) { return entry.second.loop_depth >= loop_depth_; });
+}
+
+}  // namespace epocharray::detail

@@ -1,0 +1,58 @@
+// The recipes that the program has given for its derived arrays (Job::derive).
+#pragma once
+
+#include <map>
+
+#include "cluster/metadata/catalogue.h"
+#include "epocharray/job.hpp"
+
+namespace epocharray::detail {
+
+/// For collective calls only.
+class Recipes {
+ public:
+  struct Entry {
+    Recipe recipe;
+    std::vector<ArrayId> arrays;
+    size_t loop_depth = 0;  ///< How many calls of Job::loop were open when it was given.
+
+    /// The parts that have records in a run list of extents.
+    std::vector<uint64_t> parts_in(std::string_view extents) const;
+  };
+
+  /// Returns the entry, whose `make` may use only the recipe's arrays and sources.
+  const Entry& add(Recipe recipe, std::vector<ArrayId> arrays, std::vector<ArrayId> sources);
+  /// Whether the program gave this recipe in the present step, or tried to. Throws UsageError if it
+  /// gave it outside the present loop.
+  bool was_given(ArrayId id) const;
+  /// The first making has failed, so the arrays are of no use until the recipe is given again.
+  void note_failed(ArrayId id);
+  const std::map<ArrayId, Entry>& all() const { return entries_; }
+
+  /// Forgets the recipes of dropped arrays. Throws UsageError if a derived array has none.
+  void match(const Catalogue& catalogue);
+
+  void enter_loop() { ++loop_depth_; }
+  void exit_loop() {
+    end_step();
+    --loop_depth_;
+  }
+  /// A worker that skips a step of a loop never sees the recipes that the step gave. So all forget
+  /// them at its end, and a program that relies on them fails with no fault needed.
+  void end_step();
+
+ private:
+  std::map<ArrayId, Entry> entries_;  // By the recipe's first array.
+  size_t loop_depth_ = 0;
+  std::set<ArrayId> failed_;
+};
+
+/// Throws UsageError if this thread runs a recipe that does not name the array. What such a recipe
+/// reads might change, and what it writes might not be there, by the time of a remake.
+void check_recipe_may_use(const ArrayState& array);
+bool recipe_may_use(const ArrayState& array);
+
+/// Ends a long loop's threads, so that the calling thread can remake what is lost.
+struct RemakeDue {};
+
+}  // namespace epocharray::detail

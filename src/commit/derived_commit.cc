@@ -1,0 +1,116 @@
+#include "commit/derived_commit.h"
+
+#include "base/run_list.h"
+
+namespace epocharray {
+namespace {
+
+/// The list of blocks may have been coarsened, which at worst costs a needless round.
+bool changes_derived_array(const Catalogue& catalogue, std::string_view blocks) {
+  RunReader runs(blocks);
+  return std::ranges::any_of(catalogue.derived(), [&](ArrayId array) {
+    runs.skip_to(raw(block_at(array, 0)));
+    return runs.peek() && array_of(BlockId{runs.peek()->begin}) == array;
+  });
+}
+
+wire::Derived checksums_of_staged(const Store& store, const DerivedExtents& derived) {
+  RunWriter checksums;
+  for (const ExtentId extent : store.staged_extents()) {
+    if (!derived.includes(extent)) continue;
+    checksums.add(raw(extent),
+                  std::max(store.checksum_after_commit(extent), DerivedExtents::kAnyChecksum + 1));
+  }
+  wire::Derived mine;
+  mine.set_checksums(checksums.finish());
+  return mine;
+}
+
+std::string releases_among(std::string_view moves) {
+  RunWriter releases;
+  for (RunReader runs(moves); runs.peek(); runs.skip_to(runs.peek()->end)) {
+    if (runs.peek()->value == 0) releases.add(*runs.peek());
+  }
+  return releases.finish();
+}
+
+}  // namespace
+
+std::string moves_with_losses(const wire::Changes& changes, const Layout& layout) {
+  if (layout.lost().empty()) return changes.moves();
+  RunWriter unwanted;
+  if (changes.outcome().step().is_remake()) {
+    RunReader lost(layout.lost());
+    for_each_in(changes.moves(), [&](uint64_t extent, uint32_t) {
+      if (!layout.at(ExtentId{extent}) && !lost.contains(extent)) unwanted.add(extent);
+    });
+  }
+  return merge_runs(merge_runs(layout.lost(), changes.moves()), unwanted.finish());
+}
+
+Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metadata,
+                      const Layout& layout, const wire::Changes& changes, wire::Delta& delta) {
+  if (metadata.derived().empty()) co_return;
+  wire::Derived derived;
+  if (changes_derived_array(metadata.catalogue(), changes.blocks())) {
+    Task<wire::Derived> round = rounds.exchange<wire::Derived>(
+        wire::Round::CHECKSUMS, checksums_of_staged(store, metadata.derived()),
+        [](wire::Derived& into, const wire::Derived& other) {
+          into.set_checksums(merge_runs(into.checksums(), other.checksums()));
+        },
+        [](wire::Derived&) -> Task<> { co_return; });
+    derived = co_await round;
+    derived.set_checksums(merge_runs(derived.checksums(), releases_among(changes.moves())));
+  }
+  if (changes.outcome().step().is_remake()) {
+    derived = judge_remake(metadata, layout.lost(), derived.checksums());
+  } else if (changes.outcome().step().drops_derived()) {
+    RunWriter all;
+    for_each_in(metadata.derived().checksums(),
+                [&](uint64_t extent, uint32_t) { all.add(extent); });
+    derived.set_lost(all.finish());
+    derived.set_are_dropped(true);
+  } else {
+    derived.set_are_dropped(metadata.derived().are_dropped());
+    derived.set_lost(changes.skips_repairs() ? metadata.derived().lost() : layout.lost());
+  }
+  if (may_lose_derived(changes)) delta.set_moves(merge_runs(delta.moves(), derived.lost()));
+  *delta.mutable_derived() = std::move(derived);
+}
+
+wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std::string_view made) {
+  const auto recipe_of = [&](uint64_t extent) {
+    return metadata.catalogue().find(array_of(ExtentId{extent}))->derivation().recipe();
+  };
+  const std::string& expected = metadata.derived().checksums();
+  const std::string outcome = merge_runs(lost, made);  // Zero where the recipe wrote nothing.
+  std::set<uint32_t> differing;
+  RunReader found(outcome);
+  for_each_in(expected, [&](uint64_t extent, uint32_t checksum) {
+    if (checksum == DerivedExtents::kAnyChecksum || !found.contains(extent)) return;
+    if (found.peek()->value != checksum) differing.insert(recipe_of(extent));
+  });
+
+  RunWriter checksums, still_lost;
+  found = RunReader(outcome);
+  for_each_in(expected, [&](uint64_t extent, uint32_t) {
+    if (!differing.empty() && differing.contains(recipe_of(extent))) {
+      checksums.add(extent, DerivedExtents::kAnyChecksum);
+      still_lost.add(extent);
+    } else if (found.contains(extent)) {
+      checksums.add(extent, found.peek()->value);
+    }
+  });
+  wire::Derived verdict;
+  verdict.set_checksums(checksums.finish());
+  verdict.set_lost(still_lost.finish());
+  return verdict;
+}
+
+void forget_unowned_blocks(Cache& cache, const Layout& layout) {
+  cache.erase_if([&](const Cache::Entry& entry) {
+    return layout.is_derived(extent_of(entry.block)) && !layout.at(extent_of(entry.block));
+  });
+}
+
+}  // namespace epocharray

@@ -1,0 +1,212 @@
+// Job::derive: arrays with one copy and a recipe.
+#include <unistd.h>
+
+#include <csignal>
+
+#include "program.h"
+
+namespace epocharray::test {
+namespace {
+
+/// An array that is derived from another, in parts that share blocks and extents.
+class Doubled {
+ public:
+  explicit Doubled(Job& job)
+      : job_(job),
+        source(job.array<uint64_t>("source", job.block_bytes() / 8 * 32 * 12)),
+        derived(array_of_extents(job, "derived", 12)) {
+    job.phase("fill", [&](Phase& phase) {
+      phase.for_each(source.chunks(), [&](Range range) { fill(source, range, 1); });
+    });
+  }
+
+  /// Each record gets `offset()` added, which stands for a processor's rounding.
+  void derive(const std::function<uint64_t()>& offset = [] { return 0; }) const {
+    job_.derive(derived.chunks(derived.records_per_extent() * 2 / 3 + 5), {source},
+                [*this, offset](Range range) {
+                  std::vector<uint64_t> words(range.size());
+                  source.get(range.begin, words);
+                  const uint64_t added = offset();
+                  for (uint64_t& word : words) word = 2 * word + added;
+                  derived.put(range.begin, words);
+                });
+  }
+
+  void look_at(const Phase& phase, Range block) const {
+    const Checkout<const uint64_t> words = derived.read(block);
+    for (const uint64_t i : {uint64_t{0}, block.size() - 1}) {
+      phase.min("least", words[i] - 2 * word_at(block.begin + i, 1));
+      phase.max("most", words[i] - 2 * word_at(block.begin + i, 1));
+    }
+  }
+
+  /// Every worker reads all of it. Returns the offset, which must be the same everywhere.
+  int64_t check(const std::function<void()>& first = [] {}) const {
+    const Results found = job_.phase("check", [&](Phase& phase) {
+      first();
+      const Chunks blocks = derived.chunks();
+      for (uint64_t block = 0; block < blocks.count(); ++block) look_at(phase, blocks[block]);
+    });
+    EXPECT_EQ(found.integer("least"), found.integer("most"));
+    return found.integer("most");
+  }
+
+  void lose_an_owner(const std::string& name) const {
+    if (derived.home_of(0) == job_.rank() && is_first_time(name)) kill(getpid(), SIGKILL);
+  }
+
+  int64_t parts_remade() const {
+    const auto count = [&](Phase& phase) { phase.sum("n", job_.counters().at("parts_remade")); };
+    return job_.phase("count", count).integer("n");
+  }
+
+ private:
+  Job& job_;
+
+ public:
+  const Words source;
+  const Words derived;
+};
+
+TEST(Derived, OnlyTheRecipeWritesAndTheSourcesStay) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  const Words &source = arrays.source, &derived = arrays.derived;
+  arrays.derive();
+  EXPECT_TRUE(derived.is_derived());
+  EXPECT_FALSE(source.is_derived());
+  job.phase("try", [&](Phase& phase) {
+    EXPECT_THAT([&] { source.set(0, 1); }, throws<UsageError>("'source'", "'derived'"));
+    EXPECT_THAT([&] { source.discard(all_of(source)); }, throws<UsageError>("can't change"));
+    EXPECT_THAT([&] { phase.accumulate(source, Reduce::sum); }, throws<UsageError>("can't change"));
+    EXPECT_THAT([&] { derived.set(0, 1); }, throws<UsageError>("only its recipe"));
+    EXPECT_THAT([&] { derived.discard({0, 1}); }, throws<UsageError>("only its recipe"));
+    EXPECT_THAT([&] { arrays.derive(); }, throws<UsageError>("inside a phase"));
+  });
+  EXPECT_THAT([&] { source.drop(); }, throws<UsageError>("can't change"));
+  EXPECT_THAT([&] { source.resize(1); }, throws<UsageError>("can't change"));
+  EXPECT_THAT([&] { derived.resize(1); }, throws<UsageError>("can't be resized"));
+  const Words third = array_of_extents(job, "third", 1);
+  EXPECT_THAT([&] { job.derive(third.chunks(), {derived}, [](Range) {}); },
+              throws<UsageError>("both derived and a source"));
+  EXPECT_THAT([&] { job.derive(source.chunks(), {third}, [](Range) {}); },
+              throws<UsageError>("another recipe"));
+  EXPECT_EQ(arrays.check(), 0);
+  arrays.derive([] { return 7; });
+  EXPECT_EQ(arrays.check(), 7);
+  derived.drop();
+  source.resize(1);
+}
+
+TEST(Derived, ARecipeMayUseOnlyItsOwnArrays) {
+  Job job = Job::join();
+  const Words other = array_of_extents(job, "other", 1);
+  const Words derived = array_of_extents(job, "derived", 4);
+  job.phase("cache it", [&](Phase&) { other.get(0); });
+  EXPECT_THAT([&] { job.derive(derived.chunks(), {}, [&](Range) { other.get(0); }); },
+              throws<Error>("'other'", "recipe"));
+  EXPECT_THAT([&] { job.phase("use", [](Phase&) {}); }, throws<UsageError>("has no recipe"));
+}
+
+TEST(Derived, AStepMustGiveTheRecipesOfEarlierSteps) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  int step = 0;
+  const auto take_step = [&] {
+    if (step++ == 0) arrays.derive();
+    arrays.check();
+  };
+  EXPECT_THAT(
+      [&] {
+        job.loop(
+            "steps", step, [&] { return step < 2; }, take_step);
+      },
+      throws<UsageError>("has no recipe"));
+}
+
+TEST(Driven, ADerivedArrayLosesAnOwner) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  bool is_made = false;
+  arrays.derive([&]() -> uint64_t {
+    if (is_made && parameter("AGAIN") != 0 && is_first_time("again")) kill(getpid(), SIGKILL);
+    return is_made ? parameter("OFFSET") : 0;
+  });
+  is_made = true;
+  arrays.check();
+  // The loop's saves rebuild the source's copies, so that a second machine may go.
+  int step = 0;
+  job.loop(
+      "steps", step, [&] { return step == 0; },
+      [&] {
+        arrays.lose_an_owner("first");
+        ++step;
+      });
+  EXPECT_EQ(arrays.check(), parameter("OFFSET"));
+  const int64_t remade = arrays.parts_remade();
+  EXPECT_GT(remade, 0);
+  if (parameter("AGAIN") == 0) {
+    EXPECT_EQ(remade >= 18, parameter("OFFSET") != 0);
+  }
+}
+
+TEST(Driven, ALongLoopReadsADerivedArrayThatLosesAnOwner) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  const Chunks blocks = arrays.derived.chunks();
+  int step = 0;
+  job.loop(
+      "steps", step, [&] { return step < 3; },
+      [&] {
+        arrays.derive();
+        const auto item = [&](Phase& phase, uint64_t block) {
+          if (step == 1 && block % 16 == 15) arrays.lose_an_owner("in the loop");
+          Phase::overlap_saves([&] {
+            usleep(1000);
+            arrays.look_at(phase, blocks[block]);
+          });
+          phase.sum("items", 1);
+        };
+        int64_t items = 0;
+        for (const Results& found : job.for_each(
+                 "read", [&] { return Items{blocks.count()}; }, item)) {
+          items += found.integer("items");
+          EXPECT_EQ(found.integer("least") | found.integer("most"), 0);
+        }
+        EXPECT_EQ(items, blocks.count());
+        ++step;
+      });
+  arrays.derive();
+  EXPECT_EQ(arrays.parts_remade() > 0, job.size() < 4);
+}
+
+TEST(Driven, DiscardedExtentsOfADerivedArrayAreNotRemade) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  arrays.derive();
+  const Chunks extents = arrays.derived.chunks(arrays.derived.records_per_extent());
+  job.phase("discard", [&](Phase& phase) {
+    phase.for_each(6, [&](uint64_t item) { arrays.derived.discard(extents[2 * item + 1]); });
+  });
+  job.phase("check", [&](Phase&) {
+    arrays.lose_an_owner("after the discard");
+    for (uint64_t extent = 0; extent < extents.count(); ++extent) {
+      const uint64_t first = extents[extent].begin;
+      EXPECT_EQ(arrays.derived.get(first), extent % 2 == 0 ? 2 * word_at(first, 1) : 0);
+    }
+  });
+  EXPECT_GT(arrays.parts_remade(), 0);
+}
+
+TEST(Driven, ARunStopsWithADerivedArray) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  arrays.derive();
+  EXPECT_EQ(0, arrays.check([] {
+    if (parameter("STOP") != 0) throw std::runtime_error("out of coffee");
+  }));
+  EXPECT_EQ(arrays.parts_remade() > 0, parameter("REMAKES") != 0);
+}
+
+}  // namespace
+}  // namespace epocharray::test

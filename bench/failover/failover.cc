@@ -17,7 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::ordered_json;
 
-constexpr const char* kStageOfLoss = "gravity 2";
 constexpr const char* kCommit = "commit";
 constexpr const char* kResumption = "resumption";
 constexpr auto kPollPeriod = 10ms;
@@ -58,20 +57,20 @@ ordered_json result_of(const LocalCluster& cluster) {
 }
 
 /// The job's own time from halfway through the stage of the loss to its end.
-double seconds_after_loss(const ordered_json& figures) {
+double seconds_after_loss(const ordered_json& figures, const std::string& stage_of_loss) {
   double seconds = 0;
   for (const auto& [stage, time] : figures["phases"].items()) {
     if (seconds > 0) seconds += time.get<double>();
-    if (stage == kStageOfLoss) seconds = time.get<double>() / 2;
+    if (stage == stage_of_loss) seconds = time.get<double>() / 2;
   }
   return seconds;
 }
 
-/// Stops the machine's workers `seconds_into_stage` after kStageOfLoss has begun, and destroys the
+/// Stops the machine's workers `seconds_into_stage` after that stage has begun, and destroys the
 /// machine once the others have gone on without it. Returns the time at which it fell silent.
 double lose_machine(LocalCluster& cluster, int machine, const std::filesystem::path& timeline,
-                    double seconds_into_stage) {
-  const auto wait_for = [&](const char* event) {
+                    const std::string& stage_of_loss, double seconds_into_stage) {
+  const auto wait_for = [&](const std::string& event) {
     while (times_of(timeline, event).empty()) {
       if (cluster.wait_for(kPollPeriod)) {
         throw std::runtime_error(
@@ -79,9 +78,9 @@ double lose_machine(LocalCluster& cluster, int machine, const std::filesystem::p
       }
     }
   };
-  wait_for(kStageOfLoss);
+  wait_for(stage_of_loss);
   std::this_thread::sleep_for(std::chrono::duration<double>(
-      times_of(timeline, kStageOfLoss).front() + seconds_into_stage - now_s()));
+      times_of(timeline, stage_of_loss).front() + seconds_into_stage - now_s()));
   for (const WorkerStatus& worker : cluster.workers()) {
     if (worker.pid != 0 && worker.settings.machine == machine_name(machine)) {
       kill(worker.pid, SIGSTOP);
@@ -105,12 +104,14 @@ ordered_json failover_worker(Job& job, MainJobOptions options,
   ordered_json figures = run_main_job(job, options);
   const Results repair = job.phase("report the repair", [&](Phase& phase) {
     phase.max("ms", job.counters().at("max_repair_ms"));
+    phase.sum("parts", job.counters().at("parts_remade"));
   });
   figures["repair_seconds"] = static_cast<double>(repair.integer("ms")) / 1000;
+  figures["parts_remade"] = repair.integer("parts");
   return figures;
 }
 
-ordered_json failover(JobOptions options) {
+ordered_json failover(JobOptions options, const std::string& stage_of_loss) {
   const int machines = options.machines.value_or(options.default_machines);
   if (machines < 3) throw UsageError("failover needs three machines, so that two are left");
   const std::filesystem::path timeline =
@@ -122,17 +123,19 @@ ordered_json failover(JobOptions options) {
   const ordered_json clean = result_of(LocalCluster(options));
   std::filesystem::remove(timeline);
   LocalCluster cluster(options);
-  const double lost_s = lose_machine(cluster, machines - 1, timeline,
-                                     clean["phases"][kStageOfLoss].get<double>() / 2);
+  const double lost_s = lose_machine(cluster, machines - 1, timeline, stage_of_loss,
+                                     clean["phases"][stage_of_loss].get<double>() / 2);
   const ordered_json faulty = result_of(cluster);
 
   std::vector<double> commits = times_of(timeline, kCommit);
   std::erase_if(commits, [&](double time) { return time > lost_s; });
   const auto same = [&](const char* key) { return clean[key] == faulty[key]; };
   const double extra_s = faulty["seconds"].get<double>() - clean["seconds"].get<double>();
-  const double share_s = seconds_after_loss(clean) / (machines - 1);
+  const double share_s = seconds_after_loss(clean, stage_of_loss) / (machines - 1);
   return {{"ok", clean["ok"] == true && faulty["ok"] == true && same("neighbour_digest")},
           {"same_motion", same("motion_digest")},
+          {"stage_of_loss", stage_of_loss},
+          {"parts_remade", faulty["parts_remade"]},
           {"seed", clean["seed"]},
           {"workers", clean["workers"]},
           {"machines", machines},
@@ -141,7 +144,7 @@ ordered_json failover(JobOptions options) {
           {"failure_timeout_seconds",
            std::chrono::duration<double>(options.worker.failure_timeout).count()},
           {"clean_seconds", clean["seconds"]},
-          {"remaining_seconds", seconds_after_loss(clean)},
+          {"remaining_seconds", seconds_after_loss(clean, stage_of_loss)},
           {"extra_seconds", extra_s},
           {"extra_beyond_share_seconds", extra_s - share_s},
           {"redone_seconds", lost_s - commits.back()},

@@ -16,9 +16,19 @@ constexpr ClusterDefaults kMainJobCluster{
 
 constexpr uint64_t kProbeBytes = 1 << 30;
 
+/// The values of `--at`, and the main job's stages that they stand for.
+const std::map<std::string, std::string>& stages_of_loss() {
+  static const std::map<std::string, std::string> stages{{"load", "load"},
+                                                         {"sort", "sort"},
+                                                         {"first-step", "knn and gravity 1"},
+                                                         {"step", "gravity 2"}};
+  return stages;
+}
+
 struct Options {
   bench::MainJobOptions job;
   bool json = false;
+  std::string at = "step";
   std::string timeline;  ///< What the driver of `bench failover` tells its workers.
 };
 
@@ -91,7 +101,8 @@ int work_in_failover(const Options& options) {
 int drive_failover(const Options& options, JobOptions cluster) {
   if (!cluster.folder.empty()) throw UsageError("bench failover needs new stores; set TMPDIR");
   cluster.program.emplace_back("--timeline");
-  const nlohmann::ordered_json figures = bench::failover(std::move(cluster));
+  const nlohmann::ordered_json figures =
+      bench::failover(std::move(cluster), stages_of_loss().at(options.at));
   fmt::print("{}\n", figures.dump(options.json ? -1 : 2));
   return figures["ok"] ? 0 : 1;
 }
@@ -124,6 +135,9 @@ Action define_bench_job(CLI::App& app) {
 
 Action define_bench_failover(CLI::App& app) {
   const std::shared_ptr<Options> options = add_main_job_options(app);
+  app.add_option("--at", options->at, "In which stage the machine is lost; `step` is the second")
+      ->check(CLI::IsMember(stages_of_loss()))
+      ->capture_default_str();
   app.add_option("--timeline", options->timeline)->group("");  // Hidden from --help.
   app.footer("Example: epocharray bench failover --workers 6 --machines 3 --cache 32MiB");
   return [options, cluster = add_job_options(app, kMainJobCluster)] {

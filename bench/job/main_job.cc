@@ -71,7 +71,8 @@ class MainJob {
           trees::load_points(job_, "job", points_, std::bind_front(&JobPoints::fill, &source_));
     });
     stages_.time("sort", [&] {
-      tree_ = build_tree(job_, std::move(*loaded), trees::gravity::tree_shape(), drift_of(1));
+      tree_ = build_tree(job_, std::move(*loaded), trees::gravity::tree_shape(), drift_of(1),
+                         life_of_first_tree());
     });
     node_bytes_ = tree_.node_bytes;
     if (options_.steps == 0) return search_only();
@@ -131,6 +132,11 @@ class MainJob {
       judge(take_census(job_, tree_, expectation()), "by the sort");
     });
     if (!options_.keep) tree_.drop();
+  }
+
+  std::optional<trees::ShortLife> life_of_first_tree() const {
+    const bool is_short = options_.steps == 0 ? !options_.keep : drift_of(1).has_value();
+    return is_short ? std::optional(trees::ShortLife{sizeof(trees::Neighbourhood)}) : std::nullopt;
   }
 
   /// The drift of a step, if the points are sorted again after it.

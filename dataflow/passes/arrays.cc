@@ -10,7 +10,8 @@ RawArray fresh_array(Job& job, const ArrayInfo& info) {
 }
 
 void discard_whole_blocks(const RawArray& array, Range range) {
-  const std::uint64_t block = array.records_per_block();
+  const std::uint64_t block =
+      array.is_derived() ? array.records_per_extent() : array.records_per_block();
   const Range whole{ceil_div(range.begin, block) * block,
                     range.end == array.size() ? range.end : range.end / block * block};
   if (whole.begin < whole.end) array.discard(whole);

@@ -39,6 +39,7 @@ class Offsets {
 
   /// Collective.
   void drop() const { ends_.drop(); }
+  const RawArray& array() const { return ends_; }
 
  private:
   Array<std::uint64_t> ends_;  // Each counts from its chunk's start.

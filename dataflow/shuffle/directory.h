@@ -54,6 +54,7 @@ class Directory {
 
   /// Collective.
   void drop() const { rows_.drop(); }
+  const RawArray& array() const { return rows_; }
 
  private:
   void prefetch(Range runs) const;

@@ -423,14 +423,16 @@ void Runs::discard_read(Phase& phase, int index, const PhaseOf& phase_of) const 
 }
 
 void Runs::drop() const {
-  drop_arrays();
+  std::ranges::for_each(arrays(), &RawArray::drop);
   if (readers_) readers_->drop();
 }
 
-void Runs::drop_arrays() const {
-  records_.drop();
-  directory_.drop();
-  if (index_) index_->drop_arrays();
+std::vector<RawArray> Runs::arrays() const {
+  std::vector<RawArray> all;
+  for (const Runs* level = this; level != nullptr; level = level->index_.get()) {
+    all.insert(all.end(), {level->records_, level->directory_.array()});
+  }
+  return all;
 }
 
 std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,

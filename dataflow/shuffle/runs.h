@@ -98,6 +98,8 @@ class Runs {
   Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape);
 
   const RawArray& records() const { return records_; }
+  /// All that a reader of the runs uses.
+  std::vector<RawArray> arrays() const;
 
   /// The `home` of a Pass whose items read the groups of the shape's `waves`. Null if the runs are
   /// not delivered.
@@ -149,7 +151,6 @@ class Runs {
 
   void deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
                std::span<const Directory::Piece> pieces) const;
-  void drop_arrays() const;
   void write_in_order(std::uint64_t first, std::span<const std::byte> records,
                       std::span<const std::uint32_t> order) const;
   Grouping group_for_index() const;

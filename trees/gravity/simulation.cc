@@ -108,8 +108,12 @@ const Tree& Simulation::tree() {
 void Simulation::advance(const Goal& goal) {
   if (leapfrog_.needs_forces()) measure();
   if (!tree_) {
-    tree_ =
-        build_tree(job_, std::move(loaded_), summarizer_.shape(), leapfrog_.next_step(goal).drift);
+    std::optional<ShortLife> life;  // The velocities may all be zeros so far.
+    if (!leapfrog_.has_reached(goal))
+      life = {leapfrog_.has_remainders() ? std::uint32_t{sizeof(Velocity64)}
+                                         : std::uint32_t{sizeof(Velocity)}};
+    tree_ = build_tree(job_, std::move(loaded_), summarizer_.shape(),
+                       leapfrog_.next_step(goal).drift, life);
   }
   if (tree_->buckets.count() == 1) return advance_in_memory(goal);
   for (int left = kStepsPerAdvance; left > 0 && !leapfrog_.has_reached(goal); --left) {

@@ -4,6 +4,7 @@
 #include "trees/motion.h"
 
 #include "trees/motion/step_passes.h"
+#include "trees/sort/derived_points.h"
 #include "trees/stored/migration.h"
 #include "trees/stored/unusable.h"
 
@@ -78,6 +79,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
     if (old.migration) motion.migrant_share = old.migration->share();
   } else {
     old.drop_migration();
+    make_states_writable(job, old);
     motion.results = passes.kick_in_place(motion.migrant_share);
   }
 

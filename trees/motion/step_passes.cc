@@ -201,6 +201,7 @@ DiskBudget StepPasses::budget() const {
                          Migration::kSafeShare * std::abs(last.dt());
     }
   }
+  if (tree.derived) rewrite.beside.push_back(tree.derived->runs.records());
   return {job, tree.layout, rewrite};
 }
 

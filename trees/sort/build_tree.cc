@@ -5,6 +5,7 @@
 #include "dataflow/passes/thread_scratch.h"
 #include "dataflow/shuffle/partitions.h"
 #include "trees/memory/local_tree.h"
+#include "trees/sort/derived_points.h"
 #include "trees/sort/disk_budget.h"
 #include "trees/sort/loaded_runs.h"
 #include "trees/sort/tree_writer.h"
@@ -24,27 +25,40 @@ class GroupBuilder {
         plan_(plan),
         scratch_(job, most_bytes()) {}
 
-  PassResults run() const {
+  /// Returns null unless the points are derived, in which case the runs must stay.
+  std::shared_ptr<const DerivedPoints> run(std::optional<ShortLife> life) const {
     const DiskBudget budget(job_, tree_.layout,
                             {.consumed = {runs_.records()},
                              .added_bytes = writer_.added_bytes(),
-                             .is_guess = may_have_many_migrants()});
+                             .is_guess = may_have_many_migrants(),
+                             .wants_to_derive = life.has_value()});
+    std::optional<double> step_bytes;
+    if (life && writer_.migration() != nullptr) step_bytes = life->filled_bytes;
+    if (budget.may_derive_output(step_bytes)) {
+      return derive_points(job_, tree_, runs_, [&] { write_all(budget, /*keeps_runs=*/true); });
+    }
+    write_all(budget, /*keeps_runs=*/false);
+    return nullptr;
+  }
+
+ private:
+  void write_all(const DiskBudget& budget, bool keeps_runs) const {
     const Schedule schedule = budget.schedule(plan_.groups.count());
     const auto release = [&](Phase& phase, int index) {
+      if (keeps_runs) return;
       runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
         return schedule.phase_of(plan_.groups.group_of(bucket));
       });
     };
-    return writer_.run({.name = "build " + tree_.name,
-                        .schedule = schedule,
-                        .home = runs_.homes(),
-                        .ahead = [&](std::uint64_t group) { prefetch(group); },
-                        .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
-                        .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
-                        .release = release});
+    writer_.run({.name = "build " + tree_.name,
+                 .schedule = schedule,
+                 .home = runs_.homes(),
+                 .ahead = [&](std::uint64_t group) { prefetch(group); },
+                 .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
+                 .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
+                 .release = release});
   }
 
- private:
   /// Estimates the share of migrants from a few points of some buckets, in a small phase.
   bool may_have_many_migrants() const {
     constexpr std::uint64_t kSampledBuckets = 64, kPointsEach = 256;
@@ -170,7 +184,7 @@ TreeWriter::HomeOf first_homes(const Job& job, const LoadedRuns& loaded) {
 }  // namespace
 
 Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
-                std::optional<double> next_dt) {
+                std::optional<double> next_dt, std::optional<ShortLife> life) {
   LoadedRuns loaded = *points.contents;
   if (loaded.plan.partitions) loaded.runs = refine_points(job, loaded);
   loaded.runs.index(job, loaded.layout.thread_bytes);
@@ -185,10 +199,12 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
   TreeWriter writer(job,
                     {loaded.name, loaded.layout, loaded.space, shape, std::move(loaded.buckets)},
                     "", next_dt, first_homes(job, loaded));
-  GroupBuilder(job, writer, loaded.runs, loaded.plan).run();
+  auto derived = GroupBuilder(job, writer, loaded.runs, loaded.plan).run(life);
   writer.tree().nodes.put_top(job, writer.tree().buckets, shape.summarizer);
-  job.phase("drop the runs of " + loaded.name, [&](Phase&) { loaded.runs.drop(); });
-  return writer.tree();
+  if (!derived) job.phase("drop the runs of " + loaded.name, [&](Phase&) { loaded.runs.drop(); });
+  Tree tree = writer.tree();
+  tree.derived = std::move(derived);
+  return tree;
 }
 
 }  // namespace epocharray::trees

@@ -23,6 +23,19 @@ constexpr double kGrowth = 1.05;
 /// fills the budget.
 constexpr double kSmallestPhase = 0.05;
 constexpr double kSmallestLastPhase = 0.1;
+/// A step from a derived tree peaks at its very end, whatever its pace. So it needs little margin,
+/// and gains little from freeing its input in small pieces. The margin is taken when the tree is
+/// planned, so that the step seldom has to take two passes after all.
+constexpr double kBudgetToDerive = 1.46;
+constexpr double kHardLimit = 1.5;
+constexpr double kSmallestPhaseAfterDerived = 0.2;
+/// Ids and positions, which a step keeps to its end, take about this share of a tree's points.
+constexpr double kShareOfSources = 2.0 / 3;
+
+/// The sum over all workers is half of the array's disk space.
+std::uint64_t half_of_disk_bytes(const RawArray& array) {
+  return array.owned_disk_bytes() / (array.is_derived() ? 2 : 1);
+}
 
 /// If the points take far less disk than kWorkerBytes for each worker, keeping to a budget is not
 /// worth the extra syncs.
@@ -42,15 +55,18 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
       is_negligible_(are_negligible(layout)) {
   if (is_negligible_) return;
   const Results results = job.phase("measure the disks", [&](Phase& phase) {
-    for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
-    for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
-    for (const RawArray& array : rewrite.beside) phase.sum("beside", array.owned_disk_bytes());
+    for (const RawArray& array : rewrite.consumed) phase.sum("consumed", half_of_disk_bytes(array));
+    for (const RawArray& array : rewrite.kept) phase.sum("kept", half_of_disk_bytes(array));
+    for (const RawArray& array : rewrite.beside) phase.sum("beside", half_of_disk_bytes(array));
     // These are saved with the rest, since version 0.1 planned without them, and a pass that is
     // resumed must keep its phases.
     phase.max("grown", rewrite.grown_bytes);
     phase.max("frees at saves", rewrite.is_guess ? 0 : 1);
+    phase.max("derives", rewrite.wants_to_derive && job.machines() > 1 ? 1 : 0);
   });
   frees_at_saves_ = results.integer("frees at saves") != 0;
+  wants_to_derive_ = results.integer("derives") != 0;
+  has_derived_input_ = std::ranges::any_of(rewrite.kept, &RawArray::is_derived);
   const auto share = [&](const char* name) {
     return results.integer(name) / static_cast<double>((layout.points + 1) * sizeof(Point));
   };
@@ -63,12 +79,22 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
 
 bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= budget_; }
 
-bool DiskBudget::may_keep_input() const { return frees_at_saves_ && has_room_for_both(); }
+bool DiskBudget::may_keep_input() const {
+  return frees_at_saves_ && !has_derived_input_ && has_room_for_both();
+}
+
+bool DiskBudget::may_derive_output(std::optional<double> step_bytes) const {
+  if (!wants_to_derive_ || least_phases_ > 1 || !has_room_for_both()) return false;
+  if (!step_bytes) return true;
+  const double next_tree = output_ + *step_bytes / sizeof(Point);
+  return input_ + input_ * kShareOfSources / 2 + next_tree <= kBudgetToDerive;
+}
 
 /// The peak is at the end, when only the last phase's part of the input is left. Refusing costs a
 /// whole extra pass, so this test allows all of kBudget, without the deduction for each worker.
 bool DiskBudget::is_possible() const {
-  return kept_ + output_ + kSmallestLastPhase * input_ <= kBudget;
+  return kept_ + output_ + kSmallestLastPhase * input_ <=
+         (has_derived_input_ ? kHardLimit : kBudget);
 }
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {
@@ -99,7 +125,8 @@ Pace DiskBudget::pace(std::uint64_t items, bool prefers_backwards) const {
 
 double DiskBudget::room_after(double done) const {
   const double held = kept_ + input_ + (output_ - input_) * done;
-  return std::max((budget_ - held) / output_, kSmallestPhase);
+  return std::max((budget_ - held) / output_,
+                  has_derived_input_ ? kSmallestPhaseAfterDerived : kSmallestPhase);
 }
 
 std::vector<double> DiskBudget::cut(double waves, double most) const {

@@ -33,6 +33,8 @@ class DiskBudget {
     /// Whether the pass may add far more than `added_bytes`. It is then given at least two phases,
     /// so that after the first it can give up writing the additions (the migrants).
     bool is_guess = false;
+    /// Whether `may_derive_output` will be asked.
+    bool wants_to_derive = false;
   };
 
   /// Collective: a small phase, unless the points are very few.
@@ -42,6 +44,9 @@ class DiskBudget {
   bool has_room_for_both() const;
   /// Whether the output may refer to the input, which then stays for good.
   bool may_keep_input() const;
+  /// Whether the input may stay beside one copy of the output. If a step is to follow, this allows
+  /// for its output too, which gains `step_bytes` for each point.
+  bool may_derive_output(std::optional<double> step_bytes) const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
   /// For a pass that discards its input as it goes: the fewest phases that keep it within the
@@ -63,6 +68,8 @@ class DiskBudget {
   std::uint64_t shards_;
   std::uint64_t workers_;
   bool is_negligible_;
+  bool wants_to_derive_ = false;
+  bool has_derived_input_ = false;
   bool frees_at_saves_ = false;
   // The disk space of one copy, as a share of the points' uncompressed size.
   double input_ = 0;

@@ -56,6 +56,13 @@ void PointColumns::drop() const {
   states_.drop();
 }
 
+PointColumns PointColumns::with_states(Array<PointState> states) const {
+  PointColumns columns;
+  columns.sources_ = sources_;
+  columns.states_ = std::move(states);
+  return columns;
+}
+
 PointColumns PointColumns::lock_states() const {
   PointColumns key = *this;
   key.locked_ = std::make_shared<bool>(std::exchange(*locked_, true));

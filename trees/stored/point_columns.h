@@ -50,6 +50,10 @@ class PointColumns {
   /// handle and all its copies refuse to read the states. Only the returned handle can read them.
   PointColumns lock_states() const;
 
+  /// The same sources with other states, which are not locked.
+  PointColumns with_states(Array<PointState> states) const;
+  bool has_derived_states() const { return states_.is_derived(); }
+
  private:
   Array<SourcePoint> sources_;
   Array<PointState> states_;

@@ -28,7 +28,9 @@ void Tree::drop_migration() {
 }
 
 void Tree::drop_all_but_planes() const {
+  if (derived && !points.has_derived_states()) derived->states.drop();
   points.drop();
+  if (derived) derived->runs.drop();
   nodes.array().drop();
   buckets.drop_offsets();
   if (neighbourhoods) neighbourhoods->drop();

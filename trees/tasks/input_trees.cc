@@ -70,7 +70,7 @@ InputTrees::InputTrees(Job& job, const std::string& name, const OpenedInputs& in
     throw;
   }
   for (const auto& [set, points] : loaded) {
-    trees_[set] = built_.emplace_back(build_tree(job, points, shape));
+    trees_[set] = built_.emplace_back(build_tree(job, points, shape, std::nullopt, ShortLife{}));
   }
 }
 

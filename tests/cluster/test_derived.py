@@ -26,6 +26,13 @@ def test_discarded_extents_stay_zeros(make_store):
     make_store(machines=4).passes("Driven.DiscardedExtentsOfADerivedArrayAreNotRemade", *ALONE)
 
 
+@pytest.mark.parametrize("way", range(4), ids=["one pass", "two passes", "full sort", "settled"])
+def test_a_step_from_a_derived_tree(make_store, way):
+    store = make_store(machines=4, block_size=32 << 10, cache=3 << 20)
+    job = store.passes("Trees.ADerivedTreeLosesAMachine", *ALONE, way=way, points=100_000)
+    assert "remaking" in job.stderr
+
+
 @pytest.fixture
 def stopped(make_store):
     store = make_store(machines=4)

@@ -1,6 +1,9 @@
 // Trees in arrays, on caches so small that there are dozens of buckets. Every worker keeps all of
 // the points in memory too, as the model.
+#include <unistd.h>
+
 #include <cmath>
+#include <csignal>
 
 #include "dataflow/passes/thread_scratch.h"
 #include "program.h"
@@ -53,7 +56,7 @@ class Trees : public testing::Test {
       std::copy_n(&model_[first], into.size(), into.begin());
     };
     tree_ = build_tree(job_, load_points(job_, "points", model_.size(), source, origin),
-                       {64, &id_sums_}, next_dt_);
+                       {64, &id_sums_}, next_dt_, life_);
     ASSERT_GT(tree_.buckets.count(), 10);
     expect_tree_is_model();
   }
@@ -145,6 +148,7 @@ class Trees : public testing::Test {
 
   Job job_ = Job::join();
   std::optional<double> next_dt_;
+  std::optional<ShortLife> life_;
   IdSums id_sums_;
   std::vector<Point> model_ = std::vector<Point>(kPoints);
   Tree tree_;
@@ -188,6 +192,36 @@ TEST_F(Trees, ALastStepMayLeaveWhatItOnlyCarriesInTheOldPoints) {
   tree_ = build_tree(job_, load_points(job_, set), {64, &id_sums_});
   expect_tree_is_model();
   drop(move(Then::read, nudge));
+  EXPECT_TRUE(job_.arrays().empty());
+}
+
+/// The worker that has the first points is killed in the step, which has to remake them.
+TEST_F(Trees, ADerivedTreeLosesAMachine) {
+  const std::array<Way, 3> ways{kOnePass, kTwoPasses, kFullSort};
+  const uint64_t way = parameter("WAY", 1);
+  model_.resize(parameter("POINTS", kPoints));
+  next_dt_ = way == 1 ? 0.5 : 1;
+  life_ = ShortLife{};
+  build([](Point& point) {  // These leave the disks room to keep the runs.
+    for (double& x : point.position) x = std::round(x * 4096) / 4096;
+    point.velocity = nudge(point);
+  });
+  ASSERT_EQ(tree_.derived != nullptr, predicted() == kOnePass);
+  bool is_doomed = false;
+  job_.phase("choose",
+             [&](Phase&) { is_doomed = tree_.derived && tree_.points.home_of(0) == job_.rank(); });
+  const auto steer = [&](const Point& point) {
+    if (is_doomed) kill(getpid(), SIGKILL);
+    return way == 2 ? scatter(point) : nudge(point);
+  };
+  if (way < ways.size()) {
+    EXPECT_EQ(step(steer), ways.at(way));
+  } else {
+    tree_ =
+        build_tree(job_, load_points(job_, settle(job_, move(Then::read, steer))), {64, &id_sums_});
+    expect_tree_is_model();
+  }
+  tree_.drop();
   EXPECT_TRUE(job_.arrays().empty());
 }
 

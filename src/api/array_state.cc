@@ -63,8 +63,8 @@ Target for_writing(const std::shared_ptr<ArrayState>& state, AttemptId handle) {
 Target for_discarding(const std::shared_ptr<ArrayState>& state, AttemptId handle, Range range) {
   const ArrayState& array = existing(state);
   const uint64_t each = array.records_per_block * kExtentBlocks;
-  const bool are_whole =
-      range.begin % each == 0 && (range.end % each == 0 || range.end == array.info.size);
+  // A short last extent would keep its place in the map, and so get a checksum of zeros.
+  const bool are_whole = range.begin % each == 0 && range.end % each == 0;
   return array.is_derived() && are_whole ? for_changing(state, handle) : for_writing(state, handle);
 }
 

@@ -70,7 +70,7 @@ void make_states_writable(Job& job, Tree& tree) {
            first += derived.records_per_block()) {
         copy.put(first, derived.read(derived.block_of(first)).span());
       }
-      derived.discard(extent);
+      discard_whole_blocks(derived, extent);
     });
   });
   tree.points = tree.points.with_states(copy);

@@ -14,6 +14,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [piece-log.md](piece-log.md) | Many writers in one block |
 | [small-writes.md](small-writes.md) | Writes and scatters in any order |
 | [accumulate.md](accumulate.md) | Many workers adding to the same elements |
+| [derived-arrays.md](derived-arrays.md) | One copy of what can be made again |
 | [small-reads.md](small-reads.md) | When to fetch a part of a block, and when all of it |
 | [sync.md](sync.md) | A sync that costs what was changed, not what is stored |
 | [cache.md](cache.md), [cache-policy.md](cache-policy.md), [pressure.md](pressure.md) | Hits without locks; what to evict; caches that are mostly pinned |

@@ -1,10 +1,12 @@
 """job.derive: an array with one copy, which its recipe makes again after a loss."""
+import shutil
+import signal
 import sys
 
 from test_python import ENVIRONMENT
 
 PROGRAM = """
-import os, numpy as np, epocharray, pytest
+import os, time, numpy as np, epocharray, pytest
 job = epocharray.join()
 x, speed = job.array("x", (600_000, 3)), job.array("speed", 600_000)
 
@@ -28,9 +30,12 @@ job.derive(speed, [x], make, rows=50_000)
 written = job.counters()["disk_bytes_written"] - before
 busiest = job.phase("ask", lambda phase: phase.max("most", written * 3 + job.rank))["most"] % 3
 assert speed.is_derived and not x.is_derived
+while os.path.exists("hold"):
+    print("holding")
+    time.sleep(0.2)
 if os.path.exists("stop"):
     raise SystemExit(3)
-assert job.phase("check", check)["remade"] > 0
+print("remade", job.phase("check", check)["remade"] > 0)
 """
 
 
@@ -41,7 +46,7 @@ def run(start, *options):
 
 
 def test_a_recipe_remakes_what_a_machine_had(start):
-    run(start).succeeds()
+    assert "remade True" in run(start).succeeds().stdout
 
 
 def test_a_program_that_has_exited_early_gets_its_array_back(start, folder):
@@ -49,3 +54,14 @@ def test_a_program_that_has_exited_early_gets_its_array_back(start, folder):
     assert run(start).wait() == 3
     (folder / "stop").unlink()
     run(start, "--resume").succeeds()
+
+
+def test_a_checkpoint_holds_a_derived_array_in_full(start, folder):
+    (folder / "hold").touch()
+    job = run(start, "--checkpoint", "ckpt")
+    job.wait_for_output("holding")
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.wait() == 75
+    (folder / "hold").unlink()
+    shutil.rmtree(folder / "store")
+    assert "remade False" in run(start, "--checkpoint", "ckpt", "--resume").succeeds().stdout

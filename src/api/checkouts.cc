@@ -2,6 +2,7 @@
 // else goes to Access, on the event loop.
 #include "api/checkouts.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include "api/client.h"
@@ -29,6 +30,25 @@ bool keep_if_one_cached_block(const ArrayState& array, Range range) {
   return range.begin < range.end && range.end <= array.info.size &&
          range.end <= (index + 1) * array.records_per_block &&
          array.client->cache().keep(block_at(array.id, index));
+}
+
+void prefetch_for_reads(const ArrayState& array, std::span<const Range> ranges) {
+  if (ranges.size() == 1 && keep_if_one_cached_block(array, ranges[0])) return;
+  for (const Range range : ranges) array.check_bounds(range);
+  absl::InlinedVector<Range, 1> copied(ranges.begin(), ranges.end());
+  array.client->runtime().hint(
+      [client = array.client, id = array.id, copied = std::move(copied)](Worker& worker) {
+        Attempt* const attempt = worker.attempt_for_reads();
+        try {
+          if (attempt != nullptr && attempt->access().prefetch(id, copied, Intent::read)) {
+            client->note_prefetched_part();
+          }
+        } catch (const UsageError&) {
+          // The array has shrunk or been dropped since the call.
+        } catch (const std::bad_alloc&) {
+          // The read itself will report it.
+        }
+      });
 }
 
 std::vector<Checkout<const std::byte>> open_reads(const ArrayState& array,
@@ -224,14 +244,9 @@ std::vector<Checkout<std::byte>> RawArray::overwrite_batch(std::span<const Range
 void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
   const ArrayState& array = for_access(state_);
   if (array.client->kept_reads().is_serving()) return;
-  if (intent == Intent::read && ranges.size() == 1 && keep_if_one_cached_block(array, ranges[0])) {
-    return;
-  }
+  if (intent == Intent::read) return prefetch_for_reads(array, ranges);
   array.client->runtime().enter([&](Worker& worker) {
-    Attempt* const attempt = intent == Intent::read ? worker.attempt_for_reads() : worker.attempt();
-    if (attempt != nullptr && attempt->access().prefetch(array.id, ranges, intent)) {
-      array.client->note_prefetched_part();
-    }
+    if (worker.attempt() != nullptr) worker.attempt()->access().prefetch(array.id, ranges, intent);
   });
 }
 

@@ -84,6 +84,16 @@ class Runtime {
     return loop_.enter([&]() -> decltype(auto) { return action(*worker_); });
   }
 
+  /// Like `enter`, for a hint: if another thread is on the loop, the caller does not wait for it.
+  /// The action may then run after the caller's later calls, or never. It must not throw.
+  template <class Action>
+  void hint(Action action) {
+    detail::check_not_forked();
+    loop_.dispatch([this, action = std::move(action)] {
+      if (worker_) action(*worker_);
+    });
+  }
+
   /// Runs the task that `start(worker)` makes, and blocks until it ends. A task that has nothing
   /// to wait for ends in the calling thread, if the loop is free.
   template <class Start>

@@ -47,6 +47,10 @@ class Loop {
   virtual bool is_worth_offloading(size_t /*bytes*/) { return false; }
   virtual void offload(std::shared_ptr<OffLoopWork> /*work*/) { std::abort(); }
 
+  /// For `InBackground`. Returns false if this thread may as well go on. Otherwise the waiter is
+  /// woken soon, in the turn of a thread that the program is not waiting for.
+  virtual bool defer(Waiter& /*waiter*/) { return false; }
+
   /// Moves the waiters to the queue of coroutines that are ready to go on.
   void wake(WaiterList& waiters) { ready_.splice(ready_.end(), waiters); }
   void wake(Waiter& waiter) {

@@ -76,7 +76,7 @@ Task<bool> TaskGroup::wait_for(Duration limit) {
 
 Task<> Turn::yield() {
   co_await sleep(loop_, std::chrono::microseconds(1));
-  began_ = loop_.now();
+  restart();
 }
 
 Task<> sleep(Loop& loop, Duration duration) {

@@ -189,6 +189,22 @@ class TaskGroup {
 
 Task<> sleep(Loop& loop, Duration duration);
 
+/// For a task that the program wakes but does not wait for, such as the one that flushes blocks.
+/// After `co_await InBackground(loop)`, the task no longer takes time from the program's computing.
+class [[nodiscard]] InBackground : public std::suspend_always {
+ public:
+  explicit InBackground(Loop& loop) : loop_(&loop) {}
+
+  bool await_suspend(std::coroutine_handle<> coroutine) {
+    waiter_.coroutine = coroutine;
+    return loop_->defer(waiter_);
+  }
+
+ private:
+  Loop* loop_;
+  Waiter waiter_;
+};
+
 /// For long work that may never have to wait. It must leave the loop now and then, or the worker
 /// answers no heartbeat, and is taken for dead:
 ///
@@ -199,6 +215,8 @@ class Turn {
 
   bool is_over() const { return loop_.now() - began_ > std::chrono::milliseconds(20); }
   Task<> yield();
+  /// For a task that has just waited for something else.
+  void restart() { began_ = loop_.now(); }
 
  private:
   Loop& loop_;

@@ -47,6 +47,13 @@ void SimLoop::offload(std::shared_ptr<OffLoopWork> work) {
   });
 }
 
+bool SimLoop::defer(Waiter& waiter) {
+  if (offloading_.percent(50)) return false;
+  deferred_.push_back(waiter);
+  post(offloading_.latency(std::chrono::microseconds(20)), [this] { wake(deferred_); });
+  return true;
+}
+
 void SimLoop::post(Duration delay, std::function<void()> action) {
   hand_to_queue(world_.enqueue(delay, this, std::move(action)));
 }

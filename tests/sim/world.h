@@ -36,6 +36,8 @@ class SimLoop final : public Loop {
   /// Both at random, and the work runs as late as it can: just before its callback.
   bool is_worth_offloading(size_t /*bytes*/) override { return offloading_.percent(50); }
   void offload(std::shared_ptr<OffLoopWork> work) override;
+  /// Likewise at random.
+  bool defer(Waiter& waiter) override;
 
   /// Runs `action` on this loop after `delay` of true time, unless the process is dead by then.
   void post(Duration delay, std::function<void()> action);
@@ -52,6 +54,7 @@ class SimLoop final : public Loop {
   uint64_t number_;
   Random random_;
   Random offloading_{number_};
+  WaiterList deferred_;
   Duration clock_offset_;
   int64_t drift_ppm_;
   bool paused_ = false;

@@ -47,7 +47,8 @@ Task<Pinned> View::pin(BlockId block) {
     const std::shared_ptr<Load> load =
         running != loads_.end() ? running->second : start_load(block, true, {});
     load->is_demanded = true;
-    may_prefetch_.notify_all();  // Queued prefetches can go out with this request.
+    // Queued prefetches need not wait for more, now that the program waits.
+    if (!prefetch_queue_.empty()) may_prefetch_.notify_all();
     while (!load->is_done) co_await load->finished.wait();
     if (load->error) std::rethrow_exception(load->error);
   }
@@ -236,6 +237,8 @@ Task<> View::prefetch_for_ever() {
   for (Turn turn(context_.loop);;) {
     if (prefetch_queue_.empty()) {
       co_await may_prefetch_.wait();
+      co_await InBackground(context_.loop);
+      turn.restart();
     } else if (turn.is_over()) {
       co_await turn.yield();
     } else if (const BlockId block = prefetch_queue_.front();

@@ -188,7 +188,10 @@ Placement Writer::target_of(ExtentId extent, ExtentWrites& writes) {
 
 Task<> Writer::flush_for_ever() {
   for (;;) {
-    while (dirty_blocks_.next_due() == nullptr) co_await dirty_blocks_.became_due().wait();
+    while (dirty_blocks_.next_due() == nullptr) {
+      co_await dirty_blocks_.became_due().wait();
+      co_await InBackground(context_.loop);
+    }
     Buffer buffer;
     if (const DirtyBlock& next = *dirty_blocks_.next_due(); !dirty_blocks_.is_whole(next)) {
       while (outbox_.is_full()) co_await outbox_.changed().wait();

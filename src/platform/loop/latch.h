@@ -13,6 +13,11 @@ namespace epocharray {
 class Latch {
  public:
   void open();
+  /// Returns false, and does nothing, if opening would take a system call.
+  bool open_unless_slept_on() {
+    uint32_t seen = kClosed;
+    return state_.compare_exchange_strong(seen, kOpen);
+  }
   bool is_open() const { return state_.load(std::memory_order_acquire) == kOpen; }
 
   /// Both return `is_open()`. `wait_for` may return before the limit, even though the latch is

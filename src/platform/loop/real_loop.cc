@@ -112,20 +112,20 @@ class SharedWorkQueue {
   bool empty() const { return is_empty_; }
 
   /// System calls go ahead of the rest.
-  void add(std::span<Work> calls, std::span<Work> bulk_work) {
-    if (calls.empty() && bulk_work.empty()) return;
+  void add(std::span<Work> calls, std::span<Work> long_calls, std::span<Work> bulk_work) {
+    if (calls.empty() && long_calls.empty() && bulk_work.empty()) return;
     const std::lock_guard lock(mutex_);
     std::ranges::move(calls, std::back_inserter(calls_));
+    std::ranges::move(long_calls, std::back_inserter(calls_));
     std::ranges::move(bulk_work, std::back_inserter(bulk_work_));
     is_empty_ = false;
   }
 
   /// Fills `into` up to one round's worth.
-  void take(std::vector<Work>& into, bool takes_bulk_work) {
+  void take(std::vector<Work>& into) {
     if (empty() || into.size() >= kWorkPerRound) return;
     const std::lock_guard lock(mutex_);
     for (std::deque<Work>* queue : {&calls_, &bulk_work_}) {
-      if (queue == &bulk_work_ && !takes_bulk_work) break;
       for (; into.size() < kWorkPerRound && !queue->empty(); queue->pop_front()) {
         into.push_back(std::move(queue->front()));
       }
@@ -221,6 +221,7 @@ bool RealLoop::is_worth_spinning(Time now, size_t io_thread) {
 
 void RealLoop::help_until(const Latch& latch) {
   t_takes_bulk_work = true;
+  if (!latch.is_open() && has_deferred_) run_offloaded({});
   while (!latch.is_open() && !state_->shared_work.empty()) run_offloaded({});
   t_takes_bulk_work = false;
 }
@@ -262,6 +263,21 @@ std::optional<size_t> RealLoop::own_io_thread() const {
 
 bool RealLoop::is_worth_offloading(size_t bytes) { return bytes >= kLeastOffloadedBytes; }
 
+bool RealLoop::defer(Waiter& waiter) {
+  if (t_takes_bulk_work) return false;
+  deferred_.push_back(waiter);
+  has_deferred_ = true;
+  return true;
+}
+
+/// Whether there is something to do under the lock that this thread should do.
+bool RealLoop::wants_turn() const {
+  return lock_.has_actions() || (t_takes_bulk_work && has_deferred_);
+}
+
+/// Whether there is something to do that a computing thread leaves to others.
+bool RealLoop::wants_helper() const { return has_deferred_ || !state_->shared_work.empty(); }
+
 void RealLoop::delegate(std::function<void()> action) {
   lock_.leave_action(std::move(action));
   if (try_lock()) leave();
@@ -276,7 +292,7 @@ void RealLoop::delegate_and_wait(absl::FunctionRef<void()> action) {
     } catch (...) {
       error = std::current_exception();
     }
-    after_unlock([&done] { done.open(); });
+    if (!done.open_unless_slept_on()) after_unlock([&done] { done.open(); });
   };
   delegate(std::ref(run));
   spin_for_turn(done);
@@ -293,29 +309,38 @@ void RealLoop::spin_for_turn(const Latch& latch) {
 void RealLoop::leave() {
   WorkList work;
   unlock(&work);
-  if (!work.empty() || !state_->shared_work.empty() || lock_.has_actions())
-    run_offloaded(std::move(work));
+  if (!work.empty() || wants_helper() || wants_turn()) run_offloaded(std::move(work));
 }
 
-/// Ends a turn. Up to one round of the offloaded work is moved into `share`, for the caller to run,
-/// and the rest goes to the shared queue. If `share` is null, all of it goes there.
+/// Moves up to one round of the turn's offloaded work into `share`, for the caller to run, and the
+/// rest to the shared queue. If `share` is null, all of it goes there.
+void RealLoop::share_out_work(WorkList* share) {
+  std::span<SharedWorkQueue::Work> calls = calls_;
+  std::span<SharedWorkQueue::Work> long_calls = long_calls_;
+  std::span<SharedWorkQueue::Work> bulk_work = bulk_work_;
+  if (share != nullptr) calls = fill_round(*share, calls);
+  if (share != nullptr && t_takes_bulk_work) {
+    long_calls = fill_round(*share, long_calls);
+    // Bulk work keeps its order, or some of it could wait for ever.
+    if (state_->shared_work.empty()) bulk_work = fill_round(*share, bulk_work);
+  }
+  state_->shared_work.add(calls, long_calls, bulk_work);
+  for (WorkList* list : {&calls_, &long_calls_, &bulk_work_}) list->clear();
+}
+
+/// Ends a turn. `share` is as for `share_out_work`.
 void RealLoop::unlock(WorkList* share) {
   run_ready();
+  if (t_takes_bulk_work && has_deferred_) {
+    has_deferred_ = false;
+    wake(deferred_);
+    run_ready();
+  }
   for (int pass = 0; pass < kPassesOverActions && lock_.has_actions(); ++pass) {
     lock_.run_actions([this] { run_ready(); });
   }
   finish_turn();
-  if (!calls_.empty() || !bulk_work_.empty()) {
-    std::span<SharedWorkQueue::Work> calls = calls_;
-    std::span<SharedWorkQueue::Work> bulk_work = bulk_work_;
-    if (share != nullptr) calls = fill_round(*share, calls);
-    // Bulk work keeps its order, or some of it could wait for ever.
-    if (share != nullptr && t_takes_bulk_work && state_->shared_work.empty())
-      bulk_work = fill_round(*share, bulk_work);
-    state_->shared_work.add(calls, bulk_work);
-    calls_.clear();
-    bulk_work_.clear();
-  }
+  if (!calls_.empty() || !long_calls_.empty() || !bulk_work_.empty()) share_out_work(share);
   std::vector<std::function<void()>> actions;
   if (!after_unlock_.empty()) actions.swap(after_unlock_);
   Recycler::use(nullptr);
@@ -328,12 +353,12 @@ void RealLoop::run_offloaded(WorkList work) {
   State::IoThread* const own = own_io_thread() ? &state_->io_threads[t_io_thread] : nullptr;
   if (own != nullptr) own->is_working.store(true, std::memory_order_relaxed);
   for (int rounds = own != nullptr ? kRoundsOfIoThread : kRoundsOfOtherThread; rounds > 0;) {
-    state_->shared_work.take(work, t_takes_bulk_work);
-    if (!state_->shared_work.empty()) ask_for_help();
-    if (work.empty() && !lock_.has_actions()) break;
+    if (t_takes_bulk_work) state_->shared_work.take(work);
+    if (t_takes_bulk_work ? !state_->shared_work.empty() : wants_helper()) ask_for_help();
+    if (work.empty() && !wants_turn()) break;
     for (const auto& piece : work) piece->run();
     if (!report(work, --rounds > 0)) break;
-    if (rounds == 0 && (lock_.has_actions() || !state_->shared_work.empty())) ask_for_help();
+    if (rounds == 0 && (wants_turn() || wants_helper())) ask_for_help();
   }
   if (own != nullptr) own->is_working.store(false, std::memory_order_relaxed);
 }

@@ -28,8 +28,9 @@ namespace epocharray {
 /// *turn* is one hold of the lock, and the thread that has just had a turn runs the work that was
 /// offloaded in it, and then takes the lock again for the callbacks. So the work is spread over the
 /// threads that take turns. An I/O thread is woken to help when more work is queued than one thread
-/// should take. A thread of the program makes its system calls, but works on blocks only while it
-/// waits: the job waits for its computing, and an I/O thread may have a core of its own.
+/// should take. A thread of the program sends its small messages itself. But it works on blocks,
+/// and runs tasks that are `InBackground`, only while it waits: the job waits for its computing,
+/// and an I/O thread may have a core of its own.
 ///
 /// `now` is CLOCK_BOOTTIME, which counts the time for which the host was suspended.
 class RealLoop final : public Loop {
@@ -65,8 +66,13 @@ class RealLoop final : public Loop {
   void offload(std::shared_ptr<OffLoopWork> work) override {
     bulk_work_.push_back(std::move(work));
   }
-  /// For a system call that others are waiting for. It goes ahead of all other work.
-  void offload_call(std::shared_ptr<OffLoopWork> call) { calls_.push_back(std::move(call)); }
+  bool defer(Waiter& waiter) override;
+
+  /// For a system call that others are waiting for, and that moves up to `bytes`. It goes ahead of
+  /// all other work.
+  void offload_call(std::shared_ptr<OffLoopWork> call, size_t bytes = 0) {
+    (is_worth_offloading(bytes) ? long_calls_ : calls_).push_back(std::move(call));
+  }
   /// Has the thread that holds the lock run `action` as soon as it has released it. The action is
   /// also destroyed outside the lock.
   void after_unlock(std::function<void()> action) { after_unlock_.push_back(std::move(action)); }
@@ -134,7 +140,10 @@ class RealLoop final : public Loop {
   }
   void delegate(std::function<void()> action);
   void delegate_and_wait(absl::FunctionRef<void()> action);
+  bool wants_turn() const;
+  bool wants_helper() const;
   void leave();
+  void share_out_work(WorkList* share);
   void finish_turn();
   void unlock(WorkList* share);
   void run_offloaded(WorkList work);
@@ -150,7 +159,10 @@ class RealLoop final : public Loop {
   std::unique_ptr<State> state_;
 
   WorkList calls_;
+  WorkList long_calls_;
   WorkList bulk_work_;
+  WaiterList deferred_;
+  std::atomic<bool> has_deferred_ = false;  ///< For threads that don't hold the lock.
   std::vector<std::function<void()>> after_unlock_;
   std::atomic<size_t> io_threads_handed_out_ = 0;
 };

@@ -132,7 +132,7 @@ void Connection::write() {
     transfer->has_backlog = socket_->has_backlog();
   };
   writing_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_write(*transfer); });
-  loop_.offload_call(writing_);
+  loop_.offload_call(writing_, bytes_in(transfer->parts));
 }
 
 void Connection::after_write(const Transfer& transfer) {
@@ -176,7 +176,7 @@ void Connection::read() {
     reader_.digest_payload(std::min(transfer->progress.bytes, transfer->parts[0].iov_len));
   };
   reading_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_read(*transfer); });
-  loop_.offload_call(reading_);
+  loop_.offload_call(reading_, space.size());
 }
 
 void Connection::after_read(const Transfer& transfer) {

@@ -68,10 +68,8 @@ msghdr message_of(std::span<const iovec> parts) {
 /// A short count is treated like EAGAIN, which saves the next call that would only return EAGAIN.
 Progress progress_of(ssize_t result, std::span<const iovec> parts) {
   if (result < 0) return errno == EAGAIN ? Progress{.blocked = true} : Progress{.error = errno};
-  size_t asked_bytes = 0;
-  for (const iovec& part : parts) asked_bytes += part.iov_len;
   const auto bytes = static_cast<size_t>(result);
-  return {.bytes = bytes, .blocked = bytes < asked_bytes};
+  return {.bytes = bytes, .blocked = bytes < bytes_in(parts)};
 }
 
 }  // namespace

@@ -24,6 +24,12 @@ struct Progress {
   int error = 0;
 };
 
+inline size_t bytes_in(std::span<const iovec> parts) {
+  size_t bytes = 0;
+  for (const iovec& part : parts) bytes += part.iov_len;
+  return bytes;
+}
+
 inline iovec iovec_of(std::span<const std::byte> bytes) {
   return {const_cast<std::byte*>(bytes.data()), bytes.size()};
 }

@@ -214,6 +214,27 @@ TEST_F(RealLoopTest, ActionsThatFindTheLockTakenRunInOrderAndTheirOutcomeComesBa
   });
 }
 
+Task<> run_in_background(RealLoop& loop, std::function<void()> action) {
+  co_await InBackground(loop);
+  action();
+}
+
+/// The next turn races with the I/O thread's, which must not be lost if it finds the lock taken.
+TEST_F(RealLoopTest, ATaskInTheBackgroundGoesOnInAnIoThread) {
+  Scope tasks;
+  for (int round = 0; round < 2000; ++round) {
+    Latch finished;
+    const auto check = [&] {
+      EXPECT_TRUE(loop_.own_io_thread());
+      loop_.after_unlock([&] { finished.open(); });
+    };
+    loop_.enter([&] { tasks.spawn(run_in_background(loop_, check)); });
+    for (int turn = 0; turn < round % 200; ++turn) loop_.enter([] {});
+    const Time deadline = loop_.now() + 60s;
+    while (!finished.wait_for(1s)) ASSERT_LT(loop_.now(), deadline) << "in round " << round;
+  }
+}
+
 /// Each burst ends with no further turn to come, so a forgotten action or callback would hang it.
 TEST(RealLoop, NothingIsForgottenWhenManyThreadsLeaveActionsAndWork) {
   constexpr int kThreads = 4;

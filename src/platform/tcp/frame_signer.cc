@@ -2,11 +2,11 @@
 
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
+#include <openssl/modes.h>
 
 #include <atomic>
 #include <boost/endian/arithmetic.hpp>
 #include <mutex>
-#include <optional>
 
 #include "base/check.h"
 
@@ -24,8 +24,11 @@ struct Nonce {
 /// would take megabytes in a large job, so there is about one for each thread.
 struct Cipher {
   std::mutex mutex;
-  EVP_CIPHER_CTX* context = nullptr;
-  std::optional<Digest> key;  ///< The one that the context has expanded.
+  /// GCM is put on top of the block cipher by hand. Through EVP, passing the nonce and the tag as
+  /// named parameters takes several times as long as signing a head.
+  EVP_CIPHER_CTX* aes = nullptr;
+  GCM128_CONTEXT* gcm = nullptr;
+  Digest key{};  ///< The one that the contexts have expanded.
 };
 
 /// The ciphers are never freed, since a thread may sign while the process exits.
@@ -36,16 +39,25 @@ Cipher& own_cipher() {
   return ciphers[index];
 }
 
+void encrypt_block(const unsigned char* plain, unsigned char* encrypted, const void* aes) {
+  constexpr unsigned kAesBlockBytes = 16;
+  auto* const context = static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(aes));
+  EA_CHECK(EVP_Cipher(context, encrypted, plain, kAesBlockBytes) > 0);
+}
+
 void restart(Cipher& cipher, const Digest& key, const Nonce& nonce) {
-  if (cipher.context == nullptr) {
-    cipher.context = EVP_CIPHER_CTX_new();
-    EA_CHECK(cipher.context != nullptr && EVP_EncryptInit_ex2(cipher.context, EVP_aes_256_gcm(),
-                                                              nullptr, nullptr, nullptr) == 1);
+  if (cipher.aes == nullptr) {
+    cipher.aes = EVP_CIPHER_CTX_new();
+    EA_CHECK(cipher.aes != nullptr &&
+             EVP_EncryptInit_ex2(cipher.aes, EVP_aes_256_ecb(), key.data(), nullptr, nullptr) == 1);
+    cipher.gcm = CRYPTO_gcm128_new(cipher.aes, encrypt_block);
+    EA_CHECK(cipher.gcm != nullptr);
+  } else if (CRYPTO_memcmp(cipher.key.data(), key.data(), key.size()) != 0) {
+    EA_CHECK(EVP_EncryptInit_ex2(cipher.aes, nullptr, key.data(), nullptr, nullptr) == 1);
+    CRYPTO_gcm128_init(cipher.gcm, cipher.aes, encrypt_block);
   }
-  const bool has_key = cipher.key && CRYPTO_memcmp(cipher.key->data(), key.data(), key.size()) == 0;
   cipher.key = key;
-  EA_CHECK(EVP_EncryptInit_ex2(cipher.context, nullptr, has_key ? nullptr : key.data(),
-                               reinterpret_cast<const unsigned char*>(&nonce), nullptr) == 1);
+  CRYPTO_gcm128_setiv(cipher.gcm, reinterpret_cast<const unsigned char*>(&nonce), sizeof nonce);
 }
 
 Tag gmac(const Digest& key, uint64_t position, Part part,
@@ -53,16 +65,12 @@ Tag gmac(const Digest& key, uint64_t position, Part part,
   Cipher& cipher = own_cipher();
   const std::lock_guard lock(cipher.mutex);
   restart(cipher, key, {position, static_cast<uint32_t>(part)});
-  EVP_CIPHER_CTX* const context = cipher.context;
-  int unused = 0;
   for (const auto piece : pieces) {
     const auto* const data = reinterpret_cast<const unsigned char*>(piece.data());
-    EA_CHECK(piece.empty() || EVP_EncryptUpdate(context, nullptr, &unused, data,
-                                                static_cast<int>(piece.size())) == 1);
+    EA_CHECK(piece.empty() || CRYPTO_gcm128_aad(cipher.gcm, data, piece.size()) == 0);
   }
   Tag tag{};
-  EA_CHECK(EVP_EncryptFinal_ex(context, nullptr, &unused) == 1 &&
-           EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) == 1);
+  CRYPTO_gcm128_tag(cipher.gcm, reinterpret_cast<unsigned char*>(tag.data()), tag.size());
   return tag;
 }
 

@@ -1,5 +1,6 @@
 #include "platform/disk/file_disk.h"
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <climits>
@@ -25,7 +26,9 @@ constexpr auto kStopLimit = std::chrono::seconds(2);
 /// The depth of the third queue, which holds the few syncs and changes of a file's size.
 constexpr size_t kOtherDepth = 4;
 /// How many of the newest waiting calls a request is tried against for a merge.
-constexpr size_t kMergeWindow = 8;
+constexpr size_t kMergeWindow = 64;
+/// The worker counts as reading for this long after a read.
+constexpr Duration kReadingTime = 200ms;
 
 /// A call, with the requests that were merged into it. It is made and destroyed on the loop.
 struct MergedCall : DiskCall {
@@ -51,6 +54,7 @@ struct Channel {
   std::shared_ptr<DiskEngine> threads;
   std::shared_ptr<DiskEngine> uring;
   std::array<size_t, kQueues> under_way{};
+  uint64_t write_bytes_under_way = 0;
 };
 
 size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2; }
@@ -140,8 +144,15 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   void start(DiskRequest request, Done done) {
     const std::lock_guard lock(mutex_);
-    MergedCall* call = request.buffer ? call_ending_at(request) : nullptr;
-    append(call != nullptr ? *call : add_call(request), std::move(request), std::move(done));
+    if (request.kind == Kind::read) reading_until_ = loop_.now() + kReadingTime;
+    if (request.buffer) is_reading_ = loop_.now() < reading_until_;
+    MergedCall* const before = request.buffer ? neighbour_of(request, Side::before) : nullptr;
+    MergedCall* const after = request.buffer ? neighbour_of(request, Side::after) : nullptr;
+    if (before == nullptr && after != nullptr) {
+      return prepend(*after, std::move(request), std::move(done));
+    }
+    append(before != nullptr ? *before : add_call(request), std::move(request), std::move(done));
+    if (before != nullptr && after != nullptr) try_to_join(*before, *after);
   }
 
   void close() {
@@ -200,7 +211,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     const size_t first = own ? *own : loop_.next_io_thread();
     for (size_t tried = 0; tried < channels_.size(); ++tried) {
       const size_t index = (first + tried) % channels_.size();
-      if (channels_[index].under_way[queue] >= queues_[queue].depth) continue;
+      if (is_full(channels_[index], queue)) continue;
       is_poll_posted_ = true;
       return index;
     }
@@ -224,17 +235,55 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     return call;
   }
 
-  MergedCall* call_ending_at(const DiskRequest& request) {
+  bool is_full(const Channel& channel, size_t queue) const {
+    return channel.under_way[queue] >= queues_[queue].depth ||
+           (is_reading_ && queue == queue_number(Kind::write) &&
+            channel.write_bytes_under_way >= options_.write_bytes_beside_reads);
+  }
+
+  bool may_grow(const MergedCall& call, uint64_t bytes, size_t pieces) const {
+    if (is_reading_ && call.kind == Kind::write &&
+        call.bytes >= options_.write_bytes_beside_reads) {
+      return false;
+    }
+    return call.bytes + bytes <= options_.merge_bytes && call.pieces.size() + pieces <= IOV_MAX;
+  }
+
+  enum class Side { before, after };
+
+  /// A waiting call that the request can be merged with.
+  MergedCall* neighbour_of(const DiskRequest& request, Side side) {
     const std::deque<MergedCall*>& waiting = queue_of(request.kind).waiting;
+    const int descriptor = file_of(request).descriptor.get();
     for (size_t age = 0; age < std::min(kMergeWindow, waiting.size()); ++age) {
       MergedCall* call = waiting[waiting.size() - 1 - age];
-      if (call->descriptor == file_of(request).descriptor.get() &&
-          call->offset + call->bytes == request.offset && call->pieces.size() < IOV_MAX &&
-          call->bytes + request.buffer.size() <= options_.merge_bytes) {
+      const bool touches = side == Side::before
+                               ? call->offset + call->bytes == request.offset
+                               : request.offset + request.buffer.size() == call->offset;
+      // A call that is waiting for its second try has its bounce buffer already.
+      if (touches && call->descriptor == descriptor && !call->error &&
+          may_grow(*call, request.buffer.size(), 1)) {
         return call;
       }
     }
     return nullptr;
+  }
+
+  /// For waiting calls, once a request has closed the gap between them.
+  void try_to_join(MergedCall& first, MergedCall& second) {
+    EA_CHECK(first.offset + first.bytes == second.offset);
+    if (!may_grow(first, second.bytes, second.pieces.size())) return;
+    for (auto& [request, done] : second.requests)
+      append(first, std::move(request), std::move(done));
+    std::erase(queue_of(second.kind).waiting, &second);
+    calls_.erase(second.position);
+  }
+
+  static void prepend(MergedCall& call, DiskRequest&& request, Done&& done) {
+    call.offset = request.offset;
+    append(call, std::move(request), std::move(done));
+    std::ranges::rotate(call.pieces, std::prev(call.pieces.end()));
+    std::ranges::rotate(call.requests, std::prev(call.requests.end()));
   }
 
   static void append(MergedCall& call, DiskRequest&& request, Done&& done) {
@@ -278,8 +327,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     Batch batch;
     for (size_t number = 0; number < kQueues; ++number) {
       Queue& queue = queues_[number];
-      size_t& under_way = channel.under_way[number];
-      while (under_way < queue.depth && may_start_next(queue) && give_bounce_buffer(queue)) {
+      while (!is_full(channel, number) && may_start_next(queue) && give_bounce_buffer(queue)) {
         MergedCall* call = queue.waiting.front();
         queue.waiting.pop_front();
         own_calls_under_way_ += call->is_foreign ? 0 : 1;
@@ -289,9 +337,10 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         const bool is_second_try = static_cast<bool>(call->error);
         const bool uses_uring = channel.uring && suits_uring && !is_second_try;
         (uses_uring ? batch.for_uring : batch.for_threads).push_back(call);
-        ++under_way;
+        ++channel.under_way[number];
+        if (call->kind == Kind::write) channel.write_bytes_under_way += call->bytes;
       }
-      if (under_way == queue.depth && may_start_next(queue) && !batch.next_channel) {
+      if (is_full(channel, number) && may_start_next(queue) && !batch.next_channel) {
         batch.next_channel = choose_channel(number);
       }
     }
@@ -337,6 +386,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   bool retire(Channel& channel, MergedCall& call) {
     Queue& queue = queue_of(call.kind);
     --channel.under_way[queue_number(call.kind)];
+    if (call.kind == Kind::write) channel.write_bytes_under_way -= call.bytes;
     own_calls_under_way_ -= call.is_foreign ? 0 : 1;
     if (call.runs_alone) is_one_running_alone_ = false;
     // `interrupted` means that io_uring did only part of the call, or none. The call is queued
@@ -380,7 +430,9 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   size_t own_calls_under_way_ = 0;
   bool is_one_running_alone_ = false;
   bool is_poll_posted_ = false;
-  bool is_closed_ = false;  // Set on the loop, which may therefore read it without the mutex.
+  Time reading_until_{};
+  bool is_reading_ = false;  // As of the last read or write.
+  bool is_closed_ = false;   // Set on the loop, which may therefore read it without the mutex.
 };
 
 class FileDisk final : public Disk {

@@ -23,6 +23,10 @@ struct FileDiskOptions {
   size_t depth = 16;
   /// Requests for neighbouring bytes become one system call, up to this size.
   uint64_t merge_bytes = 1 << 20;
+  /// A disk serves what it has been handed in order, so a read waits for all writes under way.
+  /// While the worker is reading, an I/O thread therefore starts a write only if it has fewer bytes
+  /// of writes under way than this, and writes merge only up to this size.
+  uint64_t write_bytes_beside_reads = 384 << 10;
 };
 
 /// Creates the folder if need be, private to its user, and locks it until the result is destroyed.

@@ -13,6 +13,7 @@
 
 #include <algorithm>
 #include <latch>
+#include <random>
 
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
@@ -114,6 +115,31 @@ class FileDiskTest : public testing::TestWithParam<FileDiskOptions> {
   RealLoop loop;
   std::unique_ptr<Disk> disk;
 };
+
+/// They join waiting calls at either end, and close the gaps between calls. The second round's
+/// writes follow reads, and so go a few at a time.
+TEST_P(FileDiskTest, RequestsInAnyOrderKeepTheirOwnBytes) {
+  constexpr uint64_t kPieces = 100, kBytes = 10 * kPageBytes;
+  std::mt19937 random(1);
+  for (const int round : {1, 2}) {
+    const auto value_at = [&](uint64_t offset) {
+      return static_cast<char>(round + offset / kBytes);
+    };
+    std::vector<DiskRequest> writes;
+    std::vector<DiskRequest> reads;
+    for (uint64_t offset = 0; offset < kPieces * kBytes; offset += kBytes) {
+      writes.push_back({Kind::write, {}, offset, 0, filled(kBytes, value_at(offset))});
+      reads.push_back({Kind::read, {}, offset, 0, filled(kBytes, 0)});
+    }
+    std::ranges::shuffle(writes, random);
+    std::ranges::shuffle(reads, random);
+    succeed(writes);
+    succeed(reads);
+    for (const DiskRequest& read : reads) {
+      EXPECT_EQ(read.buffer.view().find_first_not_of(value_at(read.offset)), std::string::npos);
+    }
+  }
+}
 
 TEST_P(FileDiskTest, MergedRequestsKeepTheirOwnBytesAndReadZerosPastTheEnd) {
   constexpr uint64_t kPages = 600;

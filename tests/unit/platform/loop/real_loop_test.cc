@@ -93,11 +93,10 @@ TEST_F(RealLoopTest, EndOfTurnWorkRunsOnceAndAfterTheReadyTasks) {
 
 TEST_F(RealLoopTest, ItsThreadTakesNoSignals) {
   sigset_t blocked;
-  loop_.enter([&] {
-    after(0ms, [&] {
-      pthread_sigmask(SIG_SETMASK, nullptr, &blocked);
-      finish();
-    });
+  // Not from a timer, whose callback is left to this thread if that still holds the lock.
+  boost::asio::post(loop_.context(), [&] {
+    pthread_sigmask(SIG_SETMASK, nullptr, &blocked);
+    finish();
   });
   ASSERT_TRUE(finishes());
   EXPECT_TRUE(sigismember(&blocked, SIGINT));

@@ -143,9 +143,14 @@ Task<uint64_t> Scrubber::check_block(Fetcher& fetcher, BlockId block) {
   const Buffer buffer = co_await buffers_.acquire();
   if (!store.holds(extent_of(block))) co_return 0;
   const Store::Read read = co_await store.read_encoded(block, Store::Version::committed, buffer);
+  if (std::exchange(healing_, std::nullopt) == block && read.status == Store::Read::Status::data) {
+    context_.counters.add(Counter::healed_blocks);  // It was cancelled after its write.
+  }
   if (read.status == Store::Read::Status::corrupt) {
     written_.clear();  // This disk's recent writes deserve no trust either.
+    healing_ = block;
     const bool is_healed = co_await heal(fetcher, block, buffer);
+    healing_.reset();
     // Damage tends to come in runs, and mending it is more urgent than keeping to the rate.
     if (is_healed) co_return 0;
   }

@@ -60,6 +60,7 @@ class Scrubber {
   size_t workers_on_machine_ = 1;
   /// Empty while the manifest is being checked.
   std::optional<BlockId> next_block_;
+  std::optional<BlockId> healing_;  ///< Stays set if a sync cancels the healing.
   bool is_first_pass_ = true;
   bool is_whole_pass_ = false;  ///< The first one begins at a random extent.
   /// When the next read is due, and when the next pass may begin.

@@ -89,7 +89,11 @@ class Runtime {
   template <class Action>
   void hint(Action action) {
     detail::check_not_forked();
+    constexpr int kMostWaitingHints = 1024;
+    if (waiting_hints_ >= kMostWaitingHints) return enter(action);
+    ++waiting_hints_;
     loop_.dispatch([this, action = std::move(action)] {
+      --waiting_hints_;
       if (worker_) action(*worker_);
     });
   }
@@ -221,6 +225,7 @@ class Runtime {
   void tear_down();
 
   const std::function<bool()> interrupted_;
+  std::atomic<int> waiting_hints_ = 0;
   RealLoop loop_;
   Context context_;
   HitGate gate_;

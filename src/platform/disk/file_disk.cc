@@ -37,6 +37,7 @@ struct MergedCall : DiskCall {
   std::span<std::byte> bounce_buffer;  ///< For all of its bounces.
   ContiguousArea* area = nullptr;      ///< Of that buffer.
   bool is_foreign = false;             ///< A read of another worker's file.
+  Time started_at{};
   bool runs_alone = false;  ///< No other call on our own files may be under way beside it.
 };
 
@@ -55,6 +56,7 @@ struct Channel {
   std::shared_ptr<DiskEngine> uring;
   std::array<size_t, kQueues> under_way{};
   uint64_t write_bytes_under_way = 0;
+  uint64_t write_window_bytes = UINT64_MAX;  ///< See FileDiskOptions. The first write bounds it.
 };
 
 size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2; }
@@ -238,12 +240,12 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   bool is_full(const Channel& channel, size_t queue) const {
     return channel.under_way[queue] >= queues_[queue].depth ||
            (is_reading_ && queue == queue_number(Kind::write) &&
-            channel.write_bytes_under_way >= options_.write_bytes_beside_reads);
+            channel.write_bytes_under_way >= channel.write_window_bytes);
   }
 
   bool may_grow(const MergedCall& call, uint64_t bytes, size_t pieces) const {
     if (is_reading_ && call.kind == Kind::write &&
-        call.bytes >= options_.write_bytes_beside_reads) {
+        call.bytes >= options_.least_write_window_bytes) {
       return false;
     }
     return call.bytes + bytes <= options_.merge_bytes && call.pieces.size() + pieces <= IOV_MAX;
@@ -338,13 +340,27 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         const bool uses_uring = channel.uring && suits_uring && !is_second_try;
         (uses_uring ? batch.for_uring : batch.for_threads).push_back(call);
         ++channel.under_way[number];
-        if (call->kind == Kind::write) channel.write_bytes_under_way += call->bytes;
+        if (call->kind == Kind::write) begin_write(channel, *call);
       }
       if (is_full(channel, number) && may_start_next(queue) && !batch.next_channel) {
         batch.next_channel = choose_channel(number);
       }
     }
     return batch;
+  }
+
+  void begin_write(Channel& channel, MergedCall& call) const {
+    channel.write_bytes_under_way += call.bytes;
+    call.started_at = loop_.now();
+  }
+
+  /// A window's worth of prompt writes doubles the window, and one of slow writes halves it.
+  void end_write(Channel& channel, const MergedCall& call) const {
+    channel.write_bytes_under_way -= call.bytes;
+    uint64_t window = std::min(channel.write_window_bytes, options_.depth * options_.merge_bytes);
+    const bool is_slow = loop_.now() - call.started_at > options_.target_write_time;
+    window = is_slow ? window - std::min(window, call.bytes / 2) : window + call.bytes;
+    channel.write_window_bytes = std::max(window, options_.least_write_window_bytes);
   }
 
   /// Once it is the turn of a call that runs alone, nothing else starts until that one has ended.
@@ -386,7 +402,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   bool retire(Channel& channel, MergedCall& call) {
     Queue& queue = queue_of(call.kind);
     --channel.under_way[queue_number(call.kind)];
-    if (call.kind == Kind::write) channel.write_bytes_under_way -= call.bytes;
+    if (call.kind == Kind::write) end_write(channel, call);
     own_calls_under_way_ -= call.is_foreign ? 0 : 1;
     if (call.runs_alone) is_one_running_alone_ = false;
     // `interrupted` means that io_uring did only part of the call, or none. The call is queued

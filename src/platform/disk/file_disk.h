@@ -24,9 +24,11 @@ struct FileDiskOptions {
   /// Requests for neighbouring bytes become one system call, up to this size.
   uint64_t merge_bytes = 1 << 20;
   /// A disk serves what it has been handed in order, so a read waits for all writes under way.
-  /// While the worker is reading, an I/O thread therefore starts a write only if it has fewer bytes
-  /// of writes under way than this, and writes merge only up to this size.
-  uint64_t write_bytes_beside_reads = 384 << 10;
+  /// While the worker is reading, each I/O thread therefore keeps its writes to a window of bytes.
+  /// The window shrinks while writes take longer than this, and otherwise grows.
+  Duration target_write_time = std::chrono::milliseconds(8);
+  /// Smaller writes would waste the disk's time. Beside reads, writes merge only up to this.
+  uint64_t least_write_window_bytes = 384 << 10;
 };
 
 /// Creates the folder if need be, private to its user, and locks it until the result is destroyed.

@@ -37,6 +37,7 @@ struct MergedCall : DiskCall {
   std::span<std::byte> bounce_buffer;  ///< For all of its bounces.
   ContiguousArea* area = nullptr;      ///< Of that buffer.
   bool is_foreign = false;             ///< A read of another worker's file.
+  Time queued_at{};
   Time started_at{};
   bool runs_alone = false;  ///< No other call on our own files may be under way beside it.
 };
@@ -196,6 +197,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     MergedCall& call = calls_.emplace_back();
     call.position = std::prev(calls_.end());
     call.kind = kind;
+    if (kind == Kind::write) call.queued_at = loop_.now();
     queue_of(kind).waiting.push_back(&call);
     if (const auto index = choose_channel(queue_number(kind))) {
       loop_.after_unlock([self = shared_from_this(), index] { self->post_poll(*index); });
@@ -238,9 +240,11 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
 
   bool is_full(const Channel& channel, size_t queue) const {
-    return channel.under_way[queue] >= queues_[queue].depth ||
-           (is_reading_ && queue == queue_number(Kind::write) &&
-            channel.write_bytes_under_way >= channel.write_window_bytes);
+    if (channel.under_way[queue] >= queues_[queue].depth) return true;
+    const std::deque<MergedCall*>& waiting = queues_[queue].waiting;
+    return is_reading_ && queue == queue_number(Kind::write) && !waiting.empty() &&
+           channel.write_bytes_under_way >= channel.write_window_bytes &&
+           loop_.now() < waiting.front()->queued_at + options_.longest_write_delay;
   }
 
   bool may_grow(const MergedCall& call, uint64_t bytes, size_t pieces) const {

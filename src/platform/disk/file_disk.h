@@ -29,6 +29,9 @@ struct FileDiskOptions {
   Duration target_write_time = std::chrono::milliseconds(8);
   /// Smaller writes would waste the disk's time. Beside reads, writes merge only up to this.
   uint64_t least_write_window_bytes = 384 << 10;
+  /// A write that has waited this long ignores the window. The disk may be slow to answer because
+  /// it is far away, or busy with other programs, and a small window would then starve the writes.
+  Duration longest_write_delay = std::chrono::milliseconds(25);
 };
 
 /// Creates the folder if need be, private to its user, and locks it until the result is destroyed.

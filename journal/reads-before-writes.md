@@ -41,6 +41,7 @@ With 16 such writers, a read took 21.7, 20.6 and 21.6 ms when each had eight req
 | **A window that shrinks only while writes take over 8 ms** | 563, 511, 575, 538 |
 
 The fixed window starved an idle disk whenever the I/O thread was busy with blocks, and the sort on two workers was a tenth slower in that build.
+With the shrinking window, one sort took 12.6 s for the usual 1. We suspect that it gave way to another user of the disk, so a write that has waited 25 ms now ignores the window.
 Waiting requests now also merge at either end. What these two changes gain in the job on 16 workers was not measured by itself.
 
 ## Work that leaves the computing thread

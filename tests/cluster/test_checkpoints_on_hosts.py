@@ -18,9 +18,10 @@ def test_the_main_job_stops_on_four_hosts_and_finishes_on_three_others(folder, s
     assert [launcher.wait(120) for launcher in first.values()] == [75] * 4
 
     second = hosts.launch_all("--workers-per-host", 2, *job, among=range(4, 7))
+    right = clean.succeeds().result()
     for launcher in second.values():
         result = launcher.succeeds().result()
-        assert [result[key] for key in ANSWERS] == [clean.succeeds().result()[key] for key in ANSWERS]
+        assert [result[key] for key in ANSWERS] == [right[key] for key in ANSWERS]
     said = second[4].stdout + second[4].stderr
     assert "restoring the checkpoint" in said and "gravity 1: started" not in said
 

@@ -1,5 +1,6 @@
 """A program whose every step changes a little of an array, in another way, and that knows what the
-array must be after each. Usage: checkpointed.py STEPS. It waits before step N while hold-N exists."""
+array must be after each. Usage: checkpointed.py STEPS.
+It waits before step N while hold-N exists."""
 import os
 import sys
 import time

@@ -69,7 +69,8 @@ def test_each_increment_is_small_and_right_and_old_ones_are_pruned(folder, start
     for step in range(7):
         hold(step)
         job.wait_for_output(f"step {step} runs")
-        assert f"epoch {step + 2} " in start("checkpoint", "ckpt", "--dir", "store").succeeds().stdout
+        asked = start("checkpoint", "ckpt", "--dir", "store").succeeds()
+        assert f"epoch {step + 2} " in asked.stdout
         assert np.array_equal(ea.open(folder / "ckpt")["values"][:], checkpointed.model(step))
         written = sum(file.stat().st_size for file in folder.glob(f"ckpt/data-{step + 1:06}-*"))
         assert written > 7e6 if step == 0 else written < 4e5
@@ -94,7 +95,8 @@ def test_a_job_goes_on_from_whichever_descends_from_the_other(run, hold):
     stop_in(8, behind)
     assert "restoring the checkpoint" in behind.stderr and steps_run(behind) == [5, 6, 7, 8]
     hold()
-    assert "going on from the store, at epoch 10" in finishes_from(8, run("first", "--resume")).stderr
+    level = finishes_from(8, run("first", "--resume"))
+    assert "going on from the store, at epoch 10" in level.stderr
     finishes_from(12, run("third", "--resume", workers=1))
 
 
@@ -162,7 +164,8 @@ def test_without_a_folder_nothing_exits_with_75(start, run, hold):
     job.wait_for_output("without --checkpoint")
     hold()
     finishes_from(0, job)
-    assert start("run", "--workers", 1, "--max-restarts", 0, "--", "sh", "-c", "exit 75").wait() == 1
+    own = start("run", "--workers", 1, "--max-restarts", 0, "--", "sh", "-c", "exit 75")
+    assert own.wait() == 1
 
 
 def test_the_printed_command_goes_back_after_two_machines_are_lost(folder, start, run, hold):

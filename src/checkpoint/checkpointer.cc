@@ -80,6 +80,10 @@ Task<Part> Checkpointer::write(const Part& plan) {
     unreadable.insert(writer->corrupt().begin(), writer->corrupt().end());
     writer.reset();
   }
+  // The abort makes such an extent lost. The next try records that, and a resume remakes it.
+  if (std::ranges::any_of(unreadable, std::bind_front(&Layout::is_derived, layout_))) {
+    throw EpochAborted("a checkpoint has found a corrupt derived block, which must be remade");
+  }
   RunWriter list;
   for (const ExtentId extent : unreadable) list.add(raw(extent));
   mine.set_unreadable(list.finish());

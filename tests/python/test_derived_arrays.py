@@ -3,6 +3,8 @@ import shutil
 import signal
 import sys
 
+import numpy as np
+
 from test_python import ENVIRONMENT
 
 PROGRAM = """
@@ -39,9 +41,9 @@ print("remade", job.phase("check", check)["remade"] > 0)
 """
 
 
-def run(start, *options):
+def run(start, *options, program=PROGRAM):
     return start("run", "--workers", 3, "--machines", 3, "--cache", "16MiB", "--threads", 2, "--dir",
-                 "store", "--max-restarts", 0, *options, "--", sys.executable, "-c", PROGRAM,
+                 "store", "--max-restarts", 0, *options, "--", sys.executable, "-c", program,
                  env=ENVIRONMENT)
 
 
@@ -65,3 +67,67 @@ def test_a_checkpoint_holds_a_derived_array_in_full(start, folder):
     (folder / "hold").unlink()
     shutil.rmtree(folder / "store")
     assert "remade False" in run(start, "--checkpoint", "ckpt", "--resume").succeeds().stdout
+
+
+NOISE = np.random.default_rng(1).integers(1 << 64, size=800_000, dtype="u8")
+COPIES_NOISE = """
+import os, time, numpy as np, epocharray
+noise = np.random.default_rng(1).integers(1 << 64, size=800_000, dtype="u8")
+job = epocharray.join()
+x, y = job.array("x", len(noise), "u8"), job.array("y", len(noise), "u8")
+
+def fill(rows):
+    x[rows] = ~noise[rows]
+    if os.path.exists("used before"):
+        y[rows] = 1
+
+def make(rows):
+    y[rows] = ~x[rows]
+
+def check(phase):
+    assert (y[:] == noise).all()
+
+job.phase("fill", lambda phase: phase.for_each(x, fill))
+job.derive(y, [x], make)
+while os.path.exists("hold"):
+    print("holding")
+    time.sleep(0.2)
+job.phase("check", check)
+"""
+
+
+def corrupt_one_copy_of_the_noise(store):
+    """Noise does not compress, so it is on the disks as it is."""
+    for path in store.glob("machine-*/worker-*/blocks"):
+        if (offset := path.read_bytes().find(NOISE[100:104].tobytes())) >= 0:
+            with open(path, "r+b") as blocks:
+                blocks.seek(offset)
+                blocks.write(b"rust")
+            return
+    raise AssertionError("no disk has the noise")
+
+
+def hold_after_deriving(start, folder, *options):
+    (folder / "hold").touch()
+    job = run(start, "--scrub-rate", 0, *options, program=COPIES_NOISE)
+    job.wait_for_output("holding")
+    return job
+
+
+def test_a_corrupt_copy_of_an_array_that_had_two_before_it_was_derived(start, folder):
+    (folder / "used before").touch()
+    hold_after_deriving(start, folder).kill()
+    corrupt_one_copy_of_the_noise(folder / "store")
+    (folder / "hold").unlink()
+    assert "is corrupt" in run(start, "--resume", program=COPIES_NOISE).succeeds().stderr
+
+
+def test_a_corrupt_derived_block_does_not_prevent_a_checkpoint(start, folder):
+    job = hold_after_deriving(start, folder, "--checkpoint", "ckpt")
+    corrupt_one_copy_of_the_noise(folder / "store")
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.wait() == 75
+    (folder / "hold").unlink()
+    shutil.rmtree(folder / "store")
+    resumed = run(start, "--checkpoint", "ckpt", "--resume", program=COPIES_NOISE).succeeds()
+    assert "remaking" in resumed.stderr

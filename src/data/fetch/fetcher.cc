@@ -67,7 +67,12 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
     fill_with_zeros(into);
     co_return into;
   }
-  if (!store_.holds(extent_of(block))) co_return co_await from_peers(block, placement, into);
+  // A damaged copy of a derived extent stays on the disk until the next commit.
+  const bool is_given_up =
+      layout_.is_derived(extent_of(block)) && !placement.includes(peers_.self());
+  if (!store_.holds(extent_of(block)) || is_given_up) {
+    co_return co_await from_peers(block, placement, into);
+  }
 
   const Store::Read read = co_await store_.read(block, Store::Version::committed, into);
   if (read.status == Store::Read::Status::zeros) {

@@ -19,6 +19,9 @@ class ShadowStore::FrozenExtents final : public Frozen {
     const Location location = locate(left_, block).value();
     const Read read =
         co_await store_.read_slot(location, SlotPool::kReadTries, std::move(into), Form::encoded);
+    if (read.status == Read::Status::corrupt && store_.holds(extent_of(block))) {
+      store_.corrupt_.insert(extent_of(block));
+    }
     left_.at(extent_of(block)).erase(position_in_extent(block));
     store_.slots_.thaw(location.slot);
     co_return read;

@@ -42,6 +42,8 @@ With 16 such writers, a read took 21.7, 20.6 and 21.6 ms when each had eight req
 
 The fixed window starved an idle disk whenever the I/O thread was busy with blocks, and the sort on two workers was a tenth slower in that build.
 With the shrinking window, one sort took 12.6 s for the usual 1. We suspect that it gave way to another user of the disk, so a write that has waited 25 ms now ignores the window.
+A trial did not confirm that cause. Beside 16 other writers the sort took 4.0 and 3.6 s with no window, 4.1 with it, and 5.3 and 4.4 with the delay too; the search 6.6 and 6.7, 6.2, and 5.7 and 6.0.
+Nine further runs showed no stall.
 Waiting requests now also merge at either end. What these two changes gain in the job on 16 workers was not measured by itself.
 
 ## Work that leaves the computing thread

@@ -37,6 +37,7 @@ def refusal(start):
         ("savetxt.dat", "# id x y z\n7 0 0 0\n8 1.5 0 0\n9 5 0 0\n"),
         ("savetxt.csv", "0 0 0\n1.5 0 0\n5 0 0\n"),
         ("plane.txt", "0 0\n1.5 0\n5 0\n"),
+        ("plane.csv", "ID,name,x,y\n7,a,0,0\n8,b,1.5,0\n9,c,5,0\n"),
         ("tabs.txt", "name\tx\ty\tz\nNGC 300\t0\t0\t0\n\t1.5\t0\t0\nM1\t5\t0\t0\n"),
         ("tabs.csv", "x\ty\tz\n0\t0\t0\n1.5\t0\t0\n5\t0\t0\n"),
         ("commas.txt", "x, y, z\n0, 0, 0\n1.5, 0, 0\n5, 0, 0\n"),
@@ -52,6 +53,7 @@ def test_every_usual_separator(result, folder, name, text):
 @pytest.mark.parametrize(
     "name, text, cause",
     [
+        ("in.csv", "x,y,height\n0,0,0\n0,0,1\n", "name them with --position"),
         ("in.csv", "1,5;2,5\n3,5;4,5\n", "by commas or by semicolons"),
         ("in.csv", "x;y;z\n1,234;0;0\n2,500;0;0\n", "line 2 has no number in column 'x'"),
         ("in.csv", "x;y;z\n1.234;0,5;0\n2.500;0;0\n", "the points in 'x' may set off thousands"),

@@ -64,19 +64,24 @@ std::vector<Names> usual_sky_names() {
           {"raj2000", "decj2000"}};
 }
 
-/// Nothing if the table may have a third coordinate under another name, such as `z_kpc`.
+/// Nothing if the table may have a third coordinate under another name, such as `height`.
 Names usual_position_in_plane(const TableReader& table) {
   const Columns& columns = table.columns;
   if (columns.size() == 1 && columns[0].name.empty() &&
       columns[0].shape == std::vector<std::uint64_t>{2})
     return {columns[0].name};
-  const auto may_be_third = [](const std::string& name) {
-    return absl::StartsWithIgnoreCase(name, "z") || name == "col3";
+  Names plane =
+      first_present(columns, {{"position_0", "position_1"}, {"x", "y"}, {"col1", "col2"}});
+  const auto may_be_third = [&](const Column& column) {
+    return column.type[1] != 'S' && !column.is_padding() &&
+           !absl::EqualsIgnoreCase(column.name, "id") &&
+           std::ranges::count(plane, column.name) == 0;
   };
-  if (std::ranges::any_of(columns, may_be_third, &Column::name) ||
-      std::ranges::any_of(table.header.left_out, may_be_third))
+  const auto is_z = [](const std::string& name) { return absl::StartsWithIgnoreCase(name, "z"); };
+  if (std::ranges::any_of(columns, may_be_third) || !table.header.left_out.empty() ||
+      std::ranges::any_of(columns, is_z, &Column::name) || !all_present(columns, {"col3"}).empty())
     return {};
-  return first_present(columns, {{"position_0", "position_1"}, {"x", "y"}, {"col1", "col2"}});
+  return plane;
 }
 
 /// The names that `nbody` writes come first, since its output may also have the input's others.

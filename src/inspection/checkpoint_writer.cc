@@ -21,12 +21,46 @@ using namespace checkpoint;
 constexpr size_t kWriteBytes = 1 << 20;
 constexpr size_t kLeastExtentsPerFile = 16;
 
+bool is_readable(const OfflineStore& store, ExtentId extent) try {
+  std::vector<std::byte> bytes(store.metadata().block_bytes());
+  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+    store.read_block(block_at(extent, position), bytes);
+  }
+  return true;
+} catch (const DataUnavailable&) {
+  return false;
+}
+
+/// A run list of the extents that pass a test which reads the disks.
+std::string extents_where(std::span<const ExtentId> extents, const auto& test) {
+  std::vector<uint8_t> passes(extents.size());
+  in_parallel(extents.size(), kDiskThreads,
+              [&](size_t i) { passes[i] = test(extents[i]) ? 1 : 0; });
+  RunWriter list;
+  for (size_t i = 0; i < extents.size(); ++i) {
+    if (passes[i] != 0) list.add(raw(extents[i]));
+  }
+  return list.finish();
+}
+
+/// A derived extent whose only copy is gone or corrupt is recorded as lost, for a resume to remake.
+Metadata metadata_with_losses(const OfflineStore& store) {
+  Metadata metadata(store.metadata().block_bytes(), portable_metadata(store.metadata()));
+  std::vector<ExtentId> derived;
+  store.metadata().map().scan([&](ExtentId extent, Placement) {
+    if (metadata.derived().includes(extent)) derived.push_back(extent);
+  });
+  const auto is_lost = [&](ExtentId extent) { return !is_readable(store, extent); };
+  metadata.note_lost(merge_runs(metadata.derived().lost(), extents_where(derived, is_lost)));
+  return metadata;
+}
+
 Manifest manifest_without_files(const OfflineStore& store, uint64_t sequence) {
   const Stamp commit{Generation{store.id().generation()}, Epoch{store.id().epoch()}};
   Manifest manifest = name_commit(store.store(), commit, store.metadata());
   manifest.set_sequence(sequence);
   manifest.set_unix_seconds(std::time(nullptr));
-  manifest.set_metadata(portable_metadata(store.metadata()));
+  manifest.set_metadata(portable_metadata(metadata_with_losses(store)));
   return manifest;
 }
 
@@ -47,17 +81,9 @@ bool is_same_in_both(const SavedCommit& ours, const SavedCommit& theirs, ExtentI
 
 /// A run list. It compares the bytes, so nothing that is damaged in `base` is passed on.
 std::string find_unchanged(const OfflineStore& store, const CheckpointReader& base) {
-  const std::vector<ExtentId> extents = base.extents();
-  std::vector<uint8_t> is_same(extents.size());
-  in_parallel(extents.size(), kDiskThreads, [&](size_t i) {
-    const bool is_written = static_cast<bool>(store.metadata().map().at(extents[i]));
-    if (is_written && is_same_in_both(store, base, extents[i])) is_same[i] = 1;
+  return extents_where(base.extents(), [&](ExtentId extent) {
+    return store.metadata().map().at(extent) && is_same_in_both(store, base, extent);
   });
-  RunWriter unchanged;
-  for (size_t i = 0; i < extents.size(); ++i) {
-    if (is_same[i] != 0) unchanged.add(raw(extents[i]));
-  }
-  return unchanged.finish();
 }
 
 DataFile write_data_file(const OfflineStore& store, std::span<const ExtentId> extents,
@@ -92,11 +118,12 @@ DataFile write_data_file(const OfflineStore& store, std::span<const ExtentId> ex
 /// Writes the extents that the manifest lacks. If that fails, it gives their space back.
 std::vector<DataFile> write_the_rest(const OfflineStore& store, const Manifest& manifest,
                                      SharedFolder& folder, uint64_t attempt) {
-  const std::string shared_list = extents_of(manifest);
-  RunReader shared(shared_list);
+  const Metadata recorded(manifest.block_bytes(), manifest.metadata());
+  const std::string shared_or_lost = merge_runs(extents_of(manifest), recorded.derived().lost());
+  RunReader skipped(shared_or_lost);
   std::vector<ExtentId> extents;
   store.metadata().map().scan([&](ExtentId extent, Placement) {
-    if (!shared.contains(raw(extent))) extents.push_back(extent);
+    if (!skipped.contains(raw(extent))) extents.push_back(extent);
   });
   const size_t count =
       std::min((extents.size() + kLeastExtentsPerFile - 1) / kLeastExtentsPerFile, kDiskThreads);

@@ -122,12 +122,23 @@ def test_a_corrupt_copy_of_an_array_that_had_two_before_it_was_derived(start, fo
     assert "is corrupt" in run(start, "--resume", program=COPIES_NOISE).succeeds().stderr
 
 
+def check_that_the_checkpoint_alone_suffices(start, folder):
+    (folder / "hold").unlink()
+    shutil.rmtree(folder / "store")
+    resumed = run(start, "--checkpoint", "ckpt", "--resume", program=COPIES_NOISE).succeeds()
+    assert "remaking" in resumed.stderr
+
+
 def test_a_corrupt_derived_block_does_not_prevent_a_checkpoint(start, folder):
     job = hold_after_deriving(start, folder, "--checkpoint", "ckpt")
     corrupt_one_copy_of_the_noise(folder / "store")
     job.process.send_signal(signal.SIGUSR1)
     assert job.wait() == 75
-    (folder / "hold").unlink()
-    shutil.rmtree(folder / "store")
-    resumed = run(start, "--checkpoint", "ckpt", "--resume", program=COPIES_NOISE).succeeds()
-    assert "remaking" in resumed.stderr
+    check_that_the_checkpoint_alone_suffices(start, folder)
+
+
+def test_nor_that_of_a_stopped_store(start, folder):
+    hold_after_deriving(start, folder).kill()
+    corrupt_one_copy_of_the_noise(folder / "store")
+    start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    check_that_the_checkpoint_alone_suffices(start, folder)

@@ -28,8 +28,9 @@ And our own first test of a loop forgot to give the recipe again after the loop.
 
 Step 1 sends more, since no neighbour has a backup of the halo. We had guessed 190 bytes a point at the peak: 71 of runs, 26 that the step needs
 of the first tree, and 93 of the next. It was 207. We blamed the space that the file takes in advance, but steps a quarter as large left the peak at 207.
-The step is meant to discard the derived states as it goes, yet `extents_released` stayed 0 in such a run. The cause is not known; mending it should take about 10 bytes off the peak.
-`DiskBudget` measures the runs, and derives before a step only if they take under about 33.5 bytes a point. The main job's take 35.6, so its first tree still has two copies.
+The step had discarded nothing: `DiskBudget` took the output for as small as the one copy that it replaces. With that mended the peak is 2.98 on three workers and 2.996 on six,
+for 359 to 361 bytes written and 171 to 173 sent (with a last step that writes 20 less than above). That leaves no margin under the bound of 3.
+So `kBudgetToDerive` is 1.5, where the main job needs 1.54, and its first tree has two copies until its points compress 3% better.
 
 `bench failover --workers 4 --machines 4 --cache 48MiB --at first-step` remade 14 of 52 buckets for a quarter of the machines, and gave the same digests. So a loss in the first step costs
 about a quarter of a sort more. The machine was too crowded to time that.

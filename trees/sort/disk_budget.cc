@@ -26,9 +26,9 @@ constexpr double kSmallestLastPhase = 0.1;
 /// A step from a derived tree peaks at its very end, whatever its pace. So it needs little margin,
 /// and gains little from freeing its input in small pieces. The margin is taken when the tree is
 /// planned, so that the step seldom has to take two passes after all.
-constexpr double kBudgetToDerive = 1.46;
-constexpr double kHardLimit = 1.5;
-constexpr double kSmallestPhaseAfterDerived = 0.2;
+constexpr double kBudgetToDerive = 1.5;
+constexpr double kHardLimit = 1.56;
+constexpr double kSmallestPhaseAfterDerived = 0.1;
 /// Ids and positions, which a step keeps to its end, take about this share of a tree's points.
 constexpr double kShareOfSources = 2.0 / 3;
 
@@ -58,6 +58,12 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", half_of_disk_bytes(array));
     for (const RawArray& array : rewrite.kept) phase.sum("kept", half_of_disk_bytes(array));
     for (const RawArray& array : rewrite.beside) phase.sum("beside", half_of_disk_bytes(array));
+    // The output will have the second copies that derived inputs lack.
+    for (const auto* arrays : {&rewrite.consumed, &rewrite.kept}) {
+      for (const RawArray& array : *arrays) {
+        if (array.is_derived()) phase.sum("uncopied", half_of_disk_bytes(array));
+      }
+    }
     // These are saved with the rest, since version 0.1 planned without them, and a pass that is
     // resumed must keep its phases.
     phase.max("grown", rewrite.grown_bytes);
@@ -73,7 +79,7 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
   input_ = share("consumed");
   kept_ = share("kept") + share("beside");
   const double grown = std::max(input_, results.integer("grown") / double{sizeof(Point)});
-  output_ = std::clamp((grown + share("kept")) * kGrowth, kSmallestPhase, 1.0) +
+  output_ = std::clamp((grown + share("kept") + share("uncopied")) * kGrowth, kSmallestPhase, 1.0) +
             rewrite.added_bytes / sizeof(Point);
 }
 

@@ -284,10 +284,11 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
     // An older version may have measured it. Any other size would damage the rows beside it.
     if (text.size() != sizes[chunk]) refuse_other_columns(partial.path());
     if (chunk == 0) text.insert(0, comment);
+    written.add(offsets[chunk], std::as_bytes(std::span(text)));
+    if (partial.wants_only_checksum()) return;
     File file(partial.path(), O_WRONLY);
     file.write(offsets[chunk], std::as_bytes(std::span(text)));
     file.close();
-    written.add(offsets[chunk], std::as_bytes(std::span(text)));
   };
   partial.fill("write the output", Schedule::even(chunks, 1, 1), write);
 }

@@ -30,9 +30,11 @@ FileWriter::FileWriter(const PartialFile& partial, FileChecksum& written, const 
                        bool is_direct, std::size_t first_place)
     : places_(std::span(partial.places()).subspan(first_place)),
       written_(written),
-      columns_(columns),
-      buffered_(partial.path(), O_WRONLY),
-      direct_(is_direct ? open_direct(partial.path()) : nullptr) {}
+      columns_(columns) {
+  if (partial.wants_only_checksum()) return;
+  buffered_.emplace(partial.path(), O_WRONLY);
+  if (is_direct) direct_ = open_direct(partial.path());
+}
 
 void FileWriter::write(std::uint64_t first_row, std::span<const std::byte> rows) {
   const std::uint64_t bytes = row_bytes(columns_), count = rows.size() / bytes;
@@ -57,7 +59,7 @@ void FileWriter::write(std::uint64_t first_row, std::span<const std::byte> rows)
 }
 
 void FileWriter::close() {
-  buffered_.close();
+  if (buffered_) buffered_->close();
   if (direct_) direct_->close();
 }
 
@@ -73,7 +75,7 @@ void FileWriter::write_at(std::uint64_t offset, std::span<const std::byte> align
   written_.add(offset, aligned_bytes);
   const bool is_aligned = offset % kAlignment == 0 && aligned_bytes.size() % kAlignment == 0;
   if (direct_ && is_aligned && direct_->try_write(offset, aligned_bytes)) return;
-  buffered_.write(offset, aligned_bytes);
+  if (buffered_) buffered_->write(offset, aligned_bytes);
 }
 
 }  // namespace epocharray::dataflow

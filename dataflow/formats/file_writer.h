@@ -35,7 +35,7 @@ class FileWriter {
   std::span<const Placement> places_;
   FileChecksum& written_;
   const Columns& columns_;
-  File buffered_;
+  std::optional<File> buffered_;
   std::unique_ptr<File> direct_;
   std::vector<std::byte> room_;
 };

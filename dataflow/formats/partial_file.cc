@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <functional>
 #include <mutex>
+#include <numeric>
 #include <random>
 #include <utility>
 
@@ -25,6 +26,7 @@ namespace fs = std::filesystem;
 using Tag = std::uint64_t;
 constexpr std::size_t kTagDigits = 16;
 constexpr char kGivenUp[] = "output.given_up";
+constexpr char kUnwritten[] = "output.unwritten";
 constexpr char kChecksum[] = "output.checksum";
 constexpr char kRemedy[] = "start again without --resume";
 constexpr char kRemedyIfReplaceable[] = "resume with another output";
@@ -245,6 +247,24 @@ bool PartialFile::should_give_up() const {
   return is_given_up_ || has_other_columns_ || (!has_seen_creation_ && !identity_of(path_));
 }
 
+bool PartialFile::may_have_its_name() const {
+  return need_ == Need::required && writing_ && !has_seen_creation_ && !identity_of(path_) &&
+         identity_of(name_);
+}
+
+void PartialFile::check_named_file(Phase& phase) const {
+  const std::optional<Identity> identity = identity_of(name_);
+  const auto sums = writing_->checksum.sums();
+  std::vector<std::uint64_t> lanes(sums.size());
+  std::iota(lanes.begin(), lanes.end(), 0);
+  const FileContents ours{identity ? identity->bytes : 0, {sums.begin(), sums.end()}};
+  if (!identity || !ours.matches(name_, lanes, job_.threads())) {
+    throw UsageError(fmt::format("{}: {}, and {} is not what this run wrote", path_,
+                                 std::generic_category().message(ENOENT), name_));
+  }
+  phase.gather("identity", 0, *identity);
+}
+
 PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
                               const Write& write) const {
   if (writing_ && !writing_->first_crew) {
@@ -257,7 +277,11 @@ PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
   std::mutex holding;
   const auto body = [&](Phase& phase, std::uint64_t item) {
     if (should_give_up()) return phase.max(kGivenUp, 1);
-    if (const std::lock_guard lock(holding); !held) held.emplace(path_, O_WRONLY);
+    if (const std::lock_guard lock(holding); !held && !wants_only_checksum_) {
+      wants_only_checksum_ = may_have_its_name();
+      if (!wants_only_checksum_) held.emplace(path_, O_WRONLY);
+    }
+    if (wants_only_checksum_) phase.max(kUnwritten, 1);
     FileChecksum written;
     write(phase, item, written);
     phase.reduce(kChecksum, Reduce::sum, written.sums());
@@ -270,7 +294,9 @@ PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
   PassResults results =
       run_pass(job_, {.name = pass, .schedule = schedule, .body = body, .before_sync = sync});
   is_given_up_ |= results.integer(kGivenUp, Reduce::max) != 0;
-  if (writing_) writing_->checksum.add(results.integers(kChecksum, Reduce::sum));
+  if (!writing_) return results;
+  writing_->checksum.add(results.integers(kChecksum, Reduce::sum));
+  writing_->has_skipped_writes |= results.integer(kUnwritten, Reduce::max) != 0;
   return results;
 }
 
@@ -281,6 +307,9 @@ Results PartialFile::look_at_file() const {
     Crew::contribute(job_, phase);
     phase.for_each(1, [&](std::uint64_t) {
       if (should_give_up()) return;
+      // If somebody has put the file back, it lacks rows, and must never get the name.
+      if (writing_ && writing_->has_skipped_writes) fs::remove(path_);
+      if (may_have_its_name()) return check_named_file(phase);
       const std::optional<Identity> identity = identity_of(path_);
       if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
       if (!writing_) phase.max("has_unknown_writers", 1);
@@ -362,7 +391,7 @@ void PartialFile::change_to_a_copy(std::uint64_t bytes, std::uint64_t first_gene
   Tag tried = tag_;
   bool has_whole_copy = false;
   const auto copy = [&](Phase& phase, Range range) {
-    if (should_give_up()) return phase.max("has_failed", 1);
+    if (should_give_up() || may_have_its_name()) return phase.max("has_failed", 1);
     try {
       if (job_.rank() == 0 && lacks_room(folder_of(name_), path_with(name_, tried), bytes))
         throw UsageError(std::generic_category().message(ENOSPC));

@@ -10,6 +10,9 @@
 //   It would still undo a later edit. Nothing proves that a worker which has left the job is dead,
 //   so if the job's workers have changed since the first write, a fresh copy gets the name instead;
 // - a rename or a removal was decided by a commit, and either does that or finds the name gone.
+//
+// A run that goes on from a checkpoint may have named the file after that checkpoint. It then only
+// completes the checksum, and takes the file of that name if it matches.
 #pragma once
 
 #include "dataflow/formats/file_checksum.h"
@@ -51,6 +54,8 @@ class PartialFile {
   /// It follows from the saved phases, so all workers agree on it.
   bool is_given_up() const { return is_given_up_; }
   const std::string& path() const { return path_; }
+  /// For a `Write`, which must then leave the file alone.
+  bool wants_only_checksum() const { return wants_only_checksum_; }
   const std::vector<Placement>& places() const { return places_; }
   /// The same file, without the places of its first `count` columns.
   PartialFile without_columns(std::size_t count) const {
@@ -91,10 +96,13 @@ class PartialFile {
   struct Writing {
     FileChecksum checksum;
     std::optional<Crew> first_crew;
+    bool has_skipped_writes = false;
   };
 
   /// This worker's own view, for use inside a phase.
   bool should_give_up() const;
+  bool may_have_its_name() const;
+  void check_named_file(Phase& phase) const;
   Results look_at_file() const;
   bool take_the_name() const;
   void change_to_a_copy(std::uint64_t bytes, std::uint64_t first_generation) const;
@@ -113,6 +121,7 @@ class PartialFile {
   mutable bool is_replaying_ = false;  // As of `finish`.
   mutable bool is_given_up_ = false;
   mutable bool has_other_columns_ = false;
+  mutable bool wants_only_checksum_ = false;
 };
 
 /// For an output that the saved phases began for other columns, and that can't be given up.

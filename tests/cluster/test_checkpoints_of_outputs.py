@@ -1,0 +1,27 @@
+"""A run goes on from a checkpoint that is older than its output."""
+import re
+
+import numpy as np
+import pytest
+
+from test_stale_output import HOLDING, Hold
+
+
+@pytest.mark.parametrize("name", ["out.h5", "out.csv"])
+def test_an_output_that_was_finished_after_the_checkpoint_is_taken_if_right(start, folder, name):
+    np.save(folder / "in.npy", np.random.default_rng(1).random((20_000, 3)))
+    knn = ["knn", "in.npy", "-k", 4, "-o", name, "--cache", "16MiB", "--threads", 1, "--run", "knn"]
+    hold = Hold(folder, "write")
+    first = start(*knn, "--workers", 2, "--dir", "store", "--checkpoint", "ckpt", env=HOLDING)
+    hold.wait_for_pid()
+    asked = start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    hold.release()
+    first.succeeds()
+    whole = (folder / name).read_bytes()
+
+    again = [*knn, "--workers", 3, "--from", "ckpt@" + re.search(r"epoch (\d+)", asked.stdout)[1]]
+    start(*again).succeeds()
+    assert [file.read_bytes() for file in folder.glob("out.*")] == [whole]
+    (folder / name).write_bytes(whole[:-1] + bytes([whole[-1] ^ 1]))
+    refused = start(*again)
+    assert refused.wait() == 2 and f"{name} is not what this run wrote" in refused.cause

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <memory>
@@ -7,6 +9,12 @@
 #include <vector>
 
 namespace epocharray {
+
+/// All caches have one lock, which a fork waits for. Otherwise the child might get it locked.
+inline std::mutex g_recent_mutex;
+inline const int g_recent_fork_handlers =
+    pthread_atfork([] { g_recent_mutex.lock(); }, [] { g_recent_mutex.unlock(); },
+                   [] { g_recent_mutex.unlock(); });
 
 /// A thread-safe cache of a few hundred values at most, which evicts the least recently used.
 template <class Value>
@@ -18,8 +26,12 @@ class Recent {
   std::shared_ptr<const Value> get(uint64_t key, const auto& make) const {
     if (std::shared_ptr<const Value> found = find(key)) return found;
     std::shared_ptr<const Value> made = make();
-    const std::lock_guard lock(mutex_);
-    if (entries_.size() == capacity_) entries_.pop_back();
+    std::shared_ptr<const Value> evicted;  // Closing a file may be slow, so it outlives the lock.
+    const std::lock_guard lock(g_recent_mutex);
+    if (entries_.size() == capacity_) {
+      evicted = std::move(entries_.back().value);
+      entries_.pop_back();
+    }
     entries_.insert(entries_.begin(), {key, made});
     return made;
   }
@@ -31,7 +43,7 @@ class Recent {
   };
 
   std::shared_ptr<const Value> find(uint64_t key) const {
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard lock(g_recent_mutex);
     const auto found = std::ranges::find(entries_, key, &Entry::key);
     if (found == entries_.end()) return nullptr;
     std::rotate(entries_.begin(), found, found + 1);
@@ -39,7 +51,6 @@ class Recent {
   }
 
   size_t capacity_;
-  mutable std::mutex mutex_;
   mutable std::vector<Entry> entries_;  // The most recently used comes first.
 };
 

@@ -1,10 +1,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <random>
+#include <thread>
 
 #include "epocharray/epocharray.hpp"
 #include "inspection/in_parallel.h"
+#include "inspection/recent.h"
 #include "unit/inspection/small_checkpoint.h"
 #include "unit/temporary_folder.h"
 
@@ -70,6 +73,25 @@ TEST_F(SavedStore, DamageThatAnotherThreadMeetsReachesTheCaller) {
   EXPECT_THAT([&] { open().get(0, all); },
               testing::ThrowsMessage<DataUnavailable>(testing::HasSubstr("of array 'x'")));
   EXPECT_EQ(open().get(77), 77);
+}
+
+TEST(Recent, AChildThatIsForkedBesideABusyThreadCanUseIt) {
+  const Recent<int> cache(1);
+  const auto get = [&] { return *cache.get(0, [] { return std::make_shared<int>(7); }); };
+  get();
+  const std::jthread busy([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) get();
+  });
+  for (int i = 0; i < 100; ++i) {
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(30);
+      raise(get() == 7 ? SIGKILL : SIGABRT);  // A sanitizer would check a process that exits.
+    }
+    int status = 0;
+    ASSERT_EQ(waitpid(child, &status, 0), child);
+    ASSERT_EQ(WTERMSIG(status), SIGKILL);
+  }
 }
 
 }  // namespace

@@ -56,3 +56,16 @@ def test_hosts_are_paused_cut_off_and_killed_while_checkpoints_are_written_and_r
     result = second[5].succeeds().result()
     assert [result[key] for key in ANSWERS] == [clean.succeeds().result()[key] for key in ANSWERS]
     start("verify", "--dir", "ckpt").succeeds()
+
+
+def test_a_host_without_the_jobs_folder_of_checkpoints_is_refused(folder, make_hosts):
+    hosts = make_hosts(3)
+    (folder / "in.csv").write_text("x,y,z\n0,0,0\n1,0,0\n")
+    job = ["--cache", "16MiB", "--run", "main", "--", EPOCHARRAY, "nbody", "in.csv", "--mass", 1,
+           "--velocity", 0, "--dt", 1e-9, "--steps", 10**6]
+    first = hosts.launch_all("--checkpoint", folder / "ckpt", *job, among=range(2))
+    first[0].wait_for_output("step 1,", timeout_s=120)
+    added = hosts.launch(2, *job)
+    assert added.wait(60) != 0 and "the same --checkpoint" in added.cause
+    first[1].process.send_signal(signal.SIGUSR1)
+    assert [launcher.wait(120) for launcher in first.values()] == [75] * 2

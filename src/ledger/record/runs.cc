@@ -162,6 +162,13 @@ Choice choose(const Record& record, Registrations registrations, const Settings&
 
 // ---- Which job
 
+bool agrees_on_checkpoints(const Record& record, const wire::Purpose& own) {
+  const wire::Purpose& job = record.purpose();
+  return job.takes_checkpoints() == own.takes_checkpoints() &&
+         (record.has_job_committed() ||
+          job.starts_from_checkpoint() == own.starts_from_checkpoint());
+}
+
 /// Of the launches with one launcher id only the latest can be alive, so only that is remembered.
 void retire(Record& record, Launches launches) {
   if (launches.empty()) return;
@@ -301,6 +308,8 @@ wire::Purpose purpose_of(const Settings& settings) {
   purpose.set_thread_cache_bytes(settings.cache_bytes / std::max(settings.threads, 1));
   purpose.set_start(static_cast<uint32_t>(settings.start));
   purpose.set_spares_saved_run(settings.spares_saved_run);
+  purpose.set_takes_checkpoints(!settings.checkpoint.folder.empty());
+  purpose.set_starts_from_checkpoint(!settings.checkpoint.from.empty());
   return purpose;
 }
 
@@ -313,7 +322,7 @@ bool has_less_cache_than_job(const Record& record, const Settings& settings) {
 bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpose) {
   if (is_of_job(record, launch)) return true;
   if (record.launches().empty() || is_retired(record, launch) || is_displaced(record, launch) ||
-      !is_same_computation(record.purpose(), purpose)) {
+      !is_same_computation(record.purpose(), purpose) || !agrees_on_checkpoints(record, purpose)) {
     return false;
   }
   if (start_of(purpose) == Start::over) return start_of(record.purpose()) == Start::over;
@@ -335,6 +344,8 @@ std::string why_not_joinable(const Record& record, const Settings& settings) {
   std::string advice = "run that job's own command line here";
   if (is_same(job.command(), own.command()) && !names.empty()) {
     advice = "give it " + same_inputs_advice("job", names);
+  } else if (is_same(job.command(), own.command()) && !agrees_on_checkpoints(record, own)) {
+    advice = "give all hosts the same --checkpoint and --from";
   } else if (job.command().name().empty() && !job.command().is_own()) {
     advice += ". Hosts may have different wrappers only in a run that is begun with --run NAME";
   }

@@ -10,6 +10,7 @@
 
 #include "epocharray/errors.hpp"
 #include "inspection/saved_commit.h"
+#include "launcher/checkpoint_watch.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/local_cluster.h"
@@ -238,6 +239,7 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
           if (settings->threads > 1) keep_arenas_small();
           return worker_main();
         }
+        hold_back_usr1();
         if (defaults.needs_store) require_store(options->folder);
         if (defaults.takes_whole_host) fit_to_host(*options);
         name_command(*options);

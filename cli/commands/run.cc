@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "epocharray/errors.hpp"
+#include "launcher/checkpoint_watch.h"
 #include "launcher/hosts/host_launcher.h"
 #include "launcher/link/secret.h"
 #include "launcher/local_cluster.h"
@@ -175,6 +176,7 @@ Action define_run(CLI::App& app) {
   add_words(app, "PROGRAM", options->program, "After --: what each worker runs");
   app.footer(kExamples);
   return [&app, options, hosts] {
+    hold_back_usr1();
     refuse_contradictions(*options, *app.get_parent());
     name_command(*options);
     // Another kind of start is the answer to what that option asks.

@@ -25,6 +25,17 @@ News news_of(const Part& plan, const Part& result, Duration took) {
   return news;
 }
 
+/// Leaves out the files that are missing or have the wrong length, so that they are written again.
+Task<Manifest> with_whole_files(SharedFolder& folder, const Manifest& manifest) {
+  Manifest whole = manifest;
+  whole.clear_files();
+  for (const DataFile& file : manifest.files()) {
+    const std::unique_ptr<SharedFile> opened = co_await folder.open(data_file_name(file.name()));
+    if (opened && opened->bytes() == file.bytes()) *whole.add_files() = file;
+  }
+  co_return whole;
+}
+
 }  // namespace
 
 Checkpointer::Checkpointer(Member& member)
@@ -167,8 +178,12 @@ Task<> Checkpointer::decide(Part& wishes) {
 
 Task<> Checkpointer::make_plan(Part& plan) {
   co_await remove_unpublished();
-  const std::optional<Manifest> last = co_await read_last(*folder_);
-  std::vector<std::string> names = co_await folder_->list();
+  const SeriesEnd end = co_await read_end(*folder_);
+  const std::optional<Manifest>& last = end.last_sound;
+  const bool has_base = last && end.damage.empty();
+  if (!end.damage.empty()) member_.context.log(LogLevel::warning, end.damage);
+  Manifest base;
+  if (has_base) base = co_await with_whole_files(*folder_, *last);
   holds_commits_ = true;
   while (is_committing_) co_await changed_.wait();
   EA_CHECK(member_.state.is_confirmed());
@@ -186,17 +201,10 @@ Task<> Checkpointer::make_plan(Part& plan) {
     portable.finish_run();
   }
   manifest_.set_metadata(portable_metadata(portable));
-  manifest_.set_sequence(last ? last->sequence() + 1 : 1);
+  manifest_.set_sequence(end.next_sequence);
   manifest_.set_run(metadata.run().id());
   manifest_.set_unix_seconds(schedule_.seams().unix_seconds());
-  if (last) {
-    // What someone has removed from the folder is written again.
-    Manifest base = *last;
-    base.clear_files();
-    std::ranges::sort(names);
-    for (const DataFile& file : last->files()) {
-      if (std::ranges::binary_search(names, data_file_name(file.name()))) *base.add_files() = file;
-    }
+  if (has_base) {
     const bool is_same =
         base.commit().epoch() == plan.epoch() && base.files_size() == last->files_size();
     if (is_same && (!is_last_ || run_of(base).state() == portable.run().state())) co_return;

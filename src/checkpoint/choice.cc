@@ -35,11 +35,23 @@ void check_may_follow(const wire::Run& run, Settings settings) {
 
 Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifest, bool is_source) {
   const Settings& settings = context.settings;
+  if (manifest.commit().epoch() == 0) {
+    context.log(LogLevel::warning,
+                fmt::format("starting from the beginning: {}@0 has nothing saved", folder.path()));
+    return {};
+  }
   const wire::Run run = run_of(manifest);
   Part plan;
   plan.set_is_from_source(is_source);
   plan.set_resumes(resumes(settings, run));
   auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
+  const std::string& from = settings.checkpoint.from;
+  if (!is_source && !from.empty() && snapshot.origin().from() != from) {
+    throw UsageError(fmt::format(
+        "{} has the checkpoints of a run that did not start from {}. Nothing was changed. Give "
+        "--checkpoint another folder, or leave out --from to go on with that run",
+        folder.path(), from));
+  }
   if (is_source && !plan.resumes()) {
     // The run goes on elsewhere, if at all, so it is in nobody's way here.
     snapshot.mutable_whole_run()->set_state(wire::Run::FINISHED);
@@ -53,11 +65,11 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
   while (!origin.authors().empty() && origin.authors().rbegin()->first_epoch() > origin.epoch()) {
     origin.mutable_authors()->RemoveLast();
   }
-  origin.set_from(settings.checkpoint.from);
+  origin.set_from(from);
   manifest.set_metadata(snapshot.SerializeAsString());
   context.log(LogLevel::info,
               fmt::format("restoring the checkpoint {}@{}", folder.path(), origin.epoch()));
-  if (origin.epoch() != 0) *plan.mutable_manifest() = std::move(manifest);
+  *plan.mutable_manifest() = std::move(manifest);
   return plan;
 }
 

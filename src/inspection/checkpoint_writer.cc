@@ -156,10 +156,10 @@ std::vector<DataFile> write_the_rest(const OfflineStore& store, const Manifest& 
 CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesystem::path& folder) {
   make_private_folder(folder);
   const std::unique_ptr<SharedFolder> shared = posix_folder(folder);
-  const std::optional<Manifest> last = run_now(read_last(*shared));
-  Manifest manifest = manifest_without_files(store, last ? last->sequence() + 1 : 1);
-  if (last) {
-    check_descends(manifest, *last, folder);
+  const auto [sequence, last, damage] = run_now(read_end(*shared));
+  Manifest manifest = manifest_without_files(store, sequence);
+  if (last) check_descends(manifest, *last, folder);
+  if (last && damage.empty()) {
     share_files(*last, find_unchanged(store, CheckpointReader(folder, *last)), manifest);
   }
   CheckpointBytes bytes;

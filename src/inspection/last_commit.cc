@@ -57,6 +57,14 @@ bool has_same_blocks(const StoreInspector& disk, const LastCommit& commit) {
 }
 
 LastCommit last_commit_in(const fs::path& store_folder) {
+  if (!fs::is_directory(store_folder)) {
+    throw UsageError(fmt::format("there is no store or checkpoint in {}: no such folder",
+                                 store_folder.string()));
+  }
+  if (fs::is_empty(store_folder)) {
+    throw UsageError(
+        fmt::format("there is no store or checkpoint in {}: it is empty", store_folder.string()));
+  }
   if (!fs::exists(ledger_folder_of(store_folder) / "record")) {
     if (holds_store(store_folder) &&
         (fs::exists(data_folder_of(store_folder, machine_name(0) + "/0")) ||

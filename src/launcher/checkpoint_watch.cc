@@ -19,7 +19,16 @@ using monitoring::announce;
 
 constexpr size_t kMaxAttemptsHeard = 64;
 
+void mask_usr1(int how) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  pthread_sigmask(how, &signals, nullptr);
+}
+
 }  // namespace
+
+void hold_back_usr1() { mask_usr1(SIG_BLOCK); }
 
 CheckpointWatch::CheckpointWatch(RealLoop& loop, CheckpointSettings settings,
                                  const fs::path& host_folder)
@@ -29,6 +38,7 @@ CheckpointWatch::CheckpointWatch(RealLoop& loop, CheckpointSettings settings,
   if (!settings_.folder.empty()) prepare_folder(host_folder);
   if (!settings_.from.empty()) prepare_source();
   scope_.spawn(listen_for(signal_, loop, [this](int) { ask_to_stop(); }));
+  mask_usr1(SIG_UNBLOCK);
 }
 
 CheckpointWatch::~CheckpointWatch() {
@@ -40,6 +50,12 @@ CheckpointWatch::~CheckpointWatch() {
 
 /// The paths are made absolute, since a program may change its working folder.
 void CheckpointWatch::prepare_folder(const fs::path& host_folder) {
+  if (checkpoint::parse_checkpoint_path(settings_.folder).epoch) {
+    throw UsageError(fmt::format(
+        "--checkpoint takes a folder, and no epoch. To go back to that one, use --from {0} with a "
+        "new --dir. For a folder of that name, write {0}/",
+        settings_.folder));
+  }
   status_.folder = settings_.folder = fs::absolute(settings_.folder);
   make_private_folder(settings_.folder);
   if (const auto last = run_now(checkpoint::read_last(*posix_folder(settings_.folder)))) {

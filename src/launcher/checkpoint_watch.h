@@ -12,6 +12,10 @@
 
 namespace epocharray {
 
+/// Keeps SIGUSR1 pending until this thread makes a CheckpointWatch, since opening a store takes a
+/// while.
+void hold_back_usr1();
+
 /// A launcher's exit code once a checkpoint has stopped the job, and at no other time.
 constexpr int kExitCheckpointed = 75;
 

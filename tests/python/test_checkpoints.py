@@ -1,5 +1,6 @@
 """The checkpoints of running jobs. Step N of checkpointed.py runs in epoch N + 2."""
 import json
+import os
 import pathlib
 import re
 import shlex
@@ -154,6 +155,51 @@ def test_a_failed_checkpoint_is_loud_and_the_job_runs_on(folder, start, run, hol
     finishes_from(0, job)
     status = json.loads(start("status", "--dir", "store", "--json").succeeds().stdout)["checkpoint"]
     assert (status["epoch"], status["failures"], status["error"]) == (15, 1, "")
+
+
+@pytest.mark.parametrize("name", ["data-*-0", "checkpoint-*"])
+def test_a_file_that_was_cut_short_does_not_harm_the_next_checkpoint(folder, start, run, hold, name):
+    hold(2)
+    job = run("store")
+    job.wait_for_output("step 2 runs")
+    start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    os.truncate(*folder.glob("ckpt/" + name), 100)
+    hold(3)
+    stop_in(3, job)
+    assert np.array_equal(ea.open(folder / "ckpt")["values"][:], checkpointed.model(3))
+
+
+def test_an_epoch_that_is_asked_for_is_never_ignored(folder, run, hold):
+    hold(2)
+    stop_in(2, run("first", workers=1))
+    hold()
+    shutil.copytree(folder / "ckpt", folder / "other")
+    for options, words in ((["ckpt@4"], "use --from ckpt@4"),
+                           (["ckpt", "--from", "other@4"], "did not start from")):
+        job = run("second", "--resume", workers=1, checkpoint=["--checkpoint", *options])
+        assert job.wait(60) not in (0, STOPPED) and words in job.cause
+
+
+def test_a_signal_while_the_store_is_opened_stops_the_job(folder, run, hold):
+    hold(0)
+    job = run("store", workers=1)
+    while not (folder / "store").exists():
+        assert job.process.poll() is None
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.wait(60) == STOPPED
+
+
+def test_a_run_goes_on_from_before_its_first_commit(folder, start):
+    wait = "import os, time, epocharray as ea; ea.join(); print('joined', flush=True)\n" \
+           "while not os.path.exists('go'): time.sleep(0.02)"
+    program = ["--workers", 1, "--", sys.executable, "-c", wait]
+    job = start("run", "--checkpoint", "ckpt", *program, env=ENVIRONMENT)
+    job.wait_for_output("joined")
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.wait(60) == STOPPED
+    (folder / "go").touch()
+    again = start("run", "--from", "ckpt@0", "--resume", *program, env=ENVIRONMENT)
+    assert "starting from the beginning" in again.succeeds().stderr
 
 
 def test_without_a_folder_nothing_exits_with_75(start, run, hold):

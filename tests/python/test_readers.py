@@ -258,6 +258,20 @@ def test_a_checkpoint_that_was_never_finished_is_none(copy, start):
     assert not left & set(copy.glob("saved/*"))
 
 
+def test_a_damaged_last_manifest_does_not_block_the_next(copy, start):
+    os.truncate(copy / "saved/checkpoint-000001", 40)
+    left = set(copy.glob("saved/*"))
+    start("checkpoint", "saved", "--dir", "store").succeeds()
+    assert left < set(copy.glob("saved/*"))
+    assert_array_equal(ea.open(copy / "saved")["x"], ARRAYS["x"])
+
+
+def test_a_folder_that_is_gone_or_empty_is_called_so(folder, start):
+    assert "no such folder" in refusal(start("ls", "--dir", "gone"))
+    (folder / "gone").mkdir()
+    assert "it is empty" in refusal(start("verify", "--dir", "gone"))
+
+
 def test_a_full_folder_is_left_as_it_was(copy, start):
     script = 'mkdir small && mount -t tmpfs -o size=1m none small && ! "$@" && ls small'
     full = start("checkpoint", "small", "--dir", "store", wrapper=in_own_mounts(script)).succeeds()

@@ -126,14 +126,34 @@ Task<std::optional<Manifest>> read_manifest(SharedFolder& folder, uint64_t seque
   co_return manifest;
 }
 
-Task<std::optional<Manifest>> read_last(SharedFolder& folder) {
+Task<SeriesEnd> read_end(SharedFolder& folder) {
   std::vector<uint64_t> sequences = co_await list_sequences(folder);
-  while (!sequences.empty()) {
-    std::optional<Manifest> manifest = co_await read_manifest(folder, sequences.back());
-    if (manifest) co_return manifest;
-    co_await list_again(folder, sequences);
+  SeriesEnd end;
+  for (size_t left = sequences.size(); left > 0 && !end.last_sound;) {
+    Reading reading = co_await try_to_read(folder, sequences[--left]);
+    if (reading.manifest) {
+      end.last_sound = std::move(reading.manifest);
+    } else if (!reading.error) {
+      co_await list_again(folder, sequences);
+      left = sequences.size();
+      end.damage.clear();
+    } else if (reading.error->kind() != ErrorKind::data_unavailable) {
+      throw_error(reading.error->kind(), reading.error->what());
+    } else if (end.damage.empty()) {
+      end.damage = reading.error->what();
+    }
   }
-  co_return std::nullopt;
+  if (!sequences.empty()) end.next_sequence = sequences.back() + 1;
+  co_return end;
+}
+
+Task<std::optional<Manifest>> read_last(SharedFolder& folder) {
+  SeriesEnd end = co_await read_end(folder);
+  if (end.damage.empty()) co_return std::move(end.last_sound);
+  throw DataUnavailable(fmt::format("{}. To go on without it, move it away. {}", end.damage,
+                                    end.last_sound ? fmt::format("The last sound one has epoch {}",
+                                                                 end.last_sound->commit().epoch())
+                                                   : "The folder has no sound one"));
 }
 
 Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch) {

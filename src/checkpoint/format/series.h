@@ -23,6 +23,15 @@ Task<std::optional<Manifest>> read_manifest(SharedFolder& folder, uint64_t seque
 /// `decode_manifest` does: it never gives an earlier one instead.
 Task<std::optional<Manifest>> read_last(SharedFolder& folder);
 
+/// What a writer needs to know of the folder. It goes on beyond manifests that are damaged.
+struct SeriesEnd {
+  uint64_t next_sequence = 1;
+  std::optional<Manifest> last_sound;
+  /// What is wrong with the last manifest, if anything. The next one then shares no files.
+  std::string damage;
+};
+Task<SeriesEnd> read_end(SharedFolder& folder);
+
 /// What CKPT[@EPOCH] means: the last checkpoint, or the last one of that epoch. Throws UsageError
 /// if there is none, and DataUnavailable if it is damaged. Both name the epochs that can be read.
 Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch);

@@ -397,7 +397,7 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
   save_interactive_epoch();
   if (!contribution_.outcome().reductions().empty()) throw UsageError(kContributedOutsidePhase);
   const Finally exit_phase([this] { end_phase(); });
-  const wire::Outcome outcome = run_phase(open.phase_name, [&] {
+  const Body save = [&] {
     contribution_.clear();
     rules_.enter_phase();
     if (rank_info_.rank == 0) {
@@ -407,8 +407,8 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
     wire::Outcome mine = contribution_.close();
     open.mark(mine);
     return mine;
-  });
-  return results_of(outcome).gathered_bytes(kLoopState);
+  };
+  return results_of(run_phase(open.phase_name, save, Uses::contents)).gathered_bytes(kLoopState);
 } catch (...) {
   const std::optional<wire::Outcome> saved = runtime_.enter([&](Worker& worker) {
     std::optional<wire::Outcome> state = replay_.skip_to_saved_state(open);

@@ -22,6 +22,11 @@ def test_a_death_in_a_long_loop(make_store, restarts):
                                   2, "--max-restarts", restarts, "--save-interval", "20ms")
 
 
+def test_a_death_just_before_a_loop_saves_its_state(make_store):
+    make_store(machines=4).passes("Driven.ALoopsStateIsReadFromADerivedArrayThatHasLostAnOwner",
+                                  *ALONE)
+
+
 def test_discarded_extents_stay_zeros(make_store):
     make_store(machines=4).passes("Driven.DiscardedExtentsOfADerivedArrayAreNotRemade", *ALONE)
 

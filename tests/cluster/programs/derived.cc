@@ -124,6 +124,26 @@ TEST(Derived, AStepMustGiveTheRecipesOfEarlierSteps) {
       throws<UsageError>("has no recipe"));
 }
 
+TEST(Driven, ALoopsStateIsReadFromADerivedArrayThatHasLostAnOwner) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  arrays.derive();
+  int steps = 0;
+  const auto save = [&] {
+    return std::to_string(steps) + std::to_string(arrays.derived.read({5, 6})[0]);
+  };
+  const auto restore = [&](const std::string& state) {
+    steps = state[0] - '0';
+    EXPECT_EQ(std::stoull(state.substr(1)), 2 * word_at(5, 1));
+  };
+  const auto step = [&] {
+    arrays.lose_an_owner("step");
+    ++steps;
+  };
+  job.loop("steps", {save, restore, [&] { return steps == 0; }, step});
+  EXPECT_GT(arrays.parts_remade(), 0);
+}
+
 TEST(Driven, ADerivedArrayLosesAnOwner) {
   Job job = Job::join();
   const Doubled arrays(job);
@@ -134,14 +154,9 @@ TEST(Driven, ADerivedArrayLosesAnOwner) {
   });
   is_made = true;
   arrays.check();
-  // The loop's saves rebuild the source's copies, so that a second machine may go.
-  int step = 0;
-  job.loop(
-      "steps", step, [&] { return step == 0; },
-      [&] {
-        arrays.lose_an_owner("first");
-        ++step;
-      });
+  arrays.lose_an_owner("first");
+  // This commit needs no remake. It rebuilds the source's copies, so that a second machine may go.
+  job.array<int>("other", 1);
   EXPECT_EQ(arrays.check(), parameter("OFFSET"));
   const int64_t remade = arrays.parts_remade();
   EXPECT_GT(remade, 0);

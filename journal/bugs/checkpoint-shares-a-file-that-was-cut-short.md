@@ -10,4 +10,4 @@ every later checkpoint failed, and so did `epocharray checkpoint`.
 **Fix.** The root checks the lengths too. Writers take the number after a damaged manifest, check their descent against the last sound one, and share nothing.
 A job that starts still refuses such a folder, since the damaged checkpoint may be later than its store, and now says what to do.
 
-**Test.** `test_a_file_that_was_cut_short_does_not_harm_the_next_checkpoint` in `tests/python/test_checkpoints.py`, and `test_a_damaged_last_manifest_does_not_block_the_next` in `test_readers.py`.
+**Test.** `test_a_file_that_was_cut_short_harms_no_later_checkpoint` in `tests/python/test_checkpoints.py`, and `test_a_damaged_last_manifest_does_not_block_the_next` in `test_readers.py`.

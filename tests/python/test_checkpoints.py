@@ -158,7 +158,7 @@ def test_a_failed_checkpoint_is_loud_and_the_job_runs_on(folder, start, run, hol
 
 
 @pytest.mark.parametrize("name", ["data-*-0", "checkpoint-*"])
-def test_a_file_that_was_cut_short_does_not_harm_the_next_checkpoint(folder, start, run, hold, name):
+def test_a_file_that_was_cut_short_harms_no_later_checkpoint(folder, start, run, hold, name):
     hold(2)
     job = run("store")
     job.wait_for_output("step 2 runs")

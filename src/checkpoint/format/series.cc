@@ -130,7 +130,8 @@ Task<SeriesEnd> read_end(SharedFolder& folder) {
   std::vector<uint64_t> sequences = co_await list_sequences(folder);
   SeriesEnd end;
   for (size_t left = sequences.size(); left > 0 && !end.last_sound;) {
-    Reading reading = co_await try_to_read(folder, sequences[--left]);
+    --left;
+    Reading reading = co_await try_to_read(folder, sequences[left]);
     if (reading.manifest) {
       end.last_sound = std::move(reading.manifest);
     } else if (!reading.error) {

@@ -66,6 +66,8 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
     missing_ += fmt::format(" Any commit that {} made without them is not seen.",
                             fmt::join(plan.absent_machines, ", "));
   }
+  // This throws if a ledger is there, and shows that the disks which are left are behind.
+  if (!missing_.empty() && !has_only_disks(store_folder)) last_commit_in(store_folder);
   description_ = fmt::format("{} has no ledger, so its disks are read as they are, at epoch {}.{}",
                              folder_, plan.record.commit_epoch(), missing_);
 }

@@ -206,6 +206,16 @@ def test_a_store_is_read_without_one_machine_but_not_without_two(copy):
         ea.open(copy / "store")
 
 
+def test_a_machine_that_is_behind_the_ledger_does_not_pass_for_the_store(original, copy, change):
+    change(1).succeeds()
+    for machine in copy.glob("store/machine-*"):
+        shutil.rmtree(machine)
+    for machine in "store/machine-1", "store/machine-2":
+        shutil.copytree(original / machine, copy / machine)
+    with pytest.raises(ea.DataUnavailable, match="has the store's last commit"):
+        ea.open(copy / "store")
+
+
 def test_other_histories_are_kept_out_of_a_folder_and_out_of_a_pickle(copy, start, change):
     for twin in "twin", "behind":
         shutil.copytree(copy / "store", copy / twin)

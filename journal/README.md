@@ -88,6 +88,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [catalogues.md](catalogues.md) | Bad rows, masses in grams, and compressed files |
 | [notebooks.md](notebooks.md) | Science calls from Python that use all cores and can be interrupted |
 | [checkpoints.md](checkpoints.md) | Writing checkpoints while the program runs, and restoring one onto other hosts |
+| [checkpoints-check.md](checkpoints-check.md) | An independent check of checkpoints and their readers |
 | [checkpoint-format.md](checkpoint-format.md) | Checkpoints that need no locks, and reading them without a job |
 | [observability.md](observability.md) | Seeing a job without slowing it |
 | [new-user.md](new-user.md) | What tripped someone who followed the README |

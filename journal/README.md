@@ -60,6 +60,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [trees-shape.md](trees-shape.md), [trees-layout.md](trees-layout.md) | How space is cut, and where the nodes lie |
 | [first-sort.md](first-sort.md), [delivered-runs.md](delivered-runs.md), [load-at-scale.md](load-at-scale.md), [trees-passes.md](trees-passes.md) | Sorting out of core in the fewest passes |
 | [step-waits.md](step-waits.md) | What a step does besides forces: its waits, its arrivals and its bytes |
+| [main-job-check.md](main-job-check.md) | An independent check of derived arrays and of the faster main job, under faults |
 | [one-pass.md](one-pass.md) | Kicking, sorting and writing a bucket in one go, and the two arrays of the points |
 | [sort-capacity.md](sort-capacity.md) | Sorting with millions of buckets |
 | [results-by-row.md](results-by-row.md) | From a sweep's results to a file in the input's order |

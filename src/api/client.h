@@ -107,7 +107,7 @@ class Client {
   void remake_if_due();
   /// Throws UsageError if a derivation forbids the write.
   void check_may_write(const ArrayState& array) const;
-  /// For a derived array. Throws DataUnavailable.
+  /// For a derived array. Throws DataUnavailable, or UsageError if its making has failed.
   void check_is_whole(const ArrayState& array);
   static ArrayId id_of(const RawArray& array);
   bool may_run_recipe() const { return is_remaking_ || recipe_at_work_ != ArrayId{}; }

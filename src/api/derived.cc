@@ -99,6 +99,10 @@ void Client::check_may_write(const ArrayState& array) const {
 
 /// Inside a phase nothing is lost. Outside one, a lost extent would read as zeros.
 void Client::check_is_whole(const ArrayState& array) {
+  if (recipes_.has_failed(array.recipe)) {
+    throw UsageError(fmt::format("the making of array '{}' has failed. Derive it again, or drop it",
+                                 array.info.name));
+  }
   if (rules_.is_in_phase() || !has_extent_of(lost_extents(), array.id)) return;
   throw DataUnavailable(fmt::format(
       "derived array '{}' has lost records. Its program remakes them before its next phase",

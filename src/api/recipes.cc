@@ -68,7 +68,7 @@ bool Recipes::was_given(ArrayId id) const {
 
 void Recipes::note_failed(ArrayId id) {
   entries_.erase(id);
-  failed_.insert(id);
+  failed_[id] = loop_depth_;
 }
 
 void Recipes::match(const Catalogue& catalogue) {
@@ -78,7 +78,8 @@ void Recipes::match(const Catalogue& catalogue) {
   });
   for (const ArrayId id : catalogue.derived()) {
     const wire::Array& array = *catalogue.find(id);
-    if (entries_.contains(ArrayId{array.derivation().recipe()})) continue;
+    const ArrayId recipe{array.derivation().recipe()};
+    if (entries_.contains(recipe) || (has_failed(recipe) && failed_.at(recipe) == 0)) continue;
     throw UsageError(fmt::format(
         "derived array '{}' has no recipe. Drop the arrays of one recipe together. In a loop, call "
         "`derive` again before each step's first phase and after the loop, or drop the array in "

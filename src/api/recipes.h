@@ -27,9 +27,12 @@ class Recipes {
   bool was_given(ArrayId id) const;
   /// The first making has failed, so the arrays are of no use until the recipe is given again.
   void note_failed(ArrayId id);
+  bool has_failed(ArrayId id) const { return failed_.contains(id); }
   const std::map<ArrayId, Entry>& all() const { return entries_; }
 
-  /// Forgets the recipes of dropped arrays. Throws UsageError if a derived array has none.
+  /// Forgets the recipes of dropped arrays. Throws UsageError if a derived array has none, unless
+  /// its making has failed outside any loop. A worker that skips a step would not learn of a
+  /// failure in it.
   void match(const Catalogue& catalogue);
 
   void enter_loop() { ++loop_depth_; }
@@ -44,7 +47,7 @@ class Recipes {
  private:
   std::map<ArrayId, Entry> entries_;  // By the recipe's first array.
   size_t loop_depth_ = 0;
-  std::set<ArrayId> failed_;
+  std::map<ArrayId, size_t> failed_;  // With the loop depth at the failure.
 };
 
 /// Throws UsageError if this thread runs a recipe that does not name the array. What such a recipe

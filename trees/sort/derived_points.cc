@@ -60,6 +60,13 @@ std::shared_ptr<const DerivedPoints> derive_points(Job& job, const Tree& tree, c
   return std::make_shared<DerivedPoints>(DerivedPoints{runs, tree.points.states()});
 }
 
+void drop_abandoned_points(Job& job, const std::string& name) {
+  for (const ArrayInfo& info : job.arrays()) {
+    if (!info.name.starts_with(name + ".tree")) continue;
+    if (const RawArray array = job.open(info.name); array.is_derived()) array.drop();
+  }
+}
+
 void make_states_writable(Job& job, Tree& tree) {
   const Array<PointState> derived = tree.points.states();
   if (!derived.is_derived()) return;

@@ -2,6 +2,7 @@
 
 #include "dataflow/passes/arrays.h"
 #include "dataflow/shuffle/partitions.h"
+#include "trees/sort/derived_points.h"
 #include "trees/sort/loaded_runs.h"
 #include "trees/sort/plan_layout.h"
 #include "trees/sort/sampling.h"
@@ -136,6 +137,7 @@ LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
                     first.worker_bytes <= now.worker_bytes;
   Layout layout = layout_for(fits ? first : now, count);
   layout.skipped_rows = origin.skipped_rows;
+  drop_abandoned_points(job, name);
   return Load{job, name, layout, space, wrapping(space, source), wrapping(space, origin)}.run();
 }
 

@@ -105,7 +105,9 @@ TEST(Derived, ARecipeMayUseOnlyItsOwnArrays) {
   job.phase("cache it", [&](Phase&) { other.get(0); });
   EXPECT_THAT([&] { job.derive(derived.chunks(), {}, [&](Range) { other.get(0); }); },
               throws<Error>("'other'", "recipe"));
-  EXPECT_THAT([&] { job.phase("use", [](Phase&) {}); }, throws<UsageError>("has no recipe"));
+  EXPECT_THAT([&] { job.phase("use", [&](Phase&) { derived.get(0); }); },
+              throws<Error>("'derived' has failed"));
+  job.phase("go on without it", [&](Phase&) { other.get(0); });
 }
 
 TEST(Derived, AStepMustGiveTheRecipesOfEarlierSteps) {

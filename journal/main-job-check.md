@@ -43,10 +43,15 @@ that gives other bytes in every process; all workers must then see one making. T
 | CSV of random bits in every type, quoted text, nulls and 5,000 columns | 4 | The last release's bytes |
 | Peaks at 6 million points on four workers | 13 | Disk: at most 2.91 times the points (`bench job --unkind`). Memory: at most 42 MiB beyond the cache; a remake added 4 |
 
+## After the last fix
+
+The clients ran 40 more times, with no wrong read. One run asked for `--resume`, since its fault killed rank 0 at the job's very end, which tests/promises.md lists as a limit.
+`bench job --steps 0` on 2 million points, whose tree is derived, gave a clean run's digests after each of 12 faults. Seven of those runs remade a part of it.
+
 ## Left open
 
 - `Recipe::must_match` is not enforced during the first making, since a half-made extent can't match. The first tree's saved nodes depend on the order of its points.
   That order is the same at every vector width today. But a release that changes the bucket sort would mix two orders silently, if it resumed a run that had stopped in its sort and lost a disk. It must refuse such runs.
 - `export` of a derived array says that the store has no such array, although `ls` lists it.
-- Not run: the sanitizers, a power loss with derived arrays, a remake on another processor, and a main job whose first tree is derived under a fault. Its points compress too little for that.
+- Not run: the sanitizers, a power loss with derived arrays, a remake on another processor, and a step of the main job from a derived tree. Its points compress too little for that.
   Nothing showed whether the hard inputs reached `min_leaf_points > 1`.

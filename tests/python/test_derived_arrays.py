@@ -151,7 +151,8 @@ job = epocharray.join()
 ballast = job.array("ballast", int(open("ballast").read()) << 17, "u8")
 
 def fill(rows):
-    ballast[rows] = np.random.default_rng().integers(1 << 64, size=rows.stop - rows.start, dtype="u8")
+    random = np.random.default_rng(rows.start)
+    ballast[rows] = random.integers(1 << 64, size=rows.stop - rows.start, dtype="u8")
 
 job.phase("fill", lambda phase: phase.for_each(ballast, fill))
 with pytest.raises((epocharray.OutOfDisk, epocharray.JobFailed)):
@@ -165,11 +166,13 @@ epocharray.match(job, "points.npy", radius=0.5, output="pairs.npy")
 
 @pytest.mark.parametrize("ballast_mib", [0, 32], ids=["in the search", "in the sort"])
 def test_a_search_that_ran_out_of_disk_can_be_called_again(start, folder, ballast_mib):
-    points = np.indices((60, 60, 60)).reshape(3, -1).T + np.random.default_rng(1).random((60**3, 3)) / 9
+    lattice = np.indices((60, 60, 60)).reshape(3, -1).T
+    points = lattice + np.random.default_rng(1).random(lattice.shape) / 9
     points[7] = points[5]
     np.save(folder / "points.npy", points)
     (folder / "ballast").write_text(str(ballast_mib))
-    job = start("run", "--workers", 2, "--machines", 2, "--cache", "12MiB", "--threads", 1, "--disk",
-                "40MiB", "--dir", "store", "--", sys.executable, "-c", RETRIES, env=ENVIRONMENT)
+    job = start("run", "--workers", 2, "--machines", 2, "--cache", "12MiB", "--threads", 1,
+                "--disk", "40MiB", "--dir", "store", "--", sys.executable, "-c", RETRIES,
+                env=ENVIRONMENT)
     assert f"had searched: {ballast_mib == 0}" in job.succeeds().stdout
     assert np.load(folder / "pairs.npy")[["row", "reference_row"]].tolist() == [(5, 7)]

@@ -43,9 +43,9 @@ print("remade", job.phase("check", check)["remade"] > 0)
 
 
 def run(start, *options, program=PROGRAM):
-    return start("run", "--workers", 3, "--machines", 3, "--cache", "16MiB", "--threads", 2, "--dir",
-                 "store", "--max-restarts", 0, *options, "--", sys.executable, "-c", program,
-                 env=ENVIRONMENT)
+    return start("run", "--workers", 3, "--machines", 3, "--cache", "16MiB", "--threads", 2,
+                 "--dir", "store", "--max-restarts", 0, *options, "--", sys.executable, "-c",
+                 program, env=ENVIRONMENT)
 
 
 def test_a_recipe_remakes_what_a_machine_had(start):

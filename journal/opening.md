@@ -4,7 +4,7 @@
 keeps etcd's files alive from one job to the next, although the workers' disks already record every commit. The plan is
 a ledger that ends with its job, so that each start opens the store from the disks. Racks and drains change which hosts
 may be absent, so the rules were modelled together, before any code: [tests/model/opening.pml](../tests/model/opening.pml).
-**Nothing in src/ follows these rules yet.**
+[The code](#the-code) came afterwards.
 
 What must hold: an opening never goes behind a commit whose sync has returned on any worker, and a job that is cut off
 never commits, returns from a sync that the next job lacks, or renews a lease beside the next job.
@@ -22,9 +22,9 @@ Each rule is about the machines that made one commit. If those lie in fewer than
 | Step | Rule |
 |---|---|
 | A sync returns | A quorum, and at least two machines, have recorded the commit. |
-| A view change goes on; a lease is renewed | The job has two machines, and those that hold the last commit are a quorum of it. |
+| A view change goes on; a lease is renewed | The job has two machines, and those that hold the last commit are a quorum of it. A view change that has all of that commit's machines needs only all but one rack to hold it. |
 | The base of an opening | The witnesses' newest commit, by the number of its job and then by its epoch. |
-| The opening may go on | For the base, and for every newer commit that a witness has prepared: the absent machines lie in one rack. And the witnesses are sturdy, or those with intact marks span two racks, or every listed host answers. In that last case, if a machine of the commit is empty, all empty hosts must lie in one rack. |
+| The opening may go on | For the base, and for every newer commit that a witness has prepared: the absent machines lie in one rack. And the witnesses are sturdy, or those with sound disks span two racks (a disk is sound if its mark is intact, or if the absent machines answer with empty disks), or every listed host answers. In that last case, if a machine of the commit is empty, all empty hosts must lie in one rack. |
 | The opening takes effect | It is a commit that changes no block, of a job whose number is above all that the witnesses have joined. **All** witnesses prepare it, and only they. From then on their disks serve no older job. They keep the lists of machines of their earlier prepares until they hear from a live job. |
 | Its first commit of blocks | Waits for old leases, unless every listed host answered. |
 | A drain ends | A sync has returned for a commit without the leaver. |
@@ -77,3 +77,45 @@ My own first version of the rules then failed the search five times:
 - Leases have no clock here. [lease.pml](../tests/model/lease.pml) has their timing.
 - There is one failure of disks in a search, and no rack has more than two hosts.
 - With three hosts, after a power failure, an opening without one of them needs the operator's word, since no mark survives a reboot.
+
+## The code
+
+| The model's | is in the code |
+|---|---|
+| The rules | `ledger/record/quorum.h` |
+| A commit's list of machines | `LedgerCopy`, which every member writes before a generation's first prepare. So a prepare record did not have to grow. |
+| An opening's prepare | A promise in `ledger.json` (`Opener`). The workers start only when all hosts have promised, and record the opening as they catch up. |
+| The plan | `plan_opening`, on top of the `plan_reopening` that `--rebuild-ledger` had |
+
+The disks' format did not change. A disk of 0.1.0 has no lists, so its first opening needs every host.
+
+**What the model lacked.** It takes away the mark of at most one disk, whereas a power failure takes them all. It was safe, but two
+everyday cases would have needed an operator. Both rules are in the model now, and hold in its search of `make test`.
+
+9. Two hosts reboot, and open. Neither is marked and two are not sturdy, so their first view change had no quorum.
+   A generation that has all of the commit's machines now needs no marks.
+10. Three hosts are left of six that are listed. The power fails, and one disk is wiped. The launchers' simulator waited for ever for the three dead hosts.
+    The wiped disk is the one failure that is allowed, so the other two count as sound.
+
+The model also has only one failure of disks, whereas the promise allows one for each commit. The outside check removed A's worker folder, let B and C commit,
+and then cut the power of A and B, and wiped B. That looks just like case 5. So a launcher that finds its workers' folders empty now reads the ledger, and notes the
+epoch durably. A host that has been empty since before the base does not count among the empty ones. **This rule is not in the model.**
+
+**What I got wrong in the code.**
+
+- *A mark can't become intact at the opening,* as it does in the model, where the opening also catches every witness up. Here a disk that
+  was put back is still old then. It is marked once a worker has run on it.
+- *Giving up a ledger is safe, but not free.* At first a launcher left when most members had had no leader for a while, and at most one was silent.
+  A job of two machines then lost one, just as a third voter came back from a cut. The old ledger would have gone on, and the opening needed the
+  operator. Beside a silent host, a ledger is now given up only if ended members deny it a majority.
+- *A host that promises must not wait for its ordinary polls.* One silent neighbour held a start up for 4 s.
+- *Generations repeated.* A disk's copy of the ledger is not rewritten at each abort, so a new ledger could reuse a number that programs
+  take to name an attempt. The copy is now renewed every hundred generations, and a new ledger begins at the next hundred.
+
+**What it costs.** These needed no operator with a durable ledger, and take `--rebuild-ledger` now, or a shorter `--hosts`:
+a start without two of the last commit's hosts; a start without one host of a two-machine commit; a reboot of a two-machine job
+while a dead host is still listed; and, with `--new`, a start without a host before the first commit. On two hosts, the end of the only member
+restarts all workers. The search for a second folder of the store is deleted, so a job on a mix of a fresh copy and its original is no longer refused.
+
+**Kept.** The comparison of members, and reads confirmed by two, since a running member's database can still be damaged.
+The run is still chosen by the workers, from the job that the opening carries over from the disks.

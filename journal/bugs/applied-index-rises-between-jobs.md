@@ -6,7 +6,7 @@
 
 **Fix.** When a launcher stops its member, and the database is not ahead of the log, it notes the log's end in an empty file's name. If the next start finds that same end, the log has all that the database had, and a checkpoint is put back. Each start removes the note.
 
-After a crash there is no note: tests/known_bugs/only-etcd-member-that-seems-ahead-of-its-log-is-not-mended.
+After a crash there is no note: only-etcd-member-that-seems-ahead-of-its-log-is-not-mended.md.
 
 **Test.** `test_the_only_member_is_mended_when_its_applied_index_has_risen_since_its_last_job` in tests/cluster/test_etcd_members.py. The rule, and that a log which is cut short keeps its database, are in checkpoints_test.cc.
 

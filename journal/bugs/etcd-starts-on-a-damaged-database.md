@@ -25,10 +25,10 @@ By hand, some 50 databases of one member or of three had bits flipped or pages m
 **Cost.** A member's folder has up to five copies of its database, which is some 100 KB in a small job. Each start reads the log's last file twice, syncs five times, and applies up to a thousand entries again.
 After a crash the only member may apply all of its log, which is up to 128 MB. The launcher now writes two of etcd's files. Only etcd 3.4 was run.
 
-A member with no sound checkpoint starts as before: tests/known_bugs/damaged-etcd-leader-sends-its-database-to-a-late-member.
+A member with no sound checkpoint starts as before: damaged-etcd-leader-sends-its-database-to-a-late-member.md.
 
 **Found by** independent checks of the ledger's fixes, and the check of the promises (seed 23025).
 
 **Independent check.** Seven jobs on two, three and five hosts won 33,700 counts through some 300 faults, and none twice. The faults were crashes of one host or all, also during the start, checkpoints cut short, full disks, aborted members,
 snapshots from the leader, logs of up to nine files that were purged, and returns to the version before. No real power loss was tried. Two things broke: [a backup that is copied over a store](checkpoint-outlives-a-backup-that-is-put-back.md), which is fixed,
-and [a flipped bit in the applied index](../../tests/known_bugs/only-etcd-member-that-seems-ahead-of-its-log-is-not-mended), which is open if there was a crash too.
+and [a flipped bit in the applied index](only-etcd-member-that-seems-ahead-of-its-log-is-not-mended.md), which is open if there was a crash too.

@@ -20,5 +20,5 @@ The launcher waits and does not fail at once, since the other host may be about 
 **Found by** an independent check of the operator's tools.
 
 **Independent check.** Its tests fail without it. On two to four hosts with different `--dir`s, jobs still ran on a store and on its copy in turn, with a moved folder, with an empty one beside the old one, and under long or odd names.
-The only voter's original was kept out of a job on the copy. One sound case that worked before now waits: a host that was away while another got an empty `--dir`, and kept its old folder. It joins after the printed `mv`. That is [open](../../tests/known_bugs/host-that-missed-anothers-new-dir-is-kept-out).
+The only voter's original was kept out of a job on the copy. One sound case that worked before now waits: a host that was away while another got an empty `--dir`, and kept its old folder. It joins after the printed `mv`. That is [open](host-that-missed-anothers-new-dir-is-kept-out.md).
 A rebuild whose first host is empty still mixed the two, which [is mended](empty-host-rebuilds-a-ledger-for-two-copies.md).

@@ -95,6 +95,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
           [&given](const std::string& trouble) {
             return !given.etcd_endpoints.empty() && report_no_ledger(trouble);
           },
+      .is_running = [](Epoch job_began_at) { report_running(raw(job_began_at)); },
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {

@@ -129,6 +129,14 @@ struct Settings {
   bool allows_missing_data = false;
   CheckpointSettings checkpoint;
 
+  /// This host's disk is known not to have been put back (ledger/record/quorum.h).
+  bool is_marked = false;
+  /// This host was a witness of the ledger's opening, or has caught up with it since.
+  bool has_opening = false;
+  /// Once a worker of this launch has run in the job: an epoch after which that job has made every
+  /// commit. The launcher remembers it, since all workers start again if the ledger is lost.
+  uint64_t job_began_at = UINT64_MAX;
+
   std::string data_folder;
   /// Only for the first worker of a host among several: see `StoreFolder::place`.
   uint32_t folder_place = 0;

@@ -1,10 +1,9 @@
 // The last step of a sync: waiting until the disks themselves have recorded the commit.
 //
-// The ledger's swap is the commit point, but a store must survive the loss of its ledger. So a sync
-// returns only once the commit is *confirmed*, which means recorded in a manifest on the worker's
-// own machine, and in a manifest on another machine. If any one machine is then lost along with the
-// ledger, some remaining disk says that the commit was made, and all other disks have its prepare
-// record.
+// The ledger's swap is the commit point, but a ledger ends with its job. So a sync returns only
+// once the commit is *confirmed*, which means recorded in a manifest on the worker's own machine,
+// on another machine, and on several hosts by a quorum (ledger/record/quorum.h). Every opening then
+// finds a disk which says that the commit was made, and all other disks have its prepare record.
 #pragma once
 
 #include "rpc/peers.h"
@@ -13,12 +12,14 @@
 namespace epocharray {
 
 /// Confirms the commits of one generation. Only the first worker of each machine writes to its disk
-/// for this. At the same time it asks the first worker of a neighbouring machine, so the step costs
-/// one fdatasync or one round trip, whichever is longer. The machine's other workers ask their
-/// parents in the sync tree, and record the commit later, with their next prepare.
+/// for this. At the same time it asks the first workers of one or two other machines, so the step
+/// costs one fdatasync or one round trip, whichever is longer. The machine's other workers ask
+/// their parents in the sync tree, and record the commit later, with their next prepare.
 class CommitConfirmation {
  public:
-  CommitConfirmation(Context& context, Peers& peers, Store& store);
+  /// `record` lists the generation's members.
+  CommitConfirmation(Context& context, Peers& peers, Store& store,
+                     const wire::LedgerRecord& record);
 
   /// Returns once the commit that began the present epoch is confirmed.
   Task<> confirm();
@@ -34,9 +35,10 @@ class CommitConfirmation {
   Context& context_;
   Peers& peers_;
   Store& store_;
+  const std::vector<WorkerId> asked_;
   Epoch recorded_{};
   Epoch confirmed_{};
-  std::vector<Incoming> waiting_;  // At most one from each neighbour in the sync tree.
+  std::vector<Incoming> waiting_;  // At most one from each worker that asks this one.
 };
 
 /// Whether the ledger's record shows that `commit` is confirmed. This is for a worker on `machine`

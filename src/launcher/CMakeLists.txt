@@ -10,8 +10,6 @@ ea_library(launch
   DEPENDS ea_checkpoint_format ea_display ea_launcher_link ea_ledger ea_reopen)
 
 ea_library(hosts
-  SOURCES hosts/checkpoints.cc hosts/etcd_process.cc hosts/host_launcher.cc hosts/host_list.cc
-          hosts/job_status.cc hosts/other_hosts.cc hosts/raft_log.cc hosts/real_ledger_env.cc
-          hosts/rollback_mark.cc hosts/site_claim.cc
+  SOURCES hosts/etcd_process.cc hosts/host_folder.cc hosts/host_launcher.cc hosts/host_list.cc
+          hosts/job_status.cc hosts/other_hosts.cc hosts/real_ledger_env.cc hosts/rollback_mark.cc
   DEPENDS ea_launch ${CMAKE_DL_LIBS})
-ea_protobuf(ea_hosts hosts/raft_log.proto)

@@ -15,6 +15,7 @@
 #include "launcher/link/store_folder.h"
 #include "ledger/backends/ledger_folder.h"
 #include "ledger/record/ledger_record.h"
+#include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
 #include "monitoring/display/units.h"
@@ -39,6 +40,7 @@ constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
      "reads whole arrays, and `drop` or `drop --lost` makes the store usable. Once the missing "
      "machines are back with their disks"},
     {"but only machine", kMachinesAreBack},
+    {kTooFewMachines, kMachinesAreBack},
     {"can neither work with", kMachinesAreBack},
     {"has the store's last commit", kMachinesAreBack},
     {"out of disk", "Once there is room"},
@@ -230,53 +232,10 @@ std::string move_aside_command(const fs::path& folder) {
                      quoted_for_shell(path.string() + ".old"));
 }
 
-std::string renaming_advice(const fs::path& folder, const JobOptions& options) {
-  const auto has_data = [](const fs::path& part) { return has_written_files(part / "worker-0"); };
-  if (has_data(folder)) return "";
-  std::set<fs::path> parts;
-  std::error_code unreadable;
-  for (const fs::path& other : fs::directory_iterator(folder.parent_path(), unreadable)) {
-    // Another user's folder, such as lost+found at the top of a disk, can't be looked into.
-    if (access(other.c_str(), X_OK) != 0) continue;
-    if (other.extension() != ".old" && holds_store(other) && has_data(other)) parts.insert(other);
-  }
-  if (parts.empty()) return "";
-  const std::string finding = fmt::format(
-      "{} holds part of a store, from a job in which a host had that name. For a new store, choose "
-      "another --dir",
-      parts.begin()->string());
-  if (options.worker.shared_disk) {
-    // Every host sees all folders. The listed hosts without one take those without a host, in turn.
-    size_t turn = 0;
-    bool is_before = true;
-    for (const std::string& host : options.hosts) {
-      is_before &= host != folder.filename();
-      const bool has_part = parts.erase(folder.parent_path() / host) != 0;
-      turn += is_before && !has_part;
-    }
-    if (turn >= parts.size()) return finding + ". No folder is left for this host to take";
-    parts.erase(parts.begin(), std::next(parts.begin(), std::ptrdiff_t(turn)));
-  }
-  return fmt::format(
-      "{}. If it was this host, list it by that name again. Or rename its folder, and then rebuild "
-      "the ledger: {} && mv -T {} {}",
-      finding, move_aside_command(folder), quoted_for_shell(*parts.begin()),
-      quoted_for_shell(folder));
-}
-
 std::string with_advice(std::string cause, const JobOptions& options,
                         const std::vector<Settings>& workers) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
   if (options.folder.empty()) return cause;
-  // A site's etcd does not go back with the disks.
-  const std::string all_lack_the_commit =
-      fmt::format("none of the {} workers that are here", workers.front().expected_workers);
-  if (!options.worker.etcd_endpoints.empty() && is_named(all_lack_the_commit.c_str())) {
-    return fmt::format(
-        "{}. The disks that have it are missing: resume once they are back. Or these disks were "
-        "put back to a backup, or a copy of the store has taken its ledger. {}",
-        cause, rebuild_advice(options, workers));
-  }
   // A store of several hosts may have a sound ledger that is out of reach, or a newer one
   // elsewhere.
   const bool seems_lost = is_named(kLedgerOutOfReach) ||
@@ -339,9 +298,7 @@ void show_way_to_checkpoint(const JobOptions& options, const std::vector<Setting
   monitoring::announce(LogLevel::warning, error.what());
 }
 
-bool has_saved_here(const std::vector<Settings>& workers) {
-  return !workers.empty() && show_a_commit_of(workers.front().launch, readable_disks(workers));
-}
+namespace {
 
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {
   std::vector<DiskSummary> disks;
@@ -352,6 +309,8 @@ std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers)
   }
   return disks;
 }
+
+}  // namespace
 
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings) {
   try {

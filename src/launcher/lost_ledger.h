@@ -23,10 +23,6 @@ std::string new_store_advice(const JobOptions& options);
 /// The command that moves a host's folder out of the way, with all that it holds.
 std::string move_aside_command(const std::filesystem::path& folder);
 
-/// For a host whose own `folder` has no data, while another beside it has. The host may have been
-/// listed under that folder's name before. Empty if there is no such folder.
-std::string renaming_advice(const std::filesystem::path& folder, const JobOptions& options);
-
 /// Adds the command to run to the cause of a job's failure, if the cause is a lost or outdated
 /// ledger, missing machines, a full disk or an unfinished run. The workers must have ended.
 std::string with_advice(std::string cause, const JobOptions& options,
@@ -35,12 +31,6 @@ std::string with_advice(std::string cause, const JobOptions& options,
 /// For a job that can't get at its store: logs the command that goes back to its last checkpoint,
 /// if it has one, and what that gives up. The workers must have ended.
 void show_way_to_checkpoint(const JobOptions& options, const std::vector<Settings>& workers);
-
-/// Whether these workers' disks show a commit of their own launch's job.
-bool has_saved_here(const std::vector<Settings>& workers);
-
-/// Reads these workers' folders. It blocks, and throws UsageError.
-std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers);
 
 /// As `plan_reopening`, but every refusal is a UsageError that says that nothing was changed.
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings);

@@ -88,7 +88,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   }
   co_await running.wait();
   while (awaits_rank_zero_ && relies_on_other_host() && !failure_) {
-    co_await verdict_is_nearer_.wait();
+    co_await changed_.wait();
   }
   timers_.clear();
 
@@ -154,6 +154,10 @@ std::optional<Supervisor::Failure> Supervisor::verdict() const {
 
 Task<> Supervisor::keep_running(Worker& worker) {
   while (!worker.dismissed && !failure_) {
+    if (is_suspended_) {
+      co_await changed_.wait();
+      continue;
+    }
     try {
       start(worker);
     } catch (const std::exception& error) {
@@ -162,8 +166,13 @@ Task<> Supervisor::keep_running(Worker& worker) {
     }
     const Exit exit = co_await worker.process->wait();
     worker.process.reset();
-    worker.exits.push_back(exit);
     monitor_.note_exit(worker.index);
+    if (is_suspended_ && !job_is_over()) {
+      worker.pid = 0;
+      changed_.notify_all();
+      continue;
+    }
+    worker.exits.push_back(exit);
     const bool again = handle_exit(worker, exit_of_program(worker.heard, exit));
     worker.pid = 0;
     if (!again) break;
@@ -171,6 +180,20 @@ Task<> Supervisor::keep_running(Worker& worker) {
     co_await sleep(loop_, kRestartDelay * (1 << doublings));
     if (job_left_) break;
   }
+}
+
+Task<> Supervisor::suspend() {
+  is_suspended_ = true;
+  const auto runs = [](const Worker& worker) { return worker.process != nullptr; };
+  for (const Worker& worker : workers_) {
+    if (runs(worker)) worker.process->signal(SIGKILL);
+  }
+  while (std::ranges::any_of(workers_, runs)) co_await changed_.wait();
+}
+
+void Supervisor::resume() {
+  is_suspended_ = false;
+  changed_.notify_all();
 }
 
 Task<> Supervisor::keep_checking_folder() {
@@ -221,6 +244,11 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       heard.program = number();
       heard.exit_code.reset();
       heard.wants_rerun = false;
+      break;
+    case Report::Kind::running:
+      for (Worker& each : workers_)
+        each.settings.job_began_at = strtoull(report->text.c_str(), nullptr, 10);
+      caught_up_();
       break;
     case Report::Kind::failure:
       note_failure(std::move(report->text));
@@ -295,7 +323,7 @@ Task<> Supervisor::hear_from_rank_zero() {
   const std::optional<std::string> cause = co_await rest_->await_rank_zero(*job_end_);
   if (cause) rank_zero_loss_ = {loop_.now(), 1, *cause};
   awaits_rank_zero_ = false;
-  verdict_is_nearer_.notify_all();
+  changed_.notify_all();
 }
 
 void Supervisor::consider_giving_up(std::string trouble, Time not_before) {
@@ -305,7 +333,8 @@ void Supervisor::consider_giving_up(std::string trouble, Time not_before) {
 
 Task<> Supervisor::give_up_unless_job_goes_on(std::string trouble, Time not_before) {
   const std::optional<std::string> cause = co_await rest_->why_give_up(std::move(trouble));
-  if (cause && !job_left_ && loop_.now() >= not_before) fail({loop_.now(), 1, *cause});
+  if (cause && !job_left_ && !is_suspended_ && loop_.now() >= not_before)
+    fail({loop_.now(), 1, *cause});
   is_considering_ = false;
 }
 
@@ -313,6 +342,13 @@ bool Supervisor::lacks_ledger() const {
   return std::ranges::any_of(monitor_.status().workers, [](const monitoring::WorkerState& worker) {
     return worker.stage <= monitoring::Stage::recovering &&
            worker.trouble.starts_with(fmt::format("worker {} {}", worker.name, kLedgerOutOfReach));
+  });
+}
+
+bool Supervisor::is_in_working_generation() const {
+  return std::ranges::any_of(monitor_.status().workers, [](const monitoring::WorkerState& worker) {
+    return worker.stage > monitoring::Stage::recovering && worker.stage < monitoring::Stage::left &&
+           !monitoring::is_silent(worker);
   });
 }
 
@@ -433,7 +469,7 @@ Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exi
 
 void Supervisor::fail(Failure failure) {
   if (!failure_) timers_.spawn(stop_all_after(kTimeToNotice));
-  verdict_is_nearer_.notify_all();
+  changed_.notify_all();
   // The job's cause should be that of the first worker to fail, which need not be the first to
   // exit. So failures are ordered by the time of their reports, with kUnreadException last.
   const auto precedence = [](const Failure& of) {
@@ -464,7 +500,7 @@ void Supervisor::stop(int signal) {
   const Outcome stopped = stopped_by(signal, options_);
   if (!failure_) failure_ = {loop_.now(), stopped.exit_code, stopped.cause};
   timers_.spawn(stop_all_after(0s));
-  verdict_is_nearer_.notify_all();
+  changed_.notify_all();
 }
 
 void Supervisor::abandon(const std::string& machine) {

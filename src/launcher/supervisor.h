@@ -68,6 +68,8 @@ class Supervisor {
   /// throws fails the job.
   void watch_folder(std::function<void()> check) { check_folder_ = std::move(check); }
 
+  /// `caught_up` is called whenever a worker has got into a generation that works.
+  void on_running(std::function<void()> caught_up) { caught_up_ = std::move(caught_up); }
   /// Returns when no worker is left and the verdict is known, and has printed the result by then.
   /// Await it once.
   Task<Outcome> run(RestOfJob* rest = nullptr);
@@ -77,6 +79,11 @@ class Supervisor {
 
   /// Ends the job because the launcher got this signal. A second call ends it at once.
   void stop(int signal);
+  /// Kills the workers, which does not count as their loss, and returns once none is left. They
+  /// start again with `resume`, unless the launcher has to `give_up`.
+  Task<> suspend();
+  void resume();
+  void give_up(std::string cause) { fail({loop_.now(), 1, std::move(cause)}); }
   /// Kills a machine's workers, and never restarts them.
   void abandon(const std::string& machine);
   std::vector<WorkerStatus> status() const;
@@ -86,6 +93,7 @@ class Supervisor {
   /// Whether the job is under way here, and no worker here finds the ledger out of reach.
   bool is_at_work() const;
   bool lacks_ledger() const;
+  bool is_in_working_generation() const;
   /// Whether a worker here has run in the job, or is entitled to and has asked to join.
   bool is_welcome() const;
   /// Nothing unless the job has passed its last barrier with rank 0 on this host.
@@ -163,6 +171,10 @@ class Supervisor {
   const std::filesystem::path folder_;
   const Refresh refresh_;
   std::function<void()> check_folder_ = [] {};
+  std::function<void()> caught_up_ = [] {};
+  bool is_suspended_ = false;
+  /// Of `is_suspended_`, of the job's state, or because a process has ended.
+  Signal changed_{loop_};
   monitoring::Monitor monitor_;
   CheckpointWatch checkpoints_{loop_, options_.worker.checkpoint, folder_};
   std::deque<Worker> workers_;
@@ -176,7 +188,6 @@ class Supervisor {
   std::optional<JobEnd> job_end_;
   /// Whether rank 0's host has yet to tell how the program has ended there.
   bool awaits_rank_zero_ = false;
-  Signal verdict_is_nearer_{loop_};
   bool rank_zero_succeeded_ = false;
   bool signalled_ = false;
   std::optional<Failure> failure_;

@@ -1,13 +1,14 @@
 ea_library(ledger_record
   SOURCES record/exclusion.cc record/incarnation.cc record/inputs.cc record/ledger_client.cc
-          record/ledger_record.cc record/retry_limit.cc record/runs.cc record/transitions.cc
+          record/ledger_record.cc record/quorum.cc record/retry_limit.cc record/runs.cc
+          record/transitions.cc
   DEPENDS ea_rpc absl::algorithm_container)
 
 # The launchers' decisions about etcd's members. They do no I/O, and also run in the simulator.
 ea_library(ledger_agent
   SOURCES agent/comparison.cc agent/controller.cc agent/job_identity.cc agent/ledger_agent.cc
-          agent/peer_table.cc agent/reconfiguration.cc
-  DEPENDS ea_io)
+          agent/opener.cc agent/own_member.cc agent/peer_table.cc agent/reconfiguration.cc
+  DEPENDS ea_io ea_rpc)
 
 ea_library(ledger
   SOURCES backends/confirmed_reads.cc backends/etcd_client.cc backends/etcd_ledger.cc

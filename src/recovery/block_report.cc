@@ -134,7 +134,7 @@ Task<std::string> find_need_for_old_disks(Context& context, Rounds& rounds, cons
 Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease) {
   Task<wire::BlockReport> round = rounds.exchange<wire::BlockReport>(
       wire::Round::CAUGHT_UP, {}, [](wire::BlockReport&, const wire::BlockReport&) {},
-      [&lease](wire::BlockReport&) { return lease.hear_from_another_machine(); });
+      [&lease](wire::BlockReport&) { return lease.hear_from_a_quorum(); });
   co_await round;
 }
 

@@ -35,7 +35,7 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
       rounds_(context, peers_),
       steps_(context, ledger, peers_, rounds_, durable_state, down_replicas,
              observer_.sync_observer),
-      confirmation_(context, peers_, durable_state.store()),
+      confirmation_(context, peers_, durable_state.store(), ledger.record()),
       checkpoint_member_{context, peers_, durable_state, checkpoints},
       scope_([this](const std::exception_ptr& error) { on_error(error); }) {
   steps_.before_end([this] { return checkpointer_.take_last(run_); });
@@ -182,6 +182,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   };
   lay_out(last_commit);
   std::string obstacle = find_obstacle(*layout_, last_commit, context_.settings);
+  if (obstacle.empty()) obstacle = why_no_quorum(record);
   const int copies = !obstacle.empty() && layout_->unavailable().empty() ? 1 : 0;
   if (obstacle.empty()) {
     obstacle = co_await find_need_for_old_disks(context_, rounds_, *layout_, last_commit, holdings,
@@ -194,6 +195,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   if (!layout_) lay_out(metadata);
   co_await wait_until_all_have_caught_up(rounds_, lease_);
   durable_state_.note_confirmed();
+  context_.settings.is_marked = context_.settings.has_opening = true;
   const checkpoint::Restorer::Commit commit =
       std::bind_front(&CommitPoint::commit_restore, &steps_.commit_point());
   co_await restorer_.restore_if_needed(record, commit);

@@ -130,6 +130,8 @@ class Worker {
     /// The ledger has been out of reach for too long, but perhaps only from this host. Returns true
     /// if the worker should keep trying, since somebody who can ask other hosts will stop it.
     std::function<bool(const std::string&)> defer_to_launcher = [](auto&) { return false; };
+    /// This process has first got into a generation that works. See `Settings::job_began_at`.
+    std::function<void(Epoch job_began_at)> is_running = [](Epoch) {};
     std::shared_ptr<SyncObserver> sync_observer = std::make_shared<SyncObserver>();
   };
 

@@ -3,7 +3,9 @@ add_subdirectory(programs)
 add_executable(ledger_probe ledger_probe.cc)
 target_include_directories(ledger_probe PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ledger_probe PRIVATE ea_launcher_link ea_ledger)
-set_target_properties(ledger_probe PROPERTIES
+add_executable(commit_probe commit_probe.cc)
+target_link_libraries(commit_probe PRIVATE ea_api)
+set_target_properties(ledger_probe commit_probe PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
 add_executable(stand_ins stand_ins.cc)

@@ -21,7 +21,7 @@ int main(int argc, char** argv) {
   for (uint64_t seen = 0; !std::filesystem::exists(argv[1]); std::this_thread::sleep_for(pause)) {
     const Ledger::Reading reading = ledger.read();
     if (!reading.error.empty()) continue;
-    const uint64_t count = reading.version == 0 ? 0 : std::stoull(reading.record);
+    const uint64_t count = strtoull(reading.record.c_str(), nullptr, 10);
     if (count < seen) {
       report_failure(fmt::format("the count went back from {} to {}", seen, count));
       return 1;

@@ -123,7 +123,7 @@ class Hosts:
 
     def voters(self, host):
         """The hosts of etcd's voters, as the launcher on that host last heard."""
-        binding = json.loads((self.launcher_folder(host) / "ledger.json").read_text())
+        binding = json.loads((self.launcher_folder(host) / "ledger.json").read_text())["binding"]
         return {self.addresses.index(member["host"])
                 for member in binding["members"] if not member["learner"]}
 
@@ -133,7 +133,7 @@ class Hosts:
         return status and status["header"]["member_id"] == status.get("leader")
 
     def erase_marks(self, host):
-        """As a reboot would: forgets what the launcher keeps in memory about its member of etcd."""
+        """As a reboot would: forgets what the launcher keeps in memory about its folder."""
         for mark in pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*"):
             with contextlib.suppress(FileNotFoundError):
                 if os.fsencode(f"{self.folder(host)}/") in mark.read_bytes():

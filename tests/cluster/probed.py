@@ -7,6 +7,8 @@ from harness import TEST_PROGRAMS, wait_until
 class Probed:
     """A job of ledger_probe workers, which count upward in the ledger."""
 
+    _ARGUMENTS = "--", TEST_PROGRAMS / "ledger_probe"
+
     def __init__(self, hosts, folder):
         self.hosts, self._stop_file = hosts, folder / "stop"
         self.launchers, self._all_launchers = {}, []
@@ -14,8 +16,8 @@ class Probed:
     def launch(self, *which, among=None, options=(), failure_timeout_s=1):
         for host in which:
             self.launchers[host] = self.hosts.launch(
-                host, "--failure-timeout", failure_timeout_s, *options, "--",
-                TEST_PROGRAMS / "ledger_probe", self._stop_file, among=among)
+                host, "--failure-timeout", failure_timeout_s, *options, *self._ARGUMENTS,
+                self._stop_file, among=among)
             self._all_launchers.append(self.launchers[host])
 
     def destroy(self, host):
@@ -57,3 +59,18 @@ class Probed:
         self._stop_file.unlink()
         counts = self._counts(self._all_launchers)
         assert len(counts) == len(set(counts))
+
+
+class Committing(Probed):
+    """A job of commit_probe workers, whose counts outlive the ledger."""
+
+    _ARGUMENTS = "--resume", "--cache", "8MiB", "--", TEST_PROGRAMS / "commit_probe"
+
+    def stop(self):
+        """Every launcher must succeed, and no phase may have had two outcomes."""
+        self._stop_file.touch()
+        for launcher in self.launchers.values():
+            launcher.succeeds(90)
+        tokens = {found for each in self._all_launchers
+                  for found in re.findall(r"(\d+) token (\d+)\n", each.stdout)}
+        assert len(tokens) == len(dict(tokens))

@@ -118,10 +118,11 @@ def test_a_host_is_admitted_when_drop_has_just_committed(make_hosts, folder):
     # One worker is stopped once it has registered. So the first commit waits until the late host has asked to join.
     last_end, = revisions("/record")
     let_go(1)
-    wait_until(lambda: min(revisions(f"/notices/{hosts.addresses[1]}/")) > last_end, "registrations")
+    wait_until(lambda: min(revisions(f"/notices/{hosts.addresses[1]}/"), default=0) > last_end and
+               len(revisions("/notices/")) == 2, "registrations")
     send(stopped := job[1].workers()[2], signal.SIGSTOP)
     let_go(0), let_go(2)
-    wait_until(lambda: min(revisions("/notices/")) > last_end, "all registrations")
+    wait_until(lambda: len(revisions("/notices/")) == 2 * len(LISTED), "all registrations")
     wait_until(lambda: max(revisions("/notices/")) < min(revisions("/record")), "the list of members")
     let_go(LATE)
     wait_for_request_to_join(hosts)

@@ -1,7 +1,5 @@
 """The etcd that launchers keep, under faults, in network namespaces, with ledger_probe for load."""
-import base64
 import contextlib
-import functools
 import json
 import os
 import re
@@ -15,13 +13,13 @@ import time
 import pytest
 
 from harness import copy_folder, send, wait_until
-from probed import Probed
+from probed import Committing, Probed
 from programs import command_line, environment
 
 
 @pytest.fixture
 def make_job(make_hosts, folder):
-    return lambda count: Probed(make_hosts(count), folder)
+    return lambda count, kind=Probed: kind(make_hosts(count), folder)
 
 
 @pytest.mark.sanitize
@@ -39,15 +37,19 @@ def test_leaders_are_lost_one_after_another_with_their_disks(make_job):
 @pytest.mark.parametrize("count, ending", [(3, "a clean stop"), (3, "SIGKILL"), (4, "a reboot"),
                                            (5, "a reboot")])
 def test_the_next_job_starts_without_a_voter_that_is_gone(make_job, count, ending):
-    job = make_job(count)
+    job = make_job(count, Committing)
     job.launch(*range(count))
     job.goes_on()
     job.wait_for_voters(list(range(count)))
-    job.stop() if ending == "a clean stop" else job.hosts.crash(*range(count))
+    for launcher in job.launchers.values() if ending == "a clean stop" else ():
+        launcher.process.terminate()
+    for launcher in job.launchers.values() if ending == "a clean stop" else ():
+        launcher.wait(60)
+    job.hosts.crash(*range(count))
     for host in range(count if ending == "a reboot" else 0):
         job.hosts.erase_marks(host)
     job.destroy(0)
-    job.launch(*range(1, count))
+    job.launch(*range(1, count), options=("--start-timeout", 5))
     job.goes_on()
     job.stop()
 
@@ -86,7 +88,7 @@ def test_a_member_whose_socket_was_removed_still_counts_when_another_is_lost(mak
 
 
 def test_a_controller_that_wakes_does_not_count_on_a_voter_that_was_lost_meanwhile(make_job):
-    job = make_job(3)
+    job = make_job(3, Committing)
     job.launch(0, 1, 2, failure_timeout_s=5)
     job.goes_on()
     job.wait_for_voters([0, 1, 2])
@@ -98,7 +100,6 @@ def test_a_controller_that_wakes_does_not_count_on_a_voter_that_was_lost_meanwhi
     time.sleep(3)  # The controller now spends most of each round waiting for it, having heard the others.
     controller.send_signal(signal.SIGSTOP)
     os.kill(slow_member, signal.SIGKILL)
-    wait_until(lambda: job.hosts.etcdctl(slow, "get", "any"), "the slow member to be back")
     job.destroy(lost)
     time.sleep(5)
     controller.send_signal(signal.SIGCONT)
@@ -306,7 +307,8 @@ def flooded(job, members, stranger):
     """Each port gets more connections than a launcher or its member has descriptors. The flood
     is not renewed, so a member must not escape it by a restart."""
     for host in members:
-        resource.prlimit(*job.hosts.pids(host, "etcd"), resource.RLIMIT_NOFILE, (100, 100))
+        for member in job.hosts.pids(host, "etcd"):
+            resource.prlimit(member, resource.RLIMIT_NOFILE, (100, 100))
     targets = [job.hosts.addresses[host] for host in members]
     with subprocess.Popen([*job.hosts.wrapper(stranger), "prlimit", "--nofile=8000", sys.executable,
                            "-c", FLOOD, *targets], stdin=subprocess.PIPE,
@@ -339,7 +341,7 @@ def test_members_are_replaced_while_a_stranger_floods_every_port(job_with_few_de
         job.stop()
 
 
-def test_members_elect_their_first_leader_during_a_flood(job_with_few_descriptors):
+def test_a_new_ledger_is_made_during_a_flood(job_with_few_descriptors):
     job, members = job_with_few_descriptors, [0, 1, 2]
     job.hosts.cut([1, 2], [0])
     job.hosts.cut([0, 2], [1])
@@ -347,14 +349,12 @@ def test_members_elect_their_first_leader_during_a_flood(job_with_few_descriptor
     killed = [pid for host in members for pid in job.hosts.pids(host, "etcd")]
     for pid in killed:
         os.kill(pid, signal.SIGKILL)
-    for host in members:
-        wait_until(lambda: set(job.hosts.pids(host, "etcd")) - set(killed), "a restart")
-    time.sleep(3)  # Until they listen.
-    with flooded(job, members, stranger=3) as no_member_was_restarted:
+    wait_until(lambda: not any(job.hosts.pids(host, "etcd") for host in members), "their end")
+    with flooded(job, members, stranger=3):
         job.hosts.heal()
-        job.goes_on()
-        assert no_member_was_restarted()
-        job.stop()
+        wait_until(lambda: sum(each.stdout.count("won 1 ") for each in job.launchers.values()) > 1,
+                   "a count in a new ledger", timeout_s=90)
+        job.wait_for_voters(members)
 
 
 def test_a_launcher_outlives_a_member_whose_files_cannot_be_read(make_job):
@@ -383,20 +383,36 @@ def test_a_host_that_was_not_listed_joins_and_takes_a_member(make_job):
     job.stop()
 
 
-def test_the_count_survives_a_crash_everywhere_and_the_next_jobs(make_job):
-    job = make_job(4)
-    job.launch(*range(4))
-    job.goes_on()
-    for launcher in job.launchers.values():
-        launcher.kill()
-    for _ in range(2):
-        job.launch(*range(4))
+def test_the_count_survives_a_crash_everywhere_and_a_change_of_ports(make_job):
+    job = make_job(4, Committing)
+    for port in 14700, 14700, 15000:
+        job.hosts.crash(*range(4))
+        job.launch(*range(4), options=("--port", port))
         job.goes_on()
-        job.stop()
+    job.stop()
+
+
+@pytest.mark.parametrize("count, paused", [(2, []), (3, [0]), (5, [])])
+def test_the_run_goes_on_when_every_member_is_killed(make_job, count, paused):
+    job = make_job(count, Committing)
+    job.launch(*range(count), options=("--max-restarts", 0))
+    job.goes_on()
+    awake = [host for host in range(count) if host not in paused]
+    for host in paused:
+        job.hosts.signal(host, signal.SIGSTOP)
+    for member in [pid for host in awake for pid in job.hosts.pids(host, "etcd")]:
+        send(member, signal.SIGKILL)
+    for host in awake:
+        job.launchers[host].wait_for_output("skipped 1 ")
+    job.goes_on(*awake)
+    for host in paused:
+        job.hosts.signal(host, signal.SIGCONT)
+    job.goes_on()
+    job.stop()
 
 
 def test_no_new_ledger_is_made_by_a_minority_or_beside_a_store(make_job):
-    job = make_job(3)
+    job = make_job(3, Committing)
     impatient = ("--start-timeout", 1, "--unavailable-timeout", 1)
     job.launch(0, options=impatient)
     assert job.launchers[0].wait(60) == 1 and "only 1 of 3 hosts" in job.launchers[0].stderr
@@ -408,14 +424,14 @@ def test_no_new_ledger_is_made_by_a_minority_or_beside_a_store(make_job):
     job.launchers[2].kill()
     job.launch(0, 1, 2, options=impatient)
     for launcher in job.launchers.values():
-        assert launcher.wait(60) == 1 and "most of its members must be up" in launcher.stderr
+        assert launcher.wait(60) == 1 and "too few of the store's disks" in launcher.stderr
     assert not list(job.hosts.folder(0).glob("*/etcd"))
 
 
 @pytest.mark.parametrize("third_host", ["was heard", "is late"])
 def test_wiped_hosts_make_no_new_store_beside_one_that_is_silent(make_job, third_host):
     """With --new they would, unless they have heard of its store."""
-    job = make_job(3)
+    job = make_job(3, Committing)
     job.launch(0, 1, 2)
     job.goes_on()
     job.destroy(0)
@@ -424,7 +440,7 @@ def test_wiped_hosts_make_no_new_store_beside_one_that_is_silent(make_job, third
     if third_host == "was heard":
         job.launch(0, 1, options=(*options, "--new"))
         for host in 0, 1:
-            job.launchers[host].wait_for_output("not part of that store")
+            job.launchers[host].wait_for_output("waiting for a ledger")
         job.hosts.isolate(2)
     else:
         job.hosts.isolate(2)
@@ -480,21 +496,14 @@ def test_variables_that_are_meant_for_another_etcd_do_no_harm(make_hosts):
     assert all("other" in launcher.succeeds(60).stdout for launcher in launchers.values())
 
 
-def lose_the_checkpoints(job, host):
-    """Then the launcher can't mend a damaged database, and etcd starts on it."""
-    for checkpoint in job.hosts.member_folder(host).glob("*.checkpoint"):
-        checkpoint.write_bytes(b"")
-
-
-def roll_back_the_database(job, host, old_database):
-    lose_the_newest_pages(job, host, old_database)
-    lose_the_checkpoints(job, host)
+def database_of(job, host):
+    return job.hosts.member_folder(host) / "member/snap/db"
 
 
 def lose_the_newest_pages(job, host, old_database):
-    """The record is an old one, but the index of the last entry applied is not, so etcd applies
+    """The record is an old one, but the index of the last entry applied is not, so etcd would apply
     nothing again."""
-    path = job.hosts.member_folder(host) / "member/snap/db"
+    path = database_of(job, host)
     index_after_key = re.compile(rb"(?<=consistent_index).{8}", re.DOTALL)
     newest = max(index for index in index_after_key.findall(path.read_bytes()) if not index[0])
     damaged = path.with_name("damaged")
@@ -504,29 +513,27 @@ def lose_the_newest_pages(job, host, old_database):
 
 @pytest.mark.parametrize("victim_leads, death", [(True, "SIGABRT"), (False, "SIGKILL")])
 def test_a_member_whose_database_has_lost_revisions_is_replaced(make_job, victim_leads, death):
-    """SIGABRT makes it exit as after a panic. After SIGKILL only its answers give it away."""
+    """SIGABRT makes it exit as after a panic."""
     job = make_job(3)
     job.launch(0, 1, 2)
     job.goes_on()
     job.wait_for_voters([0, 1, 2])
     victim = job.leader() if victim_leads else (job.leader() + 1) % 3
-    folder, launcher = job.hosts.member_folder(victim), job.launchers[victim]
-    (folder / "marker").touch()
+    marker = job.hosts.member_folder(victim) / "marker"
+    marker.touch()
     member, = job.hosts.pids(victim, "etcd")
     os.kill(member, signal.SIGSTOP)
-    old_database = (folder / "member/snap/db").read_bytes()
+    old_database = database_of(job, victim).read_bytes()
     os.kill(member, signal.SIGCONT)
     job.goes_on()
     time.sleep(0.5)  # etcd writes its database every 100 ms.
     job.goes_on()
     os.kill(member, signal.SIGSTOP)
-    roll_back_the_database(job, victim, old_database)
+    lose_the_newest_pages(job, victim, old_database)
     os.kill(member, getattr(signal, death))
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(member, signal.SIGCONT)
+    send(member, signal.SIGCONT)
 
-    wait_until(lambda: not (folder / "marker").exists(), "its data to be erased", timeout_s=30)
-    assert ("has crashed" if death == "SIGABRT" else "has lost revisions") in launcher.stderr
+    wait_until(lambda: not marker.exists(), "its data to be erased", timeout_s=30)
     job.goes_on()
     job.wait_for_voters([0, 1, 2])
     assert not any("went back" in each.stderr for each in job.launchers.values())
@@ -535,197 +542,36 @@ def test_a_member_whose_database_has_lost_revisions_is_replaced(make_job, victim
     job.stop()
 
 
-def crash_with_the_leader_ahead(job):
-    """Returns the leader, which alone can be elected again, and then the other two."""
-    job.wait_for_voters([0, 1, 2])
-    leader = job.leader()
-    others = {0, 1, 2} - {leader}
-    time.sleep(0.5)  # etcd writes its database every 100 ms.
-    job.hosts.crash(*others)
-    job.hosts.etcdctl(leader, "--command-timeout=300ms", "put", "any", "value")
-    job.hosts.crash(leader)
-    return leader, *others
-
-
-def restart_with_a_damaged_leader(job, old_databases, launch):
-    """At first only one other host returns, so no quorum is ahead of the leader to have it erased."""
-    victim, sound, late = crash_with_the_leader_ahead(job)
-    roll_back_the_database(job, victim, old_databases[victim])
-    launch(victim, sound)
-    job.leader()
-    time.sleep(4)
-    launch(late)
-
-
-def databases_of(hosts):
-    return [(hosts.member_folder(host) / "member/snap/db").read_bytes() for host in range(3)]
-
-
-def run_a_second_job(job):
-    """Returns the databases that the first has left."""
-    job.launch(0, 1, 2)
+@pytest.mark.parametrize("count", [2, 3])
+def test_no_damage_to_the_files_of_etcd_outlasts_a_crash(make_job, count):
+    job = make_job(count, Committing)
+    job.launch(*range(count))
     job.goes_on()
-    job.stop()
-    old_databases = databases_of(job.hosts)
-    job.launch(0, 1, 2)
-    job.goes_on()
-    return old_databases
-
-
-def test_new_workers_do_not_believe_a_damaged_leader(make_job):
-    job = make_job(3)
-    old_databases = run_a_second_job(job)
-    restart_with_a_damaged_leader(job, old_databases, job.launch)
-    job.goes_on()
-    job.stop()
-
-
-def launch_a_writer(job, *hosts, **parameters):
-    for host in hosts:
-        job.launchers[host] = job.hosts.launch(
-            host, "--start-over", "--", *command_line("Driven.CheckAndWrite"),
-            env=environment(words=1000, **parameters))
-
-
-def test_a_damaged_leader_does_not_declare_the_ledger_older_than_the_disks(make_job):
-    job = make_job(3)
-    launch = functools.partial(launch_a_writer, job)
-    launch(0, 1, 2, write=1)
-    job.stop()
-    old_databases = databases_of(job.hosts)
-    launch(0, 1, 2, expect=1, write=2, linger=1)
-    wait_until(lambda: any("done" in each.stdout for each in job.launchers.values()), "a commit", 90)
-    restart_with_a_damaged_leader(job, old_databases, lambda *hosts: launch(*hosts, expect=2))
-    job.stop()
-
-
-MANY_WRITES = """import concurrent.futures, http.client, ssl, sys
-tls = ssl._create_unverified_context(certfile=sys.argv[1] + "/cert.pem", keyfile=sys.argv[1] + "/key.pem")
-def write(count):
-    etcd = http.client.HTTPSConnection(sys.argv[2], 14701, context=tls)
-    while count:
-        etcd.request("POST", "/v3/kv/put", '{"key": "YQ==", "value": "YQ=="}')
-        count -= b"header" in etcd.getresponse().read()
-list(concurrent.futures.ThreadPoolExecutor(11).map(write, [100] * 11))"""
-
-
-def write_many_times(hosts, host):
-    """After 1,000 writes a new member gets a database, and not the whole log."""
-    subprocess.run([*hosts.wrapper(host), sys.executable, "-c", MANY_WRITES, hosts.member_folder(host),
-                    hosts.addresses[host]], check=True, timeout=180)
-
-
-def test_a_damaged_leader_gives_its_database_to_no_new_member(make_job):
-    job = make_job(3)
-    old_databases = run_a_second_job(job)
-    write_many_times(job.hosts, 0)
-    victim, sound, wiped = crash_with_the_leader_ahead(job)
-    roll_back_the_database(job, victim, old_databases[victim])
-    job.destroy(wiped)
-    markers = {host: job.hosts.member_folder(host) / "marker" for host in (victim, sound)}
-    for marker in markers.values():
-        marker.touch()
-    job.launch(0, 1, 2)
-    wait_until(lambda: not all(map(os.path.exists, markers.values())), "a member to be erased", 90)
-    assert markers[sound].exists()
-    job.goes_on()
-    job.stop()
-
-
-def test_a_flipped_bit_in_the_leader_stops_no_job_and_erases_no_other_member(make_job):
-    job = make_job(3)
-    launch = functools.partial(launch_a_writer, job)
-    launch(0, 1, 2, write=1, linger=1)
-    wait_until(lambda: any("done" in each.stdout for each in job.launchers.values()), "a commit", 90)
-    job.wait_for_voters([0, 1, 2])
-    for launcher in job.launchers.values():
-        for worker in launcher.workers().values():
-            os.kill(worker, signal.SIGSTOP)
-    entries = wait_until(lambda: job.hosts.etcdctl(0, "get", "--prefix", "epocharray/"), "the keys")["kvs"]
-    record, = [base64.b64decode(entry["value"]) for entry in entries
-               if base64.b64decode(entry["key"]).endswith(b"/record")]
-    victim, sound, late = crash_with_the_leader_ahead(job)
-    database = job.hosts.member_folder(victim) / "member/snap/db"
-    database.write_bytes(database.read_bytes().replace(record, record[:-1] + bytes([record[-1] ^ 1])))
-    lose_the_checkpoints(job, victim)
-    markers = [job.hosts.member_folder(host) / "marker" for host in (sound, late)]
-    for marker in markers:
-        marker.touch()
-    launch(victim, sound, expect=1)
-    job.leader()
-    launch(late, expect=1)
-    job.stop()
-    assert all(marker.exists() for marker in markers)
-
-
-def test_a_damaged_leader_sends_a_sound_database_to_a_voter_that_is_far_behind(make_job):
-    job = make_job(3)
-    old_databases = run_a_second_job(job)
-    job.wait_for_voters([0, 1, 2])
-    victim = job.leader()
-    behind, sound = {0, 1, 2} - {victim}
-    job.hosts.block_port(behind, 14702)
-    write_many_times(job.hosts, victim)
-    job.goes_on(victim)
-    job.hosts.crash(0, 1, 2)
-    job.hosts.heal()
-    lose_the_newest_pages(job, victim, old_databases[victim])
-    job.launch(victim, behind)
-    job.goes_on(victim, behind)
-    job.launch(sound)
-    job.goes_on()
-    job.stop()
-
-
-def database_of_the_only_member(job):
-    return job.hosts.member_folder(0) / "member/snap/db"
-
-
-@pytest.mark.parametrize("damage", ["old pages", "garbage", "removed"])
-def test_the_database_of_the_only_member_is_made_again_from_its_log(make_job, damage):
-    job = make_job(2)
-    job.launch(0, 1)
-    job.goes_on()
-    job.stop()
-    database = database_of_the_only_member(job)
+    database = database_of(job, 0)
     old_database = database.read_bytes()
-    job.launch(0, 1)
-    job.goes_on()
-    write_many_times(job.hosts, 0)
-    job.goes_on()
-    job.hosts.crash(0, 1)
-    if damage == "old pages":
-        lose_the_newest_pages(job, 0, old_database)
-    elif damage == "garbage":
-        database.write_bytes(database.read_bytes()[::-1])
-    else:
-        database.unlink()
-    job.launch(0, 1)
-    job.goes_on()
+
+    def raise_the_applied_index():
+        database.write_bytes(re.sub(rb"(?s)(?<=consistent_index\0{6}).",
+                                    lambda byte: bytes([byte[0][0] + 16]), database.read_bytes()))
+
+    for damage in (lambda: lose_the_newest_pages(job, 0, old_database), raise_the_applied_index,
+                   lambda: database.write_bytes(database.read_bytes()[::-1]), database.unlink):
+        job.hosts.crash(*range(count))
+        damage()
+        job.launch(*range(count))
+        job.goes_on()
     job.stop()
 
 
-def test_the_only_member_is_mended_when_its_applied_index_has_risen_since_its_last_job(make_job):
-    job = make_job(2)
-    job.launch(0, 1)
+@pytest.mark.parametrize("count", [2, 3])
+def test_the_leader_is_replaced_when_a_bit_changes_under_it(make_job, count):
+    job = make_job(count, Committing)
+    job.launch(*range(count))
     job.goes_on()
-    wait_until(lambda: list(job.hosts.member_folder(0).glob("*.checkpoint")), "a checkpoint")
-    job.stop()
-    database = database_of_the_only_member(job)
-    database.write_bytes(re.sub(rb"(?s)(?<=consistent_index\0{6}).", lambda byte: bytes([byte[0][0] + 16]),
-                                database.read_bytes()))
-    job.launch(0, 1)
-    job.goes_on()
-    job.stop()
-
-
-def test_the_only_member_is_mended_when_a_bit_changes_under_it(make_job):
-    job = make_job(2)
-    job.launch(0, 1)
-    job.goes_on()
-    wait_until(lambda: list(job.hosts.member_folder(0).glob("*.checkpoint")), "a checkpoint")
-    wait_until(lambda: b'"reconfiguring":false' in database_of_the_only_member(job).read_bytes(), "the last status")
-    member, = job.hosts.pids(0, "etcd")
+    leader = job.leader()
+    wait_until(lambda: b'"reconfiguring":false' in database_of(job, leader).read_bytes(), "the last status")
+    members = {host: job.hosts.pids(host, "etcd") for host in range(count)}
+    member, = members.pop(leader)
 
     def change_the_status():
         """Again and again, since etcd may have been about to write that page anew."""
@@ -735,68 +581,13 @@ def test_the_only_member_is_mended_when_a_bit_changes_under_it(make_job):
             os.pwrite(database.fileno(), b"i", found.start())
         send(member, signal.SIGCONT)
         time.sleep(0.5)
-        return member not in job.hosts.pids(0, "etcd")
+        return member not in job.hosts.pids(leader, "etcd")
 
-    with database_of_the_only_member(job).open("r+b") as database:
-        wait_until(change_the_status, "a restart")
+    with database_of(job, leader).open("r+b") as database:
+        wait_until(change_the_status, "its end")
     job.goes_on()
-    job.goes_on()  # The first may have seen a count from before the restart.
-    job.stop()
-
-
-def test_a_backup_that_is_copied_over_a_store_gets_no_checkpoint_of_the_job_that_it_undoes(make_job, folder):
-    job = make_job(2)
-    job.launch(0, 1)
-    job.goes_on()
-    wait_until(lambda: list(job.hosts.member_folder(0).glob("*.checkpoint")), "a checkpoint")
-    job.stop()
-    for host in 0, 1:
-        copy_folder(job.hosts.folder(host), folder / f"backup-{host}")
-
-    def checkpoints():
-        return {file.read_bytes() for file in job.hosts.member_folder(0).glob("*.checkpoint")}
-
-    backed_up = checkpoints()
-    job.launch(0, 1)
-    job.goes_on()
-    write_many_times(job.hosts, 0)
-    wait_until(lambda: len(list(job.hosts.member_folder(0).glob("*.checkpoint"))) > 1, "a second checkpoint")
-    job.stop()
-    undone = checkpoints() - backed_up
-    for host in 0, 1:
-        copy_folder(folder / f"backup-{host}", job.hosts.folder(host))
-    job = Probed(job.hosts, folder)
-    job.launch(0, 1)
-    job.goes_on()
-    job.stop()
-    assert not undone & checkpoints()
-
-
-def test_a_store_goes_on_with_another_port(make_job):
-    job = make_job(3)
-    job.launch(0, 1, 2)
-    job.goes_on()
-    job.stop()
-    job.launch(0, 1, 2, options=("--port", 15000))
-    job.goes_on()
-    job.stop()
-
-
-def test_a_member_that_an_older_version_listed_by_its_address_is_listed_anew(make_job):
-    job = make_job(3)
-    job.launch(0, 1, 2)
-    job.goes_on()
-    job.wait_for_voters([0, 1, 2])
-
-    def members():
-        return wait_until(lambda: job.hosts.etcdctl(0, "member", "list"), "the members")["members"]
-
-    before = {member["name"]: member["peerURLs"] for member in members()}
-    member = members()[1]
-    wait_until(lambda: job.hosts.etcdctl(0, "member", "update", f"{member['ID']:x}",
-                                         f"--peer-urls=https://{member['name']}:14702"), "the old URL")
-    wait_until(lambda: {member["name"]: member["peerURLs"] for member in members()} == before, "the new URL")
-    job.goes_on()
+    job.goes_on()  # The first may have seen a count from before that.
+    assert members == {host: job.hosts.pids(host, "etcd") for host in members}
     job.stop()
 
 
@@ -818,7 +609,7 @@ class Named:
     def wait_for_voters(self, *hosts):
         def voters():
             with contextlib.suppress(FileNotFoundError):
-                members = json.loads((self.hosts.folder(0) / "n0/ledger.json").read_text())["members"]
+                members = json.loads((self.hosts.folder(0) / "n0/ledger.json").read_text())["binding"]["members"]
                 return {member["host"] for member in members if not member["learner"]}
         wait_until(lambda: voters() == {f"n{host}" for host in hosts}, f"voters on {hosts}", timeout_s=90)
 

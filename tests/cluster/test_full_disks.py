@@ -200,12 +200,21 @@ def test_a_host_that_has_no_room_for_its_first_manifest_says_so_too(mount, make_
     check_out_of_disk(cluster.run(*generate("kept", 1000)))
 
 
-def test_all_hosts_are_told_if_the_first_has_no_room_for_the_ledger(mount, make_hosts):
-    """What they wait for is also the cause with which they would end."""
+def test_another_host_makes_the_ledger_if_the_first_has_no_room_for_it(mount, make_hosts):
     hosts = make_hosts(2)
     fill(mount("ext4", hosts.folder(0)), leaving=MIB)
+    jobs = hosts.launch_all(*OPTIONS, "--start-timeout", 300, "--", "true")
+    succeeds(jobs.values())
+    assert "no space left" in jobs[0].stderr
+
+
+def test_all_hosts_are_told_if_none_has_room_for_the_ledger(mount, make_hosts):
+    """What they wait for is also the cause with which they would end."""
+    hosts = make_hosts(2)
+    for host in 0, 1:
+        fill(mount("ext4", hosts.folder(host)), leaving=MIB)
     for job in hosts.launch_all(*OPTIONS, "--start-timeout", 300, "--", "true").values():
-        wait_until(lambda: f"on {hosts.addresses[0]}, is out of disk" in job.stderr, "the cause")
+        wait_until(lambda: ", is out of disk" in job.stderr, "the cause")
 
 
 def commit_without_repairs(cluster, options):
@@ -281,7 +290,7 @@ def test_commits_without_repairs_leave_an_absent_hosts_copies_valid(make_hosts, 
     else:
         rebuild = ["--rebuild-ledger"] if way == "new ledger" else []
         for command in (*rebuild, "--", EPOCHARRAY, *again), ("--", EPOCHARRAY, "verify"):
-            output = succeeds(hosts.launch_all(*OPTIONS, *command, among=[0, 2]).values())
+            output = succeeds(hosts.launch_all(*OPTIONS, *command, among=[0, 2] if rebuild else None).values())
         assert "intact on two machines" in output
     assert (np.load(folder / "again.npy") == np.load(folder / "kept.npy")).all()
 

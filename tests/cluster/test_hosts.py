@@ -92,11 +92,11 @@ def test_a_command_that_forgets_its_hosts_leaves_their_store_alone(lone_host, st
 
 def test_a_folder_of_another_store_is_refused_and_kept(make_hosts, folder):
     hosts = make_hosts(3)
-    for launcher in hosts.launch_all("--", "true", among=[2]).values():
+    for launcher in hosts.launch_all("--cache", "8MiB", "--", BUILD / "bin/example-drift", among=[2]).values():
         launcher.succeeds(60)
     memory = next(hosts.folder(2).glob("*/ledger.json"))
     hosts.folder(2).rename(folder / "other")
-    for launcher in hosts.launch_all("--", "true").values():
+    for launcher in hosts.launch_all("--cache", "8MiB", "--", BUILD / "bin/example-drift").values():
         launcher.succeeds(60)
     hosts.destroy(2)
     (folder / "other").rename(hosts.folder(2))
@@ -123,7 +123,7 @@ def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, 
     early, = wait_until(lambda: [host for host in range(6) if first[host].process.poll() == 0],
                         "the host with no member to end", 90)
     second = [run(early)]
-    wait_until(second[0].workers, "its next job to start")
+    wait_until(lambda: hosts.pids(early, "epocharray"), "its next job to start")
     (folder / "stop").touch()
     for launcher in first:
         launcher.succeeds(60)
@@ -172,7 +172,7 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
                          env={"AFTERWARDS": afterwards})
 
     def ledgers(store):
-        return {json.loads(file.read_text())["ledger"] for file in folder.glob(f"{store}/*/ledger.json")}
+        return {json.loads(file.read_text())["binding"]["ledger"] for file in folder.glob(f"{store}/*/ledger.json")}
 
     if not second_store_is_new:
         for launcher in [run(host, "second") for host in hosts]:
@@ -271,7 +271,7 @@ def test_many_hosts_find_the_ledger_and_give_it_five_members(lone_host, folder):
         launcher.wait_for_output("etcd_prefix")
     assert len({settings_printed(launcher)[0]["etcd_prefix"] for launcher in launchers}) == 1
     memory = folder / "store" / f"{stem}24" / "ledger.json"
-    wait_until(lambda: len(json.loads(memory.read_text())["members"]) == 5, "five voters")
+    wait_until(lambda: len(json.loads(memory.read_text())["binding"]["members"]) == 5, "five voters")
     (folder / "stop").touch()
     for launcher in launchers:
         launcher.succeeds(60)
@@ -395,7 +395,7 @@ def test_each_store_has_its_own_keys_in_the_sites_etcd(lone_host, site_etcd, fol
     first = counts("one")
     assert first == list(range(1, len(first) + 1))
     assert counts("two")[0] == 1
-    assert counts("one")[0] == first[-1] + 1
+    assert counts("one")[0] == 1  # So has each job.
     assert not list(folder.glob("one/*/etcd"))
 
     job = lone_host("--hosts", hosts[0], "--etcd", misnamed, *certificates, "--", "true")

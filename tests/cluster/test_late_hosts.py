@@ -12,7 +12,7 @@ JOB = "--cache", "8MiB", "--start-timeout", 30, "--", BUILD / "bin" / "example-d
 
 
 def ledgers(hosts, *which):
-    return [json.loads(file.read_text())["ledger"]
+    return [json.loads(file.read_text())["binding"]["store"]
             for host in which for file in hosts.folder(host).glob("*/ledger.json")]
 
 

@@ -201,7 +201,7 @@ def test_nothing_is_given_up_while_a_listed_host_is_late(make_hosts, folder, add
     ]
     said = [(launcher.wait(120), launcher.stdout, launcher.cause) for launcher in early[:3]]
     assert all(code == 1 and not printed for code, printed, _ in said), said
-    assert any(f"--gone {','.join(late)}" in cause for _, _, cause in said), said
+    assert any(f"waits for the launchers on {', '.join(late)}" in cause for _, _, cause in said), said
     hosts.crash(*added)
     assert np.array_equal(exported(store, "large", folder), np.arange(ROWS) + 1)
 
@@ -236,10 +236,9 @@ def test_two_hosts_are_gone_for_good(make_hosts, folder, count):
     OnHosts(hosts).fill().succeeds()
     store = OnHosts(hosts, among=range(2, count))
     hosts.destroy(0), hosts.destroy(1)
-    if count == 4:  # The ledger has gone with them.
-        refused = store.run("--rebuild-ledger", "--", EPOCHARRAY, "ls")
-        assert refused.wait() == 2 and "--allow-missing-data" in refused.cause
-        store.run("--rebuild-ledger", "--allow-missing-data", "--", EPOCHARRAY, "ls").succeeds()
+    refused = store.run("--rebuild-ledger", "--", EPOCHARRAY, "ls")
+    assert refused.wait() == 2 and "--allow-missing-data" in refused.cause
+    store.run("--rebuild-ledger", "--allow-missing-data", "--", EPOCHARRAY, "ls").succeeds()
     lost = lost_in(store)
     reads_what_is_whole(store, lost, folder)
     assert store("drop", "--lost", *lost).wait() == 1

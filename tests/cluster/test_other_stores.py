@@ -1,7 +1,5 @@
 """Listed hosts that belong to another job, another store or another time, and must not count."""
 import contextlib
-import json
-import re
 import shutil
 import subprocess
 
@@ -10,8 +8,8 @@ import pytest
 from harness import EPOCHARRAY, copy_folder, wait_until
 from programs import command_line, environment
 from test_full_disks import mount  # noqa: F401
-from test_rebuild_ledger import (IMPATIENT, PROGRAM, REBUILD, advice_of, are_refused, empty_etcd, launch,
-                                 passes, wait_for_commit)
+from test_rebuild_ledger import (IMPATIENT, PROGRAM, advice_of, are_refused, empty_etcd, files_of, launch,
+                                 ledgers_in, passes, wait_for_commit)
 
 
 def put_back(hosts, host, snapshot):
@@ -27,10 +25,6 @@ def launch_elsewhere(start, hosts, among, *arguments, only=None):
                         *arguments, wrapper=hosts.wrapper(host)) for host in only or among}
 
 
-def ledgers_in(folder):
-    return {json.loads(file.read_text())["ledger"] for file in folder.glob("*/*/ledger.json")}
-
-
 @pytest.mark.parametrize("witness", ["is not listed", "has run all along"])
 def test_the_old_disk_of_the_only_voter_undoes_nothing(make_hosts, folder, witness):
     hosts = make_hosts(3)
@@ -43,11 +37,11 @@ def test_the_old_disk_of_the_only_voter_undoes_nothing(make_hosts, folder, witne
         third = launch(hosts, [0, 2], *IMPATIENT, expect=1)
         assert advice_of(third[0]) and hosts.addresses[1] in third[0].cause
     else:
-        third = launch(hosts, [0, 1, 2], "--start-timeout", 1, only=[0, 2], expect=1)
-        assert advice_of(third[0]) and "record later commits" in third[0].cause
+        third = launch(hosts, [0, 1, 2], only=[0, 2], expect=1, write=2, linger=1)
+        third[0].wait_for_output("set aside")
     hosts.crash(0, 1, 2)
-    assert third[0].stdout == third[2].stdout == ""
-    passes(launch(hosts, [0, 1, 2], REBUILD, "--start-over", expect=2))
+    assert "PASSED" not in third[0].stdout + third[2].stdout
+    passes(launch(hosts, [0, 1, 2], "--start-over", expect=2))
 
 
 def test_the_only_voter_starts_after_a_reboot_once_the_other_host_answers(make_hosts):
@@ -72,10 +66,10 @@ def test_an_empty_folder_is_a_witness_only_where_its_host_kept_the_store(mount, 
             wait_until(lambda: subprocess.run(["umount", disk]).returncode == 0, "the disk to be free")
             afterwards.callback(subprocess.run, ["mount", "-o", "loop", folder / "image-0", disk])
         job = launch(hosts, [0, 1], "--unavailable-timeout", 60, "--start-timeout", 60, expect=1)
-        job[0].wait_for_output(f"{hosts.addresses[1]} has nothing of the store")
+        job[0].wait_for_output(f"its disk not mounted, on {hosts.addresses[1]}")
         hosts.crash(0, 1)
     assert job[0].stdout == job[1].stdout == ""
-    passes(launch(hosts, [0, 1], REBUILD, expect=2))
+    passes(launch(hosts, [0, 1], expect=2))
     # A disk that is really lost needs no operator.
     hosts.erase_marks(0)
     shutil.rmtree(hosts.launcher_folder(1))
@@ -98,7 +92,7 @@ def test_the_launcher_of_another_job_is_no_witness(make_hosts, start, folder):
 
 @pytest.mark.parametrize("others", ["start with it", "are running"])
 def test_a_host_with_a_copy_of_the_store_keeps_out_of_the_ledger(make_hosts, folder, others):
-    """The copy has run last and longer, so its member has the best log, and passes for intact."""
+    """The copy has run last and longer, so it has the newest commit, and its mark is intact."""
     hosts = make_hosts(3)
 
     def swap(*which):
@@ -123,7 +117,10 @@ def test_a_host_with_a_copy_of_the_store_keeps_out_of_the_ledger(make_hosts, fol
         wait_for_commit(launch(hosts, [0, 1, 2], expect=1, write=2, linger=1))
         hosts.crash(2)
         swap(2)
-    are_refused(launch(hosts, [0, 1, 2], only=[2]), "copies that have gone different ways")
+    before = files_of(hosts.launcher_folder(2) / "worker-0")
+    stray = launch(hosts, [0, 1, 2], *IMPATIENT, only=[2])[2]
+    assert stray.wait(90) != 0 and "PASSED" not in stray.stdout
+    assert files_of(hosts.launcher_folder(2) / "worker-0") == before
     hosts.crash(0, 1)
     swap(2)
     passes(launch(hosts, [0, 1, 2], "--start-over", expect=2))
@@ -149,11 +146,10 @@ def test_a_copy_keeps_out_of_the_ledger_of_a_job_that_is_ending(make_hosts, star
             launcher.wait_for_output("PASSED")
         hosts.crash(1)
         second = run("copy", [1], expect=1)
-        second[1].wait_for_output("was copied" if site else "the ledger of the job before")
+        second[1].wait_for_output("waiting for a ledger")
         flag.touch()
         first[0].wait(60)
-        if not site:
-            passes(second | run("copy", [0], expect=1))
+        passes(second | run("copy", [0], expect=1))
 
 
 class StoreAndCopy:
@@ -173,64 +169,23 @@ class StoreAndCopy:
         return launch(self.hosts, self.all, *options, only=on, **parameters)
 
 
-SECOND_FOLDER = "may be a copy of the other's store"
-
-
-@pytest.mark.parametrize("running, other, removes", [("copy", "store", False), ("copy", "store", True),
-                                                     ("store", "copy", False)])
-def test_a_host_comes_back_to_no_job_on_a_copy_of_its_folder(make_hosts, folder, running, other, removes):
-    stores = StoreAndCopy(make_hosts(3), folder)
-    wait_for_commit(stores.launch(running, stores.all, expect=1, write=2, linger=1))
-    stores.hosts.crash(2)
-    if removes:
-        shutil.rmtree(stores.path(running, 2))
-    late = stores.launch(other, [2], "--unavailable-timeout", 3600, expect=1, write=2, linger=1)[2]
-    wait_until(lambda: SECOND_FOLDER in late.stderr or late.workers(), "its word", 90)
-    assert not late.workers() and not stores.hosts.pids(2, "etcd")
-    stores.hosts.crash(0, 1, 2)
-    passes(stores.launch(other, stores.all, expect=1))
-
-
-@pytest.mark.parametrize("store, copy", [("store-{}", "my-copy-{}"), ("store-{}", "store-{}.bak")])
-def test_a_copy_is_noticed_where_the_hosts_name_is_part_of_a_folders(make_hosts, folder, store, copy):
-    class Stores(StoreAndCopy):
-        def path(self, name, host):
-            return folder / (store if name == "store" else copy).format(f"node{9 + host}")
-
-    stores = Stores(make_hosts(2), folder)
+def test_a_host_that_brings_the_original_to_a_job_on_its_copy_loses_nothing(make_hosts, folder):
+    stores, last = StoreAndCopy(make_hosts(2), folder), 1
     wait_for_commit(stores.launch("copy", stores.all, expect=1, write=2, linger=1))
-    stores.hosts.crash(1)
-    late = stores.launch("store", [1], "--unavailable-timeout", 3600, expect=1, write=2, linger=1)[1]
-    wait_until(lambda: SECOND_FOLDER in late.stderr or late.workers(), "its word", 90)
-    assert not late.workers()
-    stores.hosts.crash(0, 1)
+    stores.hosts.crash(last)
+    stores.launch("store", [last], expect=1, write=2, linger=1)[last].wait_for_output("set aside")
+    stores.hosts.crash(*stores.all)
+
+    original, = stores.path("store", last).glob("*/set-aside/*/worker-0")
+    shutil.rmtree(original.parents[2] / "worker-0", ignore_errors=True)
+    original.rename(original.parents[2] / "worker-0")
     passes(stores.launch("store", stores.all, expect=1))
 
 
-@pytest.mark.parametrize("options", [(), (REBUILD,)])
-def test_a_fresh_copy_and_its_original_start_no_job_together(make_hosts, folder, options):
-    stores = StoreAndCopy(make_hosts(2), folder)
-    options = *options, "--unavailable-timeout", 3600
-    job = stores.launch("store", [0], *options, expect=1) | stores.launch("copy", [1], *options, expect=1)
-    wait_until(lambda: any(SECOND_FOLDER in each.stderr or each.stdout for each in job.values()), "their word", 90)
-    assert not any(each.stdout for each in job.values())
-    stores.hosts.crash(0, 1)
-    # Without a second folder, this is a host that has moved its part.
-    shutil.rmtree(stores.path("copy", 0))
-    shutil.rmtree(stores.path("store", 1))
-    passes(stores.launch("store", [0], expect=1, write=2) | stores.launch("copy", [1], expect=1, write=2))
-    # From then on they know each other's places.
-    copy_folder(stores.path("copy", 1), stores.path("store", 1))
-    passes(stores.launch("store", [0], expect=2) | stores.launch("copy", [1], expect=2))
-
-
-def test_an_empty_host_rebuilds_no_ledger_for_a_copy_and_its_original(make_hosts, folder):
+def test_a_job_on_parts_of_a_fresh_copy_and_its_original_leaves_the_other_parts_a_store(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(3), folder)
-    shutil.rmtree(folder / "disk-0")
-    mixed = stores.launch("copy", [0, 1], REBUILD, expect=1) | stores.launch("store", [2], REBUILD, expect=1)
-    are_refused(mixed, SECOND_FOLDER)
-    # The empty host's own --dir does not matter.
-    passes(stores.launch("copy", [0], REBUILD, expect=1) | stores.launch("store", [1, 2], REBUILD, expect=1))
+    passes(stores.launch("store", [0], expect=1, write=2) | stores.launch("copy", [1, 2], expect=1, write=2))
+    passes(stores.launch("copy", [0], expect=1) | stores.launch("store", [1, 2], expect=1))
 
 
 def test_a_folder_of_another_user_in_dir_does_not_stop_an_empty_host(make_hosts, start):
@@ -309,36 +264,27 @@ def test_hosts_that_each_list_themselves_first_make_one_store(make_hosts, folder
     assert len(ledgers_in(folder)) == 1
 
 
-def test_renamed_hosts_make_no_new_store_and_say_how_to_go_on(make_hosts):
+def test_renamed_hosts_go_on_with_their_store(make_hosts):
     hosts = make_hosts(2)
     passes(launch(hosts, [0, 1], write=1))
     for host in 0, 1:
         hosts.addresses[host] = f"10.42.7.{host + 1}"
         subprocess.run([*hosts.wrapper(host), "ip", "address", "add", f"{hosts.addresses[host]}/16",
                         "dev", "eth0"], check=True)
-    for launcher in launch(hosts, [0, 1], *IMPATIENT).values():
-        assert advice_of(launcher) and "holds part of a store" in launcher.cause
-        renaming = launcher.cause.partition("rebuild the ledger: ")[2].partition(". If ")[0]
-        subprocess.run(renaming, shell=True, check=True)
-    passes(launch(hosts, [0, 1], REBUILD, expect=1, write=2))
+    passes(launch(hosts, [0, 1], expect=1, write=2))
     passes(launch(hosts, [0, 1], expect=2))
 
 
 @pytest.mark.parametrize("old, new", [([0, 1, 2], [0, 2, 1]), ([0, 1, 2, 3, 4], [0, 1, 2, 5, 6])])
-def test_two_renamed_hosts_among_others_say_how_to_go_on(make_hosts, folder, old, new):
+def test_two_renamed_hosts_among_others_keep_their_parts(make_hosts, folder, old, new):
     hosts = make_hosts(max(new) + 1)
     passes(launch(hosts, old, write=1))
     for host in old:
         hosts.folder(host).rename(folder / f"disk-{host}")
     for before, after in zip(old, new):
         (folder / f"disk-{before}").rename(hosts.folder(after))
-    # A program that fails, since the other hosts may happen to have every block.
-    job = hosts.launch_all(*IMPATIENT, "--", "false", among=new)
-    assert all([launcher.wait(90) for launcher in job.values()])
-    for host in new[-2:]:
-        renaming = re.search(r"rebuild the ledger: (mv -T \S+ \S+ && mv -T \S+ \S+\d)", job[host].stderr)[1]
-        subprocess.run(renaming, shell=True, check=True)
-    passes(launch(hosts, new, REBUILD, expect=1))
+    passes(launch(hosts, new, expect=1, write=2))
+    passes(launch(hosts, new, expect=2))
 
 
 def test_renamed_hosts_on_a_shared_disk_each_take_another_folder(make_hosts, start, folder):
@@ -351,12 +297,7 @@ def test_renamed_hosts_on_a_shared_disk_each_take_another_folder(make_hosts, sta
 
     for launcher in run([0, 1], "--", EPOCHARRAY, "generate", "uniform", "-n", 10, "--array", "kept"):
         launcher.succeeds(90)
-    renamed = run([2, 3, 4], *IMPATIENT, "--", EPOCHARRAY, "ls")
-    assert all(launcher.wait(90) != 0 for launcher in renamed) and "No folder is left" in renamed[2].cause
-    for launcher in renamed[:2]:
-        renaming = launcher.cause.partition("rebuild the ledger: ")[2].partition(". If ")[0]
-        subprocess.run(renaming, shell=True, check=True, cwd=folder)
-    assert "kept" in "".join(each.succeeds(90).stdout for each in run([2, 3], REBUILD, "--", EPOCHARRAY, "ls"))
+    assert "kept" in "".join(each.succeeds(90).stdout for each in run([2, 3, 4], "--", EPOCHARRAY, "ls"))
 
 
 def test_a_lone_host_exports_beside_a_folder_that_was_moved_aside(make_hosts, start, folder):

@@ -1,4 +1,4 @@
-"""`run --rebuild-ledger`, for a store whose data has survived and whose ledger has not."""
+"""Stores whose data has survived and whose ledger has not, with and without --rebuild-ledger."""
 import contextlib
 import itertools
 import json
@@ -11,7 +11,7 @@ import time
 import pytest
 
 from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, send, wait_until
-from probed import Probed
+from probed import Committing, Probed
 from programs import KIB, command_line, environment
 from test_full_disks import mount  # A fixture.
 
@@ -59,25 +59,26 @@ def die_at_fsync(count):
 
 def files_of(folder):
     return {path: path.read_bytes() for path in folder.rglob("*")
-            if path.is_file() and path.name != "status.json"}
+            if path.is_file() and path.name not in ("status.json", "launcher.mark")}
 
 
-def test_two_hosts_lose_the_one_with_the_member_and_the_printed_command_goes_on(make_hosts, start):
+def ledgers_in(folder):
+    return {json.loads(file.read_text())["binding"]["ledger"] for file in folder.glob("*/*/ledger.json")}
+
+
+def test_two_hosts_lose_the_disk_with_the_member_and_need_no_operator(make_hosts):
     hosts = make_hosts(2)
     wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))
     with_member, = (host for host in (0, 1) if hosts.pids(host, "etcd"))
     hosts.crash(0, 1)
     hosts.destroy(with_member)
-    stuck = launch(hosts, [0, 1], "--resume", *IMPATIENT)
+
     # The saved phase is skipped, or it would find the wrong version.
-    resumed = passes({host: start(*advice_of(launcher), wrapper=hosts.wrapper(host),
-                                  env=environment(words=WORDS, expect=99, write=99))
-                      for host, launcher in stuck.items()})
-    assert all("rebuilt from the workers' disks" in each.stderr for each in resumed.values())
+    passes(launch(hosts, [0, 1], "--resume", expect=99, write=99))
     passes(launch(hosts, [0, 1], expect=1))
 
 
-def test_every_member_is_lost_and_a_host_that_was_left_out_stays_out(make_hosts, folder):
+def test_every_member_is_lost_and_a_host_that_was_left_out_undoes_nothing(make_hosts, folder):
     hosts = make_hosts(4)
     passes(launch(hosts, [0, 1, 2, 3], write=1))
     wait_for_commit(launch(hosts, [0, 1, 2, 3], expect=1, write=2, linger=1))
@@ -88,9 +89,8 @@ def test_every_member_is_lost_and_a_host_that_was_left_out_stays_out(make_hosts,
     passes(launch(hosts, [1, 2, 3], REBUILD, "--start-over", expect=2, write=3))
 
     (folder / "away").rename(hosts.folder(0))
-    launchers = launch(hosts, [0, 1, 2, 3], "--start-timeout", 2, expect=3)
-    are_refused({0: launchers.pop(0)}, "another store")
-    passes(launchers)
+    passes(launch(hosts, [0, 1, 2, 3], expect=3))
+    assert (hosts.launcher_folder(0) / "set-aside").exists()
 
 
 @pytest.mark.parametrize("others", ["rebooted", "moved"])
@@ -112,40 +112,34 @@ def test_a_resumed_job_whose_voter_is_gone_names_the_command(make_hosts, start, 
     passes(launch(hosts, [0, 1], expect=1))
 
 
-def test_the_printed_command_names_a_host_that_was_added(make_hosts, start):
-    hosts = make_hosts(4)
-    passes(launch(hosts, [0, 1, 2, 3], write=1))
-    for host in range(4):
-        shutil.rmtree(hosts.member_folder(host), ignore_errors=True)
-    added = hosts.addresses[3]
-    stuck = launch(hosts, [0, 1, 2], *IMPATIENT)
-    stuck |= launch(hosts, [0, 1, 2], *IMPATIENT, "--host", added, only=[3])
-    commands = {host: advice_of(launcher) for host, launcher in stuck.items()}
-    for host, arguments in commands.items():
-        assert f"add ,{added} to the end of --hosts" in stuck[host].cause
-        arguments[arguments.index("--hosts") + 1] += f",{added}"
-        arguments[arguments.index("--start-timeout") + 1] = "60"
-    passes({host: start(*arguments, wrapper=hosts.wrapper(host), env=environment(words=WORDS, expect=1))
-            for host, arguments in commands.items()})
+def test_a_host_that_was_added_takes_part_in_an_opening_though_nobody_lists_it(make_hosts):
+    hosts = make_hosts(3)
+    passes(launch(hosts, [0, 1, 2], write=1))
+    for host in range(3):
+        hosts.erase_marks(host)
+    added = hosts.addresses[2]
+
+    job = launch(hosts, [0, 1], expect=1, write=2, linger=1)
+    job[0].wait_for_output(f"add ,{added} to the end of --hosts")
+    launch(hosts, [0, 1], "--host", added, only=[2], expect=1, write=2, linger=1)
+    wait_for_commit(job)
 
 
-def test_the_first_of_two_hosts_has_a_damaged_ledger_json(make_hosts, start):
+def test_the_first_of_two_hosts_has_a_damaged_ledger_json(make_hosts):
     hosts = make_hosts(2)
     passes(launch(hosts, [0, 1], write=1))
     (hosts.launcher_folder(0) / "ledger.json").write_text("{")
-    commands = {host: advice_of(launcher) for host, launcher in launch(hosts, [0, 1], *IMPATIENT).items()}
-    for arguments in commands.values():
-        arguments[arguments.index("--start-timeout") + 1] = "60"
-    passes({host: start(*arguments, wrapper=hosts.wrapper(host), env=environment(words=WORDS, expect=1))
-            for host, arguments in commands.items()})
+    assert "is damaged" in passes(launch(hosts, [0, 1], expect=1))[0].stderr
 
 
 def test_a_refusal_changes_nothing(make_hosts, folder):
     hosts = make_hosts(3)
     running = wait_for_commit(launch(hosts, [0, 1, 2], write=1, linger=1))
     hosts.crash(0)
-    are_refused(launch(hosts, [0], REBUILD), "without --rebuild-ledger")
-    hosts.crash(1, 2)
+    # Hosts that answer are not gone, so it joins their ledger.
+    wait_until(launch(hosts, [0], REBUILD, write=1, linger=1)[0].workers, "its worker")
+    assert len(ledgers_in(folder)) == 1
+    hosts.crash(0, 1, 2)
     before = files_of(hosts.folder(0))
     are_refused(launch(hosts, [0], REBUILD), "'kept'")
     are_refused(launch(hosts, [0, 1, 2], REBUILD, *IMPATIENT, only=[0, 1]),
@@ -202,17 +196,16 @@ def empty_etcd(hosts, data, *flags):
             etcd.kill()
 
 
-def test_a_sites_etcd_that_lost_its_keys(make_hosts, folder):
+def test_a_job_goes_on_when_a_sites_etcd_has_lost_its_keys(make_hosts, folder):
     hosts = make_hosts(3)
+    job = Committing(hosts, folder)
     with empty_etcd(hosts, folder / "first") as site:
-        passes(launch(hosts, [0, 1], *site, write=1))
-    hosts.destroy(1)
-    with empty_etcd(hosts, folder / "second") as site:
-        stuck = launch(hosts, [0, 1], *site, *IMPATIENT)
-        assert advice_of(stuck[0]) and "lost this store's keys" in stuck[0].cause
-        assert stuck[1].wait(60) != 0 and "PASSED" not in stuck[1].stdout
-        passes(launch(hosts, [0, 1], *site, REBUILD, expect=1, write=2))
-        passes(launch(hosts, [0, 1], *site, expect=2))
+        job.launch(0, 1, among=[0, 1], options=site)
+        job.goes_on()
+    with empty_etcd(hosts, folder / "second"):
+        job.launchers[0].wait_for_output("skipped 1 ")
+        job.goes_on()
+        job.stop()
 
 
 def test_a_copy_of_a_store_gets_its_own_ledger_in_a_sites_etcd(make_hosts, folder):
@@ -232,11 +225,7 @@ def test_a_copy_of_a_store_gets_its_own_ledger_in_a_sites_etcd(make_hosts, folde
             copy_folder(hosts.folder(host), folder / f"other-{host}")
         (folder / "other-2").mkdir()
         swap_with_the_other_store()
-        stuck = launch(hosts, [0, 1, 2], *site, *IMPATIENT, expect=1, write=2)
-        for host in 0, 1:
-            assert advice_of(stuck[host]) and "was copied" in stuck[host].cause
-        assert stuck[2].wait(60) != 0 and not (hosts.launcher_folder(2) / "ledger.json").exists()
-        passes(launch(hosts, [0, 1, 2], *site, REBUILD, expect=1, write=2))
+        passes(launch(hosts, [0, 1, 2], *site, expect=1, write=2))
         swap_with_the_other_store()
         passes(launch(hosts, [0, 1], *site, expect=1, write=3))
         swap_with_the_other_store()
@@ -257,17 +246,8 @@ def test_a_snapshot_of_a_file_system_is_a_copy_and_a_moved_store_is_none(mount, 
         for command in (["umount", clone], ["fsfreeze", "-f", disk], ["cp", "image-0", "image-2"],
                         ["fsfreeze", "-u", disk], ["mount", "-o", "loop", "image-2", clone]):
             subprocess.run(command, cwd=folder)
-        for launcher in launch_in(clone / "store", *IMPATIENT, expect=2, write=3).values():
-            assert advice_of(launcher) and "was copied" in launcher.cause
-        passes(launch_in(clone / "store", REBUILD, expect=2, write=3))
+        passes(launch_in(clone / "store", expect=2, write=3))
         passes(launch_in(disk / "store", expect=2))
-
-
-def forget_where_it_was_written(host_folder):
-    """Makes ledger.json as an older version wrote it."""
-    binding = json.loads((host_folder / "ledger.json").read_text())
-    older = {key: binding[key] for key in binding.keys() - {"folder", "path", "host", "checksum"}}
-    (host_folder / "ledger.json").write_text(json.dumps(older))
 
 
 class Stores:
@@ -280,18 +260,8 @@ class Stores:
         self.hosts.folder = lambda host: self.folder / name / str(host)
         return launch(self.hosts, [0, 1], *self.site, *options, **parameters)
 
-    def copy_unnoticed(self, name, copy):
-        for host_folder in (self.folder / name).glob("*/*"):
-            forget_where_it_was_written(host_folder)
+    def copy(self, name, copy):
         copy_folder(self.folder / name, self.folder / copy)
-
-    def forget_folders(self):
-        """An older version has recorded none in etcd either."""
-        etcdctl = [*self.hosts.wrapper(1), "etcdctl", "--endpoints", self.site[1], "--dial-timeout=60s",
-                   "--command-timeout=60s"]
-        for key in subprocess.check_output([*etcdctl, "get", "--prefix", "--keys-only", ""], text=True).split():
-            if "/folders/" in key or key.endswith("/port"):
-                subprocess.run([*etcdctl, "del", key], check=True)
 
 
 @pytest.fixture
@@ -303,51 +273,18 @@ def stores(make_hosts, folder):
         yield stores
 
 
-def test_a_copy_that_its_files_do_not_give_away_leaves_the_sites_ledger_to_the_original(stores):
-    stores.copy_unnoticed("store", "copy")
-    for launcher in stores.launch("copy", expect=1, write=2).values():
-        assert advice_of(launcher) and "copied from the other" in launcher.cause
-    passes(stores.launch("store", expect=1, write=3))
-    passes(stores.launch("copy", REBUILD, expect=1, write=2))
-    passes(stores.launch("store", expect=3))
-
-
-def test_of_an_older_versions_two_copies_the_second_to_run_is_refused_and_loses_nothing(stores):
-    stores.copy_unnoticed("store", "copy")
-    stores.forget_folders()
-    passes(stores.launch("copy", expect=1, write=2))
-    for launcher in stores.launch("store", expect=1, write=3).values():
-        assert advice_of(launcher) and "copied from the other" in launcher.cause
-    passes(stores.launch("store", REBUILD, expect=1, write=3))
+def test_a_store_runs_beside_the_job_that_its_copy_runs_on_another_port(stores, folder):
+    stores.copy("store", "copy")
+    running = wait_for_commit(stores.launch("copy", expect=1, write=2, linger=1))
+    passes(stores.launch("store", "--port", 15000, expect=1, write=3))
+    (folder / "go on.flag").touch()
+    assert not any("new ledger" in each.stderr for each in passes(running).values())
     passes(stores.launch("copy", expect=2))
     passes(stores.launch("store", expect=3))
 
 
-def test_an_older_versions_copy_and_its_original_start_no_job_together(stores):
-    stores.copy_unnoticed("store", "copy")
-    stores.forget_folders()
-    job = stores.launch("store", "--unavailable-timeout", 3600, only=[0], expect=1, write=2)
-    stray = stores.launch("copy", "--unavailable-timeout", 3600, only=[1], expect=1, write=2)[1]
-    wait_until(lambda: all("Give all hosts the original" in each.stderr for each in (job[0], stray))
-               or stray.stdout, "their wait", 120)
-    assert not stray.stdout and not stray.workers() and not job[0].workers()
-    stray.process.terminate()
-    stray.wait(60)
-    passes(job | stores.launch("store", only=[1], expect=1, write=2))
-
-
-def test_a_store_does_not_join_the_job_that_its_copy_runs_on_another_port(stores):
-    stores.copy_unnoticed("store", "copy")
-    stores.forget_folders()
-    running = wait_for_commit(stores.launch("copy", expect=1, write=2, linger=1))
-    for launcher in stores.launch("store", "--port", 15000, expect=1, write=2, linger=1).values():
-        assert advice_of(launcher) and "is using this store's ledger" in launcher.cause
-    passes(stores.launch("store", "--port", 15000, REBUILD, expect=1))
-    assert all(launcher.process.poll() is None for launcher in running.values())
-
-
 @pytest.mark.parametrize("among", [(2, 3), (0, 3)], ids=["other hosts", "one host in common"])
-def test_an_older_versions_copy_on_other_hosts_leaves_the_sites_ledger_to_the_original(make_hosts, folder, among):
+def test_a_copy_on_other_hosts_leaves_the_original_as_it_is(make_hosts, folder, among):
     hosts = make_hosts(4)
 
     def use(name):
@@ -356,70 +293,34 @@ def test_an_older_versions_copy_on_other_hosts_leaves_the_sites_ledger_to_the_or
     with empty_etcd(hosts, folder / "site") as site:
         use("store")
         passes(launch(hosts, [0, 1], *site, write=1))
-        originals = [hosts.launcher_folder(host) for host in (0, 1)]
         use("copy")
-        for original, host in zip(originals, among):
-            forget_where_it_was_written(original)
-            hosts.folder(host).mkdir(parents=True)
-            copy_folder(original, hosts.launcher_folder(host))
-        for launcher in launch(hosts, among, *site, *IMPATIENT, expect=1, write=2).values():
-            assert advice_of(launcher) and "was copied" in launcher.cause
-        passes(launch(hosts, among, *site, REBUILD, expect=1, write=2))
-        passes(launch(hosts, among, *site, expect=2))
+        (folder / "copy").mkdir()
+        for original, host in enumerate(among):
+            copy_folder(folder / f"store/{original}", hosts.folder(host))
+        passes(launch(hosts, among, *site, expect=1, write=2))
         use("store")
         passes(launch(hosts, [0, 1], *site, expect=1))
 
 
-def test_a_copy_beside_its_original_joins_no_job_until_that_is_moved_away(stores, folder):
-    copy_folder(folder / "store", folder / "copy")
-    stores.forget_folders()
-    first = stores.launch("store", only=[0], expect=1, write=2)
-    refused = stores.launch("copy", *IMPATIENT, only=[1], expect=1, write=2)[1]
-    assert advice_of(refused) and "was copied from" in refused.cause
-    (folder / "store/1").rename(folder / "away")
-    passes(first | stores.launch("copy", only=[1], expect=1, write=2))
-
-
-def test_a_copy_does_not_join_a_host_that_has_gone_on_to_the_original(stores, folder):
-    """The copy has taken the original's place, so neither can see the other."""
-    (folder / "store").rename(folder / "original")
-    copy_folder(folder / "original", folder / "store")
-    trial = stores.launch("store", "--unavailable-timeout", 3600, expect=1, write=2)
-    wait_until(lambda: "was copied" in trial[1].stderr, "the wait for an original", 90)
-
-    def go_on_to_the_original(host):
-        trial[host].process.terminate()
-        trial[host].wait(60)
-        shutil.rmtree(folder / f"store/{host}")
-        (folder / f"original/{host}").rename(folder / f"store/{host}")
-        return stores.launch("store", only=[host], expect=1, write=3)
-
-    job = go_on_to_the_original(0)
-    wait_until(lambda: job[0].workers(), "the original's workers", 90)
-    said = trial[1].stderr.count("was copied")
-    wait_until(lambda: trial[1].stderr.count("was copied") > said or trial[1].workers(), "its next word", 120)
-    assert not trial[1].workers()
-    passes(job | go_on_to_the_original(1))
-
-
-def test_a_backup_that_is_put_back_into_its_folders_is_told_to_rebuild_a_sites_ledger(stores, folder):
-    copy_folder(folder / "store", folder / "backup")
+def test_a_backup_that_is_put_back_into_its_folders_opens_as_it_was(stores, folder):
+    stores.copy("store", "backup")
     passes(stores.launch("store", expect=1, write=2))
     for disk in (folder / "store").glob("*/*/worker-0"):
         shutil.rmtree(disk)
-    copy_folder(folder / "backup", folder / "store")
-    listing = stores.hosts.launch_all(*stores.site, "--failure-timeout", 30, "--unavailable-timeout", 8, "--",
-                                      EPOCHARRAY, "ls")
-    for launcher in listing.values():
-        assert advice_of(launcher) and "put back to a backup" in launcher.cause
-    passes(stores.launch("store", REBUILD, expect=1, write=3))
+    stores.copy("backup", "store")
+    passes(stores.launch("store", expect=1, write=3))
 
 
-def test_a_store_in_a_sites_etcd_may_lie_in_a_folder_whose_name_is_no_utf_8(stores, folder):
+def test_a_sites_etcd_keeps_only_the_keys_of_a_stores_last_job(stores):
+    passes(stores.launch("store", expect=1, write=2))
+    keys = subprocess.check_output([*stores.hosts.wrapper(1), "etcdctl", "--endpoints", stores.site[1],
+                                    "--command-timeout=60s", "get", "--prefix", "--keys-only", ""], text=True)
+    assert keys.count("/record") == 1
+
+
+def test_a_store_in_a_sites_etcd_may_lie_in_a_folder_whose_name_is_no_utf_8(stores):
     name = b"\xff".decode(errors="surrogateescape")
     passes(stores.launch(name, write=1))
-    stores.copy_unnoticed(name, "copy")
-    assert all(launcher.wait(90) == 2 for launcher in stores.launch("copy", expect=1, write=2).values())
     passes(stores.launch(name, expect=1))
 
 
@@ -433,7 +334,7 @@ def test_one_host_of_a_store_in_a_sites_etcd_may_get_another_name(make_hosts, fo
 
 
 def test_a_store_in_a_sites_etcd_may_move_and_take_back_a_folder_that_was_replaced(stores, folder):
-    stores.copy_unnoticed("store", "other disk")
+    stores.copy("store", "other disk")
     shutil.rmtree(folder / "store")
     passes(stores.launch("other disk", "--port", 15000, expect=1, write=2))
     (folder / "other disk").rename(folder / "store")

@@ -1,4 +1,4 @@
-"""Hosts whose member of etcd may have forgotten something: put back to a snapshot, rebooted or moved."""
+"""Hosts that may have forgotten something: put back to a snapshot, rebooted or moved."""
 import os
 import shutil
 import signal
@@ -7,19 +7,20 @@ import time
 import pytest
 
 from harness import copy_folder
-from probed import Probed
+from probed import Committing
 
 
 def take_snapshot(job, host, snapshot):
     job.hosts.signal(host, signal.SIGSTOP)
-    copy_folder(job.hosts.member_folder(host), snapshot)
+    copy_folder(job.hosts.launcher_folder(host), snapshot)
     job.hosts.signal(host, signal.SIGCONT)
 
 
 def roll_back(job, host, snapshot):
-    """The member's folder stays the very same one."""
-    shutil.rmtree(job.hosts.member_folder(host) / "member")
-    copy_folder(snapshot, job.hosts.member_folder(host))
+    """The launcher's folder stays the very same one."""
+    for part in "worker-0", "etcd":
+        shutil.rmtree(job.hosts.launcher_folder(host) / part)
+    copy_folder(snapshot, job.hosts.launcher_folder(host))
 
 
 def reboot(job, host):
@@ -30,7 +31,7 @@ def reboot(job, host):
 
 @pytest.fixture
 def job(make_hosts, folder):
-    probed = Probed(make_hosts(3), folder)
+    probed = Committing(make_hosts(3), folder)
     probed.launch(0, 1, 2)
     probed.goes_on()
     probed.wait_for_voters([0, 1, 2])
@@ -39,8 +40,8 @@ def job(make_hosts, folder):
 
 def leave_one_witness(job, folder):
     """Host 2 misses some counts, and host 1 forgets them. Only host 0 knows, and it is paused."""
-    job.hosts.crash(2)
     take_snapshot(job, 1, folder / "snapshot")
+    job.hosts.crash(2)
     for _ in range(5):
         job.goes_on(0, 1)
     job.hosts.signal(0, signal.SIGSTOP)
@@ -62,7 +63,7 @@ def test_two_that_are_behind_wait_for_the_only_witness(job, folder, rebooted):
     job.stop()
 
 
-def test_after_a_reboot_everywhere_the_longest_log_wins_though_it_comes_last(job, folder):
+def test_after_a_reboot_everywhere_the_last_commit_wins_though_it_comes_last(job, folder):
     leave_one_witness(job, folder)
     for host in range(3):
         reboot(job, host)
@@ -84,7 +85,7 @@ def test_a_rebooted_member_votes_again_once_the_others_have_gone_on(job):
     job.stop()
 
 
-def test_a_launcher_that_lives_restarts_its_member_though_the_mark_was_swept_away(job):
+def test_launchers_that_live_open_the_store_again_though_the_mark_was_swept_away(job):
     job.hosts.crash(2)
     del job.launchers[2]
     job.goes_on()
@@ -92,6 +93,7 @@ def test_a_launcher_that_lives_restarts_its_member_though_the_mark_was_swept_awa
     os.kill(member, signal.SIGKILL)
     job.launchers[0].wait_for_output("member of the ledger was killed")
     job.hosts.erase_marks(0)
+    job.launchers[1].wait_for_output("start again once there is a new ledger")
     job.goes_on()
     job.goes_on()  # The first may have seen a count from before the kill.
     job.stop()

@@ -500,7 +500,7 @@ def test_a_host_that_comes_back_to_nobody_leaves_the_run_resumable(half_way, fol
     assert launchers[1].wait(90) != 0
     (folder / "hold").unlink()
     alone = hosts.launch(0, *OPTIONS, *impatient, "--start-timeout", 1, *steps(), env=ENV)
-    assert "--resume" in printed_by(alone)
+    assert alone.wait(90) == 1 and f"waits for the launchers on {hosts.addresses[1]}" in alone.cause
     assert answers(*hosts.launch_all(*OPTIONS, "--resume", *steps(), env=ENV).values()) == {6}
 
 
@@ -1045,18 +1045,19 @@ def test_what_a_start_over_that_saved_nothing_prints_does_not_resume_the_run_bef
     assert "--resume" not in printed_by(alone)
 
 
-def test_nor_does_it_if_its_first_commit_was_prepared(half_way, folder):
+def test_nor_does_a_new_ledger_if_the_first_commit_was_prepared(half_way, folder):
     hosts, _ = half_way(2)
     hosts.crash(0, 1)
     (folder / "joined").touch()
-    launchers = hosts.launch_all("--cache", "8MiB", "--failure-timeout", 6, "--unavailable-timeout", 8,
-                                 "--start-over", *steps(), env=ENV).values()
+    launchers = hosts.launch_all("--cache", "8MiB", "--failure-timeout", 6, "--start-over", *steps(), env=ENV).values()
     for launcher in launchers:
         launcher.wait_for_output("at joined")
     for pid in hosts.pids(0, "etcd") + hosts.pids(1, "etcd"):
         send(pid, signal.SIGSTOP)
     (folder / "joined").unlink()
-    assert not any("--resume" in printed_by(each) for each in launchers)
+    (folder / "hold").unlink()
+    # The launchers give that ledger up. The job goes on with its own run, after the three old steps.
+    assert answers(*launchers) == {9}
 
 
 def test_nor_does_it_on_a_host_that_knows_of_no_such_run(make_hosts):
@@ -1101,15 +1102,13 @@ def follow(hosts, start, launchers):
     return {host: start(*words, wrapper=hosts.wrapper(host), env=ENV) for host, words in commands.items()}
 
 
-def test_the_printed_rebuild_command_resumes_an_unfinished_run(half_way, start, folder):
+def test_an_unfinished_run_is_found_without_any_file_of_etcd(half_way, start, folder):
     """It asks first, since the run may have failed after these hosts' last news of it."""
     hosts, _ = half_way(2)
     hosts.crash(0, 1)
     (folder / "hold").unlink()
     shutil.rmtree(hosts.member_folder(0))
-    stuck = hosts.launch_all(*OPTIONS, "--unavailable-timeout", 1, *steps(), env=ENV)
-    assert all(printed_by(each)[:2] == ["run", REBUILD] for each in stuck.values())
-    asked = follow(hosts, start, stuck)
+    asked = hosts.launch_all(*OPTIONS, *steps(), env=ENV)
     assert all(printed_by(each)[:2] == ["run", "--resume"] and "--start-over" in each.cause
                for each in asked.values())
     assert answers(*follow(hosts, start, asked).values()) == {6}
@@ -1192,9 +1191,10 @@ def test_the_command_for_a_ledger_that_is_removed_under_a_job_goes_on(run, stop_
 
 
 def test_the_rebuild_command_of_an_empty_host_does_not_start_over_again(half_way, folder):
-    hosts, _ = half_way(2, "--start-over")
+    hosts, _ = half_way(3, "--start-over")
     hosts.crash(1)
     hosts.destroy(0)
+    hosts.destroy(2)
     (folder / "hold").unlink()
     stuck = hosts.launch_all(*OPTIONS, "--start-over", "--unavailable-timeout", 1, *steps(), env=ENV)
     for launcher in stuck.values():

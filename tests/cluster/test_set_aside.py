@@ -99,15 +99,6 @@ def test_an_original_joins_a_copy_that_has_moved_to_other_hosts(make_hosts, fold
         run({0: "original", 1: "original"}, REBUILD, expect=1)
 
 
-def test_an_empty_first_host_notices_a_copy_that_only_other_hosts_show(make_hosts, folder):
-    stores = StoreAndCopy(make_hosts(3), folder)
-    shutil.rmtree(folder / "disk-0")
-    shutil.rmtree(stores.path("copy", 2))
-    mixed = stores.launch("copy", [0, 1], REBUILD, expect=1, write=2)
-    are_refused(mixed | stores.launch("store", [2], REBUILD, expect=1, write=2), SECOND_FOLDER)
-    passes(stores.launch("store", stores.all, REBUILD, expect=1))
-
-
 def with_an_old_folder(store, folder, words=WORDS):
     """The last machine goes back to version 1, of which `original` has all. The store has 2."""
     store.passes(PROGRAM, write=1, words=words)

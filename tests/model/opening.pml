@@ -55,7 +55,8 @@ hidden byte count[256], racks[256], in_fullest_rack[256];
 #ifdef KEEPS_THREE_IN_ANY_RACKS
 #define KEEPS(set, of) (count[set] >= 3 || IS_QUORUM(set, of))
 #else
-#define KEEPS(set, of) IS_QUORUM(set, of)
+/* No mark survives a reboot, so a job that still has all of the commit's machines needs none. */
+#define KEEPS(set, of) (IS_QUORUM(set, of) || ((of) & ~members) == 0 && ALL_BUT_ONE_RACK(set, of))
 #endif
 
 #ifdef LEASE_FROM_ANY_OTHER_MACHINE
@@ -84,9 +85,11 @@ hidden byte count[256], racks[256], in_fullest_rack[256];
 #else
 #define ALL_ANSWER(of) (unheard == 0 && (((of) & ~witnesses) == 0 || IS_ONE_RACK(listed & ~witnesses, of)))
 #endif
+/* If the absent machines answer with empty disks, the witnesses' disks have not been put back. */
+#define SOUND(of) (((of) & ~witnesses) != 0 && ((of) & ~(listed & ~unheard)) == 0 -> witnesses : MARKED)
 /* A witness is a host that answers, and whose disk records some commit. */
 #define MAY_OPEN(of) \
-  (FEW_ABSENT(of) && (IS_STURDY(PRESENT & (of), of) || !IS_ONE_RACK(MARKED & (of), of) || ALL_ANSWER(of)))
+  (FEW_ABSENT(of) && (IS_STURDY(PRESENT & (of), of) || !IS_ONE_RACK(SOUND(of) & (of), of) || ALL_ANSWER(of)))
 
 /* ---- The state. A job is named by its first commit, which is its opening and changes no block. */
 

@@ -13,9 +13,9 @@ ea_test(io_test SOURCES io/buffer_pool_test.cc platform/loop/real_loop_test.cc i
         DEPENDS ea_platform)
 ea_test(hosts_test SOURCES launcher/hosts/host_list_test.cc launcher/hosts/ports_test.cc
         DEPENDS ea_hosts)
-ea_test(ledger_test SOURCES ledger/backends/checkpoints_test.cc ledger/backends/contract_test.cc
+ea_test(ledger_test SOURCES ledger/backends/contract_test.cc
         ledger/backends/damaged_member_test.cc ledger/backends/etcd_ledger_test.cc
-        ledger/backends/ledger_folder_test.cc ledger/backends/raft_log_test.cc
+        ledger/backends/ledger_folder_test.cc
         ledger/backends/record_split_test.cc DEPENDS ea_hosts)
 ea_test(store_test SOURCES storage/store/faults_test.cc storage/store/real_files_test.cc
         storage/store/space_test.cc storage/store/workload.cc DEPENDS ea_store ea_sim ea_platform)
@@ -50,12 +50,13 @@ ea_test(launch_test SOURCES launcher/link/command_test.cc launcher/link/host_res
 ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_list_test.cc
         DEPENDS ea_base)
 ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/runs_test.cc
-        ledger/record/transitions_test.cc
+        ledger/record/quorum_test.cc ledger/record/transitions_test.cc
         DEPENDS ea_membership)
 ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metadata)
 ea_test(ownership_test SOURCES cluster/ownership/layout_test.cc
         cluster/ownership/ownership_map_test.cc DEPENDS ea_ownership ea_sim ea_ledger_record)
-ea_test(reopen_test COMPUTES SOURCES recovery/reopen/reopen_plan_test.cc DEPENDS ea_reopen)
+ea_test(reopen_test COMPUTES SOURCES recovery/reopen/opening_test.cc
+        recovery/reopen/reopen_plan_test.cc DEPENDS ea_reopen)
 ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc inspection/store_test.cc
         DEPENDS ea_inspection)
 ea_test(stealing_test SOURCES data/stealing/assignment_test.cc DEPENDS ea_stealing)

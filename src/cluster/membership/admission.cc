@@ -133,8 +133,8 @@ bool Admission::job_is_over() const {
   const Record& record = ledger_.record();
   const uint64_t launch = context_.settings.launch;
   if (is_of_job(record, launch) || is_displaced(record, launch)) return false;
-  return run_ != 0 || (awaited_run_ != 0 && record.state() == Record::ENDED) ||
-         is_retired(record, launch);
+  return run_ != 0 || context_.settings.job_began_at != UINT64_MAX ||
+         (awaited_run_ != 0 && record.state() == Record::ENDED) || is_retired(record, launch);
 }
 
 /// Only the workers that may have to finish the view change need to ask the ledger often. The

@@ -7,7 +7,6 @@
 namespace epocharray {
 namespace {
 constexpr int kRenewalsPerLease = 10;
-constexpr int kOtherMachinesAsked = 2;
 constexpr int kMachinesToSpareOne = 3;
 constexpr int kTimeoutsForRoot = 4;
 /// The least time between two machines' pings of the ledger, so that its load has a bound.
@@ -27,12 +26,38 @@ Lease::Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
       renewed_(std::move(renewed)),
       ledger_read_(std::move(ledger_read)),
       length_(std::chrono::milliseconds(ledger.record().lease_ms())),
+      first_epoch_(peers.stamp().epoch),
       scope_([this](const std::exception_ptr& error) { abort_(cause_of(error)); }) {
-  const Roster& roster = peers.roster();
-  const int own = roster.member(peers.self()).machine;
-  for (int step = 1; step < roster.machines() && step <= kOtherMachinesAsked; ++step) {
-    other_machines_.push_back({roster.members_on((own + step) % roster.machines()).front().id});
+  const wire::LedgerRecord& record = ledger.record();
+  if (needs_quorums(record)) own_quorums_.emplace(machines_of_members(record));
+  if (!record.commit_machines().empty()) first_quorums_.emplace(record.commit_machines());
+  choose_other_machines();
+}
+
+void Lease::choose_other_machines() {
+  const Roster& roster = peers_.roster();
+  const int own = roster.member(peers_.self()).machine;
+  std::vector<WorkerId> next;
+  for (int step = 1; step < roster.machines(); ++step)
+    next.push_back(roster.members_on((own + step) % roster.machines()).front().id);
+  std::ranges::stable_partition(next, [&](WorkerId worker) {
+    return !first_quorums_ || first_quorums_->contains(roster.machine_name(worker));
+  });
+  MachineNames machines{roster.machine_name(peers_.self())};
+  for (const WorkerId worker : next) {
+    other_machines_.push_back({worker});
+    if (is_quorum(machines)) break;
+    machines.insert(roster.machine_name(worker));
   }
+}
+
+/// Workers that answer have been running since they caught up, so their machines count as marked.
+bool Lease::is_quorum(const MachineNames& machines) const {
+  const auto holds_in = [&](const std::optional<Quorums>& quorums) {
+    return !quorums || quorums->is_quorum(machines, machines);
+  };
+  return machines.size() > 1 && holds_in(own_quorums_) &&
+         (peers_.stamp().epoch > first_epoch_ || holds_in(first_quorums_));
 }
 
 void Lease::start(Time confirmed) {
@@ -57,12 +82,24 @@ void Lease::extend(Time asked, Duration granted) {
 
 void Lease::extend_from_ledger() {
   if (other_machines_.empty()) return extend(ledger_asked_at_, length_);
-  if (other_machine_asked_at_)
-    extend(std::min(ledger_asked_at_, *other_machine_asked_at_), length_);
+  std::vector<OtherMachine> latest_first = other_machines_;
+  std::ranges::sort(latest_first, std::greater(), &OtherMachine::heard_as_of);
+  MachineNames heard{peers_.roster().machine_name(peers_.self())};
+  for (const OtherMachine& other : latest_first) {
+    if (!other.heard_as_of) return;
+    heard.insert(peers_.roster().machine_name(other.worker));
+    if (is_quorum(heard)) return extend(std::min(ledger_asked_at_, *other.heard_as_of), length_);
+  }
 }
 
-Task<> Lease::hear_from_another_machine() {
-  if (!other_machines_.empty()) co_await ping_other_machine(0);
+Task<> Lease::hear_from_a_quorum() {
+  TaskGroup pings(context_.loop);
+  MachineNames asked{peers_.roster().machine_name(peers_.self())};
+  for (size_t index = 0; index < other_machines_.size() && !is_quorum(asked); ++index) {
+    pings.spawn(ping_other_machine(index));
+    asked.insert(peers_.roster().machine_name(other_machines_[index].worker));
+  }
+  co_await pings.wait();
 }
 
 Task<> Lease::ping_other_machine(size_t index) {
@@ -72,7 +109,8 @@ Task<> Lease::ping_other_machine(size_t index) {
   other_machines_[index].is_asked = true;
   co_await peers_.call(other_machines_[index].worker, std::move(request));
   other_machines_[index].is_asked = false;
-  other_machine_asked_at_ = std::max(other_machine_asked_at_.value_or(asked), asked);
+  std::optional<Time>& heard_as_of = other_machines_[index].heard_as_of;
+  heard_as_of = std::max(heard_as_of.value_or(asked), asked);
   extend_from_ledger();
 }
 

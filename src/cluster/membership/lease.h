@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/record/ledger_client.h"
+#include "ledger/record/quorum.h"
 #include "rpc/peers.h"
 
 namespace epocharray {
@@ -13,10 +14,10 @@ constexpr double kClockDrift = 0.02;
 /// A worker whose parent is silent reads the ledger too, and so learns of an abort if there was
 /// one.
 ///
-/// The ledger's answer alone is not enough. An operator may have given up this machine for lost,
-/// together with the ledger, and reopened the store without it. Such a reopening first stops the
-/// workers of all other machines. So a lease from the ledger counts only from the last time at
-/// which a worker of another machine also answered.
+/// The ledger's answer alone is not enough, since the store may have been opened again without this
+/// machine. The witnesses of an opening first stop their workers. So a lease from the ledger counts
+/// only from the last time at which workers of a quorum of machines, and of another machine than
+/// this one, also answered.
 class Lease {
  public:
   /// `renewed` is called whenever `until` has grown, and `ledger_read` after each read that found
@@ -26,10 +27,10 @@ class Lease {
 
   /// `confirmed` is the start time of a read of the ledger that showed this generation running.
   void start(Time confirmed);
-  /// Returns once a worker of another machine has answered, if the job has another machine. The
-  /// root awaits this before it ends the block report. That answer makes the first leases of all
-  /// members valid, since they came from the ledger alone.
-  Task<> hear_from_another_machine();
+  /// Returns once a quorum has answered. The root awaits this before it ends the block report.
+  /// Those answers make the first leases of all members valid, since they came from the ledger
+  /// alone.
+  Task<> hear_from_a_quorum();
 
   /// Every machine needs the ledger in a view change. One that went on without it would be lost at
   /// the same moment as the next machine that fails. So one worker of each machine pings the ledger
@@ -46,6 +47,8 @@ class Lease {
   bool is_let_down_by_parent() const;
   Task<> renew_from_ledger(bool is_root);
   Task<> ping_other_machine(size_t index);
+  void choose_other_machines();
+  bool is_quorum(const MachineNames& machines) const;
   void extend_from_ledger();
   bool can_spare_machine() const;
   bool watches_reach_of_ledger() const;
@@ -66,15 +69,19 @@ class Lease {
   std::function<void()> renewed_;
   std::function<void()> ledger_read_;
   const Duration length_;
-  /// The first workers of the next two machines, so that a pause of one does not stop renewals.
+  /// Of the commit that the generation began with, and of its own. Nothing if none is needed.
+  std::optional<Quorums> first_quorums_;
+  std::optional<Quorums> own_quorums_;
+  const Epoch first_epoch_;
+  /// The first workers of one machine more than a quorum takes, so that a pause of one does not
+  /// stop renewals.
   struct OtherMachine {
     WorkerId worker;
     bool is_asked = false;
+    std::optional<Time> heard_as_of;  ///< When the latest ping that it has answered was sent.
   };
   std::vector<OtherMachine> other_machines_;
-  // When the latest read of the ledger, and the latest ping that was answered, were sent.
-  Time ledger_asked_at_{};
-  std::optional<Time> other_machine_asked_at_;
+  Time ledger_asked_at_{};    // When the latest read of the ledger was sent.
   Time ledger_reached_at_{};  // When it last answered a check of its reach.
   Time until_{};
   Duration lapse_{};                     // For how long there has been no valid lease.

@@ -70,6 +70,8 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.mutable_member()->set_process(process_);
   registration.mutable_member()->set_has_commit(has_commit);
   registration.mutable_member()->set_shared_memory(settings.shared_memory);
+  registration.mutable_member()->set_is_marked(settings.is_marked);
+  registration.mutable_member()->set_has_opening(settings.has_opening);
   registration.set_launch(settings.launch);
   registration.set_build(settings.build);
   *registration.mutable_purpose() = purpose_of(settings);

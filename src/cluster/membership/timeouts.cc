@@ -52,6 +52,8 @@ Duration recovery_window(const wire::LedgerRecord& record,
                          std::span<const wire::Registration> registrations,
                          const Settings& settings) {
   const Duration window = shortest_window(record, settings);
+  // The job has lost its ledger, and all of its workers are starting again.
+  if (record.members().empty()) return window + 2 * settings.failure_timeout;
   if (machines_with_missing_members(record, names_in(registrations)) <= 1) return window;
   return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
 }

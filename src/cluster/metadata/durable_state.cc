@@ -92,7 +92,7 @@ Epoch DurableState::note_job_began_by(Epoch epoch) {
 bool DurableState::is_written_by_present_job(const wire::LedgerRecord& record) const {
   // `check_belongs_to` has found this commit in the ledger's history, unless a reopening undid it.
   const CommitId commit = committed();
-  return commit.incarnation == record.incarnation().id() && commit.stamp.epoch > job_began_at_;
+  return !is_undone(record.incarnation(), commit) && commit.stamp.epoch > job_began_at_;
 }
 
 Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {

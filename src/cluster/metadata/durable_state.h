@@ -55,7 +55,7 @@ class DurableState {
   /// How many times `commit` has run, and the outcome of the latest commit.
   uint64_t commits() const { return commits_; }
   const wire::Outcome& last_outcome() const { return last_outcome_; }
-  /// Whether that commit is known to be recorded on two machines (commit_confirmation.h).
+  /// Whether that commit is known to be recorded on enough machines (commit_confirmation.h).
   bool is_confirmed() const { return is_confirmed_; }
   void note_confirmed() { is_confirmed_ = true; }
 
@@ -71,7 +71,7 @@ class DurableState {
   wire::Delta prepared_;
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
-  Epoch job_began_at_{UINT64_MAX};
+  Epoch job_began_at_{context_.settings.job_began_at};
   bool is_confirmed_ = false;
   bool is_inherited_ = true;  ///< Until the disk has first caught up with a generation.
   bool is_ledger_copy_durable_ = true;

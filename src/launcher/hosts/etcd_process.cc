@@ -10,9 +10,7 @@
 #include <csignal>
 #include <set>
 
-#include "base/free_space.h"
 #include "epocharray/errors.hpp"
-#include "launcher/hosts/raft_log.h"
 #include "launcher/link/job_options.h"
 #include "monitoring/display/console.h"
 
@@ -31,16 +29,9 @@ constexpr const char* kWayOutSocket = "out.socket:0";
 constexpr std::string_view kMemberScheme = "unixs://";
 /// In a member's URL, this comes before a byte in hexadecimal.
 constexpr char kEscape = 'z';
-/// etcd sets aside 64 MB for its next log, in 0.tmp and 1.tmp by turns, and always starts with
-/// 0.tmp. On a full disk it needs the space of the other one for that.
-constexpr const char* kSpareLogFile = "member/wal/1.tmp";
-constexpr const char* kLogFolder = "member/wal";
-
 constexpr Duration kRestartDelay = 1s;
-/// The rollback mark is advanced this often, so a rollback by less than this goes unnoticed.
+/// So short that no commit counts on a member whose folder has gone with a worker's.
 constexpr Duration kFolderCheckPeriod = 20ms;
-/// How often to look whether a checkpoint is due.
-constexpr Duration kCheckpointPeriod = 200ms;
 constexpr int kMostCores = 4;
 constexpr int kNiceness = -5;
 
@@ -70,22 +61,16 @@ Process::Plan plan_for(std::vector<std::string> command) {
 }
 
 /// Later minor versions keep the API and the options that we use. 3.4 was the first with learners.
-void check_version(const fs::path& program) {
+/// Returns whether this one can do without fsync.
+bool check_version(const fs::path& program) {
   const std::string text = output_of(plan_for({program, "--version"}));
-  int major = 0, minor = 0;
-  sscanf(text.c_str(), "etcd Version: %d.%d", &major, &minor);
-  if (major == 3 && minor >= 4 && minor <= 6) return;
+  int major = 0, minor = 0, patch = 0;
+  sscanf(text.c_str(), "etcd Version: %d.%d.%d", &major, &minor, &patch);
+  if (major == 3 && minor >= 4 && minor <= 6) return minor > 4 || patch >= 23;
   throw UsageError(fmt::format(
       "{} says '{}', and epocharray needs etcd 3.4 to 3.6. Install one (apt install etcd-server), "
       "or use the site's with --etcd",
       program.string(), text.substr(0, text.find('\n'))));
-}
-
-/// etcd can't listen where a killed one has left its socket.
-void remove_sockets(const fs::path& folder) {
-  std::error_code ignored;
-  for (const char* socket : {kClientSocket, kPeerSocket, kWayOutSocket})
-    fs::remove(folder / socket, ignored);
 }
 
 /// The lines in which etcd says why it stops.
@@ -116,7 +101,6 @@ std::string member_url(const std::string& host) {
 }
 
 std::string host_of_member_url(const std::string& url) {
-  if (!url.starts_with(kMemberScheme)) return Url::parse(url).host;
   return host_of_member_name(url.substr(kMemberScheme.size()));
 }
 
@@ -127,61 +111,38 @@ EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::strin
       credentials_(derive_credentials(secret, hosts.self)),
       folder_(std::move(folder)),
       program_(find_etcd()),
-      mark_(folder_),
-      checkpoints_(folder_),
       proxy_({{hosts.etcd_client_url(hosts.self), folder_ / kClientSocket},
               {hosts.etcd_peer_url(hosts.self), folder_ / kPeerSocket}},
              tls_from_secret(secret, hosts.self)) {
-  check_version(program_);
-  has_member_ = fs::exists(folder_);
-  is_intact_ = mark_.matches();
+  skips_fsync_ = check_version(program_);
 }
 
 EtcdProcess::~EtcdProcess() {
-  if (running_.empty()) return;
+  if (!has_member_) return;
   running_.clear();
-  remove_sockets(folder_);
-  checkpoints_.note_stop();
-  if (is_intact_) mark_.advance();
-}
-
-LogEnd EtcdProcess::log_end() {
-  try {
-    if (!log_end_) log_end_ = read_log_end(folder_ / kLogFolder);
-  } catch (const std::system_error&) {
-    log_end_.emplace();
-  }
-  return *log_end_;
+  std::error_code ignored;  // Tools that copy a store stumble over sockets.
+  for (const char* socket : {kClientSocket, kPeerSocket, kWayOutSocket})
+    fs::remove(folder_ / socket, ignored);
 }
 
 MemberState EtcdProcess::state() const {
   if (!has_member_) return MemberState::none;
-  if (running_.empty()) return MemberState::quarantined;
   return is_failing_ ? MemberState::failing : MemberState::started;
 }
 
-/// A healthy member may be promoted to a voter, and a voter must never start without its data. So
-/// from now on its flags name no other member, which makes etcd exit if it finds no data.
+/// A healthy member may be promoted to a voter, and a voter must never come back without its log.
 void EtcdProcess::note_healthy() {
-  cluster_flags_ = flags_to_join({});
-  healthy_process_runs_ = has_process_;
+  if (!has_process_) return;
+  was_healthy_ = true;
   is_failing_ = false;
   trouble_.clear();
-  is_intact_ = true;
 }
 
 void EtcdProcess::start(const std::vector<EtcdMember>& cluster) {
   run_with(flags_to_join(cluster));
 }
 
-void EtcdProcess::note_members(const std::vector<EtcdMember>& members) {
-  direct_peers_ = {hosts_.etcd_peer_url(hosts_.self).authority()};
-  for (const EtcdMember& member : members)
-    direct_peers_.insert(hosts_.etcd_peer_url(member.host).authority());
-}
-
 void EtcdProcess::start_new_cluster(uint64_t token) {
-  erase();
   std::vector<std::string> flags = flags_to_join({});
   flags.back() = fmt::format("--initial-cluster-token={:x}", token);
   run_with(std::move(flags));
@@ -189,22 +150,18 @@ void EtcdProcess::start_new_cluster(uint64_t token) {
 
 void EtcdProcess::erase() {
   running_.clear();
-  has_member_ = is_intact_ = is_failing_ = has_crashed_ = false;
-  mark_.erase();
-  erase_folder(folder_);  // A partly deleted folder could still pass for a member.
+  has_member_ = was_healthy_ = is_failing_ = false;
 }
 
 void EtcdProcess::run_with(std::vector<std::string> cluster_flags) {
-  running_.clear();
+  erase();
   has_member_ = true;
-  has_crashed_ = false;
-  log_end_.reset();
   cluster_flags_ = std::move(cluster_flags);
   running_.spawn(keep_running());
 }
 
 Task<> EtcdProcess::keep_running() {
-  for (is_folder_lost_ = false; !is_folder_lost_;) {
+  while (true) {
     try {
       co_await run_once();
     } catch (const std::exception& error) {
@@ -215,22 +172,23 @@ Task<> EtcdProcess::keep_running() {
             fmt::format("this host's member of the ledger can't start: {}", error.what()));
       }
     }
-    if (has_crashed_) co_return;
+    if (was_healthy_) break;
+    std::error_code ignored;  // It may have taken the last room that the disk had.
+    fs::remove_all(folder_ / "member", ignored);
     co_await sleep(loop_, kRestartDelay);
   }
+  has_member_ = false;
 }
 
 Task<> EtcdProcess::run_once() {
+  fs::remove_all(folder_);
   make_private_folder(folder_);
   write_file(folder_ / "trusted-ca.pem", credentials_.authority, Durability::cached);
   write_file(folder_ / "cert.pem", credentials_.certificate, Durability::cached);
   write_file(folder_ / "key.pem", credentials_.key, Durability::cached);
-  remove_sockets(folder_);
   proxy_.open_way_out(folder_ / kWayOutSocket, [&hosts = hosts_](const std::string& target) {
     return hosts.etcd_peer_url(host_of_member_name(target));
   });
-  checkpoints_.restore();
-  fs::remove(folder_ / kSpareLogFile);
   std::string fatal_line;
   const Process::OnLine keep_fatal_line = [&](std::string_view line) {
     if (is_fatal_line(line)) fatal_line = fmt::format(": {}", line);
@@ -238,70 +196,38 @@ Task<> EtcdProcess::run_once() {
   Process::Plan plan = plan_for(command());
   // These also replace a web proxy that the user has set. etcd dials its own client socket too.
   plan.environment.push_back(fmt::format("HTTPS_PROXY=http://{}", kWayOutSocket));
-  plan.environment.push_back(fmt::format("NO_PROXY=.socket,{}", fmt::join(direct_peers_, ",")));
+  plan.environment.emplace_back("NO_PROXY=.socket");
   plan.outputs = {keep_fatal_line, keep_fatal_line};
   plan.folder = folder_;
   Process process(loop_, std::move(plan));
   has_process_ = true;
-  const Finally on_exit([this] { has_process_ = healthy_process_runs_ = false; });
+  const Finally on_exit([this] { has_process_ = false; });
   // Every lease depends on etcd, which shares the cores with busy workers. Unprivileged users can't
   // raise a priority, and then this does nothing.
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
   Scope watching;
-  watching.spawn(watch_folder(process));
   watching.spawn(watch_means_to_connect(process));
   const Exit exit = co_await process.wait();
   trouble_ = exit.describe() + fatal_line;
   if (!is_failing_)
     monitoring::announce(LogLevel::warning, "this host's member of the ledger " + trouble_);
-  if (exit.signal != SIGKILL) is_failing_ = true;
-  // etcd reports a damaged database by exiting with an error. If it were restarted with no sound
-  // checkpoint, it would answer from what is left of the database. A full disk damages nothing.
-  const bool may_be_damaged = exit.code != 0 && !tells_of_full_disk(fatal_line);
-  if (may_be_damaged) checkpoints_.suspect_damage();
-  has_crashed_ = healthy_process_runs_ && may_be_damaged;
-}
-
-/// Keeps the mark and the checkpoints fresh. If the folder is lost, it kills the member, which
-/// would otherwise go on voting with files that no restart can find.
-Task<> EtcdProcess::watch_folder(const Process& process) {
-  const fs::path key_file = folder_ / "key.pem";
-  const Descriptor key(open(key_file.c_str(), O_RDONLY | O_CLOEXEC));
-  for (Time checkpoint_due{}; is_open_as(key, key_file);) {
-    if (is_intact_) mark_.advance();
-    if (healthy_process_runs_ && loop_.now() >= checkpoint_due) {
-      checkpoints_.keep_up();
-      checkpoint_due = loop_.now() + kCheckpointPeriod;
-    }
-    co_await sleep(loop_, kFolderCheckPeriod);
-  }
-  monitoring::announce(
-      LogLevel::warning,
-      "the folder of this host's member of the ledger was removed or replaced; stopping it");
-  process.signal(SIGKILL);
-  // Whatever is at that path now may be an old copy. So the member is quarantined, like one that a
-  // starting launcher can't vouch for.
-  is_intact_ = false;
-  is_folder_lost_ = true;
-  mark_.erase();
+  is_failing_ = true;
 }
 
 /// A cleaner of old files may remove these. The member would then seem healthy on the connections
-/// that it has, until the next fault needs a new one. A restart makes them again.
+/// that it has, until the next fault needs a new one.
 Task<> EtcdProcess::watch_means_to_connect(const Process& process) {
   constexpr std::array kNames{kClientSocket, kPeerSocket, kWayOutSocket, "cert.pem"};
   const auto is_missing = [this](const char* name) {
     return access((folder_ / name).c_str(), F_OK) != 0 && errno == ENOENT;
   };
   // etcd makes its sockets before it answers.
-  while (!healthy_process_runs_ || std::ranges::none_of(kNames, is_missing))
-    co_await sleep(loop_, kRestartDelay);
-  // It may be ending by itself, or the whole folder may be going.
-  co_await sleep(loop_, kRestartDelay);
-  monitoring::announce(LogLevel::warning,
-                       fmt::format("files in {} were removed; restarting this host's member of the "
-                                   "ledger, to make them again",
-                                   folder_.string()));
+  while (!was_healthy_ || std::ranges::none_of(kNames, is_missing))
+    co_await sleep(loop_, kFolderCheckPeriod);
+  monitoring::announce(
+      LogLevel::warning,
+      fmt::format("files in {} were removed; replacing this host's member of the ledger",
+                  folder_.string()));
   process.signal(SIGKILL);
 }
 
@@ -332,6 +258,8 @@ std::vector<std::string> EtcdProcess::command() const {
       "--max-request-bytes=4194304",
       // The defaults would keep 100,000 old records in memory and on disk.
       "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2"};
+  // Nothing reads a member's files after it has ended.
+  if (skips_fsync_) command.emplace_back("--unsafe-no-fsync");
   // With these credentials etcd dials the other members' proxies.
   for (const char* file : {"trusted-ca", "cert", "key"}) {
     command.push_back(fmt::format("--peer-{0}-file={0}.pem", file));

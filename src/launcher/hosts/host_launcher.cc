@@ -10,7 +10,6 @@
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/other_hosts.h"
 #include "launcher/hosts/real_ledger_env.h"
-#include "launcher/hosts/site_claim.h"
 #include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/starts.h"
@@ -23,6 +22,7 @@
 #include "monitoring/display/console.h"
 #include "platform/https/http_server.h"
 #include "platform/loop/awaitable.h"
+#include "recovery/reopen/opening.h"
 
 namespace epocharray {
 namespace {
@@ -36,8 +36,6 @@ constexpr std::ptrdiff_t kLingerBatch = 128;
 constexpr Duration kLingerPoll = 100ms;
 /// How long a launcher lingers beyond the time after which other launchers stop their stragglers.
 constexpr Duration kLingerMargin = 5s;
-constexpr const char* kFullDiskAdvice =
-    "This host is out of disk: free some megabytes on the file system of --dir, and try again";
 
 void check_workers_fit(int count, const HostList& hosts) {
   if (const int most = kMaxWorkers / int(hosts.hosts.size()); count > most) {
@@ -129,16 +127,20 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .start_timeout = options.worker.start_timeout,
       .unavailable_timeout = options.worker.unavailable_timeout,
       .new_advice = new_store_advice(options),
-      .rebuild_advice = folder.is_disk_full() ? kFullDiskAdvice : rebuild_advice(options, workers),
+      .rebuild_advice =
+          [&options, &workers, advice = std::string()]() mutable {
+            // It reads the disks, and is asked for in every round.
+            if (advice.empty()) advice = rebuild_advice(options, workers);
+            return advice;
+          },
       .move_aside_command = move_aside_command(folder.path()),
       .open_ports_command = fmt::format(
           "firewall-cmd --add-port={0}-{1}/tcp && firewall-cmd --permanent --add-port={0}-{1}/tcp",
-          hosts.etcd_client_url(hosts.self).port, hosts.etcd_peer_url(hosts.self).port),
-      .renaming_advice = options.folder.empty() ? "" : renaming_advice(folder.path(), options)};
+          hosts.etcd_client_url(hosts.self).port, hosts.etcd_peer_url(hosts.self).port)};
 }
 
 /// Lives on the loop.
-class HostLauncher {
+class HostLauncher final : LedgerAgent::Workers {
  public:
   HostLauncher(RealLoop& loop, const HostList& hosts, const JobOptions& options,
                const StoreFolder& folder, const std::vector<Settings>& workers,
@@ -147,24 +149,20 @@ class HostLauncher {
         options_(options),
         promise_(outcome),
         first_worker_(workers.front()),
-        env_(loop, hosts, workers, folder.path(), options.rebuild_ledger),
+        folder_(loop, folder.path(), workers),
+        env_(loop, hosts, workers.front(), folder_),
         supervisor_(loop, options, folder.path(), workers,
                     [this](Settings& settings) { refresh(settings); }),
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
                 [this](std::string_view path) { return answer(path); }),
-        agent_(loop, env_, agent_options(hosts, options, folder, workers)),
+        agent_(loop, env_, *this, agent_options(hosts, options, folder, workers)),
         other_hosts_(loop, env_, agent_, workers.front()) {
-    if (!options.worker.etcd_endpoints.empty()) {
-      site_claim_.emplace(loop, env_, hosts,
-                          SiteClaim::Options{.folder = folder.path(),
-                                             .has_data = agent_.status().has_data,
-                                             .timeout = options.worker.unavailable_timeout,
-                                             .rebuild_advice = rebuild_advice(options, workers)});
-    }
+    supervisor_.on_running([this] { folder_.note_caught_up(); });
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
-      env_.restore(agent_.binding());
+      folder_.restore();
+      if (noting_.empty()) noting_.spawn(note_emptiness());
     });
     scope_.spawn(run());
   }
@@ -174,18 +172,16 @@ class HostLauncher {
 
   Task<> run() {
     if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
-    const std::function<Task<bool>()> is_worth_waiting = [this] {
-      return other_hosts_.is_worth_waiting();
-    };
-    co_await agent_.wait_until_ready(is_worth_waiting);
-    if (site_claim_) co_await site_claim_->claim(agent_.binding());
+    co_await wait_for_ledger();
     for (const fs::path folder : agent_.folders_of_hosts()) {
       if (!folder.empty()) recall_starts(folder / first_worker_.host, first_worker_);
     }
     stage_ = Stage::working;
     workers_started_ = loop_.now();
     outcome_ = co_await supervisor_.run(&other_hosts_);
+    reopening_.clear();
     stage_ = Stage::concluding;
+    if (!stopping_) co_await note_ending();
     if (const std::optional<JobEnd> end = supervisor_.own_end(); end && outcome_.exit_code == 0) {
       co_await other_hosts_.record_success(*end);
     }
@@ -196,7 +192,58 @@ class HostLauncher {
     finish();
   }
 
+  Task<> wait_for_ledger() {
+    return agent_.wait_until_ready([this] { return other_hosts_.is_worth_waiting(); });
+  }
+
+  bool are_running() const override { return supervisor_.is_in_working_generation(); }
+  bool is_job_over() const override { return supervisor_.job_is_over(); }
+
+  Task<> stop_for_opening() override {
+    if (stage_ != Stage::working) co_return;
+    reopening_.clear();
+    reopening_.spawn(resume_with_new_ledger());
+    co_await supervisor_.suspend();
+  }
+
+  Task<> resume_with_new_ledger() {
+    try {
+      co_await wait_for_ledger();
+      supervisor_.resume();
+    } catch (const std::exception& error) {
+      supervisor_.give_up(error.what());
+    }
+  }
+
+  /// Two disks may be lost, one commit apart. An opening must know that they were not lost
+  /// together.
+  Task<> note_emptiness() {
+    try {
+      const std::optional<std::string> identity = folder_.find_new_emptiness();
+      if (!identity) co_return;
+      const wire::LedgerRecord record = co_await env_.read_record(agent_.binding());
+      if (folder_.find_new_emptiness() == identity)
+        folder_.note_emptiness(*identity, {record.incarnation().number(), record.commit_epoch()});
+    } catch (const std::exception&) {
+      // The next look at the folder tries again.
+    }
+  }
+
+  /// The ledger ends with the job, so the next opening learns from the hosts how that has ended.
+  Task<> note_ending() {
+    try {
+      const wire::LedgerRecord record =
+          co_await within(loop_, kMemberLimit, env_.read_record(agent_.binding()));
+      if (record.state() == wire::LedgerRecord::ENDED && record.launches().empty())
+        agent_.note_ending(ending_of(record));
+    } catch (const std::exception&) {
+      // Unless another host knows better, the job then counts as stopped.
+    }
+  }
+
   void refresh(Settings& worker) const {
+    worker.is_marked = folder_.is_marked();
+    worker.has_opening = agent_.has_opening();
     env_.point_at(agent_.binding(), worker);
     worker.inputs.left_behind = first_worker_.inputs.left_behind;
   }
@@ -302,24 +349,17 @@ class HostLauncher {
     return status;
   }
 
-  HttpServer::Page answer(std::string_view request) const {
-    const std::string_view path = request.substr(0, request.find(kFolderMark));
+  HttpServer::Page answer(std::string_view path) {
     if (path == kStatusPath) return {to_line(job_status())};
     if (path == kEndpointsPath) {
       Settings settings;
       env_.point_at(agent_.binding(), settings);
       return {Json(settings.etcd_endpoints).dump()};
     }
-    std::optional<size_t> whole_disk;
-    if (path.starts_with(kWholeDiskPath))
-      whole_disk = std::stoul(std::string(path.substr(kWholeDiskPath.size())));
-    LauncherStatus status = agent_.status(path.starts_with(kLauncherWithDisksPath), whole_disk);
-    if (path != request) {
-      status.second_folder =
-          env_.find_second_folder(status.binding.ledger, status.job.folder,
-                                  etcd::decode(std::string(request.substr(path.size() + 1))));
-    }
+    LauncherStatus status = agent_.answer(parse_poll(path));
     status.busy = stage_ < Stage::lingering;
+    if (status.offer.disks_size() != 0) status.empty_since = folder_.empty_since();
+    if (!status.busy) status.offer.clear_workers();
     status.is_at_work = stage_ == Stage::working && supervisor_.is_at_work();
     status.lacks_ledger = stage_ == Stage::working && supervisor_.lacks_ledger();
     const monitoring::Summary seen(supervisor_.monitor().status());
@@ -340,13 +380,15 @@ class HostLauncher {
   bool stopping_ = false;
   Outcome outcome_;
 
+  HostFolder folder_;
   RealLedgerEnv env_;
   Supervisor supervisor_;
   StopSignals signals_;
   HttpServer server_;
   LedgerAgent agent_;
   OtherHosts other_hosts_;
-  std::optional<SiteClaim> site_claim_;
+  Scope noting_;
+  Scope reopening_;
   Scope scope_{[this](std::exception_ptr error) {
     if (stage_ == Stage::finding_ledger) supervisor_.note_no_start(outcome_of(error));
     stage_ = Stage::done;
@@ -365,9 +407,8 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
   });
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
-    monitoring::announce(
-        LogLevel::warning,
-        "with two hosts the ledger has one member: its loss will take --rebuild-ledger");
+    monitoring::announce(LogLevel::warning,
+                         "with two hosts, losing one for good may take --rebuild-ledger");
   }
 
   std::promise<Outcome> outcome;
@@ -406,26 +447,10 @@ int run_on_host(const HostList& hosts, JobOptions options) {
         fmt::format("{} holds a store of one host, made without --hosts", options.folder));
   }
   // A folder for each host, in case --dir is on a file system that they share.
+  if (!options.folder.empty()) take_folder_of_former_name(options.folder, hosts, site.shared_disk);
   const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
-  // A host that has got another name may fail in many ways, and none of them shows why.
-  const std::string renaming = options.folder.empty() || options.worker.shared_disk
-                                   ? ""
-                                   : renaming_advice(folder.path(), options);
   std::vector<Settings> workers;
-  Outcome outcome;
-  std::exception_ptr error;
-  try {
-    outcome = run_in(folder, hosts, options, workers);
-  } catch (const std::exception&) {
-    error = std::current_exception();
-    outcome = outcome_of(error);
-  }
-  // Once the job has saved something in this folder, the other one is out of date.
-  const bool is_said = outcome.cause.find(renaming) != std::string::npos;
-  if (outcome.exit_code != 0 && !is_said && !has_saved_here(workers))
-    monitoring::announce(LogLevel::warning, renaming);
-  if (error) std::rethrow_exception(error);
-  return conclude(outcome);
+  return conclude(run_in(folder, hosts, options, workers));
 }
 
 }  // namespace epocharray

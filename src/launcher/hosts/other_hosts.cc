@@ -56,8 +56,8 @@ Task<> OtherHosts::record_success(JobEnd end) {
 
 Task<std::optional<bool>> OtherHosts::has_succeeded(JobEnd end) {
   try {
-    const RealLedgerEnv::Key key = co_await env_.read_key(agent_.binding(), kSuccessKey);
-    co_return key.value == std::to_string(end.generation);
+    const std::string value = co_await env_.read_key(agent_.binding(), kSuccessKey);
+    co_return value == std::to_string(end.generation);
   } catch (const std::exception&) {
     co_return std::nullopt;
   }

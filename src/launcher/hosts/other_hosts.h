@@ -38,7 +38,8 @@ class OtherHosts final : public Supervisor::RestOfJob {
   Task<Survey> ask(std::vector<std::string> hosts);
   static void explain_wait(const Survey& survey, const std::string& trouble);
   bool shares_ledger(const LauncherStatus& other) const {
-    return other.binding.ledger == agent_.binding().ledger;
+    const uint64_t own = agent_.binding().ledger;
+    return own != 0 ? other.binding.ledger == own : other.store == agent_.store();
   }
 
   RealLoop& loop_;

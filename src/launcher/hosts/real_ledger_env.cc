@@ -2,36 +2,27 @@
 
 #include <fmt/format.h>
 
-#include "base/malformed.h"
+#include "base/free_space.h"
 #include "epocharray/errors.hpp"
-#include "launcher/link/checked_json.h"
 #include "launcher/link/secret.h"
-#include "launcher/link/store_folder.h"
-#include "launcher/lost_ledger.h"
-#include "ledger/agent/peer_table.h"
 #include "ledger/backends/etcd_ledger.h"
-#include "ledger/record/ledger_record.h"
+#include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
 #include "platform/loop/awaitable.h"
-#include "storage/store/inspect.h"
-#include "storage/store/replay.h"
+#include "recovery/reopen/opening.h"
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEnd, term, index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, history, epoch, authors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
                                    has_compared_folders)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, is_listed_first, state,
-                                   binding, is_copy, member, log_end, has_data, saved_epochs,
-                                   lineage, folder_place, second_folder, obstacle, has_failed,
-                                   disks, busy, is_at_work, lacks_ledger, generation, epoch,
-                                   is_welcome, job_is_over, age_ms, workers_age_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, order, state, store,
+                                   binding, member, offer_id, offer, listed, empty_since, proposal,
+                                   promised, obstacle, has_failed, busy, is_at_work, lacks_ledger,
+                                   generation, epoch, is_welcome, job_is_over, age_ms,
+                                   workers_age_ms)
 
 namespace {
 
-namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 /// With more TLS handshakes at once, they would compete for the CPU and time out. With fewer, a
@@ -40,12 +31,8 @@ using namespace std::chrono_literals;
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kProbeLimit = 1s;
 constexpr const char* kHostsKey = "/hosts/";
-constexpr const char* kBindingFile = "ledger.json";
-/// With a site's etcd, ledger.json also has the `identity_of` the folder that it was written in,
-/// its own path, and its host's name.
-constexpr const char* kFolderField = "folder";
-constexpr const char* kPathField = "path";
-constexpr const char* kHostField = "host";
+constexpr Duration kTimeToCreate = 20s;
+constexpr std::string_view kPollPath = "/launcher?";
 
 std::string prefix_of(const Settings& settings, uint64_t ledger) {
   return fmt::format("{}/{:016x}",
@@ -57,66 +44,23 @@ Tls tls_for_etcd(const Settings& settings) {
   return tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file, settings.etcd_key_file);
 }
 
-uint64_t history_of(uint64_t store, const wire::Incarnation& incarnation) {
-  return store ^ incarnation.id();
-}
-
-Lineage lineage_of(uint64_t store, const wire::Incarnation& incarnation, uint64_t epoch) {
-  Lineage lineage{history_of(store, incarnation), epoch};
-  for (const auto& author : incarnation.authors())
-    lineage.authors[author.first_epoch()] = author.process();
-  return lineage;
-}
-
-/// A damaged file counts as a missing one, with which a host asks the others for the ledger.
-LedgerBinding read_binding_file(const fs::path& file) {
-  try {
-    const std::optional<Json> json = read_checked_json(file);
-    return json ? json->get<LedgerBinding>() : LedgerBinding();
-  } catch (const Malformed&) {
-  } catch (const Json::exception&) {
-  }
-  monitoring::announce(LogLevel::warning,
-                       file.string() + " is damaged. Asking the other hosts for the ledger");
-  return {};
-}
-
-/// Where `path` has one of `marks`, and its end.
-std::vector<size_t> cuts_of(const std::string& path, std::string_view marks) {
-  std::vector<size_t> cuts;
-  for (size_t at = 0; at <= path.size(); ++at) {
-    if (at == path.size() || marks.find(path[at]) != marks.npos) cuts.push_back(at);
-  }
-  return cuts;
-}
-
-/// What another host's --dir may stand for on this one. Some of its names, or words in them, may
-/// differ from host to host. So these are all paths that begin like one of the two, and end like
-/// the other, when both are cut after as many names or words, from either end.
-std::set<fs::path> counterparts(const std::string& own, const std::string& other) {
-  std::set<fs::path> paths{other};
-  const auto splice = [&](size_t in_own, size_t in_other) {
-    paths.insert({own.substr(0, in_own) + other.substr(in_other),
-                  other.substr(0, in_other) + own.substr(in_own)});
-  };
-  for (const std::string_view marks : {"/", "/-_."}) {
-    const std::vector<size_t> ours = cuts_of(own, marks), theirs = cuts_of(other, marks);
-    for (size_t i = 0; i < std::min(ours.size(), theirs.size()); ++i) {
-      splice(ours[i], theirs[i]);
-      splice(ours.rbegin()[i], theirs.rbegin()[i]);
-    }
-  }
-  return paths;
+std::string path_of(const LedgerEnv::PollOptions& poll) {
+  Json json{
+      {"with_offer", poll.with_offer}, {"with_list", poll.with_list}, {"proposer", poll.proposer}};
+  if (poll.whole_disk) json["whole_disk"] = *poll.whole_disk;
+  return std::string(kPollPath) + etcd::encode(json.dump());
 }
 
 }  // namespace
 
-bool is_another_folder_of(uint64_t ledger, const fs::path& other, const fs::path& own) try {
-  const std::optional<Json> contents = read_checked_json(other / kBindingFile);
-  return contents && contents->value("ledger", uint64_t{0}) == ledger &&
-         !fs::equivalent(other / kBindingFile, own / kBindingFile);
-} catch (const std::exception&) {
-  return false;
+LedgerEnv::PollOptions parse_poll(std::string_view path) {
+  if (!path.starts_with(kPollPath)) return {};
+  const Json json = Json::parse(etcd::decode(path.substr(kPollPath.size())));
+  LedgerEnv::PollOptions poll{.with_offer = json.at("with_offer"),
+                              .with_list = json.at("with_list"),
+                              .proposer = json.at("proposer")};
+  if (json.contains("whole_disk")) poll.whole_disk = json["whole_disk"].get<size_t>();
+  return poll;
 }
 
 std::string encode_status(const LauncherStatus& status) {
@@ -146,18 +90,18 @@ class RealLedgerEnv::Api final : public EtcdApi {
   Task<> write_key(std::string key, std::string value) {
     co_await client_.call("kv/put", etcd::put(prefix_ + key, value));
   }
-  Task<bool> write_key_if_unchanged(std::string key, uint64_t revision, std::string value) {
-    const Json request = etcd::put_if_unchanged(prefix_ + key, revision, value);
-    const Json reply = co_await client_.call("kv/txn", request);
-    co_return reply.value("succeeded", false);
-  }
-  Task<Key> read_key(std::string key) {
+  Task<std::string> read_key(std::string key) {
     const Json reply = co_await client_.call("kv/range", etcd::get(prefix_ + key));
-    if (!reply.contains("kvs")) co_return Key();
-    const Json& entry = reply["kvs"].at(0);
-    const Key found{etcd::bytes_at(entry, "value"), etcd::number_at(entry, "mod_revision")};
-    co_return found;
+    co_return reply.contains("kvs") ? etcd::bytes_at(reply["kvs"].at(0), "value") : "";
   }
+
+  Task<> erase_keys() { return change("kv/deleterange", etcd::get_all_under(prefix_ + "/")); }
+
+  Task<wire::LedgerRecord> read_record() {
+    const std::string bytes = co_await read_etcd_record(client_, prefix_);
+    co_return parse_ledger_record(bytes);
+  }
+
   Task<LedgerKeys> read_keys(uint64_t revision) {
     return read_ledger_keys(client_, prefix_, revision);
   }
@@ -182,13 +126,6 @@ class RealLedgerEnv::Api final : public EtcdApi {
     for (const Json& entry : reply.at("kvs")) hosts.push_back(etcd::bytes_at(entry, "value"));
     co_return hosts;
   }
-  Task<Lineage> last_commit() override {
-    const std::string bytes = co_await read_etcd_record(client_, prefix_);
-    if (bytes.empty()) co_return Lineage();
-    const wire::LedgerRecord record = parse_ledger_record(bytes);
-    co_return lineage_of(record.store(), record.incarnation(), record.commit_epoch());
-  }
-
   Task<Probe> probe() override {
     const Json reply = co_await within(env_.loop_, kProbeLimit,
                                        client_.call("maintenance/status", Json::object()));
@@ -200,20 +137,15 @@ class RealLedgerEnv::Api final : public EtcdApi {
   }
   Task<std::vector<EtcdMember>> list_members() override {
     const Json list = co_await client_.call("cluster/member/list", Json::object());
-    std::vector<EtcdMember> members, with_old_url;
+    std::vector<EtcdMember> members;
     for (const Json& entry : list.at("members")) {
-      const std::string url = entry.at("peerURLs").at(0);
-      const EtcdMember member{.id = etcd::number_at(entry, "ID"),
-                              .host = host_of_member_url(url),
-                              .learner = entry.value("isLearner", false)};
-      if (url != member_url(member.host)) with_old_url.push_back(member);
-      members.push_back(member);
+      members.push_back({.id = etcd::number_at(entry, "ID"),
+                         .host = host_of_member_url(entry.at("peerURLs").at(0)),
+                         .learner = entry.value("isLearner", false)});
     }
-    co_await renew_urls(with_old_url);
     co_return members;
   }
 
-  bool may_add_members() const override { return !keeps_old_urls_; }
   Task<> add_learner(std::string host) override {
     const Json urls = Json::array({member_url(host)});
     return change("cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}});
@@ -234,42 +166,24 @@ class RealLedgerEnv::Api final : public EtcdApi {
   void move_on() override { client_.move_past(client_.current_endpoint()); }
 
  private:
-  /// For members that an older version has added. It can't use our URLs, and must be able to finish
-  /// a run that we refuse. So they stay until our workers have written the record.
-  Task<> renew_urls(std::vector<EtcdMember> members) {
-    std::string bytes;
-    if (!members.empty()) bytes = co_await read_etcd_record(client_, prefix_);
-    wire::LedgerRecord record;
-    keeps_old_urls_ = record.ParseFromString(bytes) && record.format() == 1;
-    if (keeps_old_urls_) co_return;
-    for (const EtcdMember& member : members) {
-      const Json request{{"ID", std::to_string(member.id)},
-                         {"peerURLs", Json::array({member_url(member.host)})}};
-      co_await change("cluster/member/update", request);
-    }
-  }
   Task<> change(std::string method, Json request) { co_await client_.call_once(method, request); }
 
   RealLedgerEnv& env_;
   EtcdClient client_;
   std::string prefix_;
-  bool keeps_old_urls_ = false;
 };
 
-RealLedgerEnv::RealLedgerEnv(RealLoop& loop, const HostList& hosts,
-                             const std::vector<Settings>& workers, const fs::path& folder,
-                             bool may_discard_binding)
+RealLedgerEnv::RealLedgerEnv(RealLoop& loop, const HostList& hosts, const Settings& settings,
+                             HostFolder& folder)
     : loop_(loop),
       hosts_(hosts),
-      workers_(workers),
-      settings_(workers.front()),
-      binding_file_(folder / kBindingFile),
-      may_discard_binding_(may_discard_binding),
+      settings_(settings),
+      folder_(folder),
       http_(loop, tls_from_secret(settings_.secret), kAskedAtOnce),
       any_voter_(std::make_unique<Api>(*this)),
       own_member_(std::make_unique<Api>(*this)) {
   if (settings_.etcd_endpoints.empty())
-    member_.emplace(loop, hosts, settings_.secret, folder / "etcd");
+    member_.emplace(loop, hosts, settings_.secret, folder.path() / "etcd");
 }
 
 RealLedgerEnv::~RealLedgerEnv() = default;
@@ -317,17 +231,11 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
                           std::optional<LauncherStatus>& answer) {
   bool is_refused = false;
   try {
-    Url url = hosts_.launcher_url(host);
-    url.port = options.port.value_or(url.port);
-    std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
-    if (options.whole_disk) path = fmt::format("{}{}", kWholeDiskPath, *options.whole_disk);
-    if (!options.folder.empty()) path += kFolderMark + etcd::encode(options.folder);
+    const Url url = hosts_.launcher_url(host);
+    const std::string path = path_of(options);
     const HttpClient::Limits limits{options.timeout, options.timeout};
     const HttpResponse response = co_await http_.post(url, path, "{}", limits);
     auto status = Json::parse(response.body).get<LauncherStatus>();
-    if (!options.folder.empty() && status.second_folder.empty())
-      status.second_folder =
-          find_second_folder(status.binding.ledger, options.folder, status.job.folder);
     // One launcher under two names must not count twice.
     if (status.host == host) answer = std::move(status);
   } catch (const std::exception& error) {
@@ -338,102 +246,25 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
   if (is_refused) refusing_.insert(host);
 }
 
-std::string RealLedgerEnv::find_second_folder(uint64_t ledger, const fs::path& dir,
-                                              const fs::path& other_dir) const {
-  if (ledger == 0 || dir == other_dir) return "";
-  for (const fs::path& place : counterparts(dir, other_dir)) {
-    const fs::path second = place / hosts_.self;
-    if (!is_another_folder_of(ledger, second, binding_file_.parent_path())) continue;
-    return fmt::format(
-        "{0} was given --dir {1}, and another host --dir {2}. One may be a copy of the other's "
-        "store, since {0} has that store in {3} too. Give all hosts the original, or all the copy. "
-        "If {1} has only taken that one's place, run this on {0}: {4}",
-        hosts_.self, dir.string(), other_dir.string(), place.string(), move_aside_command(second));
-  }
-  return "";
+wire::DiskSummary RealLedgerEnv::in_brief(const wire::DiskSummary& disk) const {
+  return epocharray::in_brief(disk);
 }
 
-LedgerBinding RealLedgerEnv::read_binding() const {
-  const LedgerBinding binding = read_binding_file(binding_file_);
-  if (binding.ledger == 0 || binding.members.empty() == !member_ || may_discard_binding_)
-    return binding;
-  throw UsageError(fmt::format("the store in {} was made {} --etcd, and must be used so",
-                               binding_file_.parent_path().string(), member_ ? "with" : "without"));
-}
-
-LedgerEnv::Found RealLedgerEnv::examine_disks() {
-  Found found;
-  for (const Settings& worker : workers_) {
-    found.has_data |= has_written_files(worker.data_folder);
-    try {
-      const DiskSummary disk =
-          summarize_manifest(StoreInspector(worker.data_folder).manifest(), worker.name);
-      if (disk.store() == 0) continue;
-      const Lineage lineage =
-          lineage_of(disk.store(), disk.ledger().incarnation(), disk.committed().commit().epoch());
-      merge_into(found.saved_epochs, {{lineage.history, lineage.epoch}});
-      if (lineage.epoch > found.lineage.epoch) {
-        found.lineage = lineage;
-        found.host = disk.ledger().own_machine();
-      }
-      found.hosts_with_blocks.insert(disk.machines().begin(), disk.machines().end());
-      for (const wire::Identity& identity : disk.ledger().identities()) {
-        if (identity.folder_place() != 0)
-          found.recorded_places.emplace(identity.machine(), identity.folder_place());
-      }
-    } catch (const std::exception&) {
-      // That folder's worker will report it.
-    }
+OpeningPlan RealLedgerEnv::plan_opening(std::span<const wire::Offer> offers,
+                                        const OpeningTerms& terms) {
+  const OpeningOptions options{
+      .random = random_id(),
+      .block_bytes = settings_.block_bytes != 0 ? settings_.block_bytes : kDefaultBlockBytes,
+      .lease = settings_.failure_timeout,
+      .back_to_epoch = terms.unlisted_are_gone ? settings_.back_to_epoch : std::nullopt,
+      .allows_missing_data = settings_.allows_missing_data};
+  OpeningPlan plan = epocharray::plan_opening(offers, terms, options);
+  // An opening closes the store to an older version, so a job that will be refused makes none.
+  if (plan.record && !plan.record->saved_run().has_command()) {
+    if (const std::string why = why_refused(*plan.record, settings_); !why.empty())
+      throw UsageError(why);
   }
-  return found;
-}
-
-LedgerEnv::Found RealLedgerEnv::examine_folder() {
-  Found found = examine_disks();
-  found.binding = read_binding();
-  found.folder_place = settings_.folder_place;
-  if (member_) member_->note_members(found.binding.members);
-  found.member_is_intact = member_ && member_->is_intact();
-  if (member_ || found.binding.ledger == 0) return found;
-  const Json contents = read_checked_json(binding_file_).value();
-  const std::string written_in = contents.value(kFolderField, "");
-  const fs::path written_at = path_in(contents.value(kPathField, Json("")));
-  const fs::path folder = binding_file_.parent_path();
-  const std::string written_on = contents.value(kHostField, found.host);
-  // A snapshot of a file system has the original's identity. But unlike a store that was moved, it
-  // leaves the original where that was.
-  const fs::path original = written_at.parent_path();
-  if (!original.empty() && is_another_folder_of(found.binding.ledger, original, folder))
-    found.original_beside = original;
-  found.is_copy = !found.original_beside.empty() ||
-                  (!written_in.empty() && written_in != identity_of(folder)) ||
-                  (!written_on.empty() && written_on != hosts_.self);
-  try {
-    // It was moved, or is an older version's.
-    if (!found.is_copy && written_at != fs::canonical(binding_file_)) save(found.binding);
-  } catch (const std::system_error&) {
-    // The disk is full. The next launcher tries again.
-  }
-  return found;
-}
-
-void RealLedgerEnv::save(const LedgerBinding& binding) {
-  Json contents = binding;
-  if (!member_) {
-    contents[kFolderField] = identity_of(binding_file_.parent_path());
-    contents[kHostField] = hosts_.self;
-    contents[kPathField] = json_of_path(fs::weakly_canonical(binding_file_));
-  }
-  replace_file(binding_file_, with_checksum(std::move(contents)), Durability::synced);
-  if (member_) member_->note_members(binding.members);
-}
-
-void RealLedgerEnv::restore(const LedgerBinding& binding) {
-  try {
-    if (read_file(binding_file_).value_or("").empty()) save(binding);
-  } catch (const std::system_error&) {
-    // The disk has failed, or the removal is still under way. The next call tries again.
-  }
+  return plan;
 }
 
 MemberState RealLedgerEnv::member_state() const {
@@ -444,51 +275,63 @@ void RealLedgerEnv::erase_member() {
   if (member_) member_->erase();
 }
 
-Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, std::string record) {
+Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, wire::LedgerRecord record) {
   LedgerBinding binding{.ledger = random_id()};
   if (member_) member_->start_new_cluster(binding.ledger);
-  while (member_ && binding.member_id == 0) {
+  for (const Time limit = loop_.now() + kTimeToCreate; member_ && binding.member_id == 0;) {
+    if (loop_.now() >= limit || member_->state() == MemberState::failing) {
+      const bool is_full = tells_of_full_disk(member_->trouble());
+      throw std::runtime_error(fmt::format("its first member, on {}, {} ({})", hosts_.self,
+                                           is_full ? "is out of disk" : "does not start",
+                                           member_->trouble()));
+    }
     try {
       const EtcdApi::Probe probe = co_await local_etcd(0).probe();
       binding.ledger = probe.ledger;
       binding.member_id = probe.member_id;
+      binding.members.push_back({.id = binding.member_id, .host = hosts_.self});
+      member_->note_healthy();
     } catch (const std::runtime_error&) {
-      // It is still starting. The launcher gives up in the end.
+      // It is still starting.
     }
   }
-  if (member_) {
-    member_->note_healthy();
-    binding.members.push_back({.id = binding.member_id, .host = hosts_.self});
-  }
+  // A site's etcd would otherwise keep the keys of every job. No worker is left to read these.
+  const LedgerBinding old = folder_.load().binding;
+  if (!member_ && old.store == record.store() && old.members.empty() && record.old_lease_ms() == 0)
+    co_await any_voter_of(old).erase_keys();
   status.members = binding.members;
-  co_await any_voter_->aim(binding.ledger, endpoints_of(binding)).create(status, record);
+  const std::string bytes = serialize(std::move(record));
+  co_await any_voter_of(binding).create(status, bytes);
   co_return binding;
+}
+
+RealLedgerEnv::Api& RealLedgerEnv::any_voter_of(const LedgerBinding& binding) {
+  if (binding.ledger == 0) throw std::runtime_error("the ledger is lost");
+  return any_voter_->aim(binding.ledger, endpoints_of(binding));
 }
 
 EtcdApi& RealLedgerEnv::etcd(const LedgerBinding& binding) {
   const std::vector<std::string> endpoints = endpoints_of(binding);
-  any_voter_->aim(binding.ledger, endpoints);
+  any_voter_of(binding);
   // All launchers find a new ledger through its first member, and would keep using that one. So
   // once the ledger has all its voters, the hosts without a member spread over them.
   const bool has_grown = std::ssize(endpoints) == wanted_voters(int(hosts_.hosts.size()));
-  if (has_grown && !std::exchange(has_chosen_voter_, true) && binding.member_id == 0)
+  if (has_grown && std::exchange(has_chosen_voter_of_, binding.ledger) != binding.ledger &&
+      binding.member_id == 0)
     any_voter_->use_endpoint(hosts_.order());
   return *any_voter_;
 }
 
 Task<> RealLedgerEnv::write_key(const LedgerBinding& binding, std::string key, std::string value) {
-  return any_voter_->aim(binding.ledger, endpoints_of(binding))
-      .write_key(std::move(key), std::move(value));
+  return any_voter_of(binding).write_key(std::move(key), std::move(value));
 }
 
-Task<bool> RealLedgerEnv::write_key_if_unchanged(const LedgerBinding& binding, std::string key,
-                                                 uint64_t revision, std::string value) {
-  return any_voter_->aim(binding.ledger, endpoints_of(binding))
-      .write_key_if_unchanged(std::move(key), revision, std::move(value));
+Task<std::string> RealLedgerEnv::read_key(const LedgerBinding& binding, std::string key) {
+  return any_voter_of(binding).read_key(std::move(key));
 }
 
-Task<RealLedgerEnv::Key> RealLedgerEnv::read_key(const LedgerBinding& binding, std::string key) {
-  return any_voter_->aim(binding.ledger, endpoints_of(binding)).read_key(std::move(key));
+Task<wire::LedgerRecord> RealLedgerEnv::read_record(const LedgerBinding& binding) {
+  return any_voter_of(binding).read_record();
 }
 
 EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {
@@ -508,28 +351,6 @@ Task<std::optional<LedgerEnv::Sample>> RealLedgerEnv::sample(std::string host, u
     co_return sample;
   } catch (const std::exception&) {
     co_return std::nullopt;
-  }
-}
-
-std::vector<LedgerEnv::Summary> RealLedgerEnv::summarize_disks() {
-  std::vector<Summary> disks;
-  for (const DiskSummary& disk : summarize_workers(workers_)) {
-    disks.push_back({.brief = etcd::encode(in_brief(disk).SerializeAsString()),
-                     .whole = etcd::encode(disk.SerializeAsString())});
-  }
-  return disks;
-}
-
-LedgerEnv::Rebuilt RealLedgerEnv::plan_rebuild(const std::vector<std::string>& disks) {
-  std::vector<DiskSummary> summaries;
-  summaries.reserve(disks.size());
-  for (const std::string& disk : disks)
-    summaries.push_back(wire::parse<DiskSummary>(etcd::decode(disk)));
-  try {
-    const ReopenPlan plan = epocharray::plan_rebuild(summaries, settings_);
-    return {serialize(plan.record), plan.description};
-  } catch (const NeedsWholeSummary& need) {
-    return {.needs_whole = need.index};
   }
 }
 

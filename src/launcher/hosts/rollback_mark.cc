@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kMarkFile = "mark";
+constexpr const char* kMarkFile = "launcher.mark";
 /// A mark whose folder is missing is kept this long, since the folder may only be unmounted, or be
 /// in another launcher's container.
 constexpr auto kOrphanAfter = std::chrono::hours(24);

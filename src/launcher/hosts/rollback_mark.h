@@ -1,8 +1,8 @@
-// Tells whether the folder of a member of etcd was put back to a snapshot.
+// Tells whether a host's folder was put back to a snapshot.
 //
-// Nothing on a disk can show that. So while the member runs, its launcher keeps incrementing a
-// counter, both in that folder and in the host's memory, and the next launcher compares the two.
-// After a reboot there is nothing to compare, which is always safe: the member is then quarantined.
+// Nothing on a disk can show that. So while a job runs, its launcher keeps incrementing a counter,
+// both in that folder and in the host's memory, and the next launcher compares the two. After a
+// reboot there is nothing to compare, which is always safe: an opening then needs more witnesses.
 #pragma once
 
 #include <filesystem>

@@ -46,6 +46,8 @@ bool has_reported_result();
 /// when the launcher no longer listens to it, even if a script has put it in another process group.
 /// Throws UsageError if the process has left the launcher's job already.
 void report_joining();
+/// Tells the launcher that this worker has caught up with the job, and `Settings::job_began_at`.
+void report_running(uint64_t job_began_at);
 /// Tells the launcher that this worker is about to enter the job's last barrier.
 void report_leaving();
 /// Tells the launcher which generation has passed the last barrier, and where its rank 0 was. It
@@ -101,6 +103,7 @@ constexpr int kReportDescriptor = 3;
 struct Report {
   enum class Kind {
     joining,
+    running,
     failure,
     result,
     no_ledger,

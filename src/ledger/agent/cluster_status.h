@@ -38,8 +38,6 @@ struct ClusterStatus {
   /// The ledger was created with --new while some hosts were silent, and a majority of the hosts
   /// has not joined it yet.
   bool tentative = false;
-  /// A worker's disk records a later commit than the ledger does. Only --rebuild-ledger mends that.
-  bool outdated = false;
   /// The Raft term of the controller that wrote this.
   uint64_t term = 0;
   bool operator==(const ClusterStatus&) const = default;
@@ -59,7 +57,6 @@ struct StatusReading {
 
   Ledger::Tolerance fault_tolerance(int machines) const {
     using enum Ledger::Tolerance;
-    if (status.outdated) return not_yet;
     // Each Raft term since the status was written may mean that a leader was lost, which its own
     // controller could not record. So the tolerance counts as one less for each such term.
     if (status.tolerance <= int64_t(term - status.term))

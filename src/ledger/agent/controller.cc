@@ -62,12 +62,9 @@ Task<bool> Controller::reconcile() {
   };
   if (is_early && std::ranges::any_of(members, has_yet_to_follow)) co_return true;
   if (!has_checked_own_member_) co_await check_own_member(members);
-  const bool outdated = co_await is_outdated();
-  if (outdated) co_await check_own_member(members);  // That verdict is final.
 
   if (std::exchange(status_.members, members) != members) members_changed_at_ = loop_.now();
   status_.tentative = last.status.tentative && !most_hosts_have_joined();
-  status_.outdated = last.status.outdated || outdated;
   const Reconfiguration change = plan();
   note_in_status(change);
   if (status_ != last.status) co_await etcd_.write_status(last.revision, status_);
@@ -96,26 +93,6 @@ void Controller::note_in_status(const Reconfiguration& change) {
   status_.replacing = is_replacing_ || (is_voter_down && !has_polled_hosts_);
   status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_likely_to_succeed);
   status_.term = setup_.term;
-  if (change.voters == 3 && some_list_a_removed_voter()) {
-    status_.tolerance = std::min(status_.tolerance, 0);
-    status_.reconfiguring = true;
-  }
-}
-
-/// After a reboot, launchers that still list four voters would start three members, of which two
-/// are a quorum (`may_start_without_quorum`). So commits wait until the launchers have saved the
-/// shorter list. They don't wait for ever, since a launcher's disk may have failed.
-bool Controller::some_list_a_removed_voter() const {
-  const auto is_removed = [this](const EtcdMember& listed) {
-    return !listed.learner && std::ranges::count(status_.members, listed.id, &EtcdMember::id) == 0;
-  };
-  const auto lists_one = [&](const EtcdMember& member) {
-    const auto host = hosts_.find(member.host);
-    return host != hosts_.end() && host->second.member == MemberState::healthy &&
-           std::ranges::any_of(host->second.binding.members, is_removed);
-  };
-  return loop_.now() < members_changed_at_ + kTimeToStart &&
-         std::ranges::any_of(status_.members, lists_one);
 }
 
 /// Looking for spares has a task of its own, so hosts that are long gone don't delay the news that
@@ -148,8 +125,6 @@ Task<> Controller::refresh(std::vector<std::string> hosts) {
     if (latest_poll_[answer.host] != poll) continue;
     const bool belongs =
         answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
-    if (belongs && !answer.saved_epochs.empty())
-      reports_[answer.launcher] = {answer.lineage, answer.saved_epochs};
     const bool may_join = answer.binding.ledger == 0 && !is_foreign(setup_.self, answer);
     if (belongs || may_join) hosts_[answer.host] = answer;
   }
@@ -188,7 +163,6 @@ MemberHealth Controller::health_of(const EtcdMember& member) {
 /// A running job may yet refuse a host that it did not list, which would leave with its vote.
 std::vector<std::string> Controller::find_spares() const {
   std::vector<std::string> spares;
-  if (!etcd_.may_add_members()) return spares;
   const bool job_runs = std::ranges::any_of(hosts_, [](const auto& host) {
     return host.second.is_welcome && host.second.busy && !host.second.job_is_over;
   });
@@ -200,6 +174,9 @@ std::vector<std::string> Controller::find_spares() const {
       continue;
     spares.push_back(name);
   }
+  // A host that has yet to join may be unable to reach etcd.
+  std::ranges::stable_partition(
+      spares, [this](const std::string& host) { return hosts_.at(host).binding.ledger != 0; });
   std::ranges::stable_partition(
       spares, [this](const std::string& host) { return !has_failed_before(host); });
   return spares;
@@ -258,25 +235,6 @@ Task<> Controller::check_own_member(std::vector<EtcdMember> members) {
   }
   has_checked_own_member_ = is_sound;
   if (!is_sound) throw std::runtime_error("no other member agrees with this host's");
-}
-
-/// Whether some disk records a later commit than the ledger does. This is the last defence against
-/// members that have forgotten commits. The disks were read before the ledger, so a commit in
-/// between can't cause a false alarm.
-Task<bool> Controller::is_outdated() {
-  if (reports_ == checked_reports_) co_return false;
-  Reports reports = reports_;
-  const Lineage in_ledger = co_await etcd_.last_commit();
-  for (const auto& [launcher, report] : reports) {
-    const auto& [lineage, on_disks] = report;
-    if (have_parted(in_ledger, lineage)) continue;  // A copy of the store says nothing of this one.
-    for (const auto& [history, epoch] : on_disks) {
-      const bool is_comparable = history == in_ledger.history || in_ledger.history == 0;
-      if (is_comparable && epoch > in_ledger.epoch) co_return true;
-    }
-  }
-  checked_reports_ = std::move(reports);
-  co_return false;
 }
 
 Task<> Controller::carry_out(Reconfiguration change) {

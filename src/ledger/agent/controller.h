@@ -31,7 +31,6 @@ class Controller {
   /// Returns whether a change is under way.
   Task<bool> reconcile();
   void note_in_status(const Reconfiguration& change);
-  bool some_list_a_removed_voter() const;
   Task<> poll_hosts_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
@@ -43,7 +42,6 @@ class Controller {
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;
   Task<> check_own_member(std::vector<EtcdMember> members);
-  Task<bool> is_outdated();
   Task<> carry_out(Reconfiguration change);
 
   Loop& loop_;
@@ -69,10 +67,6 @@ class Controller {
   /// By host, the id of the launcher that failed to start a member. Commits wait only briefly when
   /// that host is tried again.
   std::map<std::string, uint64_t> failed_launchers_;
-  /// By launcher, what it has told of the disks. And what the ledger has last been checked against.
-  using Reports = std::map<uint64_t, std::pair<Lineage, SavedEpochs>>;
-  Reports reports_;
-  Reports checked_reports_;
   uint64_t compacted_at_ = 0;
   Scope scope_;
 };

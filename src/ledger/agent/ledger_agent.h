@@ -1,9 +1,10 @@
-// The state machine by which a launcher finds, makes or rebuilds its store's ledger, and looks
-// after this host's member of etcd. docs/architecture.md lists its states, and tests/sim/launchers
+// The state machine by which a launcher finds its job's ledger, or opens the store with a new one,
+// and leaves a ledger that is lost. docs/architecture.md lists its states, and tests/sim/launchers
 // runs it against a model of etcd.
 #pragma once
 
-#include "ledger/agent/controller.h"
+#include "ledger/agent/opener.h"
+#include "ledger/agent/own_member.h"
 #include "ledger/agent/peer_table.h"
 
 namespace epocharray {
@@ -27,26 +28,38 @@ class LedgerAgent {
     Duration unavailable_timeout{};
     /// Sentences that end in the command with --new, and with --rebuild-ledger.
     std::string new_advice;
-    std::string rebuild_advice;
+    std::function<std::string()> rebuild_advice;
     /// Commands that move this host's folder away, and that open etcd's ports in a firewall.
     std::string move_aside_command;
     std::string open_ports_command;
-    /// Not empty if --dir holds data under another host's name, which may have been this host's.
-    /// It names that folder, and says how to go on with it. No new store is made beside it.
-    std::string renaming_advice;
   };
 
-  /// Throws UsageError if this host's folder can't be used.
-  LedgerAgent(Loop& loop, LedgerEnv& env, Options options);
+  /// This host's workers.
+  class Workers {
+   public:
+    virtual ~Workers() = default;
+    /// Whether some are in a generation that works. Its ledger is then the store's newest.
+    virtual bool are_running() const = 0;
+    virtual bool is_job_over() const = 0;
+    /// Returns once none is left. They may start again after the next `wait_until_ready`.
+    virtual Task<> stop_for_opening() = 0;
+  };
+
+  LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options options);
 
   /// Returns when workers may start. If that takes long it logs why, and in the end it throws.
-  /// If all that is wrong is that this host's ledger does not answer, it first asks
+  /// If all that is wrong is that the job's ledger does not answer, it first asks
   /// `is_worth_waiting`, and may then wait as long again.
   Task<> wait_until_ready(std::function<Task<bool>()> is_worth_waiting = nullptr);
 
-  /// The caller fills in the fields that describe its job.
-  LauncherStatus status(bool with_disks = false, std::optional<size_t> whole_disk = {}) const;
+  /// Answers a poll. The caller fills in the fields that describe its job.
+  LauncherStatus answer(const LedgerEnv::PollOptions& poll);
   const LedgerBinding& binding() const { return self_.binding; }
+  uint64_t store() const { return self_.store; }
+  /// Whether this host was a witness of its ledger's opening.
+  bool has_opening() const;
+  /// Keeps it for the next opening. Throws if the disk fails.
+  void note_ending(const wire::Ending& ending);
   /// The --dir of each host of the job that has answered.
   std::set<std::string> folders_of_hosts() const { return peers_.folders(); }
   /// Whether other hosts' workers may depend on this launcher.
@@ -58,53 +71,37 @@ class LedgerAgent {
 
  private:
   using State = LauncherState;
+  using Answers = std::vector<LauncherStatus>;
 
   // Asking other launchers.
   Task<> consult_peers_forever();
-  Task<> consult_peers();
-  Task<std::vector<LauncherStatus>> ask(std::vector<std::string> hosts,
-                                        LedgerEnv::PollOptions options);
-  Task<std::vector<LauncherStatus>> poll_own_job(std::vector<std::string> hosts,
-                                                 LedgerEnv::PollOptions options);
+  Task<Answers> ask(std::vector<std::string> hosts);
   std::vector<std::string> a_few_hosts();
-  Task<> search();
-  Task<> create_if_all_are_empty();
-  Task<> create(bool tentative, std::string record);
-  Task<> help_ledger_back();
-  bool is_held_by_the_job_before(const std::vector<LauncherStatus>& answers, Duration asked_at);
-  bool is_held_by_a_second_folder(const std::vector<LauncherStatus>& answers);
-  void compare_lineages(const std::vector<LauncherStatus>& answers, size_t asked);
-  void look_for_an_original(const std::vector<LauncherStatus>& answers, Duration asked_at);
-  void take_newer_list(const LedgerBinding& newer);
-  std::vector<std::string> witnesses() const;
-  std::vector<std::string> witnesses_of_only_voter() const;
-  Task<> start_after_witnesses();
-  bool is_held_by_another_store(uint64_t ledger);
+  bool is_held_by_another_store(uint64_t store);
 
-  // Rebuilding.
-  Task<> check_absent_members();
-  Task<std::optional<std::string>> ask_for_first_host_with_data();
-  Task<> coordinate_rebuild();
-  Task<> fetch_whole_summary(std::string host, size_t disk);
-  Task<> follow_rebuild();
-  void forget_ledger();
+  // Without a ledger.
+  Task<> search();
+  Task<> take_part_in_opening();
+  void look_for_ledger(const Answers& answers, uint64_t store);
+  bool should_coordinate(const Answers& answers) const;
+  Task<> coordinate(uint64_t store);
+  bool is_due(const OpeningPlan& plan, const Answers& offering);
+  std::string describe(const OpeningPlan& refused) const;
+  Task<> open(OpeningPlan plan);
+
+  // With one.
+  Task<> check_ledger();
+  bool is_beyond_hope(const Answers& answers);
+  bool is_out_of_everybodys_reach(const Answers& answers) const;
+  Task<> leave_ledger(std::string why);
 
   // Asking the ledger.
+  void aim_at(const LedgerBinding& ledger);
   Task<> follow_ledger_forever();
   Task<> follow_ledger();
   void apply_status(const StatusReading& reading);
-  void end_quarantine();
   Task<> read_known_hosts(EtcdApi& etcd);
 
-  // Asking this host's member.
-  Task<> watch_member_forever();
-  void note_probe(const std::optional<EtcdApi::Probe>& probe);
-  Task<> compare_member_forever();
-  Task<> compare_member();
-  Task<> check_checksums();
-  Task<bool> speaks_for_a_quorum(std::string host, LedgerBinding binding);
-
-  void start_member();
   void bind(const LedgerBinding& binding);
   void enter(State state);
   void fail(std::string reason);
@@ -112,60 +109,53 @@ class LedgerAgent {
     return self_.binding.ledger != 0 ? self_.binding : heard_of_;
   }
   bool has_heard_enough() const;
-  std::string obstacle() const;
-  std::string silent_ledger_obstacle(const std::vector<LauncherStatus>& answers) const;
   Duration age() const { return loop_.now() - started_; }
   Duration poll_period() const;
 
   Loop& loop_;
   LedgerEnv& env_;
-  const Options options_;
-  /// This host's index in --hosts.
-  const size_t order_;
+  Workers& workers_;
+  /// The operator's word holds only until this launcher first has a ledger.
+  Options options_;
   const Time started_ = loop_.now();
 
   LauncherStatus self_;
+  HostRecord record_;
   PeerTable peers_;
   bool some_were_silent_ = false;
   /// How far it has gone through the list of hosts, and at what age it may go on.
   size_t hosts_swept_ = 0;
   Duration sweep_due_{};
-  /// When every listed host had first answered, while the ledger was contested.
-  std::optional<Time> heard_all_at_;
-  std::set<std::string> hosts_with_blocks_;
-  /// Until `compare_lineages` has found no fault, this host keeps away from the ledger.
-  bool may_be_a_copy_ = false;
-  bool hears_a_copy_ = false;
-  /// For `look_for_an_original`: as in LedgerEnv::Found, and by host, the launcher that last said
-  /// that its folder is a copy.
-  std::string original_beside_;
-  std::map<std::string, uint64_t> copies_heard_;
-  /// Then `look_for_an_original` decides whether it may join, and no second folder holds it back.
-  bool began_as_a_copy_ = false;
-  /// Its member is intact, and starts as soon as that is so.
-  bool member_is_due_ = false;
-  /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.
-  LedgerBinding heard_of_;
-  /// Of its own disks, while this host takes part in a rebuild.
-  std::vector<LedgerEnv::Summary> summaries_;
-  /// While it coordinates one: the answers with the summaries of the disks, by host.
-  std::map<std::string, LauncherStatus> offers_;
+
+  Opener opener_{loop_, env_, self_, record_};
+  Time searching_since_ = started_;
+  /// The host that has last asked for a promise, or told of a ledger.
+  std::string proposer_;
+  /// While it coordinates: the unlisted hosts that the disks name, since when the offers have been
+  /// enough, and when it may try again after a failure.
+  std::set<std::string> missed_hosts_;
+  std::optional<Time> able_since_;
+  Time next_try_{};
   /// Sentences for the obstacle. Empty until a try to make a ledger has failed.
   std::string failure_to_create_;
-  /// The ledger that has accepted a write from this launcher.
-  uint64_t registered_with_ = 0;
+  std::optional<Time> created_ledger_at_;
+  bool has_given_way_ = false;
+
+  /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.
+  LedgerBinding heard_of_;
+  uint64_t left_ledger_ = 0;
+  bool is_registered_ = false;
   /// From the ledger's latest answer; nothing if the latest call failed.
   std::optional<StatusReading> reading_;
+  Time read_at_{};
+  Time had_hope_at_{};
   std::vector<std::string> known_hosts_;
   Time known_hosts_due_{};
 
-  bool member_is_healthy_ = false;
-  uint64_t member_starts_ = 0;
-  /// At the latest check.
-  bool checksums_held_ = true;
-  Time member_answered_at_ = started_;
-  std::optional<Controller> controller_;
+  std::optional<OwnMember> member_;
   Signal changed_;
+  Scope taking_part_;
+  Scope following_;
   Scope scope_;
 };
 

@@ -5,66 +5,70 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "base/log.h"
 #include "io/task.h"
 #include "ledger/agent/cluster_status.h"
 #include "ledger/agent/job_identity.h"
+#include "rpc/wire/records.pb.h"
 
 namespace epocharray {
 
 /// The states of a launcher. docs/architecture.md lists their transitions.
 enum class LauncherState {
-  checking,   ///< With --rebuild-ledger: it makes sure that the members left out don't answer.
-  offering,   ///< With --rebuild-ledger: it shows the summaries of its disks.
-  forgotten,  ///< With --rebuild-ledger: it has durably given up the old ledger.
-  searching,  ///< It belongs to no ledger.
-  creating,   ///< It is making a new ledger.
+  searching,  ///< It has no ledger. It looks for a live one, and offers its disks for a new one.
+  proposing,  ///< It asks the hosts that have made offers to promise themselves to its opening.
+  creating,   ///< All have promised, and it is making the new ledger.
   waiting,    ///< It belongs to a ledger, which its workers may not use yet.
   ready,      ///< Its workers may run.
 };
 
-/// The states of a host's member of etcd.
+/// The states of a host's member of etcd. One that has been healthy is never started again.
 enum class MemberState {
-  none,         ///< The host has no member.
-  quarantined,  ///< The launcher has not started it, because its disk might be old or damaged.
-  started,      ///< It has no leader, or does not answer.
-  failing,      ///< It has exited by itself, and has not been healthy since.
+  none,     ///< The host has no member, or it has ended.
+  started,  ///< It has no leader, or does not answer.
+  failing,  ///< It has exited before it was healthy, and is tried again without its files.
   healthy,
 };
 
-/// Which ledger a host belongs to. It is kept on the host's disk, as ledger.json.
+/// An opening, as its coordinator proposes it and as a host promises itself to it.
+struct Proposal {
+  uint64_t id = 0;  ///< Random, since openings that were abandoned may share a number.
+  uint64_t number = 0;
+  std::vector<std::string> witnesses;
+};
+
+/// The ledger that a launcher belongs to.
 struct LedgerBinding {
-  /// etcd's cluster id, or a random number in a site's etcd. 0 if the host belongs to no ledger.
+  /// etcd's cluster id, or a random number in a site's etcd. 0 for no ledger.
   uint64_t ledger = 0;
   /// As of this revision of the status key. Empty in a site's etcd.
   std::vector<EtcdMember> members;
   uint64_t revision = 0;
-  /// The id of the member whose files are on this host.
+  /// The id of the member that was last started on this host.
   uint64_t member_id = 0;
+  uint64_t store = 0;
+  /// The id and the number of the opening that made it.
+  uint64_t opening = 0;
+  uint64_t number = 0;
   bool operator==(const LedgerBinding&) const = default;
 };
 
-/// For each *history*, which is one incarnation of one store, the highest epoch that some disk
-/// records as committed.
-using SavedEpochs = std::map<uint64_t, uint64_t>;
-
-/// How a host's disks, or a ledger, came to their last commit. Copies of a store share their
-/// ledger's id, so launchers can tell them apart only by this.
-struct Lineage {
-  uint64_t history = 0;
-  uint64_t epoch = 0;
-  /// By the first epoch of each (ledger/record/incarnation.h). Only the latest are sent to others.
-  std::map<uint64_t, uint64_t> authors;
-  bool operator==(const Lineage&) const = default;
+/// What a host must remember besides its workers' disks. It is kept as ledger.json.
+struct HostRecord {
+  /// The host serves no job whose opening has a lower number.
+  uint64_t number = 0;
+  /// The openings that it was a witness of, until its workers' disks tell of a later one.
+  std::vector<Proposal> promises;
+  /// The last ledger that it belonged to,
+  LedgerBinding binding;
+  /// and the last end of a job that it has seen.
+  wire::Ending ending;
 };
 
-/// The last entry of a member's Raft log. Raft takes the greater one for the better log.
-struct LogEnd {
-  uint64_t term = 0;
-  uint64_t index = 0;
-  auto operator<=>(const LogEnd&) const = default;
-};
+/// The number of an opening, and an epoch of its ledger.
+using PointInHistory = std::pair<uint64_t, uint64_t>;
 
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
 struct LauncherStatus {
@@ -72,29 +76,25 @@ struct LauncherStatus {
   /// A random number that names this launcher process.
   uint64_t launcher = 0;
   JobIdentity job;
-  /// It is the first of its own --hosts.
-  bool is_listed_first = false;
+  /// Its index in its own --hosts.
+  uint64_t order = 0;
   LauncherState state = LauncherState::searching;
+  /// That of its ledger, or else of its disks. 0 if they are empty.
+  uint64_t store = 0;
   LedgerBinding binding;
-  /// Its folder is a copy, and the keys that `binding` names in a site's etcd may still serve the
-  /// original. That ends once it hears a launcher that has started workers on a folder that is no
-  /// copy.
-  bool is_copy = false;
   MemberState member = MemberState::none;
-  /// Only while its member is quarantined.
-  LogEnd log_end;
-  bool has_data = false;
-  /// What its own disks recorded when it started, or now if it was asked `with_disks`. That is
-  /// merged with what the hosts that it has polled report.
-  SavedEpochs saved_epochs;
-  Lineage lineage;
-  /// Where its folder is (`StoreFolder::place`), and where its disks say that each host's was. The
-  /// latter is not sent.
-  uint32_t folder_place = 0;
-  std::map<std::string, uint32_t> recorded_places;
-  /// If it was asked with a `folder`: in words for the operator, that one of the two hosts has a
-  /// second folder of its ledger, just where the other's --dir points.
-  std::string second_folder;
+  /// Names its present offer. 0 if it makes none.
+  uint64_t offer_id = 0;
+  /// That offer and its --hosts, if it was asked for them.
+  wire::Offer offer;
+  std::vector<std::string> listed;
+  /// With the offer: its workers' folders have been empty ever since then. Zeros if that is
+  /// unknown.
+  PointInHistory empty_since;
+  /// Its own opening, while it is `proposing`.
+  Proposal proposal;
+  /// The ids of the last opening that it has promised itself to, and of the offer that it had then.
+  std::pair<uint64_t, uint64_t> promised;
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;
@@ -130,9 +130,6 @@ class EtcdApi {
   /// Adds this host's name to a list. A host that joins a running job is in nobody's --hosts.
   virtual Task<> register_host() = 0;
   virtual Task<std::vector<std::string>> registered_hosts() = 0;
-  /// The last commit in the ledger's record. Its history is 0 if there is no record yet.
-  virtual Task<Lineage> last_commit() = 0;
-
   struct Probe {
     uint64_t ledger = 0;
     uint64_t member_id = 0;
@@ -143,9 +140,6 @@ class EtcdApi {
   virtual Task<Probe> probe() = 0;
   virtual Task<std::vector<EtcdMember>> list_members() = 0;
 
-  /// False if the last `list_members` found a ledger that an older version may still want to use.
-  /// That version could not dial a member that this one has added.
-  virtual bool may_add_members() const { return true; }
   virtual Task<> add_learner(std::string host) = 0;
   /// etcd refuses this until the learner has caught up.
   virtual Task<> promote(uint64_t member_id) = 0;
@@ -157,6 +151,38 @@ class EtcdApi {
   virtual void move_on() = 0;
 };
 
+/// What the launchers know of an opening besides the offers.
+struct OpeningTerms {
+  /// The hosts in the --hosts of any launcher that makes an offer.
+  std::vector<std::string> listed;
+  /// The operator's word: --new, and --rebuild-ledger.
+  bool silent_are_empty = false;
+  bool unlisted_are_gone = false;
+  /// By host, as in LauncherStatus.
+  std::map<std::string, PointInHistory> empty_since;
+};
+
+struct DiskPlace {
+  std::string host;
+  size_t index = 0;
+};
+
+struct OpeningPlan {
+  /// The new ledger's first record. Nothing if the store can't be opened from these offers.
+  std::optional<wire::LedgerRecord> record;
+  /// If set, there is no plan yet: it needs the whole summary of this disk.
+  std::optional<DiskPlace> needs_whole;
+  /// The hosts that are missed: those that made no offer, those that have lost their part of the
+  /// store, and those that look for it in another folder than they had.
+  std::set<std::string> silent;
+  std::set<std::string> empty;
+  std::set<std::string> misplaced;
+  /// The offers show no commit.
+  bool is_new = false;
+  /// For the operator: the epoch, and what was left out.
+  std::string description;
+};
+
 /// Use it on the loop. Calls that return no task may block on the disk, and throw if that fails.
 class LedgerEnv {
  public:
@@ -166,67 +192,39 @@ class LedgerEnv {
 
   struct PollOptions {
     Duration timeout = std::chrono::seconds(1);
-    bool with_disks = false;
-    /// In a rebuild, the one of those disks whose summary is wanted whole.
+    bool with_offer = false;
+    /// The one of the offer's disks whose summary is wanted whole.
     std::optional<size_t> whole_disk;
-    /// Of the launchers to ask, if it is not this job's.
-    std::optional<uint16_t> port;
-    /// This host's --dir, if `LauncherStatus::second_folder` is wanted.
-    std::string folder;
+    bool with_list = false;
+    /// If not empty, this host has a proposal that the launchers should come and read.
+    std::string proposer;
   };
   /// The status of those launchers that answer, in the order of `hosts`.
   virtual Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
                                                  PollOptions options) = 0;
 
-  /// What the host's folder held when the launcher started.
-  struct Found {
-    LedgerBinding binding;
-    bool has_data = false;
-    SavedEpochs saved_epochs;
-    /// The member's files are known to be exactly as its last launcher left them.
-    bool member_is_intact = false;
-    /// The hosts that hold the store's blocks, as of the last commit that its disks record.
-    std::set<std::string> hosts_with_blocks;
-    Lineage lineage;
-    /// The name that this host had then. Empty if they record none.
-    std::string host;
-    uint32_t folder_place = 0;
-    std::map<std::string, uint32_t> recorded_places;
-    /// As in LauncherStatus. `save` ends it.
-    bool is_copy = false;
-    /// The folder that it was copied from, if that is still on this host.
-    std::string original_beside;
-  };
-  virtual Found examine_folder() = 0;
-  /// Only what the workers' disks tell, as they are now. They may be in use.
-  virtual Found examine_disks() = 0;
-  /// Writes ledger.json durably.
-  virtual void save(const LedgerBinding& binding) = 0;
+  /// Reads ledger.json, and writes it durably.
+  virtual HostRecord load() = 0;
+  virtual void save(const HostRecord& record) = 0;
+  /// What this host offers, but for what is in ledger.json. No worker may be running.
+  virtual wire::Offer examine_disks() = 0;
+  /// As in recovery/reopen.
+  virtual wire::DiskSummary in_brief(const wire::DiskSummary& disk) const = 0;
+  virtual OpeningPlan plan_opening(std::span<const wire::Offer> offers,
+                                   const OpeningTerms& terms) = 0;
 
   /// Never `healthy`: it is the caller who probes. `note_healthy` ends the state `failing`.
   virtual MemberState member_state() const = 0;
   virtual void note_healthy() = 0;
   /// Why the member last failed to start or to go on, in its own words. Empty if that is not known.
   virtual std::string member_trouble() const { return ""; }
-  /// Whether the process that was last noted healthy still runs. A probe would take a second to
-  /// notice its death, and by then the job may have recovered and committed, counting on that
-  /// member.
-  virtual bool healthy_process_runs() const = 0;
-  /// Of a quarantined member. Zeros if its files can't be read.
-  virtual LogEnd log_end() = 0;
-  /// Whether the member is quarantined because a healthy process has exited with an error.
-  virtual bool member_has_crashed() const = 0;
-  /// Starts the member with the files that it has, or restarts it. It is restarted when it dies,
-  /// unless it has crashed. If it has no files, it joins the members of `cluster`, and fails if
-  /// there are none.
+  /// Starts a member without any files, which joins the members of `cluster`.
   virtual void start_member(const std::vector<EtcdMember>& cluster) = 0;
   virtual void erase_member() = 0;
-  /// Its next start makes its database anew from as far back in its log as possible.
-  virtual void suspect_database() {}
 
-  /// Makes a ledger with that status, and with that record unless it is empty. Unless it is in a
-  /// site's etcd, its only member is on this host. Throws std::runtime_error.
-  virtual Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) = 0;
+  /// Makes a ledger with that status and that record. Unless it is in a site's etcd, its only
+  /// member is on this host. Throws std::runtime_error.
+  virtual Task<LedgerBinding> create_ledger(ClusterStatus status, wire::LedgerRecord record) = 0;
   /// Clients of a ledger. The first uses any of its voters, and the second only this host's member.
   virtual EtcdApi& etcd(const LedgerBinding& binding) = 0;
   virtual EtcdApi& local_etcd(uint64_t ledger) = 0;
@@ -244,20 +242,6 @@ class LedgerEnv {
   /// is given. Nothing if there is no answer within a second.
   virtual Task<std::optional<Sample>> sample(std::string host, uint64_t ledger,
                                              uint64_t revision) = 0;
-
-  /// As in recovery/reopen/reopen.h. Both throw UsageError for a refusal.
-  struct Summary {
-    std::string brief;
-    std::string whole;
-  };
-  struct Rebuilt {
-    std::string record;
-    std::string description;
-    /// If set, there is no plan yet: it needs the whole summary of the disk with this index.
-    std::optional<size_t> needs_whole;
-  };
-  virtual std::vector<Summary> summarize_disks() = 0;
-  virtual Rebuilt plan_rebuild(const std::vector<std::string>& disks) = 0;
 };
 
 }  // namespace epocharray

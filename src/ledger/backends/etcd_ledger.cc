@@ -79,13 +79,11 @@ Json status_request(const std::string& prefix, uint64_t revision, const ClusterS
   return etcd::put_if_unchanged(prefix + kStatusKey, revision, value.dump());
 }
 
-/// A status that an older version wrote has no checksum.
 ClusterStatus status_in(const Json& entry, uint64_t latest_revision) {
   Json status = Json::parse(etcd::bytes_at(entry, "value"));
   const Json expected = status["checksum"];
   status.erase("checksum");
-  if ((!expected.is_null() && expected != digest_of(status)) ||
-      etcd::number_at(entry, "mod_revision") > latest_revision)
+  if (expected != digest_of(status) || etcd::number_at(entry, "mod_revision") > latest_revision)
     throw std::runtime_error("its list of members is damaged");
   return status.get<ClusterStatus>();
 }

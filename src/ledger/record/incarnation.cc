@@ -105,10 +105,20 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   *copy.mutable_finished_launches() = record.finished_launches();
   copy.set_lease_ms(record.lease_ms());
   copy.set_own_machine(machine);
+  if (!needs_quorums(record)) return copy;
+  *copy.mutable_commit_machines() = record.commit_machines();
+  *copy.mutable_machines() = machines_of_members(record);
+  *copy.mutable_purpose() = record.purpose();
+  copy.set_has_job_committed(record.has_job_committed());
   return copy;
 }
 
+const MachineList& machines_of_commit(const wire::LedgerCopy& copy, const wire::CommitId& commit) {
+  return commit.generation() >= copy.generation() ? copy.machines() : copy.commit_machines();
+}
+
 bool differ(wire::LedgerCopy a, const wire::LedgerCopy& b) {
+  if (a.generation() / kGenerationsPerCopy != b.generation() / kGenerationsPerCopy) return true;
   a.set_generation(b.generation());
   return a.SerializeAsString() != b.SerializeAsString();
 }

@@ -10,6 +10,7 @@
 
 #include <string>
 
+#include "ledger/record/quorum.h"
 #include "rpc/wire/convert.h"
 
 namespace epocharray {
@@ -62,7 +63,14 @@ std::string why_not_replaceable(const wire::Incarnation& disk, CommitId committe
 
 /// What a disk on `machine` keeps of the record.
 wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::string& machine);
-/// Whether two copies differ in more than the generation in which they were made.
+/// The machines that made `commit`, which is the last on the disk that keeps `copy`. Empty if
+/// version 0.1 made it, or there has been none.
+const MachineList& machines_of_commit(const wire::LedgerCopy& copy, const wire::CommitId& commit);
+
+/// A disk's copy is renewed whenever the generation reaches a multiple of this, and a new ledger
+/// begins at the next one. So no generation in which a program has run is ever repeated.
+constexpr uint64_t kGenerationsPerCopy = 100;
+/// Whether a disk that has one of the copies needs the other.
 bool differ(wire::LedgerCopy a, const wire::LedgerCopy& b);
 
 }  // namespace epocharray

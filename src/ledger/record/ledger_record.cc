@@ -20,10 +20,8 @@ wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes) {
 std::string serialize(wire::LedgerRecord record) {
   // Two messages, one after the other, are read as one.
   wire::LedgerRecord lists;
-  if (record.incarnation().authors_size() != 0) {
-    lists.mutable_incarnation()->mutable_authors()->Swap(
-        record.mutable_incarnation()->mutable_authors());
-  }
+  lists.set_allocated_incarnation(record.release_incarnation());
+  lists.mutable_commit_machines()->Swap(record.mutable_commit_machines());
   lists.mutable_identities()->Swap(record.mutable_identities());
   lists.mutable_members()->Swap(record.mutable_members());
   lists.mutable_exclusions()->Swap(record.mutable_exclusions());

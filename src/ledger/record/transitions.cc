@@ -179,6 +179,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest) {
   record.set_commit_epoch(record.commit_epoch() + 1);
   record.set_map_digest(map_digest);
   record.clear_old_lease_ms();
+  if (needs_quorums(record)) *record.mutable_commit_machines() = machines_of_members(record);
   save_run(record, is_guest);
   record.clear_suspicions();
   record.clear_timeout_aborts();

@@ -90,6 +90,9 @@ DiskSummary in_brief(DiskSummary summary) {
   summary.set_is_brief(true);
   summary.clear_machines();
   summary.mutable_ledger()->clear_identities();
+  summary.mutable_ledger()->clear_commit_machines();
+  summary.mutable_ledger()->clear_machines();
+  summary.mutable_ledger()->clear_purpose();
   summary.mutable_ledger()->clear_launches();
   summary.mutable_ledger()->clear_finished_launches();
   summary.mutable_ledger()->clear_unsaved_commands();

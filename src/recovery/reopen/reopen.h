@@ -1,7 +1,7 @@
-// Reopening a store whose ledger is lost, from the workers' disks alone. journal/reopening.md has
-// the reasoning, and tests/model/reopen.pml checks it.
+// Making a store's ledger from the workers' disks alone. journal/reopening.md has the reasoning,
+// and tests/model/reopen.pml checks it.
 //
-// Once the operator has confirmed that the ledger and all absent hosts are gone, the caller
+// Once the rules of opening.h, or the operator, say that no absent host matters, the caller
 //   1. makes sure that no worker runs on the listed hosts, and that none of those hosts will follow
 //      the old ledger again;
 //   2. calls `summarize_folder` for every worker's folder on each of them;
@@ -60,6 +60,10 @@ struct ReopenPlan {
   /// The new ledger's first record, for `serialize` in ledger/record/ledger_record.h. No job is
   /// running in it, and the first commit will wait until every old lease has run out.
   wire::LedgerRecord record;
+  /// The indices of a disk that has recorded the chosen commit, and of the one with the latest copy
+  /// of the old ledger.
+  size_t leader = 0;
+  size_t latest_ledger = 0;
   /// The folders, by name, that have the chosen commit's blocks, each with the commit as of which
   /// it has them. That is the chosen one, or one since which no block has changed.
   std::map<std::string, Stamp> usable_disks;

@@ -14,8 +14,8 @@
 namespace epocharray {
 namespace {
 
-/// A disk that has missed more reopenings than this is refused, and must be emptied by hand.
-constexpr int kMaxAncestors = 256;
+/// A disk that has missed more openings than this is refused, and must be emptied by hand.
+constexpr int kMaxAncestors = 1024;
 
 /// The disks that are not empty, by name.
 using Disks = std::vector<const DiskSummary*>;
@@ -95,6 +95,9 @@ Disks choose_incarnations(const Disks& disks) {
     if (std::ranges::all_of(leading, is_known)) chosen.push_back(disk);
   }
   if (chosen.empty()) refuse_separate_reopenings(leading);
+  const auto number_of = [](const DiskSummary* disk) { return incarnation_of(*disk).number(); };
+  const uint64_t latest = number_of(std::ranges::max(chosen, {}, number_of));
+  std::erase_if(chosen, [&](const DiskSummary* disk) { return number_of(disk) != latest; });
   for (const DiskSummary* disk : chosen) {
     if (committed(*disk) != committed(*chosen[0])) refuse_separate_reopenings(chosen);
   }
@@ -151,7 +154,7 @@ void note_undone_commits(wire::Incarnation& incarnation, const Disks& disks, con
     const auto has_replaced_it = [&](const DiskSummary* leader) {
       return find_ancestor(incarnation_of(*leader), incarnation_of(*disk).id()) != nullptr;
     };
-    if (disk->under_way().epoch() == incarnation.base().epoch() + 1 &&
+    if (disk->under_way().epoch() > incarnation.base().epoch() &&
         std::ranges::none_of(chosen, has_replaced_it)) {
       add_undone(incarnation, decode(disk->under_way()));
     }
@@ -228,7 +231,7 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
         std::max({generation, disk->ledger().generation(), disk->committed().commit().generation(),
                   disk->prepared().commit().generation()});
   }
-  record.set_generation(generation + 1);
+  record.set_generation((generation / kGenerationsPerCopy + 1) * kGenerationsPerCopy);
   record.set_old_lease_ms(lease_ms);
   return parse_ledger_record(serialize(record));  // Throws if a summary was garbled.
 }
@@ -301,11 +304,12 @@ std::string describe_damage(std::span<const DiskSummary> summaries) {
 std::string give_up_missed_commits(const Disks& disks, const DiskSummary& leader,
                                    wire::LedgerRecord& record) {
   std::string refusal;
-  std::set<std::string> machines;
+  std::map<uint64_t, std::set<std::string>> machines_by_incarnation;
   for (const DiskSummary* disk : disks) {
     const CommitId commit = committed(*disk);
     const auto* ancestor = find_ancestor(record.incarnation(), commit.incarnation);
     if (ancestor == nullptr || raw(commit.stamp.epoch) != ancestor->last_epoch() + 1) continue;
+    std::set<std::string>& machines = machines_by_incarnation[commit.incarnation];
     machines.insert(disk->ledger().own_machine());
     const bool was_saved = !is_undone(record.incarnation(), commit) || machines.size() > 1 ||
                            disk->committed().run().state() == wire::Run::FINISHED;
@@ -346,10 +350,12 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
   const Disks disks = disks_of_one_store(summaries);
   const Disks chosen = choose_incarnations(disks);
   const DiskSummary& leader = *chosen[0];
-  for (const DiskSummary* disk : {&leader, &with_latest_ledger(disks, chosen)}) {
+  const DiskSummary& latest_ledger = with_latest_ledger(disks, chosen);
+  for (const DiskSummary* disk : {&leader, &latest_ledger}) {
     if (disk->is_brief()) throw NeedsWholeSummary(disk - summaries.data());
   }
-  ReopenPlan plan{first_record(disks, chosen, random, lease)};
+  ReopenPlan plan{first_record(disks, chosen, random, lease), size_t(&leader - summaries.data()),
+                  size_t(&latest_ledger - summaries.data())};
   const std::string missed_commit = give_up_missed_commits(disks, leader, plan.record);
 
   std::set<std::string> absent;

@@ -75,14 +75,15 @@ void Process::start() {
     if (!news.error.empty()) ++counts["sim.checkpoints_failed"];
     if (news.stops) ++counts["sim.stops_told"];
   };
-  worker_.emplace(
-      context,
-      Worker::Seams{network,
-                    *disk_,
-                    ledger_,
-                    shared_memory_,
-                    {.folder = checkpoints_.get(), .tell = count_news}},
-      Worker::Hooks{[this](Time until) { hits_until_ = until; }, exit_for_disk, start_again});
+  Worker::Hooks hooks{[this](Time until) { hits_until_ = until; }, exit_for_disk, start_again};
+  hooks.is_running = [this](Epoch) { node_.machine.is_marked = node_.machine.has_opening = true; };
+  worker_.emplace(context,
+                  Worker::Seams{network,
+                                *disk_,
+                                ledger_,
+                                shared_memory_,
+                                {.folder = checkpoints_.get(), .tell = count_news}},
+                  hooks);
   client_.emplace(context, *worker_, hits_until_, cluster_.oracle, cluster_.report);
   scope_.spawn(run_program());
 }
@@ -107,6 +108,12 @@ Cluster::Cluster(const Scenario& scenario, Program program)
       oracle(report, !scenario.leaves_two_copies),
       program(std::move(program)) {
   ledger.on_swap = [this](const std::string& record) { observe(record); };
+  if (scenario.needs_quorums) {
+    wire::LedgerRecord first = new_ledger(StoreId{world.random().bits() | 1}, kBlockBytes);
+    first.mutable_incarnation()->set_number(1);
+    ledger.version = 1;
+    ledger.record = serialize(first);
+  }
   for (const int workers : scenario.machines) add_machine(workers);
 }
 
@@ -146,6 +153,8 @@ Settings Cluster::settings_of(const Node& node) const {
           .start = node.machine.start.value_or(start_),
           .earlier_launches = node.machine.earlier_launches,
           .leaves_two_copies = scenario.leaves_two_copies,
+          .is_marked = node.machine.is_marked,
+          .has_opening = node.machine.has_opening,
           .data_folder = node.name,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
           .disk_bytes = scenario.disk_bytes,
@@ -285,7 +294,7 @@ void Cluster::stop_unadmitted_workers() {
 
 bool Cluster::job_has_ended() const {
   return oracle.ledger().state() == wire::LedgerRecord::ENDED &&
-         oracle.ledger().generation() > first_generation_;
+         oracle.ledger().generation() != first_generation_;
 }
 
 bool Cluster::is_finished() const {

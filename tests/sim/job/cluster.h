@@ -64,6 +64,9 @@ struct Machine {
   /// Its launcher's --start-timeout, if that is not the scenario's.
   std::optional<Duration> start_timeout;
   bool has_power = true;
+  /// As in Settings.
+  bool is_marked = true;
+  bool has_opening = false;
   bool is_gone = false;
   /// It has a fault that stays, so its workers need not finish.
   bool is_crippled = false;

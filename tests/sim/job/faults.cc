@@ -65,6 +65,7 @@ void Faults::start_late(const Machine& punctual, Duration duration) {
 
 void Faults::replace_disk(Node& node, const SimDisk* old) {
   node.lost_disks.push_back(node.disk);
+  node.machine.is_marked = node.machine.has_opening = false;
   if (old == nullptr) return node.disk.wipe();
   node.disk = *old;
   node.disk.faults = node.lost_disks.back().faults;

@@ -4,7 +4,6 @@
 #include "storage/store/replay.h"
 
 namespace epocharray::sim {
-namespace {
 
 DiskSummary summarize(const Node& node) {
   const std::string first = node.disk.contents(store::name_of(FileId{0}));
@@ -13,8 +12,6 @@ DiskSummary summarize(const Node& node) {
       summarize_manifest(store::replay({first, second}, node.name), node.name);
   return wire::parse<DiskSummary>(summary.SerializeAsString());
 }
-
-}  // namespace
 
 void Operator::lose_ledger() {
   cluster_.log("ledger", "is lost");
@@ -33,6 +30,14 @@ ReopenPlan Operator::reopen(const Machine* absent) {
   Random& random = cluster_.world.random();
   ReopenPlan plan = plan_reopening(summaries, random.bits(), cluster_.scenario.failure_timeout);
   cluster_.log("ledger", plan.description);
+  if (cluster_.scenario.needs_quorums) {
+    plan.record.mutable_incarnation()->set_number(cluster_.ledger.place + 2);
+    for (Machine& machine : cluster_.machines) machine.has_opening = false;
+    for (size_t index = 0; index < listed.size(); ++index) {
+      if (summaries[index].store() != 0 && !std::exchange(listed[index]->machine.has_opening, true))
+        plan.record.add_commit_machines()->set_name(summaries[index].ledger().own_machine());
+    }
+  }
   cluster_.replace_ledger(plan.record, listed.size());
   for (Node* node : listed) {
     cluster_.world.schedule(random.between({}, std::chrono::milliseconds(5)),

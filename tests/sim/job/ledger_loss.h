@@ -6,6 +6,8 @@
 
 namespace epocharray::sim {
 
+DiskSummary summarize(const Node& node);
+
 /// Does what the launchers do for `--rebuild-ledger`, with the same functions. Call it from outside
 /// any process.
 class Operator {

@@ -64,6 +64,7 @@ Scenario Scenario::of_seed(uint64_t seed) {
   scenario.scrub_bytes_per_s =
       random.pick<uint64_t>({0, 50 * kBlockBytes, Settings().scrub_bytes_per_s});
   scenario.machine_sharing = random.percent(80);
+  scenario.needs_quorums = random.percent(70);
   return scenario;
 }
 

@@ -45,6 +45,8 @@ struct Scenario {
   Fabric::Options fabric;
   /// Whether a restarted worker listens where its predecessor did.
   bool fixed_ports = false;
+  /// The store is one on several hosts (ledger/record/quorum.h).
+  bool needs_quorums = false;
   bool machine_sharing = true;
   /// If not, the job commits without repairs that find no room, as `export` does.
   bool leaves_two_copies = true;

@@ -58,16 +58,15 @@ void EtcdModel::kill(const std::string& host) {
   Member* member = member_on(host);
   if (member == nullptr) return;
   member->runs_from = world_.now() + kRestartDelay;
-  member->serves = member->was_noted_healthy = false;
+  member->serves = false;
+  member->is_failing = true;
+  member->has_ended = member->was_noted_healthy;
+  *member->files = {.cluster = member->files->cluster};
   member->leader_id = 0;
   postpone_election(*member);
 }
 
-void EtcdModel::exit(Member& member) {
-  member.has_crashed |= member.was_noted_healthy;
-  kill(member.host);
-  member.is_failing = true;
-}
+void EtcdModel::exit(Member& member) { kill(member.host); }
 
 EtcdModel::Member* EtcdModel::member_on(const std::string& host) {
   const auto found = members_.find(host);
@@ -75,7 +74,7 @@ EtcdModel::Member* EtcdModel::member_on(const std::string& host) {
 }
 
 bool EtcdModel::is_up(const Member& member) const {
-  return !member.has_crashed && world_.now() >= member.runs_from &&
+  return !member.has_ended && world_.now() >= member.runs_from &&
          reaches_(member.host, member.host);
 }
 

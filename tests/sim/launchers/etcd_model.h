@@ -25,9 +25,8 @@ struct Entry {
   ClusterStatus status;
   uint64_t status_revision = 0;
   std::set<std::string> hosts;
-  /// The workers' record. `history` is 0 while there is none.
-  uint64_t history = 0;
-  uint64_t epoch = 0;
+  /// The workers' record, if there is one yet.
+  std::shared_ptr<const wire::LedgerRecord> record;
 };
 
 /// What etcd keeps on the disk. `id` is 0 if there is nothing.
@@ -44,7 +43,7 @@ struct MemberFiles {
 
 class EtcdModel {
  public:
-  /// A process, which its launcher restarts a second after it dies, unless it has crashed.
+  /// A process. If it dies before it was healthy, its launcher tries again without its files.
   struct Member {
     std::string host;
     MemberFiles* files = nullptr;
@@ -52,7 +51,7 @@ class EtcdModel {
     size_t cluster_size = 0;
     bool has_waited_for_paused = false;
     bool is_failing = false;
-    bool has_crashed = false;
+    bool has_ended = false;
     bool was_noted_healthy = false;
     Duration runs_from{};
     /// It serves clients only once it has had a leader.

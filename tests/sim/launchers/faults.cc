@@ -88,7 +88,7 @@ class Faults {
   }
 
   /// Two hosts may each hear most hosts, and not each other. Only one ledger may be used, and the
-  /// hosts of the other are told to start again with empty folders.
+  /// hosts of the other are started again.
   void start_with_new_and_two_creators() {
     options_.may_be_new = true;
     hosts_.cut(machines_[0], machines_[1]);
@@ -99,7 +99,7 @@ class Faults {
     options_.may_be_new = false;
     const bool is_tie = hosts_.store(0).epoch == 0;
     for (const std::string& host : machines_) {
-      if (is_tie || !hosts_.is_working(host)) wipe(host);
+      if (is_tie || !hosts_.is_working(host)) hosts_.crash(host);
     }
   }
 
@@ -120,7 +120,8 @@ class Faults {
     wait(40s);
     hosts_.heal();
     wait(20s);
-    rebuild_after_a_blackout();
+    // With several hosts empty, the job might have moved to those.
+    if (snapshot.disk.store() == 0) rebuild_after_a_blackout();
   }
 
   /// The restored member's list has no other voter, and the others must not believe that.
@@ -195,11 +196,9 @@ class Faults {
   }
 
   /// Nothing shows the damage but the member's answers.
-  void damage_a_stopped_member() {
+  void damage_a_member_unnoticed() {
     const std::string host = random_.pick(voters());
-    random_.percent(50) ? hosts_.etcd().kill(host) : crash(machines_);
     folder(host).member.is_damaged = true;
-    launch(machines_, 1s);
     if (!world_.run_until([&] { return !folder(host).member.is_damaged; }, 30s))
       hosts_.report("a member that has lost revisions is not replaced");
   }
@@ -221,11 +220,9 @@ class Faults {
     if (folder(before[1]).member.id != sound) hosts_.report("a sound member was erased");
   }
 
-  void change_a_record_during_a_blackout() {
+  void change_a_members_record() {
     MemberFiles& damaged = folder(random_.pick(voters())).member;
-    crash(machines_);
     damaged.is_damaged = damaged.has_changed_record = true;
-    launch(machines_, 1s);
     if (!world_.run_until([&] { return !damaged.is_damaged; }, 30s))
       hosts_.report("a member with a changed record is not replaced");
   }
@@ -325,8 +322,12 @@ class Faults {
     const Names members = shuffled(voters());
     hosts_.crash(members[0]);
     const Folder own = folder(members[0]);
-    folder(members[0]).author = 1;
-    for (auto& [history, epoch] : folder(members[0]).commit) epoch += 1000;
+    wire::DiskSummary& disk = folder(members[0]).disk;
+    wire::Incarnation& copy = *disk.mutable_ledger()->mutable_incarnation();
+    copy.set_id(random_.bits());
+    copy.set_number(copy.number() + 1);
+    disk.mutable_committed()->mutable_commit()->set_incarnation(copy.id());
+    disk.mutable_committed()->mutable_commit()->set_epoch(store().epoch + 1000);
     hosts_.cut(members[0], members[1]);
     hosts_.launch(members[0], options_);
     wait(10s);
@@ -401,17 +402,17 @@ class Faults {
     return four;
   }
 
-  /// After a reboot, launchers that still listed four voters would start three. The two of those
-  /// that lack the commit could then elect each other.
+  /// The first of the four has missed commits. After a reboot, it must not stand in for another.
   void go_from_four_voters_to_three() {
     const Names four = lose_all_but_four();
     become_whole();
+    const Folder snapshot = folder(four[1]);
     hosts_.crash(four[0]);
     goes_on();
-    for (const std::string& host : voters()) {
-      if (voters().size() == 3 && folder(host).binding.members.size() > 3)
-        hosts_.report("three voters commit while " + host + " still lists four");
-    }
+    crash(four);
+    folder(four[1]) = snapshot;
+    launch({four[0], four[1], four[2]}, 1s);
+    wait(30s);
   }
 
   /// As a pause and a loss, with three voters and a spare, which may or may not get its member
@@ -510,41 +511,30 @@ class Faults {
   }
 
   void reboot_with_a_voter_cut_off_and_a_spare_down() {
-    Names back = voters();
+    Names back = some(machines_.size() - 1);
     crash(machines_);
     hosts_.at(random_.pick(back)).is_cut_from_etcd = true;
     launch(back, 1s);
     goes_on();
   }
 
-  /// The snapshot lacks little more than the last commit. That is known
-  /// to two members, one of which is cut off, and to the disks of the restored host and a late one.
-  void reboot_with_a_young_snapshot_and_a_voter_cut_off() {
-    const Names members = sorted(voters());  // Of equal members, the last ones start first.
-    const std::string &cut = members[4], &forgetful = members[random_.between(1, 3)];
-    Names others = machines_;
-    std::erase_if(others, [&](const std::string& host) { return folder(host).has_member; });
-    const std::string late = random_.pick(others);
-    for (const std::string& host : machines_) {
-      const bool remembers = host == members[0] || host == cut || host == forgetful;
-      hosts_.at(host).is_cut_from_etcd = !remembers;
-    }
+  /// The snapshot lacks little more than the last commit, which only a bare quorum has recorded.
+  /// Another of that quorum is late.
+  void reboot_with_a_young_snapshot_and_a_late_host() {
     std::map<std::string, Folder> before;
     for (const std::string& host : machines_) before[host] = folder(host);
     goes_on();
     crash(machines_);
-    for (const std::string& host : machines_) {
-      if (host != late) folder(host).commit = before[host].commit;
-    }
-    folder(forgetful).member = before[forgetful].member;
-    hosts_.heal_cuts();
-    hosts_.at(cut).is_cut_from_etcd = true;
+    Names quorum = shuffled(machines_);
+    std::erase_if(quorum, [&](const std::string& host) {
+      return folder(host).disk.committed().commit().epoch() < store().epoch;
+    });
+    folder(quorum.at(0)) = random_.percent(80) ? before[quorum[0]] : Folder();
+    hosts_.at(random_.pick(machines_)).is_cut_from_etcd = random_.percent(50);
     Names early = machines_;
-    std::erase(early, late);
+    std::erase(early, quorum.at(1));
     launch(early, 0s);
     world_.run_for(40s);
-    hosts_.heal();
-    rebuild_after_a_blackout();
   }
 
   /// One host starts the next job, on the other store, before the others hear that this one is
@@ -579,37 +569,52 @@ class Faults {
     for (const auto& [host, real] : unmounted) folder(host) = real;
   }
 
-  // ---- Faults that need the operator
-
-  void lose_every_member() {
-    crash(machines_);
-    for (const std::string& host : machines_) {
-      folder(host).has_member = false;
-      folder(host).member = {};
-    }
-    expect_advice();
-    rebuild_after_a_blackout();
+  /// The launchers live on, and open the store again by themselves.
+  void kill_most_members() {
+    const Names victims = shuffled(voters());
+    const size_t ledgers = store().ledgers.size();
+    for (size_t i = 0; i <= victims.size() / 2; ++i) hosts_.etcd().kill(victims[i]);
+    if (machines_.size() >= 3 && random_.percent(50)) hosts_.pause(random_.pick(machines_));
+    world_.run_for(1s);
+    goes_on();
+    if (store().ledgers.size() == ledgers) hosts_.report("a member has come back without its log");
   }
 
-  /// More than Raft can bear. The workers' disks are all that shows it.
-  void restore_every_member() {
-    std::map<std::string, Folder> snapshots;
-    for (const std::string& host : machines_) snapshots[host] = folder(host);
-    for (int commit = 0; commit < 3; ++commit) goes_on();
-    crash(machines_);
-    for (auto& [host, snapshot] : snapshots) {
-      snapshot.commit = folder(host).commit;
-      folder(host) = snapshot;
+  /// Hosts fail while they offer, promise and make the ledger, again and again.
+  void interrupt_openings() {
+    for (int tries = 0; tries < 6; ++tries) {
+      for (const std::string& host : some(random_.between(1, machines_.size())))
+        random_.percent(50) ? hosts_.crash(host) : hosts_.stop_launcher(host);
+      if (random_.percent(50)) hosts_.heal();
+      if (random_.percent(40)) isolate(random_.pick(machines_));
+      launch(machines_, 0s);
+      wait(random_.pick<Duration>({100ms, 500ms, 8s, 20s}));
     }
-    expect_advice();
-    rebuild_after_a_blackout();
   }
+
+  /// The job goes on without one host. Another is then put back, and has forgotten that.
+  void restore_a_disk_beside_a_host_that_was_left_out() {
+    const Names order = shuffled(machines_);
+    const Folder snapshot = folder(order[1]);
+    isolate(order[0]);
+    for (size_t i = 1; i < order.size(); ++i) hosts_.stop_launcher(order[i]);
+    launch(machines_, 0s);
+    goes_on();
+    hosts_.crash(order[1]);
+    folder(order[1]) = snapshot;
+    hosts_.heal();
+    for (size_t i = 2; i < order.size(); ++i) isolate(order[i]);
+    hosts_.launch(order[1], options_);
+    world_.run_for(40s);
+  }
+
+  // ---- Faults with the operator's help
 
   /// Between the tries the hosts may be started without the option.
   void interrupt_a_rebuilding() {
     for (int tries = 0; tries < 3; ++tries) {
       crash(machines_);
-      // These forget the old ledger, but never get to join the new one.
+      // These give up the old ledger, but never get to join the new one.
       for (const std::string& host : some(random_.below(machines_.size())))
         hosts_.at(host).is_cut_from_etcd = true;
       launch_to_rebuild();
@@ -641,20 +646,6 @@ class Faults {
     }
     launch(machines_, 1s);
     world_.run_for(60s);
-    hosts_.heal();
-    rebuild_after_a_blackout();
-  }
-
-  void expect_advice() {
-    const uint64_t epoch = store().epoch;
-    launch(machines_, 1s);
-    const auto is_advised = [this](const std::string& host) {
-      return hosts_.at(host).error.ends_with("--rebuild-ledger");
-    };
-    const bool advised =
-        world_.run_until([&] { return std::ranges::all_of(machines_, is_advised); }, 200s);
-    if (!advised || store().epoch != epoch)
-      hosts_.report("the launchers don't stop and name the command");
   }
 
   void rebuild_after_a_blackout() {
@@ -732,10 +723,30 @@ class Faults {
     return healthy >= wanted && healthy == voters().size();
   }
 
+  /// A job of two machines may have moved to any listed host, with a disk that has forgotten that.
+  /// So an opening may then wait for the hosts that are lost for good, until they are not listed.
+  void strike_off_lost_hosts_if_needed() {
+    const auto is_of_two = [this](const std::string& host) {
+      const wire::LedgerCopy& copy = folder(host).disk.ledger();
+      const auto has_two_witnesses = [](const Proposal& each) {
+        return each.witnesses.size() == 2;
+      };
+      return copy.machines_size() == 2 || copy.commit_machines_size() == 2 ||
+             std::ranges::any_of(folder(host).record.promises, has_two_witnesses);
+    };
+    if (machines_ == hosts_.names() || std::ranges::none_of(machines_, is_of_two)) return;
+    const Duration since = world_.now();
+    if (world_.run_until([&] { return store().commit_began > since; }, kTimeout / 2)) return;
+    options_.listed = machines_;
+    crash(machines_);
+    launch(machines_, 1s);
+  }
+
   /// Until every machine works, and the ledger has all its voters.
   void become_whole() {
     hosts_.heal();
     launch(machines_, 1s);
+    strike_off_lost_hosts_if_needed();
     const auto is_whole = [&] {
       return has_all_voters() && std::ranges::all_of(machines_, [this](const std::string& host) {
                return hosts_.is_working(host);
@@ -767,45 +778,45 @@ class Faults {
       EA_FAULT(start_with_new_and_two_creators, 3),
       EA_FAULT(start_on_two_hosts_and_restore_the_voter, 3),
       EA_FAULT(start_on_two_hosts_grow_and_restore_the_first, 3)};
-  static constexpr std::array kKinds = {
-      EA_FAULT(crash_some, 2),
-      EA_FAULT(crash_one_for_long, 3),
-      EA_FAULT(pause_some, 2),
-      EA_FAULT(pause_briefly, 2),
-      EA_FAULT(kill_a_follower, 3),
-      EA_FAULT(damage_a_running_member, 3),
-      EA_FAULT(damage_a_stopped_member, 3),
-      EA_FAULT(damage_the_leader_and_wipe_a_disk, 3),
-      EA_FAULT(change_a_record_during_a_blackout, 3),
-      EA_FAULT(cut_one_off, 3),
-      EA_FAULT(storm, 2),
-      EA_FAULT(wipe_a_disk, 3),
-      EA_FAULT(wipe_a_disk_twice, 3),
-      EA_FAULT(restore_an_old_disk, 3),
-      EA_FAULT(lose_the_voters_that_remember, 3),
-      EA_FAULT(lose_machines_for_good, 4),
-      EA_FAULT(lose_three_leaders, 6),
-      EA_FAULT(cut_two_leaders_off_and_lose_a_third, 8),
-      EA_FAULT(pause_a_voter_and_lose_another, 4),
-      EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
-      EA_FAULT(go_from_four_voters_to_three, 4),
-      EA_FAULT(pause_two_voters_as_a_host_returns, 5),
-      EA_FAULT(lose_a_voter_as_another_is_removed, 6),
-      EA_FAULT(lose_two_voters_unnoticed_and_then_another, 6),
-      EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
-      EA_FAULT(stop_and_start_again, 2),
-      EA_FAULT(start_again_without_a_voter, 3),
-      EA_FAULT(reboot_with_a_voter_cut_off, 4),
-      EA_FAULT(reboot_with_a_voter_cut_off_and_a_spare_down, 6),
-      EA_FAULT(reboot_with_a_young_snapshot_and_a_voter_cut_off, 6),
-      EA_FAULT(bring_a_voter_back_with_a_copy_of_the_store, 3),
-      EA_FAULT(run_another_job, 2),
-      EA_FAULT(overlap_with_another_job, 4),
-      EA_FAULT(start_with_most_folders_empty, 3),
-      EA_FAULT(lose_every_member, 2),
-      EA_FAULT(restore_every_member, 2),
-      EA_FAULT(split_the_hosts_after_half_a_rebuilding, 5),
-      EA_FAULT(interrupt_a_rebuilding, 2)};
+  static constexpr std::array kKinds = {EA_FAULT(crash_some, 2),
+                                        EA_FAULT(crash_one_for_long, 3),
+                                        EA_FAULT(pause_some, 2),
+                                        EA_FAULT(pause_briefly, 2),
+                                        EA_FAULT(kill_a_follower, 3),
+                                        EA_FAULT(damage_a_running_member, 3),
+                                        EA_FAULT(damage_a_member_unnoticed, 3),
+                                        EA_FAULT(damage_the_leader_and_wipe_a_disk, 3),
+                                        EA_FAULT(change_a_members_record, 2),
+                                        EA_FAULT(cut_one_off, 3),
+                                        EA_FAULT(storm, 2),
+                                        EA_FAULT(wipe_a_disk, 3),
+                                        EA_FAULT(wipe_a_disk_twice, 3),
+                                        EA_FAULT(restore_an_old_disk, 3),
+                                        EA_FAULT(lose_the_voters_that_remember, 3),
+                                        EA_FAULT(lose_machines_for_good, 4),
+                                        EA_FAULT(lose_three_leaders, 6),
+                                        EA_FAULT(cut_two_leaders_off_and_lose_a_third, 8),
+                                        EA_FAULT(pause_a_voter_and_lose_another, 4),
+                                        EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
+                                        EA_FAULT(go_from_four_voters_to_three, 4),
+                                        EA_FAULT(pause_two_voters_as_a_host_returns, 5),
+                                        EA_FAULT(lose_a_voter_as_another_is_removed, 6),
+                                        EA_FAULT(lose_two_voters_unnoticed_and_then_another, 6),
+                                        EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
+                                        EA_FAULT(stop_and_start_again, 2),
+                                        EA_FAULT(start_again_without_a_voter, 3),
+                                        EA_FAULT(reboot_with_a_voter_cut_off, 4),
+                                        EA_FAULT(reboot_with_a_voter_cut_off_and_a_spare_down, 6),
+                                        EA_FAULT(reboot_with_a_young_snapshot_and_a_late_host, 2),
+                                        EA_FAULT(bring_a_voter_back_with_a_copy_of_the_store, 3),
+                                        EA_FAULT(run_another_job, 2),
+                                        EA_FAULT(overlap_with_another_job, 4),
+                                        EA_FAULT(start_with_most_folders_empty, 3),
+                                        EA_FAULT(kill_most_members, 2),
+                                        EA_FAULT(interrupt_openings, 2),
+                                        EA_FAULT(restore_a_disk_beside_a_host_that_was_left_out, 3),
+                                        EA_FAULT(split_the_hosts_after_half_a_rebuilding, 5),
+                                        EA_FAULT(interrupt_a_rebuilding, 2)};
 #undef EA_FAULT
 
   World& world_;

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "ledger/record/incarnation.h"
+#include "recovery/reopen/opening.h"
+
 namespace epocharray::sim {
 namespace {
 
@@ -76,16 +79,6 @@ class Api final : public EtcdApi {
   Task<std::vector<std::string>> registered_hosts() override {
     const auto [entry, term] = co_await read();
     co_return std::vector<std::string>(entry->hosts.begin(), entry->hosts.end());
-  }
-  Task<Lineage> last_commit() override {
-    const auto [entry, term] = co_await read();
-    const Member* asked = hosts_.etcd().member_on(endpoints_[turn_ % endpoints_.size()]);
-    if (asked != nullptr && asked->files->has_changed_record) {
-      throw std::runtime_error("its record is damaged");
-    }
-    Lineage commit{entry->history, entry->epoch};
-    commit.authors[0] = 0;
-    co_return commit;
   }
   Task<Probe> probe() override {
     const Member* member = co_await find(false, 1s);
@@ -160,7 +153,7 @@ class Api final : public EtcdApi {
 }  // namespace
 
 /// One launcher process: the simulated LedgerEnv, the agent on it, and the stand-in for workers.
-class Launcher final : public LedgerEnv {
+class Launcher final : public LedgerEnv, LedgerAgent::Workers {
  public:
   Launcher(Hosts& hosts, Host& host, const LaunchOptions& options)
       : hosts_(hosts),
@@ -172,7 +165,8 @@ class Launcher final : public LedgerEnv {
         own_member_(loop_, hosts, host.name) {
     const uint64_t mark = std::exchange(host.marks_in_memory.at(store_), 0);
     is_intact_ = mark != 0 && mark == folder_.mark;
-    agent_.emplace(loop_, *this,
+    folder_.has_member = false;
+    agent_.emplace(loop_, *this, static_cast<LedgerAgent::Workers&>(*this),
                    LedgerAgent::Options{.hosts = options.listed,
                                         .self = host.name,
                                         .job = identify_job(options),
@@ -182,16 +176,25 @@ class Launcher final : public LedgerEnv {
                                         .start_timeout = 60s,
                                         .unavailable_timeout = 120s,
                                         .new_advice = "--new",
-                                        .rebuild_advice = "--rebuild-ledger"});
+                                        .rebuild_advice = [] { return "--rebuild-ledger"; }});
     scope_.spawn(work());
   }
   ~Launcher() override { hosts_.etcd().stop(host_.name); }
 
-  bool is_working() const { return workers_started_ && !job_is_over_; }
+  bool is_working() const { return has_workers_ && !job_is_over_; }
   void end_job() { job_is_over_ = true; }
   /// The real one is renewed all the time. No snapshot here is as young as one of its steps.
   void leave_mark() {
     if (is_intact_) host_.marks_in_memory.at(store_) = folder_.mark = loop_.random() | 1;
+  }
+
+  bool are_running() const override { return has_workers_ && loop_.now() < lease_until_; }
+  bool is_job_over() const override { return job_is_over_; }
+  Task<> stop_for_opening() override {
+    if (!std::exchange(has_workers_, false)) co_return;
+    scope_.clear();
+    scope_.spawn(work());
+    hosts_.note_loss();
   }
 
   void log(LogLevel, std::string_view message) override { hosts_.log(host_.name, message); }
@@ -202,9 +205,9 @@ class Launcher final : public LedgerEnv {
     co_await sleep(loop_, random.latency(kLatency));
     std::vector<LauncherStatus> answers;
     for (const std::string& name : names) {
-      const Launcher* other = hosts_.at(name).launcher.get();
+      Launcher* other = hosts_.at(name).launcher.get();
       if (other != nullptr && hosts_.reaches(host_.name, name))
-        answers.push_back(other->status(options.with_disks, options.whole_disk));
+        answers.push_back(other->answer(options));
     }
     const bool times_out = answers.size() < names.size() && random.percent(50);
     const Duration wait = times_out ? options.timeout : random.latency(kLatency);
@@ -212,75 +215,68 @@ class Launcher final : public LedgerEnv {
     co_return answers;
   }
 
-  Found examine_folder() override {
-    Found found{folder_.binding, !folder_.commit.empty(), folder_.commit, is_intact_,
-                folder_.hosts_with_blocks};
-    for (const auto& [history, epoch] : folder_.commit)
-      found.lineage = {history, epoch, {{0, folder_.author}}};
-    return found;
+  wire::Offer examine_disks() override {
+    wire::Offer offer;
+    *offer.add_disks() = folder_.disk;
+    offer.mutable_disks(0)->set_name(host_.name);
+    offer.set_is_marked(is_intact_);
+    return offer;
   }
-  Found examine_disks() override { return examine_folder(); }
-  void save(const LedgerBinding& binding) override {
+  wire::DiskSummary in_brief(const wire::DiskSummary& disk) const override {
+    return epocharray::in_brief(disk);
+  }
+  OpeningPlan plan_opening(std::span<const wire::Offer> offers,
+                           const OpeningTerms& terms) override {
+    return epocharray::plan_opening(offers, terms, {.random = loop_.random(), .block_bytes = 4096});
+  }
+  HostRecord load() override { return folder_.record; }
+  void save(const HostRecord& record) override {
+    const LedgerBinding& binding = record.binding;
     if (hosts_.stores_.at(1 - store_).ledgers.contains(binding.ledger)) {
       hosts_.report(host_.name + " has joined the ledger of the other job's store");
     }
-    if (binding.members != folder_.binding.members)
+    if (binding.members != folder_.record.binding.members)
       log(LogLevel::warning,
           fmt::format("{:04x} has members {}", uint16_t(binding.ledger), describe(binding)));
-    folder_.binding = binding;
+    folder_.record = record;
   }
 
   MemberState member_state() const override {
     if (!folder_.has_member) return MemberState::none;
     const Member* member = hosts_.etcd().member_on(host_.name);
-    if (member == nullptr || member->has_crashed) return MemberState::quarantined;
+    if (member == nullptr || member->has_ended) return MemberState::none;
     return member->is_failing ? MemberState::failing : MemberState::started;
   }
   void note_healthy() override {
-    if (Member* member = hosts_.etcd().member_on(host_.name)) {
-      member->is_failing = false;
-      member->was_noted_healthy = hosts_.world().now() >= member->runs_from;
-      member->cluster_size = 0;
-    }
-    is_intact_ = true;
-  }
-  bool healthy_process_runs() const override {
-    const Member* member = hosts_.etcd().member_on(host_.name);
-    return member != nullptr && member->was_noted_healthy;
-  }
-  LogEnd log_end() override {
-    const Entry* last = folder_.member.last;
-    return last != nullptr ? LogEnd{last->term, last->index} : LogEnd();
-  }
-  bool member_has_crashed() const override {
-    const Member* member = hosts_.etcd().member_on(host_.name);
-    return member != nullptr && member->has_crashed;
+    Member* member = hosts_.etcd().member_on(host_.name);
+    if (member == nullptr || member->files->id == 0) return;
+    member->is_failing = false;
+    member->was_noted_healthy = true;
   }
   void start_member(const std::vector<EtcdMember>& cluster) override {
     log(LogLevel::warning, "starts its member");
     folder_.has_member = true;
-    if (folder_.member.id == 0) folder_.member.cluster = folder_.binding.ledger;
+    folder_.member = {.cluster = folder_.record.binding.ledger};
     hosts_.etcd().start(host_.name, folder_.member, cluster.size());
   }
   void erase_member() override {
     hosts_.etcd().stop(host_.name);
-    folder_.has_member = is_intact_ = false;
+    folder_.has_member = false;
     folder_.member = {};
   }
 
-  Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override {
+  Task<LedgerBinding> create_ledger(ClusterStatus status, wire::LedgerRecord record) override {
     erase_member();
     folder_.has_member = true;
     hosts_.etcd().start_new_cluster(host_.name, folder_.member);
     const MemberFiles files = folder_.member;
     hosts_.stores_.at(store_).ledgers.insert(files.cluster);
     status.members = files.applied->members;
-    const uint64_t history = record.empty() ? 0 : loop_.random() | 1;
+    note_healthy();
     const std::function<bool(Entry&)> first_write = [&](Entry& entry) {
       entry.status = status;
       entry.status_revision = ++entry.revision;
-      entry.history = history;
-      entry.epoch = record.empty() ? 0 : std::stoull(record);
+      entry.record = std::make_shared<wire::LedgerRecord>(record);
       return true;
     };
     co_await aim_at_own_member(files.cluster).write(first_write);
@@ -308,19 +304,9 @@ class Launcher final : public LedgerEnv {
     const auto listed = std::ranges::find(state.members, files.id, &EtcdMember::id);
     if (listed != state.members.end() && listed->learner) co_return std::nullopt;
     const Sample sample{1 + state.revision - (files.is_damaged && !files.has_changed_record),
-                        files.is_damaged, !files.has_changed_record, state.epoch};
+                        files.is_damaged, !files.has_changed_record,
+                        state.record ? state.record->commit_epoch() : 0};
     co_return sample;
-  }
-
-  std::vector<Summary> summarize_disks() override {
-    const uint64_t epoch = folder_.commit.empty() ? 0 : folder_.commit.begin()->second;
-    return {{.brief = std::to_string(epoch) + " in brief", .whole = std::to_string(epoch)}};
-  }
-  Rebuilt plan_rebuild(const std::vector<std::string>& disks) override {
-    const auto epoch_of = [](const std::string& disk) { return std::stoull(disk); };
-    const auto latest = std::ranges::max_element(disks, {}, epoch_of);
-    if (latest->ends_with("brief")) return {.needs_whole = latest - disks.begin()};
-    return {*latest, "rebuilt"};
   }
 
  private:
@@ -333,8 +319,8 @@ class Launcher final : public LedgerEnv {
     return text;
   }
 
-  LauncherStatus status(bool with_disks, std::optional<size_t> whole_disk) const {
-    LauncherStatus status = agent_->status(with_disks, whole_disk);
+  LauncherStatus answer(const PollOptions& poll) {
+    LauncherStatus status = agent_->answer(poll);
     status.job_is_over = job_is_over_;
     if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
     return status;
@@ -351,7 +337,9 @@ class Launcher final : public LedgerEnv {
       co_return;
     }
     log(LogLevel::warning, "is ready");
-    workers_started_ = loop_.now();
+    if (!workers_started_) workers_started_ = loop_.now();
+    has_workers_ = true;
+    generation_ = {};
     while (!job_is_over_) {
       co_await sleep(loop_, hosts_.world().random().between(20ms, 300ms));
       try {
@@ -412,6 +400,67 @@ class Launcher final : public LedgerEnv {
     co_return doubted.has_value();
   }
 
+  /// As a view change does it, and the workers then. Returns false if they have no quorum.
+  bool prepare(wire::LedgerRecord& record) {
+    const CommitId last = last_commit_id(record);
+    record.clear_identities();
+    record.clear_members();
+    for (const Launcher* other : fellows()) {
+      const wire::DiskSummary& disk = other->folder_.disk;
+      record.add_identities()->set_machine(other->host_.name);
+      wire::Member& member = *record.add_members();
+      member.set_worker(record.identities_size());
+      member.set_has_commit(disk.store() != 0 && (decode(disk.committed().commit()) == last ||
+                                                  decode(disk.under_way()) == last));
+      member.set_is_marked(other->is_intact_);
+      member.set_has_opening(other->agent_->has_opening());
+    }
+    if (record.members_size() < 2 || !why_no_quorum(record).empty()) return false;
+    record.set_generation(record.generation() + 1);
+    const CommitId next{
+        record.incarnation().id(),
+        {epocharray::Generation{record.generation()}, Epoch{record.commit_epoch() + 1}}};
+    for (Launcher* other : fellows()) {
+      wire::DiskSummary& disk = other->folder_.disk;
+      // This root is slow, and another has committed since its read.
+      const bool is_same_ledger =
+          disk.ledger().incarnation().number() == record.incarnation().number();
+      if (is_same_ledger && disk.committed().commit().epoch() > record.commit_epoch()) return false;
+      disk.set_store(record.store());
+      disk.set_block_bytes(record.block_bytes());
+      *disk.mutable_ledger() = copy_for_disk(record, other->host_.name);
+      *disk.mutable_committed()->mutable_commit() = encode(last);
+      *disk.mutable_prepared()->mutable_commit() = *disk.mutable_under_way() = encode(next);
+      other->is_intact_ = true;
+      other->lease_until_ = other->loop_.now() + Hosts::kFailureTimeout;
+    }
+    record.set_commit_generation(record.generation());
+    record.set_commit_epoch(record.commit_epoch() + 1);
+    *record.mutable_commit_machines() = machines_of_members(record);
+    return true;
+  }
+
+  /// The hosts record the commit one after another, in any order, but only until a quorum has.
+  Task<bool> confirm(wire::LedgerRecord record) {
+    const Quorums quorums(record.commit_machines());
+    MachineNames recorded;
+    while (recorded.size() < 2 || !quorums.is_quorum(recorded, recorded)) {
+      co_await sleep(loop_, hosts_.world().random().latency(5 * kLatency));
+      std::vector<Launcher*> left = fellows();
+      std::erase_if(left, [&](const Launcher* other) {
+        return decode(other->folder_.disk.under_way()) != last_commit_id(record);
+      });
+      if (left.empty()) co_return false;
+      Launcher* next = hosts_.world().random().pick(left);
+      wire::DiskSummary& disk = next->folder_.disk;
+      *disk.mutable_committed() = disk.prepared();
+      disk.clear_prepared();
+      disk.clear_under_way();
+      recorded.insert(next->host_.name);
+    }
+    co_return true;
+  }
+
   /// Unlike real workers, it does not compare the ledger with its own disk first.
   Task<> commit() {
     Hosts::Store& store = hosts_.stores_.at(store_);
@@ -430,31 +479,25 @@ class Launcher final : public LedgerEnv {
       co_return;
     }
     const size_t machines = generation_.second;
-    const uint64_t history = state->history != 0 ? state->history : loop_.random() | 1;
-    const uint64_t epoch = state->epoch + 1;
+    const auto record = std::make_shared<wire::LedgerRecord>(*state->record);
+    if (!prepare(*record)) co_return;
+    const uint64_t epoch = record->commit_epoch();
     const std::function<bool(Entry&)> swap = [&](Entry& entry) {
-      entry.history = history;
-      return ++entry.epoch == epoch;
+      return std::exchange(entry.record, record)->commit_epoch() + 1 == epoch;
     };
     co_await api.write(swap);
     is_first_commit_ = false;  // Not sooner: a real root whose swap loses has lost its generation.
-    const std::vector<Launcher*> job = fellows();
-    if (job.size() < 2 || !is_root()) co_return;  // The sync would not return.
-    if (saved_before != 0 && state->history == 0)
+    const bool has_returned = co_await confirm(*record);
+    if (!has_returned) co_return;
+    if (store.epoch != 0 && store.id != record->store())
       hosts_.report("a second store was begun beside the first");
+    store.id = record->store();
     if (epoch <= saved_before || !store.epochs.insert(epoch).second)
       hosts_.report(
           fmt::format("{} has committed epoch {} after epoch {}", host_.name, epoch, store.epoch));
     store.epoch = std::max(store.epoch, epoch);
     store.commit_began = began;
     store.machines = machines;
-    if (epoch < store.epoch) co_return;  // A later sync has returned first.
-    std::set<std::string> hosts_with_blocks;
-    for (const Launcher* other : job) hosts_with_blocks.insert(other->host_.name);
-    for (Launcher* other : job) {
-      other->folder_.commit = {{history, epoch}};
-      other->folder_.hosts_with_blocks = hosts_with_blocks;
-    }
   }
 
   Hosts& hosts_;
@@ -466,6 +509,8 @@ class Launcher final : public LedgerEnv {
   Api own_member_;
   bool is_intact_ = false;
   bool job_is_over_ = false;
+  bool has_workers_ = false;
+  Time lease_until_{};
   std::optional<Time> workers_started_;
   /// A loss or a change in the number of machines begins a new one.
   using Generation = std::pair<Duration, size_t>;

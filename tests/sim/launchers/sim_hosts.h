@@ -10,15 +10,12 @@ namespace epocharray::sim {
 
 /// One host's part of one store.
 struct Folder {
-  LedgerBinding binding;
+  HostRecord record;
   bool has_member = false;
   MemberFiles member;
   uint64_t mark = 0;
-  /// What its workers' disks record.
-  SavedEpochs commit;
-  /// Of all its commits. It is 0 except in a copy of the store.
-  uint64_t author = 0;
-  std::set<std::string> hosts_with_blocks;
+  /// Of its only worker.
+  wire::DiskSummary disk;
 };
 
 class Launcher;
@@ -80,6 +77,7 @@ class Hosts {
     /// Of the syncs that have returned: all epochs, and the highest.
     std::set<uint64_t> epochs;
     uint64_t epoch = 0;
+    uint64_t id = 0;
     /// When the latest commit was begun, and how often one has waited for the ledger's members.
     Duration commit_began{};
     uint64_t waits = 0;

@@ -21,6 +21,11 @@ void change_every_value(Database& database) {
   }
 }
 
+std::string value_of(const ClusterStatus& status) {
+  const Json request = create_ledger_request("", status, "", 0);
+  return etcd::bytes_at(request.at("success").at(0).at("request_put"), "value");
+}
+
 void set_status(FakeEtcd& etcd, size_t member, const std::string& value) {
   etcd.damage(member, [&](Database& database) {
     database.push_back(database.back());
@@ -138,12 +143,12 @@ TEST(FaultTolerance, RestsOnNoVoterOutsideTheJobThatWasNotSeenSinceItsViewChange
                                .tolerance = 1,
                                .healthy_voters = 4,
                                .hosts_down = {"e"}};
-  set_status(etcd, 0, Json(one_down).dump());
+  set_status(etcd, 0, value_of(one_down));
   EXPECT_TRUE(allows_commits_on({"a", "b", "c", "d"}));
   EXPECT_FALSE(allows_commits_on({"a", "b", "c"}));
   EXPECT_FALSE(ledger.allows_commits());
   set_status(etcd, 0,
-             Json(one_down).dump());  // The controller has looked again, and d's member is well.
+             value_of(one_down));  // The controller has looked again, and d's member is well.
   EXPECT_TRUE(ledger.allows_commits());
 }
 

@@ -122,31 +122,6 @@ TEST(EtcdClient, ReturnsOnlyToAMemberThatServesARead) {
   EXPECT_EQ(try_to_return(loop, *client, silent.url()), sound);
 }
 
-TEST(EtcdLedger, KeepsTheUrlsOfAnOlderVersionForAsLongAsItHasThatVersionsRecord) {
-  const StoreFolder folder("");
-  LoneEtcd etcd(folder.path());
-  const Settings settings = etcd.worker_settings();
-  const std::string old_url =
-      "https://" + Url::parse(settings.etcd_endpoints.at(0)).host + ":14702";
-  BlockingLedger ledger(settings);
-  for (const uint32_t format : {1u, kLedgerFormat}) {
-    wire::LedgerRecord record;
-    record.set_format(format);
-    while (!ledger.swap(ledger.read().version, serialize(record)).won) continue;
-    etcd.insist_on([&](RealLoop& loop, EtcdApi& launchers) -> Task<> {
-      EtcdClient client(loop, tls_from_secret(settings.secret));
-      client.set_endpoints(settings.etcd_endpoints);
-      const EtcdApi::Probe probe = co_await launchers.probe();
-      const Json update{{"ID", std::to_string(probe.member_id)},
-                        {"peerURLs", Json::array({old_url})}};
-      if (format == 1) co_await client.call("cluster/member/update", update);
-      co_await launchers.list_members();
-      const Json list = co_await client.call("cluster/member/list", Json::object());
-      EXPECT_EQ(list["members"][0]["peerURLs"][0] == old_url, format == 1);
-    });
-  }
-}
-
 TEST(EtcdLedger, AMembersUrlNamesItsHostAndFitsInTls) {
   const std::string long_name =
       std::string(63, 'a') + "." + std::string(63, 'b') + ".svc.cluster.local";

@@ -52,30 +52,40 @@ class LoneEtcd {
   }
 
  private:
-  struct Parts {
+  struct Parts final : LedgerAgent::Workers {
     Parts(LoneEtcd& etcd, const std::filesystem::path& folder, std::promise<void>& usable)
         : workers{etcd.settings_},
-          env(etcd.loop_, etcd.hosts_, workers, folder, false),
+          host_folder(etcd.loop_, folder, workers),
+          env(etcd.loop_, etcd.hosts_, workers[0], host_folder),
           server(etcd.loop_, etcd.hosts_.launcher_url(etcd.hosts_.self),
                  tls_from_secret(etcd.settings_.secret),
                  [this, &etcd](std::string_view path) -> HttpServer::Page {
                    if (path == kEndpointsPath) return {Json(etcd.settings_.etcd_endpoints).dump()};
-                   return {encode_status(agent.status())};
+                   return {encode_status(agent.answer(parse_poll(path)))};
                  }),
-          agent(etcd.loop_, env,
+          agent(etcd.loop_, env, *this,
                 {.hosts = etcd.hosts_.hosts,
                  .self = etcd.hosts_.self,
                  .start_timeout = etcd.settings_.start_timeout,
                  .unavailable_timeout = etcd.settings_.unavailable_timeout}) {
-      scope.spawn(tell_when(etcd.settings_, usable));
+      scope.spawn(tell_when(etcd.loop_, etcd.settings_, usable));
     }
-    Task<> tell_when(Settings& settings, std::promise<void>& usable) {
+    bool are_running() const override { return true; }
+    bool is_job_over() const override { return true; }
+    Task<> stop_for_opening() override { co_return; }
+    Task<> tell_when(RealLoop& loop, Settings& settings, std::promise<void>& usable) {
       co_await agent.wait_until_ready();
       env.point_at(agent.binding(), settings);
+      // Tests bring their own records.
+      EtcdClient client(loop, tls_from_secret(settings.secret));
+      client.set_endpoints(settings.etcd_endpoints);
+      const Json request = etcd::get(settings.etcd_prefix + "/record");
+      co_await client.call("kv/deleterange", request);
       usable.set_value();
     }
 
     std::vector<Settings> workers;
+    HostFolder host_folder;
     RealLedgerEnv env;
     HttpServer server;
     LedgerAgent agent;

@@ -1,0 +1,182 @@
+#include "launcher/hosts/host_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "base/malformed.h"
+#include "epocharray/errors.hpp"
+#include "launcher/link/checked_json.h"
+#include "launcher/link/folder_checks.h"
+#include "launcher/link/store_folder.h"
+#include "ledger/record/runs.h"
+#include "monitoring/display/console.h"
+#include "platform/disk/data_folder.h"
+#include "recovery/reopen/reopen.h"
+#include "storage/store/files.h"
+
+namespace epocharray {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, number, promises, binding, ending)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kRecordFile = "ledger.json";
+constexpr const char* kEmptinessFile = "launcher.empty";
+/// The mark is advanced this often, so a rollback by less than this goes unnoticed.
+constexpr Duration kMarkPeriod = std::chrono::milliseconds(20);
+
+/// Nothing if the file is missing or damaged, or is that of version 0.1.
+std::optional<HostRecord> read_record(const fs::path& file) {
+  try {
+    const std::optional<Json> json = read_checked_json(file);
+    if (!json || json->contains("ledger")) return std::nullopt;
+    return json->get<HostRecord>();
+  } catch (const Malformed&) {
+  } catch (const Json::exception&) {
+  }
+  monitoring::announce(LogLevel::warning, file.string() + " is damaged, and will be made again");
+  return std::nullopt;
+}
+
+bool has_blocks(const fs::path& data_folder) {
+  std::error_code not_there;
+  const uintmax_t bytes =
+      fs::file_size(data_folder / store::name_of(store::kBlocksFile), not_there);
+  return !not_there && bytes > 0;
+}
+
+}  // namespace
+
+HostFolder::HostFolder(Loop& loop, fs::path path, const std::vector<Settings>& workers)
+    : loop_(loop), path_(std::move(path)), workers_(workers), mark_(path_) {
+  const std::optional<HostRecord> found = read_record(path_ / kRecordFile);
+  record_ = found.value_or(HostRecord());
+  // A host that has lost its promises is no better than one that was put back.
+  found&& mark_.matches() ? marking_.spawn(keep_marking()) : mark_.erase();
+}
+
+void HostFolder::save(const HostRecord& record) {
+  replace_file(path_ / kRecordFile, with_checksum(record), Durability::synced);
+  record_ = record;
+  if (is_marked()) mark_.advance();
+}
+
+void HostFolder::restore() try {
+  if (read_file(path_ / kRecordFile).value_or("").empty()) save(record_);
+} catch (const std::system_error&) {
+  // The disk has failed, or the removal is still under way. The next call tries again.
+}
+
+wire::Offer HostFolder::examine_disks() {
+  wire::Offer offer;
+  for (const Settings& worker : workers_) {
+    DataFolder::lock_for_reading(worker.data_folder);  // Throws if a worker has yet to end.
+    const std::string name = fmt::format("{} on {}", worker.data_folder, worker.machine);
+    DiskSummary& disk = *offer.add_disks();
+    try {
+      disk = summarize_folder(worker.data_folder, name);
+    } catch (const std::runtime_error& error) {
+      disk.set_name(name);
+      disk.set_damage(error.what());
+      offer.set_unreadable(error.what());
+    }
+    if (disk.store() == 0 && offer.unreadable().empty() && has_blocks(worker.data_folder))
+      offer.set_unreadable(name +
+                           " has data, but no manifest on any host that answers tells of it");
+    offer.add_workers(worker.name);
+  }
+  // Only a machine's first worker has recorded the last commit for certain.
+  const auto is_damaged = [](const DiskSummary& disk) { return !disk.damage().empty(); };
+  if (offer.disks(0).store() == 0 || std::ranges::any_of(offer.disks(), is_damaged)) {
+    marking_.clear();
+    mark_.erase();
+  }
+  offer.set_is_marked(is_marked());
+  offer.set_folder_place(workers_.front().folder_place);
+  offer.set_launch(workers_.front().launch);
+  *offer.mutable_command() = purpose_of(workers_.front()).command();
+  return offer;
+}
+
+void HostFolder::note_caught_up() {
+  std::error_code not_there;
+  fs::remove(path_ / kEmptinessFile, not_there);
+  if (!is_marked()) marking_.spawn(keep_marking());
+}
+
+std::optional<std::string> HostFolder::find_new_emptiness() const {
+  const auto has_data = [](const Settings& worker) {
+    return has_written_files(worker.data_folder);
+  };
+  if (std::ranges::any_of(workers_, has_data) || empty_since().first != 0) return std::nullopt;
+  make_private_folder(workers_.front().data_folder);
+  return identity_of(workers_.front().data_folder);
+}
+
+void HostFolder::note_emptiness(const std::string& identity, PointInHistory now) {
+  const Json note{{"folder", identity}, {"since", now}};
+  replace_file(path_ / kEmptinessFile, with_checksum(note), Durability::synced);
+}
+
+PointInHistory HostFolder::empty_since() const try {
+  const std::optional<Json> note = read_checked_json(path_ / kEmptinessFile);
+  if (!note || note->at("folder") != identity_of(workers_.front().data_folder)) return {};
+  return note->at("since").get<PointInHistory>();
+} catch (const std::exception&) {
+  return {};
+}
+
+Task<> HostFolder::keep_marking() {
+  while (true) {
+    mark_.advance();
+    co_await sleep(loop_, kMarkPeriod);
+  }
+}
+
+void take_folder_of_former_name(const fs::path& dir, const HostList& hosts, bool is_shared) {
+  const auto has_data = [](const fs::path& part) {
+    // Another user's folder, such as lost+found at the top of a disk, can't be looked into.
+    return access(part.c_str(), X_OK) == 0 && fs::is_directory(part) &&
+           has_written_files(part / "worker-0");
+  };
+  std::set<fs::path> parts;
+  std::error_code not_there;
+  for (const fs::path& part : fs::directory_iterator(dir, not_there)) {
+    if (part.extension() != ".old" && has_data(part)) parts.insert(part);
+  }
+  const fs::path own = dir / hosts.self;
+  if (parts.contains(own) || is_in_use(own) || (is_shared && hosts.order() == hosts.hosts.size()))
+    return;
+  // On a shared disk, the listed hosts without a folder take those without a host, in turn.
+  size_t turn = 0;
+  // Several folders of listed hosts show a shared disk, which the caller refuses.
+  const bool may_have_swapped = !is_shared && parts.size() == 1 && !fs::exists(own);
+  for (size_t order = 0; order < hosts.hosts.size() && !may_have_swapped; ++order) {
+    const bool has_part = parts.erase(dir / hosts.hosts[order]) != 0;
+    turn += is_shared && order < hosts.order() && !has_part;
+  }
+  std::erase_if(parts, is_in_use);
+  if (turn >= parts.size()) return;
+  const fs::path& former = *std::next(parts.begin(), std::ptrdiff_t(turn));
+  if (!is_shared && parts.size() > 1) {
+    throw UsageError(
+        fmt::format("{} and {} both hold parts of a store, from jobs in which hosts had those "
+                    "names. Rename this "
+                    "host's to {}, or choose another --dir for a new store",
+                    former.string(), parts.rbegin()->string(), own.string()));
+  }
+  check_is_private(former);
+  const unsigned how = fs::exists(own) ? RENAME_EXCHANGE : 0;
+  if (renameat2(AT_FDCWD, former.c_str(), AT_FDCWD, own.c_str(), how) != 0)
+    throw_errno("give this host's name to", former);
+  monitoring::announce(LogLevel::info,
+                       fmt::format("this host has got another name, so {} is now {}",
+                                   former.string(), own.string()));
+}
+
+}  // namespace epocharray

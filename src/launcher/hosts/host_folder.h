@@ -1,0 +1,74 @@
+// One host's part of a store on several, as its launcher sees it: the workers' folders,
+// ledger.json, and the mark which shows that none of them has been put back.
+#pragma once
+
+#include <filesystem>
+
+#include "base/settings.h"
+#include "launcher/hosts/host_list.h"
+#include "launcher/hosts/rollback_mark.h"
+#include "ledger/agent/ledger_env.h"
+#include "ledger/backends/etcd_ledger.h"
+#include "rpc/wire/convert.h"
+
+/// A message of Protocol Buffers goes into JSON as base 64.
+template <std::derived_from<google::protobuf::MessageLite> Message>
+struct nlohmann::adl_serializer<Message> {
+  static void to_json(json& to, const Message& message) {
+    to = epocharray::etcd::encode(message.SerializeAsString());
+  }
+  static void from_json(const json& from, Message& message) {
+    message = epocharray::wire::parse<Message>(epocharray::etcd::decode(from.get<std::string>()));
+  }
+};
+
+namespace epocharray {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Proposal, id, number, witnesses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id, store,
+                                   opening, number)
+
+/// Use it on the loop. Functions that have a counterpart in LedgerEnv are documented there.
+class HostFolder {
+ public:
+  /// The folder must be locked. `workers` must outlive it.
+  HostFolder(Loop& loop, std::filesystem::path path, const std::vector<Settings>& workers);
+
+  const std::filesystem::path& path() const { return path_; }
+  HostRecord load() const { return record_; }
+  void save(const HostRecord& record);
+  /// Writes ledger.json again if someone has removed or emptied it.
+  void restore();
+  wire::Offer examine_disks();
+
+  /// As in Settings.
+  bool is_marked() const { return !marking_.empty(); }
+  /// Whatever the folder was before, a worker has now brought it up to date.
+  void note_caught_up();
+
+  /// If the workers' folders are empty, and that is not noted yet: what identifies the first of
+  /// them.
+  std::optional<std::string> find_new_emptiness() const;
+  /// Keeps, durably, that they were empty no later than `now`. It holds until a worker catches up,
+  /// or that folder is replaced.
+  void note_emptiness(const std::string& identity, PointInHistory now);
+  PointInHistory empty_since() const;
+
+ private:
+  Task<> keep_marking();
+
+  Loop& loop_;
+  const std::filesystem::path path_;
+  const std::vector<Settings>& workers_;
+  HostRecord record_;
+  RollbackMark mark_;
+  Scope marking_;
+};
+
+/// Each host's folder in `dir` has the host's name. If this host has none with data, and there is
+/// one of a name that is no longer listed, this makes it the host's own. Throws UsageError if it is
+/// not clear which.
+void take_folder_of_former_name(const std::filesystem::path& dir, const HostList& hosts,
+                                bool is_shared);
+
+}  // namespace epocharray

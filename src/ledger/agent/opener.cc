@@ -1,0 +1,159 @@
+#include "ledger/agent/opener.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "ledger/agent/peer_table.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeToSendOffer = 10s;
+/// Each host reads the proposal, and writes a file durably.
+constexpr Duration kTimeToPromise = 10s;
+constexpr Duration kPromisePoll = 20ms;
+
+}  // namespace
+
+void Opener::make_offer() {
+  disks_ = env_.examine_disks();
+  self_.offer_id = loop_.random() | 1;
+  self_.store = 0;
+  uint64_t recorded = 0;
+  for (const wire::DiskSummary& disk : disks_.disks()) {
+    if (self_.store == 0) self_.store = disk.store();
+    recorded = std::max(recorded, disk.ledger().incarnation().number());
+  }
+  // An empty host is no witness, so what it has promised for a store that it had binds nobody.
+  if (self_.store == 0) record_ = {.binding = record_.binding};
+  record_.number = std::max(record_.number, recorded);
+  std::erase_if(record_.promises, [&](const Proposal& each) { return each.number < recorded; });
+}
+
+void Opener::withdraw_offer() {
+  self_.offer_id = 0;
+  disks_.Clear();
+  offers_.clear();
+}
+
+wire::Offer Opener::offer(std::optional<size_t> whole_disk) const {
+  wire::Offer offer = disks_;
+  for (int index = 0; index < offer.disks_size(); ++index) {
+    if (size_t(index) != whole_disk)
+      *offer.mutable_disks(index) = env_.in_brief(offer.disks(index));
+  }
+  offer.set_host(self_.host);
+  offer.set_number(record_.number);
+  *offer.mutable_ending() = record_.ending;
+  for (const Proposal& each : record_.promises) {
+    wire::Promise& promise = *offer.add_promises();
+    promise.set_number(each.number);
+    for (const std::string& host : each.witnesses) promise.add_witnesses()->set_name(host);
+  }
+  return offer;
+}
+
+void Opener::promise(const Proposal& proposal) {
+  if (self_.offer_id == 0 || proposal.number <= record_.number) return;
+  HostRecord promising = record_;
+  promising.number = proposal.number;
+  if (std::ranges::count(proposal.witnesses, self_.host) != 0) {
+    // A later promise to the same witnesses raises every doubt that an earlier one does.
+    std::erase_if(promising.promises,
+                  [&](const Proposal& each) { return each.witnesses == proposal.witnesses; });
+    promising.promises.push_back(proposal);
+  }
+  env_.save(promising);
+  record_ = std::move(promising);
+  self_.promised = {proposal.id, std::exchange(self_.offer_id, loop_.random() | 1)};
+}
+
+Task<> Opener::fetch(std::vector<std::string> hosts, LedgerEnv::PollOptions options) {
+  options.timeout = kTimeToSendOffer;
+  options.with_offer = true;
+  for (const std::string& host : hosts) offers_.erase(host);
+  if (hosts.empty()) co_return;
+  std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  for (LauncherStatus& answer : answers) {
+    if (answer.offer_id != 0) offers_[answer.host] = std::move(answer);
+  }
+}
+
+Task<std::optional<OpeningPlan>> Opener::plan(std::vector<LauncherStatus> offering,
+                                              OpeningTerms terms) {
+  std::erase_if(offers_, [&](const auto& known) {
+    const LauncherStatus* now = find_host(offering, known.first);
+    return now == nullptr || now->offer_id != known.second.offer_id;
+  });
+  for (const bool with_list : {false, true}) {
+    std::vector<std::string> hosts;
+    for (const LauncherStatus& each : offering) {
+      if (!offers_.contains(each.host) && with_list == (each.job.hosts != self_.job.hosts))
+        hosts.push_back(each.host);
+    }
+    const LedgerEnv::PollOptions options{.with_list = with_list};
+    co_await fetch(hosts, options);
+  }
+  std::set<std::string> listed(terms.listed.begin(), terms.listed.end());
+  for (const auto& [host, each] : offers_) {
+    listed.insert(each.listed.begin(), each.listed.end());
+    if (each.empty_since.first != 0) terms.empty_since[host] = each.empty_since;
+  }
+  if (!terms.unlisted_are_gone) terms.listed.assign(listed.begin(), listed.end());
+
+  while (offers_.size() == offering.size()) {
+    std::vector<wire::Offer> offers;
+    offers.reserve(offers_.size());
+    for (const auto& [host, each] : offers_) offers.push_back(each.offer);
+    const OpeningPlan plan = env_.plan_opening(offers, terms);
+    if (!plan.needs_whole) co_return plan;
+    const std::vector<std::string> host{plan.needs_whole->host};
+    const LedgerEnv::PollOptions options{.whole_disk = plan.needs_whole->index, .with_list = true};
+    LauncherStatus known = offers_.at(host[0]);
+    co_await fetch(host, options);
+    if (!offers_.contains(host[0]) || offers_.at(host[0]).offer_id != known.offer_id) break;
+    const int disk = int(*options.whole_disk);
+    *known.offer.mutable_disks(disk) = offers_.at(host[0]).offer.disks(disk);
+    offers_[host[0]] = std::move(known);
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<Proposal>> Opener::propose(wire::LedgerRecord record) {
+  EA_CHECK(self_.state == LauncherState::proposing);
+  Proposal proposal{.id = loop_.random() | 1, .number = record.incarnation().number()};
+  for (const wire::Machine& each : record.commit_machines())
+    proposal.witnesses.push_back(each.name());
+  promise(proposal);
+  self_.proposal = proposal;
+  const Finally end([this] { self_.proposal = {}; });
+  const bool have_all_promised = co_await gather_promises();
+  if (!have_all_promised) co_return std::nullopt;
+  co_return proposal;
+}
+
+Task<bool> Opener::gather_promises() {
+  std::map<std::string, uint64_t> awaited;
+  for (const auto& [host, each] : offers_) awaited[host] = each.offer_id;
+  const LedgerEnv::PollOptions options{.proposer = self_.host};
+  for (const Time limit = loop_.now() + kTimeToPromise; loop_.now() < limit;) {
+    std::vector<std::string> hosts;
+    hosts.reserve(awaited.size());
+    for (const auto& [host, offer_id] : awaited) hosts.push_back(host);
+    const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+    for (const LauncherStatus& answer : answers) {
+      const uint64_t offer_id = awaited.at(answer.host);
+      if (answer.offer_id == offer_id) continue;
+      if (answer.promised != std::pair(self_.proposal.id, offer_id)) co_return false;
+      awaited.erase(answer.host);
+    }
+    if (awaited.empty()) co_return true;
+    if (answers.empty()) break;
+    co_await sleep(loop_, kPromisePoll);
+  }
+  co_return false;
+}
+
+}  // namespace epocharray

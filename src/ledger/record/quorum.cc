@@ -1,0 +1,118 @@
+#include "ledger/record/quorum.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ledger/record/ledger_record.h"
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kFewestRacks = 3;
+
+MachineNames in_both(const MachineNames& one, const MachineNames& other) {
+  MachineNames both;
+  std::ranges::set_intersection(one, other, std::inserter(both, both.end()));
+  return both;
+}
+
+}  // namespace
+
+Quorums::Quorums(const MachineList& machines) {
+  std::set<std::string_view> racks;
+  size_t lone_machines = 0;
+  for (const wire::Machine& machine : machines) {
+    lone_machines += machine.rack().empty();
+    if (!machine.rack().empty()) racks.insert(machine.rack());
+  }
+  const bool counts_racks = racks.size() + lone_machines >= kFewestRacks;
+  for (const wire::Machine& machine : machines)
+    rack_of_[machine.name()] = counts_racks ? machine.rack() : "";
+}
+
+MachineNames Quorums::without(const MachineNames& present) const {
+  MachineNames absent;
+  for (const auto& [machine, rack] : rack_of_) {
+    if (!present.contains(machine)) absent.insert(absent.end(), machine);
+  }
+  return absent;
+}
+
+MachineNames Quorums::among(const MachineNames& machines) const {
+  MachineNames own = machines;
+  std::erase_if(own, [this](const std::string& machine) { return !contains(machine); });
+  return own;
+}
+
+size_t Quorums::count_outside_fullest_rack(const MachineNames& machines) const {
+  std::map<std::string_view, size_t> in_rack;
+  size_t fullest = machines.empty() ? 0 : 1;
+  for (const std::string& machine : machines) {
+    const auto found = rack_of_.find(machine);
+    if (found != rack_of_.end() && !found->second.empty())
+      fullest = std::max(fullest, ++in_rack[found->second]);
+  }
+  return machines.size() - fullest;
+}
+
+bool Quorums::is_one_rack(const MachineNames& machines) const {
+  return count_outside_fullest_rack(machines) == 0;
+}
+
+/// Whichever rack is absent, two of them remain, and one of those has a sound disk.
+bool Quorums::is_sturdy(const MachineNames& machines) const {
+  return count_outside_fullest_rack(among(machines)) >= 2;
+}
+
+bool Quorums::is_all_but_one_rack(const MachineNames& machines) const {
+  return !among(machines).empty() && is_one_rack(without(machines));
+}
+
+bool Quorums::is_quorum(const MachineNames& holders, const MachineNames& marked) const {
+  return is_sturdy(holders) || is_all_but_one_rack(in_both(holders, marked));
+}
+
+/// No mark survives a reboot. But if none of the commit's machines has left the job, then all
+/// witnesses of an opening would have had to forget it.
+bool Quorums::may_go_on(const MachineNames& members, const MachineNames& holders,
+                        const MachineNames& marked) const {
+  return is_quorum(holders, marked) || (without(members).empty() && is_all_but_one_rack(holders));
+}
+
+bool Quorums::may_open(const Answers& answers) const {
+  const MachineNames absent = without(answers.witnesses);
+  if (!is_one_rack(absent)) return false;
+  // If the absent machines have lost their disks, no other disk has been put back.
+  const bool are_all_sound = !absent.empty() && std::ranges::includes(answers.empty, absent);
+  return is_sturdy(answers.witnesses) ||
+         !is_one_rack(among(are_all_sound ? answers.witnesses : answers.marked)) ||
+         (answers.are_complete && (absent.empty() || is_one_rack(answers.empty)));
+}
+
+MachineList machines_of_members(const wire::LedgerRecord& record) {
+  MachineList machines;
+  for (const wire::Member& member : record.members()) {
+    const std::string& name = member_identity(record, member).machine();
+    if (machines.empty() || machines.rbegin()->name() != name) machines.Add()->set_name(name);
+  }
+  return machines;
+}
+
+std::string why_no_quorum(const wire::LedgerRecord& record) {
+  if (!needs_quorums(record) || record.commit_machines().empty()) return "";
+  // An opening counts as a commit of its witnesses, whatever their disks had.
+  const bool follows_opening = record.commit_epoch() == record.incarnation().base().epoch();
+  MachineNames members, holders, marked;
+  for (const wire::Member& member : record.members()) {
+    const std::string& machine = member_identity(record, member).machine();
+    members.insert(machine);
+    if (follows_opening ? member.has_opening() : member.has_commit()) holders.insert(machine);
+    if (member.is_marked()) marked.insert(machine);
+  }
+  const Quorums quorums(record.commit_machines());
+  if (quorums.may_go_on(members, holders, marked)) return "";
+  return fmt::format("{} without {}", kTooFewMachines, fmt::join(quorums.without(holders), ", "));
+}
+
+}  // namespace epocharray

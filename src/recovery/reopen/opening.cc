@@ -1,0 +1,294 @@
+#include "recovery/reopen/opening.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "epocharray/errors.hpp"
+#include "ledger/record/incarnation.h"
+#include "ledger/record/quorum.h"
+#include "ledger/record/runs.h"
+
+namespace epocharray {
+namespace {
+
+using Offers = std::vector<const wire::Offer*>;
+
+bool is_witness(const wire::Offer& offer) {
+  return std::ranges::any_of(offer.disks(), &DiskSummary::store);
+}
+
+uint64_t number_of(const DiskSummary& disk) { return disk.ledger().incarnation().number(); }
+
+uint64_t next_number(std::span<const wire::Offer> offers) {
+  return std::ranges::max_element(offers, {}, &wire::Offer::number)->number() + 1;
+}
+
+MachineNames silent_hosts(const Offers& offers, const OpeningTerms& terms) {
+  MachineNames silent(terms.listed.begin(), terms.listed.end());
+  for (const wire::Offer* offer : offers) silent.erase(offer->host());
+  return silent;
+}
+
+/// For hosts that have saved nothing, and so can't tell who else may have.
+bool may_be_all_there_is(const Offers& offers, const OpeningTerms& terms) {
+  const size_t silent = silent_hosts(offers, terms).size();
+  return silent == 0 || (terms.silent_are_empty && 2 * silent < terms.listed.size());
+}
+
+OpeningPlan plan_new_store(const Offers& offers, const OpeningTerms& terms,
+                           const OpeningOptions& options) {
+  for (const wire::Offer* offer : offers) {
+    if (!offer->unreadable().empty()) throw UsageError(offer->unreadable());
+  }
+  if (terms.unlisted_are_gone) throw UsageError("none of these folders holds a store");
+  OpeningPlan plan{.silent = silent_hosts(offers, terms), .is_new = true};
+  if (may_be_all_there_is(offers, terms))
+    plan.record = new_ledger(StoreId{options.random | 1}, options.block_bytes);
+  return plan;
+}
+
+/// One try at opening a store that some of the offers hold.
+class Opening {
+ public:
+  Opening(Offers offers, const OpeningTerms& terms, const OpeningOptions& options)
+      : offers_(std::move(offers)), terms_(terms), options_(options) {
+    for (const wire::Offer* offer : offers_) {
+      (is_witness(*offer) ? answers_.witnesses : answers_.empty).insert(offer->host());
+      if (is_witness(*offer) && offer->is_marked()) answers_.marked.insert(offer->host());
+      for (int index = 0; index < offer->disks_size(); ++index) {
+        const DiskSummary& disk = disks_.emplace_back(offer->disks(index));
+        places_.push_back({offer->host(), size_t(index)});
+        const std::string& old_name = disk.ledger().own_machine();
+        if (old_name == offer->host() || !present_names_.contains(old_name))
+          present_names_[old_name] = offer->host();
+      }
+    }
+  }
+
+  OpeningPlan plan() try {
+    // Unless the operator overrides them, the rules find the last commit whatever data is missing.
+    const ReopenPlan base =
+        plan_reopening(disks_, options_.random, options_.lease, options_.back_to_epoch,
+                       options_.allows_missing_data || !terms_.unlisted_are_gone);
+    OpeningPlan plan{.silent = silent_hosts(offers_, terms_)};
+    if (terms_.unlisted_are_gone ? !plan.silent.empty() : !follows_rules(base, plan)) return plan;
+    wire::LedgerRecord& record = plan.record.emplace(base.record);
+    for (const std::string& host : answers_.witnesses) record.add_commit_machines()->set_name(host);
+    if (have_all_workers_ended(record, plan)) record.clear_old_lease_ms();
+    carry_job_over(disks_[base.latest_ledger].ledger(), record);
+    plan.description = base.description;
+    return plan;
+  } catch (const NeedsWholeSummary& need) {
+    return {.needs_whole = places_.at(need.index)};
+  }
+
+ private:
+  /// A host that has been renamed stands for the machine whose disks it has.
+  const std::string& present_name(const std::string& machine) const {
+    const auto found = present_names_.find(machine);
+    return found == present_names_.end() ? machine : found->second;
+  }
+
+  Quorums quorums_of(MachineList machines) const {
+    for (wire::Machine& machine : machines) machine.set_name(present_name(machine.name()));
+    return Quorums(machines);
+  }
+
+  /// The commits and openings that some witness has prepared, and that would come after the base.
+  std::vector<Quorums> in_doubt(const DiskSummary& leader) const {
+    const std::pair base(number_of(leader), leader.committed().commit().epoch());
+    std::vector<Quorums> doubts;
+    std::set<std::string> seen;
+    for (const DiskSummary& disk : disks_) {
+      if (!disk.has_under_way() || std::pair(number_of(disk), disk.under_way().epoch()) <= base)
+        continue;
+      if (!seen.insert(disk.under_way().SerializeAsString()).second) continue;
+      if (disk.is_brief()) throw NeedsWholeSummary(&disk - disks_.data());
+      if (!disk.ledger().machines().empty()) doubts.push_back(quorums_of(disk.ledger().machines()));
+    }
+    for (const wire::Offer* offer : offers_) {
+      for (const wire::Promise& promise : offer->promises()) {
+        if (promise.number() > base.first && !promise.witnesses().empty() &&
+            seen.insert(promise.SerializeAsString()).second)
+          doubts.push_back(quorums_of(promise.witnesses()));
+      }
+    }
+    return doubts;
+  }
+
+  /// An empty folder that is not where its host kept the store says nothing of that host's disk.
+  /// It passes for a lost one only if no witness can have been put back besides.
+  MachineNames hosts_in_the_wrong_place(const wire::LedgerRecord& record) const {
+    MachineNames hosts;
+    for (const wire::Identity& identity : record.identities()) {
+      if (identity.folder_place() == 0 || !answers_.empty.contains(identity.machine())) continue;
+      const auto offer = std::ranges::find(offers_, identity.machine(), &wire::Offer::host);
+      if ((*offer)->folder_place() != identity.folder_place()) hosts.insert(identity.machine());
+    }
+    return hosts;
+  }
+
+  /// Every machine of a commit has prepared it, and only one disk may have been put back since.
+  void check_is_no_copy(const ReopenPlan& base, const Quorums& machines) const {
+    const DiskSummary& leader = disks_[base.leader];
+    if (leader.committed().commit().incarnation() != leader.ledger().incarnation().id()) return;
+    MachineNames lacking = answers_.witnesses;
+    for (size_t index = 0; index < disks_.size(); ++index) {
+      const std::string& host = places_[index].host;
+      if (!machines.contains(host) || base.usable_disks.contains(disks_[index].name()) ||
+          !disks_[index].damage().empty())
+        lacking.erase(host);
+    }
+    if (lacking.size() < 2) return;
+    throw DataUnavailable(fmt::format(
+        "{} has epoch {}, which the folders on {} should have too, and don't. Either it is from a "
+        "copy of the store, or they are old. Put the right folders back",
+        leader.name(), base.record.commit_epoch(), fmt::join(lacking, ", ")));
+  }
+
+  /// Adds to `plan` the hosts that are missed.
+  bool follows_rules(const ReopenPlan& base, OpeningPlan& plan) {
+    const DiskSummary& leader = disks_[base.leader];
+    MachineList machines = machines_of_commit(leader.ledger(), leader.committed().commit());
+    const bool has_list = !machines.empty();
+    if (!has_list) {
+      for (const std::string& name : leader.machines()) machines.Add()->set_name(name);
+    }
+    std::vector<Quorums> commits = in_doubt(leader);
+    if (!machines.empty()) check_is_no_copy(base, commits.emplace_back(quorums_of(machines)));
+    for (const Quorums& commit : commits) {
+      for (const std::string& host : commit.without(answers_.witnesses))
+        (answers_.empty.contains(host) ? plan.empty : plan.silent).insert(host);
+    }
+    if (answers_.marked != answers_.witnesses)
+      plan.misplaced = hosts_in_the_wrong_place(base.record);
+    for (const std::string& host : plan.misplaced) answers_.empty.erase(host);
+    // The job can't have moved on to a host that was empty before the base was committed.
+    for (const auto& [host, since] : terms_.empty_since) {
+      if (since < PointInHistory(number_of(leader), base.record.commit_epoch()) &&
+          !plan.empty.contains(host))
+        answers_.empty.erase(host);
+    }
+    answers_.are_complete = plan.silent.empty() && plan.misplaced.empty();
+    plan.is_new = base.record.commit_epoch() == 0;
+    if (plan.is_new && terms_.silent_are_empty && may_be_all_there_is(offers_, terms_)) return true;
+    // Before its first commit, and in version 0.1, a job needs no quorum to go on.
+    if (!has_list && !answers_.are_complete) return false;
+    return std::ranges::all_of(commits, [&](const Quorums& of) { return of.may_open(answers_); });
+  }
+
+  /// A witness has locked its workers' folders, so no process there can have a lease.
+  bool have_all_workers_ended(const wire::LedgerRecord& record, const OpeningPlan& plan) const {
+    return plan.silent.empty() && !terms_.unlisted_are_gone &&
+           std::ranges::all_of(record.identities(), [this](const wire::Identity& identity) {
+             return answers_.witnesses.contains(present_name(identity.machine()));
+           });
+  }
+
+  /// The latest word that the job of `old` has ended at the record's commit, or null.
+  const wire::Ending* find_ending(const wire::LedgerCopy& old,
+                                  const wire::LedgerRecord& record) const {
+    const wire::Ending* found = nullptr;
+    std::pair latest(old.incarnation().number(), old.generation());
+    for (const wire::Offer* offer : offers_) {
+      const wire::Ending& ending = offer->ending();
+      const std::pair when(ending.number(), ending.generation());
+      if (when <= latest || decode(ending.commit()) != last_commit_id(record)) continue;
+      latest = when;
+      found = &ending;
+    }
+    return found;
+  }
+
+  /// Whether a launcher of the job of `old` is here, or may only be silent.
+  bool may_be_alive(const wire::LedgerCopy& old, const wire::Run& saved) const {
+    std::set<uint32_t> unseen;
+    for (const uint64_t launch : old.launches()) unseen.insert(launcher_id_of(launch));
+    for (const wire::Offer* offer : offers_) {
+      if (std::ranges::count(old.launches(), offer->launch()) != 0) return true;
+      unseen.erase(launcher_id_of(offer->launch()));
+    }
+    const bool is_some_host_silent = std::ranges::any_of(
+        quorums_of(old.machines()).without(answers_.witnesses),
+        [this](const std::string& host) { return !answers_.empty.contains(host); });
+    const bool has_finished = saved.id() == old.run() && saved.state() == wire::Run::FINISHED;
+    return !unseen.empty() && (is_some_host_silent || !silent_hosts(offers_, terms_).empty()) &&
+           !has_finished && !terms_.unlisted_are_gone;
+  }
+
+  /// A job outlives its ledger, so its launchers go on with it in the new one.
+  void carry_job_over(const wire::LedgerCopy& old, wire::LedgerRecord& record) const {
+    if (const wire::Ending* ending = find_ending(old, record)) {
+      if (record.has_saved_run()) record.mutable_saved_run()->set_state(ending->state());
+      return;
+    }
+    if (!old.has_purpose() || !may_be_alive(old, record.saved_run())) return;
+    record.clear_earlier_launches();
+    *record.mutable_launches() = old.launches();
+    record.set_run(old.run());
+    *record.mutable_purpose() = old.purpose();
+    record.set_has_job_committed(old.has_job_committed() ||
+                                 record.commit_generation() >= old.generation());
+    record.set_has_visit_committed(record.has_job_committed() &&
+                                   Start{old.purpose().start()} == Start::visit);
+    for (const wire::Offer* offer : offers_) {
+      if (std::ranges::count(old.launches(), offer->launch()) != 0 ||
+          is_same(offer->command(), old.purpose().command()))
+        record.mutable_waiting()->MergeFrom(offer->workers());
+    }
+  }
+
+  const Offers offers_;
+  const OpeningTerms& terms_;
+  const OpeningOptions& options_;
+  Quorums::Answers answers_;
+  std::vector<DiskSummary> disks_;
+  std::vector<DiskPlace> places_;  ///< Of each of `disks_`.
+  std::map<std::string, std::string> present_names_;
+};
+
+/// One host may have the folder of a copy of the store that has gone its own way. The others then
+/// open the store as if that host were silent, and its workers refuse the new ledger.
+OpeningPlan plan_despite_a_stranger(const Offers& offers, const OpeningTerms& terms,
+                                    const OpeningOptions& options) try {
+  return Opening(offers, terms, options).plan();
+} catch (const UsageError&) {
+  for (size_t stranger = 0; !terms.unlisted_are_gone && stranger < offers.size(); ++stranger) {
+    Offers others = offers;
+    others.erase(others.begin() + std::ptrdiff_t(stranger));
+    OpeningTerms with_stranger = terms;
+    with_stranger.listed.push_back(offers[stranger]->host());
+    try {
+      OpeningPlan plan = Opening(std::move(others), with_stranger, options).plan();
+      if (plan.record || plan.needs_whole) return plan;
+    } catch (const Error&) {
+      // The stranger is still among them.
+    }
+  }
+  throw;
+}
+
+}  // namespace
+
+OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms,
+                         const OpeningOptions& options) {
+  Offers all;
+  for (const wire::Offer& offer : offers) all.push_back(&offer);
+  OpeningPlan plan = std::ranges::any_of(offers, is_witness)
+                         ? plan_despite_a_stranger(all, terms, options)
+                         : plan_new_store(all, terms, options);
+  if (plan.record) plan.record->mutable_incarnation()->set_number(next_number(offers));
+  return plan;
+}
+
+wire::Ending ending_of(const wire::LedgerRecord& record) {
+  wire::Ending ending;
+  ending.set_number(record.incarnation().number());
+  ending.set_generation(record.generation());
+  *ending.mutable_commit() = encode(last_commit_id(record));
+  ending.set_state(record.saved_run().state());
+  return ending;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,131 @@
+#include "recovery/reopen/opening.h"
+
+#include <gmock/gmock.h>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+using testing::ElementsAre;
+
+/// Hosts with one disk each, whose names are letters.
+class Opening : public testing::Test {
+ protected:
+  /// These hosts have recorded that epoch, which `machines` have made.
+  void record(std::string_view hosts, uint64_t epoch, std::string_view machines) {
+    for (const char host : hosts) {
+      offers_[host].clear_disks();
+      offers_[host].set_number(1);
+      DiskSummary& disk = *offers_[host].add_disks();
+      disk.set_name({host});
+      disk.set_store(7);
+      disk.set_block_bytes(4096);
+      disk.mutable_committed()->mutable_commit()->set_epoch(epoch);
+      wire::LedgerCopy& ledger = *disk.mutable_ledger();
+      ledger.mutable_incarnation()->set_number(1);
+      ledger.set_copies(2);
+      ledger.set_own_machine({host});
+      for (const char machine : machines) {
+        ledger.add_machines()->set_name({machine});
+        ledger.add_identities()->set_machine({machine});
+      }
+    }
+  }
+
+  OpeningPlan plan(std::string_view answering, std::string_view listed) {
+    std::vector<wire::Offer> offers;
+    for (const char host : answering) offers.emplace_back(offers_[host]).set_host({host});
+    terms_.listed.clear();
+    for (const char host : listed) terms_.listed.push_back({host});
+    return plan_opening(offers, terms_,
+                        {.random = 99, .block_bytes = 4096, .lease = std::chrono::seconds(1)});
+  }
+
+  std::map<char, wire::Offer> offers_;
+  OpeningTerms terms_;
+};
+
+TEST_F(Opening, ANewStoreNeedsEveryHostOrTheOperatorsWordAndMostHosts) {
+  EXPECT_TRUE(plan("abc", "abc").record);
+  EXPECT_FALSE(plan("ab", "abc").record);
+  terms_.silent_are_empty = true;
+  EXPECT_TRUE(plan("ab", "abc").record);
+  EXPECT_FALSE(plan("ab", "abcd").record);
+}
+
+TEST_F(Opening, OnlyAnAbsentHostMakesTheFirstCommitWaitForLeases) {
+  record("abcd", 5, "abcd");
+  const wire::LedgerRecord of_all = plan("abcd", "abcd").record.value();
+  EXPECT_EQ(of_all.commit_epoch(), 5);
+  EXPECT_EQ(of_all.incarnation().number(), 2);
+  EXPECT_EQ(of_all.old_lease_ms(), 0);
+  EXPECT_EQ(plan("abc", "abc").record.value().old_lease_ms(), 1000);
+  EXPECT_EQ(plan("abcd", "abcde").record.value().old_lease_ms(), 1000);
+}
+
+TEST_F(Opening, TwoAbsentMachinesAreNamedUnlessTheOperatorGivesThemUp) {
+  record("abc", 5, "abcde");
+  const OpeningPlan refused = plan("abcd", "abcd");
+  EXPECT_FALSE(refused.record);
+  EXPECT_THAT(refused.silent, ElementsAre("e"));
+  EXPECT_THAT(refused.empty, ElementsAre("d"));
+  terms_.unlisted_are_gone = true;
+  EXPECT_EQ(plan("abcd", "abcd").record.value().commit_machines_size(), 3);
+  EXPECT_FALSE(plan("abc", "abcd").record);
+}
+
+TEST_F(Opening, TheWitnessesOfAPromisedOpeningMustBeHeardToo) {
+  record("abcd", 5, "abcd");
+  wire::Promise& promise = *offers_['a'].add_promises();
+  promise.set_number(2);
+  for (const char host : std::string("abcxy")) promise.add_witnesses()->set_name({host});
+  EXPECT_THAT(plan("abcd", "abcd").silent, ElementsAre("x", "y"));
+  EXPECT_FALSE(plan("abcd", "abcd").record);
+  record("x", 2, "abx");
+  EXPECT_TRUE(plan("abcdx", "abcd").record);
+}
+
+TEST_F(Opening, SoMustTheMachinesOfAPreparedCommit) {
+  record("abcd", 5, "abcd");
+  DiskSummary& disk = *offers_['d'].mutable_disks(0);
+  disk.mutable_under_way()->set_epoch(6);
+  for (const char host : {'x', 'y'}) disk.mutable_ledger()->add_machines()->set_name({host});
+  EXPECT_FALSE(plan("abcd", "abcd").record);
+}
+
+TEST_F(Opening, TwoDisksMayBeLostOnlyIfACommitLiesBetweenThem) {
+  record("c", 5, "bc");
+  EXPECT_FALSE(plan("abc", "abc").record);
+  terms_.empty_since["a"] = {1, 5};
+  EXPECT_FALSE(plan("abc", "abc").record);
+  terms_.empty_since["a"] = {1, 4};
+  EXPECT_TRUE(plan("abc", "abc").record);
+}
+
+TEST_F(Opening, RenamedHostsStandForTheirDisks) {
+  record("abc", 5, "abc");
+  offers_ = {{'x', offers_['a']}, {'y', offers_['b']}, {'z', offers_['c']}};
+  EXPECT_EQ(plan("xyz", "xyz").record.value().old_lease_ms(), 0);
+}
+
+TEST_F(Opening, OneDiskMayBeOldButNotTwo) {
+  record("abcd", 5, "abcd");
+  record("a", 2, "abcd");
+  EXPECT_EQ(plan("abcd", "abcd").record.value().commit_epoch(), 5);
+  record("b", 2, "abcd");
+  EXPECT_THROW(plan("abcd", "abcd"), DataUnavailable);
+}
+
+TEST_F(Opening, AStoreWithoutListsOfMachinesNeedsEveryHost) {
+  record("abcd", 5, "");
+  for (auto& [host, offer] : offers_) {
+    for (const char* machine : {"a", "b", "c", "d"}) offer.mutable_disks(0)->add_machines(machine);
+  }
+  EXPECT_FALSE(plan("abc", "abc").record);
+  offers_.erase('d');
+  EXPECT_TRUE(plan("abcd", "abcd").record);
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -13,6 +13,7 @@
 
 #include "base/hash.h"
 #include "launcher/link/launcher_link.h"
+#include "launcher/link/rollback_mark.h"
 #include "ledger/backends/open_ledger.h"
 #include "monitoring/status/ticker.h"
 #include "platform/disk/data_folder.h"
@@ -96,6 +97,10 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
             return !given.etcd_endpoints.empty() && report_no_ledger(trouble);
           },
       .is_running = [](Epoch job_began_at) { report_running(raw(job_began_at)); },
+      .has_saved =
+          [&given](Epoch epoch) {
+            if (!given.etcd_endpoints.empty()) mark_epoch(given.data_folder, raw(epoch));
+          },
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {

@@ -479,6 +479,7 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Durati
     co_await changed_.wait();
   }
   co_await wait_for_confirmation();
+  hooks_.has_saved(durable_state_->store().committed().epoch);
   co_return durable_state_->last_outcome();
 }
 

@@ -92,7 +92,11 @@ wire::Offer HostFolder::examine_disks() {
   }
   // Only a machine's first worker has recorded the last commit for certain.
   const auto is_damaged = [](const DiskSummary& disk) { return !disk.damage().empty(); };
-  if (offer.disks(0).store() == 0 || std::ranges::any_of(offer.disks(), is_damaged)) {
+  const auto is_behind = [epoch = mark_.marked_epoch()](const DiskSummary& disk) {
+    return disk.committed().commit().epoch() < epoch;
+  };
+  if (offer.disks(0).store() == 0 || std::ranges::any_of(offer.disks(), is_damaged) ||
+      std::ranges::all_of(offer.disks(), is_behind)) {
     marking_.clear();
     mark_.erase();
   }

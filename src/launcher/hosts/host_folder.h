@@ -6,7 +6,7 @@
 
 #include "base/settings.h"
 #include "launcher/hosts/host_list.h"
-#include "launcher/hosts/rollback_mark.h"
+#include "launcher/link/rollback_mark.h"
 #include "ledger/agent/ledger_env.h"
 #include "ledger/backends/etcd_ledger.h"
 #include "rpc/wire/convert.h"

@@ -17,6 +17,16 @@ MachineNames in_both(const MachineNames& one, const MachineNames& other) {
   return both;
 }
 
+/// A machine that is left out looks for later commits only on the hosts that it knows of. Two
+/// members must be among those, since one may lose its disk.
+bool can_be_found(const MachineNames& members, const Quorums& commit,
+                  const wire::LedgerRecord& record) {
+  const MachineNames listed(record.listed_hosts().begin(), record.listed_hosts().end());
+  return std::ranges::count_if(members, [&](const std::string& machine) {
+           return commit.contains(machine) || listed.contains(machine);
+         }) >= 2;
+}
+
 }  // namespace
 
 Quorums::Quorums(const MachineList& machines) {
@@ -111,8 +121,14 @@ std::string why_no_quorum(const wire::LedgerRecord& record) {
     if (member.is_marked()) marked.insert(machine);
   }
   const Quorums quorums(record.commit_machines());
-  if (quorums.may_go_on(members, holders, marked)) return "";
-  return fmt::format("{} without {}", kTooFewMachines, fmt::join(quorums.without(holders), ", "));
+  if (!quorums.may_go_on(members, holders, marked))
+    return fmt::format("{} without {}", kTooFewMachines, fmt::join(quorums.without(holders), ", "));
+  const MachineNames absent = quorums.without(members);
+  if (absent.empty() || can_be_found(members, quorums, record)) return "";
+  return fmt::format(
+      "{} without {} (an added host replaces it only in a new start, with --rebuild-ledger and a "
+      "new --hosts)",
+      kTooFewMachines, fmt::join(absent, ", "));
 }
 
 }  // namespace epocharray

@@ -278,7 +278,9 @@ OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms
   OpeningPlan plan = std::ranges::any_of(offers, is_witness)
                          ? plan_despite_a_stranger(all, terms, options)
                          : plan_new_store(all, terms, options);
-  if (plan.record) plan.record->mutable_incarnation()->set_number(next_number(offers));
+  if (!plan.record) return plan;
+  plan.record->mutable_incarnation()->set_number(next_number(offers));
+  plan.record->mutable_listed_hosts()->Assign(terms.listed.begin(), terms.listed.end());
   return plan;
 }
 

@@ -111,6 +111,7 @@ Cluster::Cluster(const Scenario& scenario, Program program)
   if (scenario.needs_quorums) {
     wire::LedgerRecord first = new_ledger(StoreId{world.random().bits() | 1}, kBlockBytes);
     first.mutable_incarnation()->set_number(1);
+    list_hosts(first);
     ledger.version = 1;
     ledger.record = serialize(first);
   }
@@ -119,6 +120,11 @@ Cluster::Cluster(const Scenario& scenario, Program program)
 
 Cluster::~Cluster() {
   for (Node& node : nodes) kill(node);
+}
+
+void Cluster::list_hosts(wire::LedgerRecord& record) const {
+  for (size_t machine = 0; machine < scenario.machines.size() + scenario.faults; ++machine)
+    record.add_listed_hosts(fmt::format("m{}", machine));
 }
 
 Machine& Cluster::add_machine(int workers) {

@@ -113,6 +113,8 @@ class Cluster {
 
   /// Its workers start within a few milliseconds.
   Machine& add_machine(int workers);
+  /// As an opening does. The machines that faults add count as listed hosts that come late.
+  void list_hosts(wire::LedgerRecord& record) const;
   /// Does nothing if the worker is running, has finished, or has no power.
   void start(Node& node);
   void kill(Node& node);

@@ -32,6 +32,7 @@ ReopenPlan Operator::reopen(const Machine* absent) {
   cluster_.log("ledger", plan.description);
   if (cluster_.scenario.needs_quorums) {
     plan.record.mutable_incarnation()->set_number(cluster_.ledger.place + 2);
+    cluster_.list_hosts(plan.record);
     for (Machine& machine : cluster_.machines) machine.has_opening = false;
     for (size_t index = 0; index < listed.size(); ++index) {
       if (summaries[index].store() != 0 && !std::exchange(listed[index]->machine.has_opening, true))

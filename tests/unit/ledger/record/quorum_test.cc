@@ -85,5 +85,31 @@ TEST(Quorums, WhoMayOpen) {
   }
 }
 
+/// The members have the commit if they made it. The hosts a, b and c are listed.
+bool goes_on(std::string_view commit, std::string_view members) {
+  wire::LedgerRecord record;
+  record.mutable_incarnation()->set_number(1);
+  record.set_commit_epoch(1);
+  for (const std::string& host : named("abc")) record.add_listed_hosts(host);
+  for (const std::string& host : named(commit)) record.add_commit_machines()->set_name(host);
+  for (const std::string& host : named(members)) {
+    record.add_identities()->set_machine(host);
+    wire::Member& member = *record.add_members();
+    member.set_worker(record.identities_size());
+    member.set_has_commit(named(commit).contains(host));
+    member.set_is_marked(true);
+  }
+  return why_no_quorum(record).empty();
+}
+
+TEST(Quorums, AMachineIsLeftOutOnlyIfItKnowsOfTwoThatGoOn) {
+  EXPECT_FALSE(goes_on("ab", "ax"));
+  EXPECT_FALSE(goes_on("ab", "axy"));
+  EXPECT_TRUE(goes_on("ab", "ac"));
+  EXPECT_TRUE(goes_on("ab", "abx"));
+  EXPECT_TRUE(goes_on("abx", "ax"));
+  EXPECT_TRUE(goes_on("a", "ax"));
+}
+
 }  // namespace
 }  // namespace epocharray

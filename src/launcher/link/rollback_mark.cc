@@ -1,4 +1,4 @@
-#include "launcher/hosts/rollback_mark.h"
+#include "launcher/link/rollback_mark.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kMarkFile = "launcher.mark";
+constexpr const char* kEpochSuffix = ".epoch";
 /// A mark whose folder is missing is kept this long, since the folder may only be unmounted, or be
 /// in another launcher's container.
 constexpr auto kOrphanAfter = std::chrono::hours(24);
@@ -43,9 +44,8 @@ bool overwrite(const fs::path& path, std::string_view text) {
   return file && write_all(file.get(), text);
 }
 
-/// Returns the path of the folder's mark in /dev/shm. Also removes the marks of folders that are
-/// long gone.
-fs::path place_in_memory(const fs::path& folder) {
+/// The path in /dev/shm of a mark of the folder. Empty if there is no safe place.
+fs::path place_in_memory(const fs::path& folder, std::string_view suffix = "") {
   // Another user who had made this folder first could forge marks.
   const fs::path marks = fmt::format("/dev/shm/epocharray-{}", geteuid());
   mkdir(marks.c_str(), S_IRWXU);
@@ -54,6 +54,11 @@ fs::path place_in_memory(const fs::path& folder) {
       status.st_uid != geteuid()) {
     return {};
   }
+  return marks /
+         fmt::format("{:08x}{}", checksum(std::as_bytes(std::span(folder.native()))), suffix);
+}
+
+void remove_orphans(const fs::path& marks) {
   std::error_code ignored;
   for (const fs::path& mark : fs::directory_iterator(marks, ignored)) {
     const bool is_old =
@@ -61,7 +66,6 @@ fs::path place_in_memory(const fs::path& folder) {
     if (is_old && !ignored && !fs::exists(read_mark(mark).folder, ignored))
       fs::remove(mark, ignored);
   }
-  return marks / fmt::format("{:08x}", checksum(std::as_bytes(std::span(folder.native()))));
 }
 
 }  // namespace
@@ -70,6 +74,7 @@ RollbackMark::RollbackMark(const fs::path& folder)
     : folder_(folder),
       in_memory_(place_in_memory(folder)),
       counter_(read_mark(in_memory_).counter) {
+  remove_orphans(in_memory_.parent_path());
   if (!matches()) {
     erase();
     counter_ = random_id() / 2;
@@ -96,5 +101,15 @@ void RollbackMark::advance() try {
 }
 
 void RollbackMark::erase() const { unlink(in_memory_.c_str()); }
+
+uint64_t RollbackMark::marked_epoch() const {
+  return read_mark(place_in_memory(folder_, kEpochSuffix)).counter;
+}
+
+void mark_epoch(const fs::path& data_folder, uint64_t epoch) {
+  const fs::path folder = data_folder.parent_path();
+  overwrite(place_in_memory(folder, kEpochSuffix),
+            fmt::format("{}\n{:020}\n", folder.string(), epoch));
+}
 
 }  // namespace epocharray

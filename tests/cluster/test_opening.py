@@ -1,0 +1,50 @@
+"""Openings at which the disks that answer agree on a commit that is not the store's last."""
+import signal
+
+from harness import copy_folder, wait_until
+from probed import Committing
+
+
+def wait_for_refusal(launcher):
+    wait_until(lambda: launcher.workers() or "waiting for a ledger" in launcher.stderr, "its word", 90)
+    assert not launcher.workers()
+
+
+def test_a_workers_files_are_put_back_without_the_rest_of_its_host(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    disk = job.hosts.launcher_folder(0) / "worker-0"
+    job.hosts.signal(0, signal.SIGSTOP)
+    job.hosts.crash(1)
+    copy_folder(disk, folder / "snapshot")
+    job.hosts.signal(0, signal.SIGCONT)
+    for _ in range(3):
+        job.goes_on(0, 2)
+    job.hosts.crash(0, 2)
+    copy_folder(folder / "snapshot", disk)
+
+    job.launch(0, 1)
+    wait_for_refusal(job.launchers[0])
+    job.launch(2)
+    job.goes_on()
+    job.stop()
+
+
+def test_a_host_that_was_away_undoes_no_work_of_an_added_one(make_hosts, folder):
+    job, listed = Committing(make_hosts(3), folder), [0, 1]
+    job.launch(*listed, among=listed)
+    job.goes_on()
+    staying, = job.voters(0)
+    job.hosts.crash(1 - staying)
+    job.launch(2, among=listed, options=("--host", job.hosts.addresses[2]))
+    added = job.launchers[2]
+    wait_until(lambda: "won" in added.stdout or "an added host replaces" in job.launchers[staying].stderr,
+               "a commit or a refusal", 90)
+    job.hosts.destroy(staying)
+    job.hosts.crash(2)
+    del job.launchers[2]
+
+    job.launch(*listed, among=listed)
+    job.goes_on()
+    job.stop()

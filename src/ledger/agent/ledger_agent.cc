@@ -206,13 +206,16 @@ bool LedgerAgent::is_held_by_another_store(uint64_t store) {
         "it with an empty --dir, as after: " +
         options_.move_aside_command);
   }
-  if (!peers_.is_contested(store) || self_.has_failed) return self_.has_failed;
+  if (!peers_.is_contested(store) || self_.has_failed) {
+    heard_all_at_.reset();
+    return self_.has_failed;
+  }
   self_.obstacle = fmt::format(
       "{}. Leave the hosts of all but one out of --hosts, or give them an empty --dir, as after: "
       "{}",
       peers_.describe_stores(), options_.move_aside_command);
-  if (peers_.count_unheard() != 0) searching_since_ = loop_.now();
-  if (loop_.now() >= searching_since_ + kGrace) fail(self_.obstacle);
+  if (!heard_all_at_ && peers_.count_unheard() == 0) heard_all_at_ = loop_.now();
+  if (heard_all_at_ && loop_.now() >= *heard_all_at_ + kGrace) fail(self_.obstacle);
   return true;
 }
 

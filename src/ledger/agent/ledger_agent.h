@@ -126,6 +126,8 @@ class LedgerAgent {
   /// How far it has gone through the list of hosts, and at what age it may go on.
   size_t hosts_swept_ = 0;
   Duration sweep_due_{};
+  /// When every listed host had first answered, while the store was contested.
+  std::optional<Time> heard_all_at_;
 
   Opener opener_{loop_, env_, self_, record_};
   Time searching_since_ = started_;

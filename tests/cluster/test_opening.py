@@ -48,3 +48,19 @@ def test_a_host_that_was_away_undoes_no_work_of_an_added_one(make_hosts, folder)
     job.launch(*listed, among=listed)
     job.goes_on()
     job.stop()
+
+
+def test_after_a_reboot_two_hosts_go_on_without_a_witness_whose_worker_is_cut_off(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.hosts.crash(0, 1, 2)
+    for host in range(3):
+        job.hosts.erase_marks(host)
+    job.hosts.block_port(2, 14703)
+
+    job.launch(0, 1, 2)
+    job.goes_on(0, 1)
+    job.hosts.heal()
+    job.goes_on()
+    job.stop()

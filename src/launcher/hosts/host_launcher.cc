@@ -242,7 +242,7 @@ class HostLauncher final : LedgerAgent::Workers {
   }
 
   void refresh(Settings& worker) const {
-    worker.is_marked = folder_.is_marked();
+    worker.is_marked = folder_.is_marked() || agent_.remembers_opening();
     worker.has_opening = agent_.has_opening();
     env_.point_at(agent_.binding(), worker);
     worker.inputs.left_behind = first_worker_.inputs.left_behind;

@@ -58,6 +58,9 @@ class LedgerAgent {
   uint64_t store() const { return self_.store; }
   /// Whether this host was a witness of its ledger's opening.
   bool has_opening() const;
+  /// Whether this very process promised itself to that opening. Then the host has forgotten no
+  /// later promise, so for this ledger's quorums it is as good as marked.
+  bool remembers_opening() const { return self_.promised.first == self_.binding.opening; }
   /// Keeps it for the next opening. Throws if the disk fails.
   void note_ending(const wire::Ending& ending);
   /// The --dir of each host of the job that has answered.

@@ -412,7 +412,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
       member.set_worker(record.identities_size());
       member.set_has_commit(disk.store() != 0 && (decode(disk.committed().commit()) == last ||
                                                   decode(disk.under_way()) == last));
-      member.set_is_marked(other->is_intact_);
+      member.set_is_marked(other->is_intact_ || other->agent_->remembers_opening());
       member.set_has_opening(other->agent_->has_opening());
     }
     if (record.members_size() < 2 || !why_no_quorum(record).empty()) return false;

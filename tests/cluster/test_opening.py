@@ -1,8 +1,11 @@
 """Openings at which the disks that answer agree on a commit that is not the store's last."""
 import signal
+import subprocess
+import time
 
 from harness import copy_folder, wait_until
 from probed import Committing
+from test_rebuild_ledger import empty_etcd
 
 
 def wait_for_refusal(launcher):
@@ -50,7 +53,7 @@ def test_a_host_that_was_away_undoes_no_work_of_an_added_one(make_hosts, folder)
     job.stop()
 
 
-def test_after_a_reboot_two_hosts_go_on_without_a_witness_whose_worker_is_cut_off(make_hosts, folder):
+def test_after_a_reboot_two_hosts_go_on_without_the_workers_of_the_third(make_hosts, folder):
     job = Committing(make_hosts(3), folder)
     job.launch(0, 1, 2)
     job.goes_on()
@@ -64,3 +67,17 @@ def test_after_a_reboot_two_hosts_go_on_without_a_witness_whose_worker_is_cut_of
     job.hosts.heal()
     job.goes_on()
     job.stop()
+
+
+def test_a_launcher_is_paused_in_its_first_request_to_a_sites_etcd(make_hosts, folder):
+    hosts = make_hosts(2)
+    with empty_etcd(hosts, folder / "etcd") as site:
+        hosts.signal(1, signal.SIGSTOP)
+        launcher = hosts.launch(0, *site, "--", "true", among=[0])
+        connections = [*hosts.wrapper(0), "ss", "-Ht", "dst", hosts.addresses[1]]
+        wait_until(lambda: subprocess.check_output(connections), "its request")
+        hosts.signal(0, signal.SIGSTOP)
+        time.sleep(5)  # Longer than a request may take.
+        hosts.signal(0, signal.SIGCONT)
+        hosts.signal(1, signal.SIGCONT)
+        launcher.succeeds(60)

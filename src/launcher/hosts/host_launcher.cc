@@ -251,7 +251,13 @@ class HostLauncher final : LedgerAgent::Workers {
   /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.
   Task<> try_site_etcd() {
     const std::vector<std::string>& urls = options_.worker.etcd_endpoints;
-    const uint64_t cluster = co_await cluster_at(urls);
+    uint64_t cluster = 0;
+    try {
+      cluster = co_await cluster_at(urls);
+    } catch (const std::runtime_error&) {
+      // The time may have run out while this host was paused, so only a second failure counts.
+    }
+    if (cluster == 0) cluster = co_await cluster_at(urls);
     for (size_t index = 0; urls.size() > 1 && index < urls.size(); ++index) {
       const std::vector<std::string> one{urls[index]};
       uint64_t found = cluster;

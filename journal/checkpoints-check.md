@@ -15,7 +15,7 @@ Workers or hosts are killed, paused or cut off. Each allocation ends with SIGUSR
 | 3 or 4 hosts | 1,669 | 56 | 33 | none |
 | One host, with a derived array. 48 killed or stopped stores were read too, and about half checkpointed. | 2,255 | 69 | 49 | none |
 | 3 or 4 hosts, with a derived array | 728 | 28 | 20 | none |
-| The same, on a draft that opens a store from its disks | 1,059 | 15 | 6 | none |
+| The same, on a draft that opens a store from its disks | 4,018 | 104 | 69 | none |
 
 Reads that pruning overtook gave `DataUnavailable`. Two more storms are left out, since their build had a stale object file that crashed `ls` and `checkpoint`.
 

@@ -569,7 +569,9 @@ def test_the_leader_is_replaced_when_a_bit_changes_under_it(make_job, count):
     job.launch(*range(count))
     job.goes_on()
     leader = job.leader()
-    wait_until(lambda: b'"reconfiguring":false' in database_of(job, leader).read_bytes(), "the last status")
+    wait_until(
+        lambda: b'"reconfiguring":false' in database_of(job, leader).read_bytes(), "the last status"
+    )
     members = {host: job.hosts.pids(host, "etcd") for host in range(count)}
     member, = members.pop(leader)
 
@@ -609,7 +611,9 @@ class Named:
     def wait_for_voters(self, *hosts):
         def voters():
             with contextlib.suppress(FileNotFoundError):
-                members = json.loads((self.hosts.folder(0) / "n0/ledger.json").read_text())["binding"]["members"]
+                members = json.loads((self.hosts.folder(0) / "n0/ledger.json").read_text())[
+                    "binding"
+                ]["members"]
                 return {member["host"] for member in members if not member["learner"]}
         wait_until(lambda: voters() == {f"n{host}" for host in hosts}, f"voters on {hosts}", timeout_s=90)
 

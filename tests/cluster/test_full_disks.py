@@ -214,7 +214,7 @@ def test_all_hosts_are_told_if_none_has_room_for_the_ledger(mount, make_hosts):
     for host in 0, 1:
         fill(mount("ext4", hosts.folder(host)), leaving=MIB)
     for job in hosts.launch_all(*OPTIONS, "--start-timeout", 300, "--", "true").values():
-        wait_until(lambda: ", is out of disk" in job.stderr, "the cause")
+        job.wait_for_output(", is out of disk")
 
 
 def commit_without_repairs(cluster, options):
@@ -290,7 +290,9 @@ def test_commits_without_repairs_leave_an_absent_hosts_copies_valid(make_hosts, 
     else:
         rebuild = ["--rebuild-ledger"] if way == "new ledger" else []
         for command in (*rebuild, "--", EPOCHARRAY, *again), ("--", EPOCHARRAY, "verify"):
-            output = succeeds(hosts.launch_all(*OPTIONS, *command, among=[0, 2] if rebuild else None).values())
+            output = succeeds(
+                hosts.launch_all(*OPTIONS, *command, among=[0, 2] if rebuild else None).values()
+            )
         assert "intact on two machines" in output
     assert (np.load(folder / "again.npy") == np.load(folder / "kept.npy")).all()
 

@@ -92,7 +92,9 @@ def test_a_command_that_forgets_its_hosts_leaves_their_store_alone(lone_host, st
 
 def test_a_folder_of_another_store_is_refused_and_kept(make_hosts, folder):
     hosts = make_hosts(3)
-    for launcher in hosts.launch_all("--cache", "8MiB", "--", BUILD / "bin/example-drift", among=[2]).values():
+    for launcher in hosts.launch_all(
+        "--cache", "8MiB", "--", BUILD / "bin/example-drift", among=[2]
+    ).values():
         launcher.succeeds(60)
     memory = next(hosts.folder(2).glob("*/ledger.json"))
     hosts.folder(2).rename(folder / "other")
@@ -172,7 +174,10 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
                          env={"AFTERWARDS": afterwards})
 
     def ledgers(store):
-        return {json.loads(file.read_text())["binding"]["ledger"] for file in folder.glob(f"{store}/*/ledger.json")}
+        return {
+            json.loads(file.read_text())["binding"]["ledger"]
+            for file in folder.glob(f"{store}/*/ledger.json")
+        }
 
     if not second_store_is_new:
         for launcher in [run(host, "second") for host in hosts]:
@@ -271,7 +276,9 @@ def test_many_hosts_find_the_ledger_and_give_it_five_members(lone_host, folder):
         launcher.wait_for_output("etcd_prefix")
     assert len({settings_printed(launcher)[0]["etcd_prefix"] for launcher in launchers}) == 1
     memory = folder / "store" / f"{stem}24" / "ledger.json"
-    wait_until(lambda: len(json.loads(memory.read_text())["binding"]["members"]) == 5, "five voters")
+    wait_until(
+        lambda: len(json.loads(memory.read_text())["binding"]["members"]) == 5, "five voters"
+    )
     (folder / "stop").touch()
     for launcher in launchers:
         launcher.succeeds(60)

@@ -201,7 +201,9 @@ def test_nothing_is_given_up_while_a_listed_host_is_late(make_hosts, folder, add
     ]
     said = [(launcher.wait(120), launcher.stdout, launcher.cause) for launcher in early[:3]]
     assert all(code == 1 and not printed for code, printed, _ in said), said
-    assert any(f"waits for the launchers on {', '.join(late)}" in cause for _, _, cause in said), said
+    assert any(f"waits for the launchers on {', '.join(late)}" in cause for _, _, cause in said), (
+        said
+    )
     hosts.crash(*added)
     assert np.array_equal(exported(store, "large", folder), np.arange(ROWS) + 1)
 

@@ -9,7 +9,9 @@ from test_rebuild_ledger import empty_etcd
 
 
 def wait_for_refusal(launcher):
-    wait_until(lambda: launcher.workers() or "waiting for a ledger" in launcher.stderr, "its word", 90)
+    wait_until(
+        lambda: launcher.workers() or "waiting for a ledger" in launcher.stderr, "its word", 90
+    )
     assert not launcher.workers()
 
 
@@ -42,8 +44,11 @@ def test_a_host_that_was_away_undoes_no_work_of_an_added_one(make_hosts, folder)
     job.hosts.crash(1 - staying)
     job.launch(2, among=listed, options=("--host", job.hosts.addresses[2]))
     added = job.launchers[2]
-    wait_until(lambda: "won" in added.stdout or "an added host replaces" in job.launchers[staying].stderr,
-               "a commit or a refusal", 90)
+    wait_until(
+        lambda: "won" in added.stdout or "an added host replaces" in job.launchers[staying].stderr,
+        "a commit or a refusal",
+        90,
+    )
     job.hosts.destroy(staying)
     job.hosts.crash(2)
     del job.launchers[2]

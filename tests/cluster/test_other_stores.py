@@ -8,8 +8,18 @@ import pytest
 from harness import EPOCHARRAY, copy_folder, wait_until
 from programs import command_line, environment
 from test_full_disks import mount  # noqa: F401
-from test_rebuild_ledger import (IMPATIENT, PROGRAM, advice_of, are_refused, empty_etcd, files_of, launch,
-                                 ledgers_in, passes, wait_for_commit)
+from test_rebuild_ledger import (
+    IMPATIENT,
+    PROGRAM,
+    advice_of,
+    are_refused,
+    empty_etcd,
+    files_of,
+    launch,
+    ledgers_in,
+    passes,
+    wait_for_commit,
+)
 
 
 def put_back(hosts, host, snapshot):
@@ -182,9 +192,14 @@ def test_a_host_that_brings_the_original_to_a_job_on_its_copy_loses_nothing(make
     passes(stores.launch("store", stores.all, expect=1))
 
 
-def test_a_job_on_parts_of_a_fresh_copy_and_its_original_leaves_the_other_parts_a_store(make_hosts, folder):
+def test_a_job_on_parts_of_a_fresh_copy_and_its_original_leaves_the_other_parts_a_store(
+    make_hosts, folder
+):
     stores = StoreAndCopy(make_hosts(3), folder)
-    passes(stores.launch("store", [0], expect=1, write=2) | stores.launch("copy", [1, 2], expect=1, write=2))
+    passes(
+        stores.launch("store", [0], expect=1, write=2)
+        | stores.launch("copy", [1, 2], expect=1, write=2)
+    )
     passes(stores.launch("copy", [0], expect=1) | stores.launch("store", [1, 2], expect=1))
 
 
@@ -297,7 +312,9 @@ def test_renamed_hosts_on_a_shared_disk_each_take_another_folder(make_hosts, sta
 
     for launcher in run([0, 1], "--", EPOCHARRAY, "generate", "uniform", "-n", 10, "--array", "kept"):
         launcher.succeeds(90)
-    assert "kept" in "".join(each.succeeds(90).stdout for each in run([2, 3, 4], "--", EPOCHARRAY, "ls"))
+    assert "kept" in "".join(
+        each.succeeds(90).stdout for each in run([2, 3, 4], "--", EPOCHARRAY, "ls")
+    )
 
 
 def test_a_lone_host_exports_beside_a_folder_that_was_moved_aside(make_hosts, start, folder):

@@ -63,7 +63,9 @@ def files_of(folder):
 
 
 def ledgers_in(folder):
-    return {json.loads(file.read_text())["binding"]["ledger"] for file in folder.glob("*/*/ledger.json")}
+    return {
+        json.loads(file.read_text())["binding"]["ledger"] for file in folder.glob("*/*/ledger.json")
+    }
 
 
 def test_two_hosts_lose_the_disk_with_the_member_and_need_no_operator(make_hosts):
@@ -313,8 +315,20 @@ def test_a_backup_that_is_put_back_into_its_folders_opens_as_it_was(stores, fold
 
 def test_a_sites_etcd_keeps_only_the_keys_of_a_stores_last_job(stores):
     passes(stores.launch("store", expect=1, write=2))
-    keys = subprocess.check_output([*stores.hosts.wrapper(1), "etcdctl", "--endpoints", stores.site[1],
-                                    "--command-timeout=60s", "get", "--prefix", "--keys-only", ""], text=True)
+    keys = subprocess.check_output(
+        [
+            *stores.hosts.wrapper(1),
+            "etcdctl",
+            "--endpoints",
+            stores.site[1],
+            "--command-timeout=60s",
+            "get",
+            "--prefix",
+            "--keys-only",
+            "",
+        ],
+        text=True,
+    )
     assert keys.count("/record") == 1
 
 

@@ -1049,14 +1049,16 @@ def test_nor_does_a_new_ledger_if_the_first_commit_was_prepared(half_way, folder
     hosts, _ = half_way(2)
     hosts.crash(0, 1)
     (folder / "joined").touch()
-    launchers = hosts.launch_all("--cache", "8MiB", "--failure-timeout", 6, "--start-over", *steps(), env=ENV).values()
+    launchers = hosts.launch_all(
+        "--cache", "8MiB", "--failure-timeout", 6, "--start-over", *steps(), env=ENV
+    ).values()
     for launcher in launchers:
         launcher.wait_for_output("at joined")
     for pid in hosts.pids(0, "etcd") + hosts.pids(1, "etcd"):
         send(pid, signal.SIGSTOP)
     (folder / "joined").unlink()
     (folder / "hold").unlink()
-    # The launchers give that ledger up. The job goes on with its own run, after the three old steps.
+    # The launchers give that ledger up. The job goes on with its own run, after the old steps.
     assert answers(*launchers) == {9}
 
 

@@ -9,8 +9,7 @@ import pytest
 from harness import EPOCHARRAY, allocated_bytes, copy_folder, send, wait_until
 from programs import Store
 from test_full_disks import fill, mount  # noqa: F401
-from test_other_stores import SECOND_FOLDER, StoreAndCopy
-from test_rebuild_ledger import (PROGRAM, REBUILD, WORDS, are_refused, die_at_fsync, empty_etcd,
+from test_rebuild_ledger import (PROGRAM, REBUILD, WORDS, die_at_fsync, empty_etcd,
                                  launch, passes, wait_for_commit)
 
 SET_ASIDE = "so it is set aside in"

@@ -13,7 +13,7 @@ The check read [the opening](opening.md) against its model, judged the fault tes
 | [A replaced host opened behind an added one](bugs/replaced-host-opens-behind-an-added-one.md), and saved phases were lost. | Mended |
 | [Two rebooted hosts waited for the third's workers](bugs/rebooted-hosts-wait-for-a-witness-that-cannot-work.md). | Mended |
 | [Two working hosts of four wait](../tests/known_bugs/two-working-hosts-of-four-wait-after-an-opening). | Open |
-| A launcher exits if it is cut off or paused during its first request to a site's etcd. | Left. That check is older than the opening. |
+| [A launcher that was paused in its first request to a site's etcd exited](bugs/launcher-paused-in-its-first-request-to-a-sites-etcd-exits.md). | Mended. One that is cut off from it for its first 8 s still exits. |
 | A named run that has finished runs again if all hosts repeat its command. | Left. The documents promise no more. |
 | With a site's etcd, a host whose opening is abandoned beside an old job that revives can't join that job. | Only read |
 
@@ -41,12 +41,18 @@ In the first two, hosts were also killed, paused, cut off or switched off, often
 | | 34 scripts of earlier bugs of launchers and ledgers | 31 hold. Two more held later, once they read the new files. One needs a member that restarts. |
 | With the first two mends | 8 jobs on 2 to 12 hosts, 165 faults | No breach |
 | | 10 aimed jobs of tests/outside, of the groups `ledger`, `returns`, `mistakes` and `interrupted` | No breach |
-| | 1,500 seeds of each simulator | Pass |
+| | 1,500 seeds of the simulator of jobs | Pass |
 | | Stores of 0.1.0, and its stopped runs on 2, 3 and 5 hosts, one with a wiped disk | Right answers |
 | | etcd killed at a job's end, under a wrapper with checkpoints, before a SIGTERM, and after every listed host was replaced | Right answers |
 | | One host of three, and two of five, return after the run's end | They start nothing. |
+| With the third | 1,500 seeds of the launchers' simulator; 4 aimed jobs, 141 faults | One job ended at the first request to the site's etcd. |
+| With all four | 12 aimed jobs, eight with a site's etcd: 541 faults, 4,807 commits | Two ended early (below). No other breach. |
+| | 8 jobs of general faults on 1 to 20 hosts, and the stores of 0.1.0 | No breach, once the job that grows from one host had a `--run` |
 
-Not run: more than 12 real hosts, racks, and the time that a start takes.
+In those two jobs, a launcher could not reach the site's etcd just after another host was switched off. The test's bridge had no fixed hardware address, and takes one from its ports, which is the likely cause.
+With a fixed one, the same two seeds and four more passed.
+
+Not run: more than 20 real hosts, racks, and the time that a start takes.
 
 ## The fault tests that the opening changed
 

@@ -49,6 +49,8 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
 
   std::vector<DiskSummary> summaries;
   for (const fs::path& folder : folders) summaries.push_back(summarize_folder(folder, folder));
+  // If this host's disks are empty, the data may be on the store's other hosts.
+  if (std::ranges::none_of(folders, has_written_files)) check_is_for_one_host(store_folder);
   // The record goes into no ledger, so it needs no new incarnation and no lease.
   const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{}, back_to_epoch);
   for (const auto& [folder, commit] : plan.usable_disks) {

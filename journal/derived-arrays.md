@@ -41,3 +41,15 @@ A step would write its new states twice (about 2 x 19 bytes in step 1, and 2 x 1
 But whenever a tree gets two copies again, the disks must hold the old base (72 to 89), the kicks since (22 or more), the derived sources that the step reads (22), and the new tree (89): 205 to 222 bytes
 before any slack, against a bound of 201. A loss would also have to move and sort again through every step since the base, and a source may not be derived. These figures are
 derived from the stages' measured bytes.
+
+## The main job with a derived first tree: slower on one host
+
+With `kBudgetToDerive` at 1.54, in three alternating runs of the whole job on a quiet 32-core EPYC. The digests of the motion were the same.
+
+| | Seconds | Sort; step 1, medians | Written; sent | Peak of the disks |
+|---|---|---|---|---|
+| Two copies | 19.3, 20.5, 22.1 | 3.5; 6.4 | 391; 192 | 2.64 |
+| Derived | 22.1, 21.9, 21.0 | 2.3; 7.8 | 357; 166 | 2.98 to 2.99 |
+
+That meets the marks for bytes written and sent, but step 1 gives back what the sort gains, and the disks have no slack. So it stays off for these points.
+We suspect the saves that free space in that step. Between separate machines, where bytes cost more, it may yet win.

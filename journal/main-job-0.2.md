@@ -52,6 +52,18 @@ Better compression was counted, and not built. Of about 40 bytes for a stored po
 unpacked remainder 3%, and exponents and leading digits that entropy coding would save 3%. Each needs a new disk format, because healing
 relies on a block having one encoding.
 
+## After the work on waits and bytes
+
+| Commit | What it adds | Seed | cf3b00f3, s | New, s | Medians' ratio | CPU s, medians |
+|---|---|---|---|---|---|---|
+| 1fdf1523 | [A step as one loop](step-waits.md), [the sort](load-and-sort-waits.md), [gravity](gravity-arithmetic.md) | 602 | 27.3, 26.9, 29.0 | 19.0, 19.4, 20.5 | 0.71 | 429 to 294 |
+| b3427492 | [Reads before writes](reads-before-writes.md), and longer requests | 703 | 33.5, 32.2, 34.8 | 21.3, 21.9, 23.7 | 0.65 | 496 to 315 |
+| e89cb9a8 | Nothing for speed | 905 | 28.2, 29.9, 30.5 | 21.5, 19.7, 20.7 | 0.69 | 452 to 299 |
+
+The hypervisor disturbed all runs of the second row. So no gain of that row's changes in the job's wall time has been shown.
+At e89cb9a8 the stages take 2.0, 3.0, 6.8, 5.0 and 3.2 s. The load and the sort have still not gained. The job writes 392 bytes a point and reads 231 to 245,
+by the seed: the steps' reads fell on 3 workers, but not on 16. At 2.3 GB/s those bytes need about 16.5 s, which is 0.55 of cf3b00f3's time.
+
 ## Earlier figures
 
 From docs/benchmarks.md, before 0.1.0:

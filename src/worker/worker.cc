@@ -428,6 +428,8 @@ Task<Worker::RankInfo> Worker::recover() {
   abort_state_.recovered();
   on_change();
   const Roster& roster = generation_state_->roster();
+  // First, since the launcher vouches for this disk as soon as the worker runs.
+  hooks_.has_saved(durable_state_->store().committed().epoch);
   if (!has_run_)
     hooks_.is_running(durable_state_->note_job_began_by(generation_state_->stamp().epoch));
   if (!std::exchange(has_run_, true) && roster.rank_of(generation_state_->self()) == 0) {

@@ -86,3 +86,34 @@ def test_a_launcher_is_paused_in_its_first_request_to_a_sites_etcd(make_hosts, f
         hosts.signal(0, signal.SIGCONT)
         hosts.signal(1, signal.SIGCONT)
         launcher.succeeds(60)
+
+
+def test_a_workers_files_are_put_back_after_a_reboot_and_before_any_sync(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    disk = job.hosts.launcher_folder(0) / "worker-0"
+    job.hosts.signal(0, signal.SIGSTOP)
+    job.hosts.crash(1)
+    copy_folder(disk, folder / "snapshot")
+    job.hosts.signal(0, signal.SIGCONT)
+    for _ in range(3):
+        job.goes_on(0, 2)
+    job.hosts.crash(0, 2)
+    job.hosts.erase_marks(0)
+
+    # Host 1 is a witness of the next opening, but its disk does not catch up.
+    job.hosts.block_port(1, 14703)
+    (folder / "stop.hold").touch()
+    job.launch(0, 1, 2)
+    wait_until(lambda: job.launchers[0].stdout.count("holding") > 3, "a phase", 90)
+    job.hosts.crash(0, 1, 2)
+    job.hosts.heal()
+    (folder / "stop.hold").unlink()
+    copy_folder(folder / "snapshot", disk)
+
+    job.launch(0, 1)
+    wait_for_refusal(job.launchers[0])
+    job.launch(2)
+    job.goes_on()
+    job.stop()

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "dataflow/passes/layout.h"
-#include "dataflow/shuffle/runs.h"
 #include "trees/load.h"
 #include "trees/stored/node_array.h"
 #include "trees/stored/point_columns.h"
@@ -10,12 +9,7 @@
 namespace epocharray::trees {
 
 class Migration;
-
-/// What a tree keeps if its points are derived arrays (sort/derived_points.h).
-struct DerivedPoints {
-  Runs runs;
-  RawArray states;  ///< The derived ones, even if a copy has replaced them in the tree.
-};
+struct DerivedPoints;
 
 /// A handle: a copy refers to the same arrays. Inside a phase, any thread may read through it.
 struct Tree {

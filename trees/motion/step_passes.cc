@@ -6,6 +6,7 @@
 #include "trees/motion/drift.h"
 #include "trees/sort/tree_writer.h"
 #include "trees/stored/batch_pass.h"
+#include "trees/stored/derived_points.h"
 #include "trees/stored/unusable.h"
 
 namespace epocharray::trees {

@@ -2,6 +2,7 @@
 
 #include "dataflow/passes/arrays.h"
 #include "trees/memory/local_tree.h"
+#include "trees/stored/derived_points.h"
 
 namespace epocharray::trees {
 namespace {

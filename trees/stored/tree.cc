@@ -1,5 +1,6 @@
 #include "trees/tree.h"
 
+#include "trees/stored/derived_points.h"
 #include "trees/stored/migration.h"
 
 namespace epocharray::trees {

@@ -1,4 +1,5 @@
 """Openings at which the disks that answer agree on a commit that is not the store's last."""
+import shutil
 import signal
 import subprocess
 import time
@@ -115,5 +116,34 @@ def test_a_workers_files_are_put_back_after_a_reboot_and_before_any_sync(make_ho
     job.launch(0, 1)
     wait_for_refusal(job.launchers[0])
     job.launch(2)
+    job.goes_on()
+    job.stop()
+
+
+def test_no_work_is_undone_of_an_added_host_that_lists_itself(make_hosts, folder):
+    job, listed = Committing(make_hosts(3), folder), [0, 1]
+    # With another --dir as well as another --hosts, it would be of another job.
+    job.hosts.folder = lambda host: folder / "store"
+    shared = ("--shared-disk",)
+    job.launch(*listed, among=listed, options=shared)
+    job.goes_on()
+    job.hosts.crash(*listed)
+
+    job.hosts.cut([0], [1])  # So the added host collects the offers.
+    job.launch(*listed, among=listed, options=shared)
+    job.hosts.block_port(1, 14703)
+    job.launch(2, options=shared)
+    added, staying = job.launchers.pop(2), job.launchers[0]
+    wait_until(
+        lambda: "won" in added.stdout or "an added host replaces" in staying.stderr + added.stderr,
+        "a commit or a refusal",
+        90,
+    )
+    job.hosts.crash(0, 1, 2)
+    job.hosts.heal()
+    shutil.rmtree(job.hosts.launcher_folder(0))
+    job.hosts.launcher_folder(2).rename(folder / "out of reach")
+
+    job.launch(*listed, among=listed, options=shared)
     job.goes_on()
     job.stop()

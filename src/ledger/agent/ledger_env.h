@@ -155,6 +155,8 @@ class EtcdApi {
 struct OpeningTerms {
   /// The hosts in the --hosts of any launcher that makes an offer.
   std::vector<std::string> listed;
+  /// Those that every such launcher lists. Only there is each of them sure to look later.
+  std::vector<std::string> listed_by_all;
   /// The operator's word: --new, and --rebuild-ledger.
   bool silent_are_empty = false;
   bool unlisted_are_gone = false;

@@ -97,8 +97,13 @@ Task<std::optional<OpeningPlan>> Opener::plan(std::vector<LauncherStatus> offeri
     co_await fetch(hosts, options);
   }
   std::set<std::string> listed(terms.listed.begin(), terms.listed.end());
+  terms.listed_by_all = terms.listed;
   for (const auto& [host, each] : offers_) {
-    listed.insert(each.listed.begin(), each.listed.end());
+    // A launcher is asked for its list only if that differs from this one's.
+    if (const std::set<std::string> its(each.listed.begin(), each.listed.end()); !its.empty()) {
+      listed.insert(its.begin(), its.end());
+      std::erase_if(terms.listed_by_all, [&](const auto& name) { return !its.contains(name); });
+    }
     if (each.empty_since.first != 0) terms.empty_since[host] = each.empty_since;
   }
   if (!terms.unlisted_are_gone) terms.listed.assign(listed.begin(), listed.end());

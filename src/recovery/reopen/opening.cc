@@ -280,7 +280,8 @@ OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms
                          : plan_new_store(all, terms, options);
   if (!plan.record) return plan;
   plan.record->mutable_incarnation()->set_number(next_number(offers));
-  plan.record->mutable_listed_hosts()->Assign(terms.listed.begin(), terms.listed.end());
+  plan.record->mutable_listed_hosts()->Assign(terms.listed_by_all.begin(),
+                                              terms.listed_by_all.end());
   return plan;
 }
 

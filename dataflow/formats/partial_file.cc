@@ -207,6 +207,7 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
       const EmptyFile made = create_durably(path_with(name_, tag), name_, create, written);
       phase.reduce(kChecksum, Reduce::sum, written.sums());
       phase.gather("tag", 0, tag);
+      phase.max("bytes", static_cast<std::int64_t>(File(path_with(name_, tag), O_RDONLY).size()));
       phase.gather_bytes("places", 0, std::as_bytes(std::span(made.places)));
       phase.gather_bytes("leftovers", 0, std::as_bytes(std::span(leftovers)));
     });
@@ -220,6 +221,7 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
   if (const auto sums = results.integers(kChecksum); !sums.empty()) {
     writing_ = std::make_shared<Writing>();
     writing_->checksum.add(sums);
+    writing_->bytes_at_creation = results.integer("bytes");
   }
 
   // The list of leftovers has to come from a commit. If a worker that had been paused listed the
@@ -258,7 +260,9 @@ void PartialFile::check_named_file(Phase& phase) const {
   std::vector<std::uint64_t> lanes(sums.size());
   std::iota(lanes.begin(), lanes.end(), 0);
   const FileContents ours{identity ? identity->bytes : 0, {sums.begin(), sums.end()}};
-  if (!identity || !ours.matches(name_, lanes, job_.threads())) {
+  // The checksum would not miss zeros at the end.
+  if (!identity || ours.bytes < writing_->bytes_at_creation ||
+      !ours.matches(name_, lanes, job_.threads())) {
     throw UsageError(fmt::format("{}: {}, and {} is not what this run wrote", path_,
                                  std::generic_category().message(ENOENT), name_));
   }

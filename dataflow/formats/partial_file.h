@@ -96,6 +96,7 @@ class PartialFile {
   struct Writing {
     FileChecksum checksum;
     std::optional<Crew> first_crew;
+    std::uint64_t bytes_at_creation = 0;
     bool has_skipped_writes = false;
   };
 

@@ -7,9 +7,11 @@ import pytest
 from test_stale_output import HOLDING, Hold
 
 
-@pytest.mark.parametrize("name", ["out.h5", "out.csv"])
+@pytest.mark.parametrize("name", ["out.h5", "out.csv", "out.npy"])
 def test_an_output_that_was_finished_after_the_checkpoint_is_taken_if_right(start, folder, name):
-    np.save(folder / "in.npy", np.random.default_rng(1).random((20_000, 3)))
+    points = np.random.default_rng(1).random((20_000, 3))
+    points[-5:] = points[-1]  # So out.npy ends in zeros, which add nothing to its checksum.
+    np.save(folder / "in.npy", points)
     knn = ["knn", "in.npy", "-k", 4, "-o", name, "--cache", "16MiB", "--threads", 1, "--run", "knn"]
     hold = Hold(folder, "write")
     first = start(*knn, "--workers", 2, "--dir", "store", "--checkpoint", "ckpt", env=HOLDING)
@@ -22,6 +24,7 @@ def test_an_output_that_was_finished_after_the_checkpoint_is_taken_if_right(star
     again = [*knn, "--workers", 3, "--from", "ckpt@" + re.search(r"epoch (\d+)", asked.stdout)[1]]
     start(*again).succeeds()
     assert [file.read_bytes() for file in folder.glob("out.*")] == [whole]
-    (folder / name).write_bytes(whole[:-1] + bytes([whole[-1] ^ 1]))
-    refused = start(*again)
-    assert refused.wait() == 2 and f"{name} is not what this run wrote" in refused.cause
+    for last in bytes([whole[-1] ^ 1]), b"":
+        (folder / name).write_bytes(whole[:-1] + last)
+        refused = start(*again)
+        assert refused.wait() == 2 and f"{name} is not what this run wrote" in refused.cause

@@ -324,10 +324,16 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   try {
     plan = co_await opener_.plan(offering, terms);
   } catch (const Error& refusal) {
+    OpeningPlan refused;
+    for (const std::string& host : options_.hosts) {
+      if (others.contains(host)) refused.silent.insert(host);
+    }
+    // What a rebuild lacks may be on the listed hosts that are silent.
     self_.obstacle =
-        fmt::format("the store is not opened, and nothing was changed: {}", refusal.what());
-    const auto offers = [&](const std::string& host) { return !others.contains(host); };
-    if (options_.rebuild && std::ranges::all_of(options_.hosts, offers)) fail(self_.obstacle);
+        options_.rebuild && !refused.silent.empty()
+            ? describe(refused)
+            : fmt::format("the store is not opened, and nothing was changed: {}", refusal.what());
+    if (options_.rebuild && refused.silent.empty()) fail(self_.obstacle);
   }
   if (!plan || self_.offer_id == 0) co_return;
   const size_t missed = missed_hosts_.size();

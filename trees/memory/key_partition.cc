@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 
 #include "trees/simd/target_begin.h"
 
@@ -20,8 +19,8 @@ struct Gap {
 };
 
 [[gnu::always_inline]] inline void copy_rows(KeyColumns from, std::size_t count, KeyColumns into) {
-  std::memcpy(into.keys, from.keys, count * sizeof *from.keys);
-  std::memcpy(into.indices, from.indices, count * sizeof *from.indices);
+  std::copy_n(from.keys, count, into.keys);
+  std::copy_n(from.indices, count, into.indices);
 }
 
 [[gnu::always_inline]] inline void move_singly(KeyColumns from, std::size_t count, int bit,

@@ -173,10 +173,11 @@ void make_keys(const Positions& positions, std::size_t count, const Box box, Key
 
 /// An assignment would be compiled to moves of 16 bytes.
 [[gnu::always_inline]] inline void copy_point(const Point& from, Point& to) {
-  using Bytes = char __attribute__((vector_size(sizeof(Integers)), aligned(1), may_alias));
 #pragma GCC unroll 4
-  for (std::size_t i = 0; i < sizeof(Point) / sizeof(Bytes); ++i) {
-    reinterpret_cast<Bytes*>(&to)[i] = reinterpret_cast<const Bytes*>(&from)[i];
+  for (std::size_t at = 0; at < sizeof(Point); at += sizeof(Integers)) {
+    Integers words;
+    __builtin_memcpy(&words, reinterpret_cast<const char*>(&from) + at, sizeof words);
+    __builtin_memcpy(reinterpret_cast<char*>(&to) + at, &words, sizeof words);
   }
 }
 

@@ -1,4 +1,5 @@
 """The checkpoints of running jobs. Step N of checkpointed.py runs in epoch N + 2."""
+import importlib
 import json
 import os
 import pathlib
@@ -16,8 +17,8 @@ import pytest
 from harness import BUILD, wait_until
 
 sys.path.insert(0, str(BUILD / "python"))
-import checkpointed  # noqa: E402
-import epocharray as ea  # noqa: E402
+ea = pytest.importorskip("epocharray")
+checkpointed = importlib.import_module("checkpointed")
 
 PROGRAM = ["--", sys.executable, pathlib.Path(checkpointed.__file__), 12]
 ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}

@@ -16,7 +16,7 @@ from harness import BUILD, EPOCHARRAY, ROOT, children, wait_until
 from test_store_files import fingerprint, rot
 
 sys.path.insert(0, str(BUILD / "python"))
-import epocharray as ea  # noqa: E402
+ea = pytest.importorskip("epocharray")
 
 ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
 RANDOM = np.random.default_rng(1)

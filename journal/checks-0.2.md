@@ -93,3 +93,29 @@ All pass at 2e491e03. Where a guard is named, it was taken out, and the test the
 | `nothing_is_given_up_while_a_listed_host_is_late` | Stricter, by reading: it adds hosts, and names one of two that are absent. Only one launcher must now give the cause, but all must fail and print no result. |
 | `two_hosts_are_gone_for_good` | Stricter, by reading: it also requires the refusal without `--gone`. |
 | The Python tests of exits | As strict, by reading. The case of cf3b00f3 is back, and the others add a thread that polls. |
+
+## The mends of the last three checks
+
+Another independent check read them at 9afdab5a, and tried its guesses on real processes. **Two lost saved phases.** No random job found either. Its own four mends have had no further check.
+
+| Mend | Finding |
+|---|---|
+| `mark_epoch` | [Lost phases after a reboot](bugs/host-is-marked-before-it-has-an-epoch.md). Mended. By reading, a missing epoch still passes, as with workers that have their own /dev/shm. |
+| `can_be_found` | [A lost phase, if an added host lists itself](bugs/added-host-that-lists-itself-replaces-another.md). Mended. |
+| `remembers_opening`; the second request to a site's etcd; the remake before a loop's `save` | None by reading, and their tests pass. |
+| A failed making of a derived array | No wrong read in 16 runs, 15 of them with a kill or a resume. But 14 of those ended in a `UsageError`: a replay can't pass a `derive` whose error the program had caught. Left. |
+| `may_have_its_name` | [A file without its last zeros was taken](bugs/output-without-its-last-zeros-is-taken.md). Mended. Six other kinds of damage were refused. |
+
+| What ran | At 9afdab5a | With the four mends |
+|---|---|---|
+| The outside promise check, on 2 to 12 hosts | 14 jobs, 79 faults, 2,140 commits: no breach | 4 jobs, 18 faults, 386 commits: no breach |
+| The 14 cases of lost data and wrong answers | 12 hold, and `report-misses-the-slow-host` still shows. One did not compile, for [a header that is not installed](bugs/installed-tree-header-needs-a-private-one.md). | That one holds. |
+| The old stores | 18 of 18 | 18 of 18 |
+| The launchers' simulator | Not run | 420 seeds pass |
+
+| Changed test | Verdict |
+|---|---|
+| `ADerivedArrayLosesAnOwner` | As strict: the same assertions, and the second machine still dies in the first remake. A new test has the loss within a loop. |
+| `ARecipeMayUseOnlyItsOwnArrays` | As strict for the new rule: a read of the failed array is refused by name. It does not try a failure inside a loop. |
+| `ItsThreadTakesNoSignals` | Stricter, by reading: it now always asks the I/O thread. |
+| `pinned-frames-kept.patch` | It plants the same bug, and applies. The simulator was not run on it. |

@@ -64,6 +64,13 @@ The hypervisor disturbed all runs of the second row. So no gain of that row's ch
 At e89cb9a8 the stages take 2.0, 3.0, 6.8, 5.0 and 3.2 s. The load and the sort have still not gained. The job writes 392 bytes a point and reads 231 to 245,
 by the seed: the steps' reads fell on 3 workers, but not on 16. At 2.3 GB/s those bytes need about 16.5 s, which is 0.55 of cf3b00f3's time.
 
+| At e2912902, alternating, seed 1006 | cf3b00f3, s | New, s | Medians' ratio | Mark |
+|---|---|---|---|---|
+| `--unkind` | 32.6, 34.0, 33.1 | 24.9, 24.6, 25.0 | 0.75 | 0.6 |
+| 2 workers of 16 threads and 1 GiB | 26.1, 25.7, 25.9 | 21.9, 21.4, 21.6 | 0.84 | 0.6 |
+
+Twice the compute threads are now no faster than 16, which is what a bound of the disk would give. `bench sync` is unchanged, at 11.5 ms against 11.2.
+
 ## Earlier figures
 
 From docs/benchmarks.md, before 0.1.0:

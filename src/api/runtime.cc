@@ -104,7 +104,11 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {
-      disk_ = open_file_disk(loop_, given.data_folder, {.bounce_areas = bounce_areas_for(given)});
+      // The bounce areas take 4 MiB beside the cache, and a smaller cache has too little to move.
+      constexpr uint64_t kLeastCacheForBounces = 8 << 20;
+      disk_ = open_file_disk(loop_, given.data_folder,
+                             {.contiguous = given.cache_bytes >= kLeastCacheForBounces,
+                              .bounce_areas = bounce_areas_for(given)});
       shared_memory_ = open_process_memory(
           loop_, *disk_,
           std::filesystem::path(given.data_folder) / store::name_of(store::kBlocksFile));

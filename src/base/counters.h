@@ -48,6 +48,9 @@ namespace epocharray {
   X(requests_late) X(sync_drain_us) X(sync_prepare_us) X(sync_commit_us) X(sync_ledger_us)        \
   X(sync_confirm_us) X(steals) X(waits_for_core) X(items_from_other_machines) X(checkpoints)                        \
   X(reads_during_syncs) X(loads_held_for_commit) X(ledger_calls) X(fsyncs)                        \
+  /* Slow machines */                                                                             \
+  X(bytes_served_to_machines) X(links_timed) X(processors_timed) X(machines_found_slow)           \
+  X(slow_machines_removed) X(returns_refused)                                                     \
   /* Failure */                                                                                   \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
   X(old_lease_waits) X(snapshots_installed) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \

@@ -37,7 +37,8 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                    [&store = durable_state.store(), quota = context.settings.disk_bytes] {
                      return store.allocated_bytes() > quota / 10 * 9;
                    },
-               .held_extents = [&store = durable_state.store()] { return store.held(); }}),
+               .held_extents = [&store = durable_state.store()] { return store.held(); },
+               .is_slow = [&peers](WorkerId worker) { return peers.is_slow(worker); }}),
       arbiter_(context, peers, layout, placer_, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
       fetcher_(context, peers, layout, durable_state.store(), memory.cache, peer_stats,

@@ -37,11 +37,14 @@ bool is_heartbeat(const wire::Request& request) {
   return request.has_ping() || request.has_probe();
 }
 
-/// Most of these wait for the peer's program, which may take any time. A confirmation waits for
-/// the peer's disk, which the peer itself watches. A heartbeat has its own deadline.
+bool waits_for_program(const wire::Request& request) {
+  return request.has_watch() || request.has_round() || request.has_steal();
+}
+
+/// The peer's program may take any time. A confirmation waits for the peer's disk, which the peer
+/// itself watches. A heartbeat has its own deadline.
 bool may_wait_for_ever(const wire::Request& request) {
-  return request.has_watch() || request.has_round() || request.has_steal() ||
-         request.has_confirm_commit() || is_heartbeat(request);
+  return waits_for_program(request) || request.has_confirm_commit() || is_heartbeat(request);
 }
 
 class OwnResponder : public Responder {
@@ -88,7 +91,13 @@ Incoming::~Incoming() {
   reply(std::move(late));
 }
 
+void Incoming::count_in(Counters& counters) {
+  if (std::exchange(counters_, &counters) != nullptr) return;
+  counters.add(Counter::bytes_served_to_machines, payload_.bytes.size());
+}
+
 void Incoming::reply(wire::Reply reply, Payload payload) {
+  if (counters_ != nullptr) counters_->add(Counter::bytes_served_to_machines, payload.bytes.size());
   reply.set_generation(request_.generation());
   reply.set_epoch(request_.epoch());
   reply.set_payload_checksum(payload.checksum);
@@ -166,7 +175,11 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
   Health& health = health_[roster_.rank_of(peer)];
   ++health.open_calls;
   health.urgent_calls[traffic_class_index] += urgent;
+  const int machine = roster_.member(peer).machine;
+  const bool is_timed = !roster_.same_machine(peer, self_) && !waits_for_program(request);
+  if (is_timed) machine_waits_.begin(machine);
   const Finally close([&] {
+    if (is_timed) machine_waits_.end(machine);
     --health.open_calls;
     health.urgent_calls[traffic_class_index] -= urgent;
   });

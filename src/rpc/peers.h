@@ -7,6 +7,7 @@
 #include "io/network.h"
 #include "io/task.h"
 #include "rpc/cause.h"
+#include "rpc/machine_waits.h"
 #include "rpc/roster.h"
 #include "rpc/wire/convert.h"
 
@@ -42,6 +43,9 @@ class Incoming {
   WorkerId from() const { return WorkerId{static_cast<uint16_t>(request_.from())}; }
   Payload take_payload() { return std::move(payload_); }
 
+  /// Counts both payloads as `bytes_served_to_machines`.
+  void count_in(Counters& counters);
+
   void reply(wire::Reply reply = {}, Payload payload = {});
   /// Fails the call, as a dead process would.
   void refuse() { responder_.reset(); }
@@ -50,6 +54,7 @@ class Incoming {
   wire::Request request_;
   Payload payload_;
   std::unique_ptr<Responder> responder_;
+  Counters* counters_ = nullptr;
 };
 
 /// A call either returns its answer or never returns. If the peer is dead or silent, the generation
@@ -68,6 +73,13 @@ class Peers {
   WorkerId self() const { return self_; }
   Stamp stamp() const { return stamp_; }
   void enter_next_epoch() { stamp_.epoch = next(stamp_.epoch); }
+
+  /// Of the calls to other machines that don't wait for the program there.
+  const MachineWaits& machine_waits() const { return machine_waits_; }
+  /// A slow machine should get less data and work. This is only a hint, on which the members need
+  /// not agree.
+  bool is_slow(WorkerId worker) const { return slow_machines_[roster_.member(worker).machine]; }
+  void set_slow(int machine, bool is_slow) { slow_machines_[machine] = is_slow; }
 
   Task<Answer> call(WorkerId peer, wire::Request request, Payload payload, Buffer reply_space);
   Task<Answer> call(WorkerId peer, wire::Request request) {
@@ -117,6 +129,8 @@ class Peers {
   Abort abort_;
   Handler handle_own_;
   std::vector<Health> health_;  // By rank.
+  MachineWaits machine_waits_{context_.loop, roster_.machines()};
+  std::vector<bool> slow_machines_ = std::vector<bool>(roster_.machines());
   Signal never_;
   Scope scope_;
 };

@@ -117,6 +117,7 @@ void GenerationState::handle(Incoming call) try {
   const wire::Request& request = call.request();
   const Epoch epoch{request.epoch()};
   if (!roster_.contains(call.from())) return call.refuse();
+  if (!roster_.same_machine(call.from(), self())) call.count_in(context_.counters);
   if (request.has_ping()) return lease_.answer_ping(std::move(call));
   if (request.has_watch()) {
     watchers_.push_back(std::move(call));

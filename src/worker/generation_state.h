@@ -36,6 +36,7 @@ class GenerationState {
   Stamp stamp() const { return peers_.stamp(); }
   uint64_t run() const { return run_; }
   Time lease_until() const { return lease_.until(); }
+  const MachineWaits& machine_waits() const { return peers_.machine_waits(); }
 
   /// Null until the block report is over. A commit replaces it.
   Attempt* attempt() { return attempt_.get(); }

@@ -28,11 +28,12 @@ bool Placer::is_within_share(int64_t extents) const {
 }
 
 bool Placer::has_room_for(int64_t extents) const {
-  return is_within_share(extents) && !limits_.disk_is_filling();
+  return is_within_share(extents) && !limits_.disk_is_filling() && !limits_.is_slow(self_);
 }
 
 Placement Placer::choose(WorkerId preferred, WorkerId reader) {
-  if (preferred != WorkerId::none && preferred != self_ &&
+  if (reader != WorkerId::none && limits_.is_slow(reader)) reader = WorkerId::none;
+  if (preferred != WorkerId::none && preferred != self_ && !limits_.is_slow(preferred) &&
       is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
     if (!may_back_up(preferred, reader == self_)) return place_at(preferred);
     chosen_.move({}, {preferred, self_});
@@ -47,7 +48,7 @@ Placement Placer::choose(WorkerId preferred, WorkerId reader) {
 /// anyway, or if the program has asked for it. Otherwise there would be more pairs of machines
 /// whose simultaneous loss loses data.
 bool Placer::may_back_up(WorkerId owner, bool is_asked) {
-  if (layout_.copies() == 1 || limits_.disk_is_filling()) return false;
+  if (layout_.copies() == 1 || limits_.disk_is_filling() || limits_.is_slow(self_)) return false;
   if (is_asked) return !layout_.roster().same_machine(owner, self_);
   return shares_data_with(layout_.roster().member(owner).machine);
 }
@@ -98,7 +99,9 @@ WorkerId Placer::lighter_of_two() {
     const size_t step = 1 + loop_.random() % (members.size() - 1);
     return members[(layout_.roster().rank_of(self_) + step) % members.size()].id;
   };
-  const auto load = [&](WorkerId worker) { return layout_.held(worker) + chosen_.held(worker); };
+  const auto load = [&](WorkerId worker) {
+    return std::pair(limits_.is_slow(worker), layout_.held(worker) + chosen_.held(worker));
+  };
   const WorkerId first = another();
   const WorkerId second = another();
   return load(first) <= load(second) ? first : second;
@@ -163,7 +166,8 @@ WorkerId Placer::backup_for(WorkerId owner) {
   const auto load = [&](WorkerId worker) {
     const auto held = static_cast<double>(layout_.held(worker));
     const double usual = std::clamp(held, kLeastUsualHolding * mean, kMostUsualHolding * mean);
-    return held - usual + weight * static_cast<double>(chosen_.held(worker));
+    return std::pair(limits_.is_slow(worker),
+                     held - usual + weight * static_cast<double>(chosen_.held(worker)));
   };
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());

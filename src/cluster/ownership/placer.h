@@ -19,6 +19,8 @@ class Placer {
     std::function<bool()> disk_is_filling;
     /// The extents of the last commit that are on this worker's disk.
     std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
+    /// Such a worker gets a new copy only if no other may have it.
+    std::function<bool(WorkerId)> is_slow = [](WorkerId) { return false; };
   };
 
   /// A worker's backups normally go to the machines that its own machine shares data with anyway.

@@ -145,11 +145,11 @@ Task<bool> WorkQueue::wait_for_core() {
 /// An item that is stolen from another machine brings its blocks over the network. Its output then
 /// lies apart from that of the adjacent items, which costs traffic in every later pass. So a thief
 /// asks its own machine first. And while its own machine's cores are busy anyway, it does not take
-/// the last item of another machine's worker.
+/// the last item of another machine's worker. A slow machine takes none.
 Task<> WorkQueue::steal() {
   const Roster& roster = peers_.roster();
   QueueSizes found = co_await poll(neighbours_of(roster, peers_.self()));
-  if (found.most_items == 0) {
+  if (found.most_items == 0 && !peers_.is_slow(peers_.self())) {
     const uint64_t least_items =
         !waits_for_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
     found = co_await poll(counterparts_of(roster, peers_.self()));

@@ -219,7 +219,8 @@ std::string slow_machine_table(const History& history) {
     const Straggler& slow = history.slow_machines[i];
     rows += row(escaped(slow.machine), slow.epochs, time_text(slow.delay_s));
   }
-  return section("Slowest machines", "The machine of the worker that reached a sync last.",
+  return section("Slowest machines",
+                 "How long others waited for it: for its answers, its work or its disk.",
                  table("plain", {"Machine", "Times last", "Delay in all"}, rows));
 }
 

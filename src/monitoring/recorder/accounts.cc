@@ -1,6 +1,7 @@
 #include "monitoring/recorder/accounts.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace epocharray {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 using monitoring::Use;
 
 constexpr int kMaxHotBlocks = 3;
+constexpr int kMaxAwaited = 2;
 
 double mean_s(const wire::Account& all, uint64_t sum_us) {
   return double(sum_us) / 1e6 / std::max(all.workers(), 1U);
@@ -27,6 +29,28 @@ void add_hot_blocks(wire::Account& into, const wire::Account& other) {
   std::sort(hot.pointer_begin(), hot.pointer_end(),
             [](const auto* a, const auto* b) { return a->requests() > b->requests(); });
   while (hot.size() > kMaxHotBlocks) hot.RemoveLast();
+}
+
+void add_awaited(wire::Account& into, const wire::Account& other) {
+  auto& all = *into.mutable_awaited();
+  for (const wire::Account::Awaited& awaited : other.awaited()) {
+    const auto same = std::ranges::find(all, awaited.machine(), &wire::Account::Awaited::machine);
+    wire::Account::Awaited& sum = same == all.end() ? *all.Add() : *same;
+    sum.set_machine(awaited.machine());
+    sum.set_workers(sum.workers() + awaited.workers());
+    sum.set_us(sum.us() + awaited.us());
+  }
+  std::sort(all.pointer_begin(), all.pointer_end(),
+            [](const auto* a, const auto* b) { return a->us() > b->us(); });
+  while (all.size() > kMaxAwaited) all.RemoveLast();
+}
+
+/// By how much the waits for the most awaited machine stand out. In a sound job every machine is
+/// the most awaited one for some workers. One worker's waits may be its own link's fault.
+double awaited_s(const wire::Account& all) {
+  if (all.awaited().empty() || all.awaited(0).workers() < 2) return 0;
+  const uint64_t usual_us = all.awaited_size() > 1 ? all.awaited(1).us() : 0;
+  return double(all.awaited(0).us() - usual_us) / 1e6 / all.awaited(0).workers();
 }
 
 }  // namespace
@@ -89,6 +113,12 @@ void add_account(wire::Account& into, const wire::Account& other) {
     into.set_slowest_ready_us(other.slowest_ready_us());
     into.set_slowest(other.slowest());
   }
+  into.set_preparing_us(into.preparing_us() + other.preparing_us());
+  if (other.slowest_preparing_us() > into.slowest_preparing_us()) {
+    into.set_slowest_preparing_us(other.slowest_preparing_us());
+    into.set_slowest_to_prepare(other.slowest_to_prepare());
+  }
+  add_awaited(into, other);
   if (other.usage_size() != 0) set_usage(into, usage_in(into) += usage_in(other));
   for (int kind = 0; kind < other.small_calls_size(); ++kind) {
     if (kind == into.small_calls_size()) into.add_small_calls();
@@ -104,6 +134,33 @@ void add_account(wire::Account& into, const wire::Account& other) {
 
 double delay_s(const wire::Account& all) {
   return std::max(0.0, double(all.slowest_ready_us()) / 1e6 - mean_s(all, all.ready_us()));
+}
+
+void set_awaited(wire::Account& account, std::vector<Duration> waits) {
+  if (waits.size() < 3) return;  // Two machines wait for each other, whichever is slow.
+  const auto longest = std::ranges::max_element(waits);
+  const Duration wait = std::exchange(*longest, {});
+  const int64_t excess_us = (wait - std::ranges::max(waits)) / std::chrono::microseconds(1);
+  if (excess_us == 0) return;
+  wire::Account::Awaited& awaited = *account.add_awaited();
+  awaited.set_machine(longest - waits.begin());
+  awaited.set_workers(1);
+  awaited.set_us(excess_us);
+}
+
+std::map<int, double> delays_by_machine(const wire::Account& all, const Roster& roster) {
+  std::map<int, double> delays_s;
+  const auto blame = [&](uint32_t worker, double seconds) {
+    const WorkerId id{static_cast<uint16_t>(worker)};
+    if (roster.contains(id) && seconds > 0) delays_s[roster.member(id).machine] += seconds;
+  };
+  if (awaited_s(all) > 0 && std::cmp_less(all.awaited(0).machine(), roster.machines()))
+    delays_s[static_cast<int>(all.awaited(0).machine())] = awaited_s(all);
+  // The last worker may be late only because it has waited for that machine.
+  blame(all.slowest(), delay_s(all) - awaited_s(all));
+  blame(all.slowest_to_prepare(),
+        double(all.slowest_preparing_us()) / 1e6 - mean_s(all, all.preparing_us()));
+  return delays_s;
 }
 
 monitoring::Account split_time(const wire::Account& all, double seconds) {

@@ -183,6 +183,7 @@ void Recorder::committed(Epoch epoch) {
 }
 
 void Recorder::aborted(Generation ended, const std::string& cause) {
+  machine_waits_.clear();
   if (!recovery_) recovery_ = Recovery{context_.loop.now()};
   recovery_->latest_abort = {raw(ended), monitoring::unix_seconds(),
                              monitoring::PhaseName(state_.phase).whole,
@@ -204,6 +205,11 @@ void Recorder::drained() {
   note_rank_info(*worker_->generation_state());  // After the last drain it may be gone.
 }
 
+void Recorder::all_drained() {
+  sync_.all_drained_at = context_.loop.now();
+  sync_.stage = Stage::preparing;
+}
+
 wire::Account Recorder::own_account() {
   sync_.stage = Stage::prepared;
   const Reading now = read();
@@ -222,6 +228,10 @@ wire::Account Recorder::own_account() {
   account.set_ready_us(account.working_us() + draining / 1us);
   account.set_slowest_ready_us(account.ready_us());
   account.set_slowest(raw(worker_->generation_state()->self()));
+  account.set_preparing_us((now.at - sync_.all_drained_at) / 1us);
+  account.set_slowest_preparing_us(account.preparing_us());
+  account.set_slowest_to_prepare(account.slowest());
+  set_awaited(account, worker_->generation_state()->machine_waits().since(machine_waits_));
   account.set_reads_us(waited_us(Use::reads));
   account.set_claims_us(waited_us(Use::claims));
   // The waits for writes include those for claims.
@@ -279,6 +289,13 @@ void Recorder::all_prepared(const wire::Account& all) {
     sync_.stragglers_and_hot_blocks.add(
         monitoring::Straggler{generation_state.roster().name(slowest), 1, delay_s(all),
                               generation_state.roster().machine_name(slowest)});
+    const Roster& roster = generation_state.roster();
+    for (const auto& [machine, seconds] : delays_by_machine(all, roster)) {
+      const bool is_last = machine == roster.member(slowest).machine;
+      const WorkerId worker = is_last ? slowest : roster.members_on(machine).front().id;
+      sync_.stragglers_and_hot_blocks.slow_machines.push_back(
+          {roster.name(worker), is_last, seconds, roster.machine_name(worker)});
+    }
   }
   const Metadata& metadata = worker_->durable_state().metadata();
   for (const wire::Account::HotBlock& hot : all.hot_blocks()) {

@@ -118,7 +118,7 @@ class Recorder final : public SyncObserver {
 
   void sync_called() override;
   void drained() override;
-  void all_drained() override { sync_.stage = monitoring::Stage::preparing; }
+  void all_drained() override;
   wire::Account own_account() override;
   void add(wire::Account& into, const wire::Account& other) override;
   void all_prepared(const wire::Account& all) override;
@@ -137,6 +137,7 @@ class Recorder final : public SyncObserver {
   struct Sync {
     Time called_at;
     Time drained_at;
+    Time all_drained_at;
     monitoring::Stage stage = monitoring::Stage::computing;
     /// What the sync adds to `news_` if it commits. Only the worker that reports for its host sets
     /// these two.
@@ -187,6 +188,7 @@ class Recorder final : public SyncObserver {
   bool has_committed_since_progress_ = false;
   Time phase_began_;
   Reading epoch_began_;
+  std::vector<Duration> machine_waits_;  // A bookmark in those of the present generation.
   Sync sync_;
   std::optional<Recovery> recovery_;
   double lost_s_ = 0;  // To aborts, since the last commit.

@@ -94,7 +94,6 @@ void History::add(const Account& account) {
 
 void History::add(const Straggler& straggler) {
   add_delay(stragglers, straggler, &Straggler::worker);
-  add_delay(slow_machines, straggler, &Straggler::machine);
 }
 
 void History::add(const HotBlock& block) {

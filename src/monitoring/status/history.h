@@ -97,7 +97,8 @@ struct History {
   /// By name, in order of appearance. When it is full, new names share the last row.
   std::vector<Account> phases;
   std::vector<Straggler> stragglers;  ///< Worst first.
-  /// The same, added up by machine. A row's `worker` is that machine's latest straggler.
+  /// By machine, with the delays of slow answers and slow prepares too. A row's `worker` is one of
+  /// that machine's.
   std::vector<Straggler> slow_machines;
   std::vector<HotBlock> hot_blocks;  ///< Hottest first.
   std::vector<Abort> aborts;         ///< The latest.

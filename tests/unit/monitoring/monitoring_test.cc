@@ -104,6 +104,48 @@ TEST(Accounts, SplitAnEpochAsItsAverageWorkerSpentIt) {
   EXPECT_EQ(split_time(all, 1).total_s(), 1);
 }
 
+/// Four machines with a worker each. All are ready after a second, but for what `change` does.
+std::map<int, double> delays_after(const std::function<void(int, wire::Account&)>& change) {
+  wire::LedgerRecord record;
+  wire::Account all;
+  for (int machine = 0; machine < 4; ++machine) {
+    record.add_identities()->set_machine(std::to_string(machine));
+    record.add_members()->set_worker(machine + 1);
+    wire::Account account = account_of(machine + 1, 1'000'000, 0);
+    change(machine, account);
+    add_account(all, account);
+  }
+  return delays_by_machine(all, Roster(record));
+}
+
+TEST(Accounts, BlameTheMachineThatAnswersSlowlyAndNotTheWorkerThatWaitsForIt) {
+  using namespace std::chrono_literals;
+  const auto delays_s = delays_after([](int machine, wire::Account& account) {
+    if (machine == 0) account = account_of(1, 1'400'000, 0);
+    set_awaited(account, machine == 2 ? std::vector<Duration>{300ms, 300ms, 0ms, 300ms}
+                                      : std::vector<Duration>{50ms, 50ms, 800ms, 50ms});
+  });
+  EXPECT_THAT(delays_s, ElementsAre(testing::Pair(2, 0.75)));
+}
+
+TEST(Accounts, BlameNobodyIfEachWaitsForItsNeighbour) {
+  const auto delays_s = delays_after([](int machine, wire::Account& account) {
+    std::vector<Duration> waits(4);
+    waits[(machine + 1) % 4] = std::chrono::milliseconds(900);
+    set_awaited(account, waits);
+  });
+  EXPECT_THAT(delays_s, testing::IsEmpty());
+}
+
+TEST(Accounts, BlameTheMachineThatPreparesSlowly) {
+  const auto delays_s = delays_after([](int machine, wire::Account& account) {
+    account.set_preparing_us(machine == 3 ? 2'000'000 : 0);
+    account.set_slowest_preparing_us(account.preparing_us());
+    account.set_slowest_to_prepare(machine + 1);
+  });
+  EXPECT_THAT(delays_s, ElementsAre(testing::Pair(3, 1.5)));
+}
+
 TEST(Accounts, OfAThousandBusyWorkersTakeUnder200Bytes) {
   constexpr uint64_t kHourUs = 3'600'000'000;
   wire::Account all;

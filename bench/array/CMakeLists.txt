@@ -1,3 +1,3 @@
 ea_library(bench_array
-  SOURCES data.cc hit.cc hot.cc mixed.cc patterns.cc pressure.cc read.cc sync.cc write.cc
+  SOURCES data.cc hit.cc hot.cc mixed.cc patterns.cc pressure.cc read.cc sparse.cc sync.cc write.cc
   DEPENDS ea_base ea_bench_measure epocharray fmt::fmt nlohmann_json::nlohmann_json)

@@ -49,6 +49,18 @@ struct MixedOptions {
 };
 Figures mixed(Job& job, const MixedOptions& options);
 
+/// Small, scattered accesses: gathers of rows of 256 bytes by Zipf's law, epochs that change a few
+/// rows of each block, and sums of 8 bytes at random.
+struct SparseOptions {
+  uint64_t seed = 1;
+  double array_over_cache = 1.8;
+  double gathered = 0.5;  ///< The rows that are asked for, over those of the array.
+  double changed = 0.02;  ///< The share of the rows that each epoch changes.
+  int epochs = 10;
+  std::string only;  ///< "rows" or "sums", to leave out the other.
+};
+Figures sparse(Job& job, const SparseOptions& options);
+
 /// Syncs that change few blocks of an array in which every extent is in use.
 struct SyncOptions {
   uint64_t seed = 1;

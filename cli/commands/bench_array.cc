@@ -1,5 +1,5 @@
-// The benchmarks of the array itself: bench hit, read, write, mixed, sync, hot, patterns and
-// pressure.
+// The benchmarks of the array itself: bench hit, read, write, mixed, sparse, sync, hot, patterns
+// and pressure.
 #include <fmt/format.h>
 
 #include "bench/array/benchmarks.h"
@@ -35,7 +35,7 @@ std::string as_table(const bench::Figures& rows) {
 std::string as_lines(const bench::Figures& figures) {
   std::string text;
   for (const auto& [key, value] : figures.items()) {
-    text += fmt::format("{}{:<28}{}", text.empty() ? "" : "\n", key,
+    text += fmt::format("{}{:<27} {}", text.empty() ? "" : "\n", key,
                         key == "cases" ? as_table(value) : shown(value));
   }
   return text;
@@ -138,6 +138,22 @@ Action define_bench_mixed(CLI::App& app) {
   app.footer("Example: epocharray bench mixed --workers 4 --seconds 30");
   return benchmark(app, {.workers = 16, .machines = 4, .cache_bytes = 128 * kMiB}, options,
                    bench::mixed);
+}
+
+Action define_bench_sparse(CLI::App& app) {
+  auto options = std::make_shared<bench::SparseOptions>();
+  add_positive_option(app, "--array-over-cache", options->array_over_cache,
+                      "The array's size, as a multiple of the caches");
+  add_positive_option(app, "--gathered", options->gathered,
+                      "The rows to gather, as a multiple of the array's");
+  add_positive_option(app, "--changed", options->changed,
+                      "The share of the rows that each epoch changes");
+  add_positive_option(app, "--epochs", options->epochs, "How many epochs change rows");
+  app.add_option("--only", options->only, "Run only this part")
+      ->check(CLI::IsMember({"rows", "sums"}));
+  app.footer("Example: epocharray bench sparse --workers 2 --threads 4 --cache 256MiB");
+  return benchmark(app, {.workers = 8, .machines = 4, .cache_bytes = 64 * kMiB}, options,
+                   bench::sparse);
 }
 
 Action define_bench_sync(CLI::App& app) {

@@ -14,6 +14,8 @@ WRITE_KEYS = "mb_per_s claim_round_trips_per_1000"
     ("write --bytes 64MiB --pattern partitioned", WRITE_KEYS),
     ("write --bytes 64MiB --pattern interleaved", WRITE_KEYS),
     ("mixed --seconds 1", "checkouts_per_s hit_rate p99_us peer_fetches_per_s disk_reads_per_s"),
+    ("sparse --array-over-cache 0.2 --epochs 3",
+     "gather_disk_bytes_over_asked written_bytes_over_changed accumulate_over_memory"),
     ("sync --blocks 5000 --syncs 20", "p50_ms p99_ms max_bytes_per_link"),
     ("patterns --scale 0.02", "cases worst_write_over_bound worst_read_over_bound"),
     ("pressure --epochs 12", "reused_hit_rate wasted_prefetch disk_growth peak_disk_over_array"),

@@ -1,5 +1,7 @@
 #include "platform/tcp/connection.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <system_error>
 
 #include "platform/tcp/socket.h"
@@ -7,88 +9,36 @@
 namespace epocharray::tcp {
 namespace {
 
-// A read has two buffers. The first is the final destination of the header, head or payload that is
-// being received. The second is a lookahead buffer, from which the bytes must be copied. For small
-// messages, a long lookahead gets many of them in one system call. For blocks, the lookahead need
-// only reach the next frame's head: each block then costs one system call, and is hardly copied.
+// A read first fills the final destinations of the bytes that are expected. After those comes a
+// lookahead buffer, from which the bytes must be copied. For small messages, a long lookahead gets
+// many of them in one system call. For blocks, it need only reach the end of the next run's heads.
 constexpr size_t kLongLookaheadBytes = 16 << 10;
-constexpr size_t kShortLookaheadBytes = 1 << 10;
+constexpr size_t kShortLookaheadBytes = 3 << 10;
 
-constexpr size_t kPartsPerFrame = 3;
-constexpr size_t kPartsPerWrite = 64 * kPartsPerFrame;
+/// How much of a run of writes is awaited. The receive window must have room for more.
+constexpr size_t kMaxAwaitedBytes = 640 << 10;
+/// A kernel that is short of memory may never collect that much.
+constexpr Duration kLongestWaitForRun = std::chrono::milliseconds(500);
 
 }  // namespace
 
-std::array<std::span<const std::byte>, 3> SendQueue::Frame::pieces() const {
-  return {header, std::as_bytes(std::span(packet.head)), packet.payload.span()};
-}
-
-SendQueue::Ticket SendQueue::push(FrameKind kind, uint64_t call, Packet packet) {
-  const EncodedHeader header = encode_header(kind, call, packet);
-  frames_.emplace_hint(frames_.end(), ++last_ticket_, Frame{header, std::move(packet)});
-  return last_ticket_;
-}
-
-void SendQueue::withdraw(Ticket ticket) {
-  if (ticket > last_gathered_) frames_.erase(ticket);
-}
-
-void SendQueue::clear() {
-  frames_.clear();
-  sent_bytes_ = 0;
-}
-
-std::span<iovec> SendQueue::gather(std::span<iovec> parts, Frames& to_sign) {
-  size_t used = 0;
-  size_t skip_bytes = sent_bytes_;
-  for (auto& [ticket, frame] : frames_) {
-    for (const auto piece : frame.pieces()) {
-      if (used == parts.size()) return parts;
-      if (ticket > last_gathered_) {
-        last_gathered_ = ticket;
-        frame.position = next_position_++;
-        to_sign.push_back(&frame);
-      }
-      const size_t skipped = std::min(skip_bytes, piece.size());
-      skip_bytes -= skipped;
-      if (skipped < piece.size()) parts[used++] = iovec_of(piece.subspan(skipped));
-    }
-  }
-  return parts.first(used);
-}
-
-void SendQueue::mark_sent(size_t bytes) {
-  sent_bytes_ += bytes;
-  while (!frames_.empty()) {
-    size_t frame_bytes = 0;
-    for (const auto piece : frames_.begin()->second.pieces()) frame_bytes += piece.size();
-    if (sent_bytes_ < frame_bytes) return;
-    sent_bytes_ -= frame_bytes;
-    frames_.erase(frames_.begin());
-  }
-}
-
-/// One system call's arguments and result.
-struct Connection::Transfer {
-  absl::InlinedVector<iovec, kPartsPerFrame> parts;
-  SendQueue::Frames to_sign;
-  std::span<std::byte> lookahead;  ///< One of the next two.
-  std::array<std::byte, kShortLookaheadBytes> short_lookahead;
-  std::unique_ptr<std::byte[]> long_lookahead;
+/// One read's arguments and result.
+struct Connection::Read {
+  absl::InlinedVector<iovec, 4> parts;
   Progress progress;
-  bool has_backlog = false;
+  size_t unread_bytes = 0;  ///< In the socket. They are counted only for a run of writes.
 };
 
 Connection::Connection(RealLoop& loop, TrafficClass traffic_class)
     : loop_(loop),
-      moves_blocks_(traffic_class != TrafficClass::control),
+      traffic_class_(traffic_class),
       write_at_end_of_turn_(loop, [this] { write(); }) {}
 
 void Connection::attach(ProvenSocket proven) {
   socket_ = std::move(proven.socket);
   signer_ = proven.signers.sending;
   reader_ = FrameReader(proven.signers.receiving);
-  if (moves_blocks_) socket_->move_to_next_io_thread();
+  if (traffic_class_ != TrafficClass::control) socket_->move_to_next_io_thread();
   write_at_end_of_turn_.schedule();
 }
 
@@ -102,7 +52,7 @@ void Connection::close(const std::string& reason) {
 }
 
 void Connection::release_socket() {
-  pause_.reset();
+  run_timer_.reset();
   if (reading_) std::exchange(reading_, nullptr)->cancel();
   if (writing_) std::exchange(writing_, nullptr)->cancel();
   if (socket_) std::exchange(socket_, nullptr)->forget_waiters();
@@ -123,29 +73,24 @@ bool Connection::is_done_through(SendQueue::Ticket ticket) const {
 
 void Connection::write() {
   if (!is_open() || writing_ || write_blocked_ || (unsent_.empty() && !has_backlog_)) return;
-  const auto transfer = make_recycled<Transfer>();
-  transfer->parts.resize(std::min(kPartsPerWrite, unsent_.size() * kPartsPerFrame));
-  transfer->parts.resize(unsent_.gather(transfer->parts, transfer->to_sign).size());
-  const auto call = [this, transfer = transfer.get()] {
-    for (SendQueue::Frame* frame : transfer->to_sign) frame->sign(signer_);
-    transfer->progress = socket_->write(transfer->parts);
-    transfer->has_backlog = socket_->has_backlog();
-  };
-  writing_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_write(*transfer); });
-  loop_.offload_call(writing_, bytes_in(transfer->parts));
+  unsent_.begin_batch();
+  writing_ = make_recycled<OffLoopWork>(
+      [this] { written_ = socket_->write(unsent_.signed_batch(signer_)); },
+      [this] { after_write(); });
+  loop_.offload_call(writing_, unsent_.unsent_batch_bytes());
 }
 
-void Connection::after_write(const Transfer& transfer) {
+void Connection::after_write() {
   writing_.reset();
-  has_backlog_ = transfer.has_backlog && transfer.progress.error == 0;
-  if (transfer.progress.error != 0) {
+  has_backlog_ = written_.has_backlog && written_.error == 0;
+  if (written_.error != 0) {
     // The peer may have sent replies before it closed. So only shut the socket down: the reading
     // side closes the connection once it has delivered those replies.
     socket_->shut_down();
     return unsent_.clear();
   }
-  unsent_.mark_sent(transfer.progress.bytes);
-  if (!transfer.progress.blocked) return write_at_end_of_turn_.schedule();
+  unsent_.mark_sent(written_.bytes);
+  if (!written_.blocked) return write_at_end_of_turn_.schedule();
   write_blocked_ = true;
   socket_->when_after_turn(Socket::Event::writable, [this] {
     write_blocked_ = false;
@@ -156,81 +101,112 @@ void Connection::after_write(const Transfer& transfer) {
 void Connection::resume_reading() {
   socket_->soon(Socket::Event::readable, [this] {
     const auto keep_alive = shared_from_this();
-    if (parse(std::exchange(read_ahead_, {}))) read();
+    if (deliver()) read();
   });
 }
 
-/// While the offloaded read is running, code on the loop may look at `reader_`, but must not change
-/// it.
 void Connection::read() {
-  const std::span<std::byte> space = reader_.space();
-  const auto transfer = make_recycled<Transfer>();
-  transfer->lookahead = transfer->short_lookahead;
-  if (!expects_blocks_ || space.empty()) {
-    transfer->long_lookahead = std::make_unique_for_overwrite<std::byte[]>(kLongLookaheadBytes);
-    transfer->lookahead = {transfer->long_lookahead.get(), kLongLookaheadBytes};
-  }
-  transfer->parts = {iovec_of(space), iovec_of(transfer->lookahead)};
-  const auto call = [this, transfer = transfer.get()] {
-    transfer->progress = socket_->read(transfer->parts);
-    reader_.digest_payload(std::min(transfer->progress.bytes, transfer->parts[0].iov_len));
-  };
-  reading_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_read(*transfer); });
-  loop_.offload_call(reading_, space.size());
+  const auto read = make_recycled<Read>();
+  reader_.for_each_space([&](auto space) { read->parts.push_back(iovec_of(space)); });
+  reading_ = make_recycled<OffLoopWork>([this, read = read.get()] { read_off_loop(*read); },
+                                        [this, read] { after_read(*read); });
+  loop_.offload_call(reading_, bytes_in(read->parts));
 }
 
-void Connection::after_read(const Transfer& transfer) {
+void Connection::read_off_loop(Read& read) {
+  std::array<std::byte, kLongLookaheadBytes> memory;  // NOLINT(*-member-init): the read fills it.
+  const size_t space_bytes = bytes_in(read.parts);
+  std::span<std::byte> lookahead = memory;
+  if (expects_blocks_ && space_bytes > 0) lookahead = lookahead.first(kShortLookaheadBytes);
+  read.parts.push_back(iovec_of(lookahead));
+  read.progress = socket_->read(read.parts);
+
+  const size_t placed_bytes = std::min(read.progress.bytes, space_bytes);
+  reader_.advance(placed_bytes);
+  const auto rest = reader_.consume(lookahead.first(read.progress.bytes - placed_bytes));
+  read_ahead_.assign(rest.begin(), rest.end());
+  if (has_run_of_writes() && !read.progress.blocked) read.unread_bytes = socket_->unread_bytes();
+}
+
+void Connection::after_read(const Read& read) {
   const auto keep_alive = shared_from_this();
   reading_.reset();
-  const Progress& progress = transfer.progress;
-  if (progress.error != 0) return close(std::generic_category().message(progress.error));
-
-  const size_t placed_bytes = std::min(progress.bytes, transfer.parts[0].iov_len);
-  reader_.advance(placed_bytes);
-  if (!parse(transfer.lookahead.first(progress.bytes - placed_bytes))) return;
-  if (!progress.blocked) return read();
-  if (const Duration pause = pause_before_read(); pause > Duration::zero()) {
-    pause_ = loop_.after(pause, [this] { read(); });
-  } else {
-    socket_->when_after_turn(Socket::Event::readable, [this] { read(); });
-  }
+  if (read.progress.error != 0) return close(std::generic_category().message(read.progress.error));
+  arrived_bytes_ = read_ahead_.size() + read.unread_bytes;
+  if (!deliver()) return;
+  if (!read.progress.blocked) return this->read();
+  socket_->when_readable(1, [this] { this->read(); });
 }
 
-void Connection::skip_payload() {
+void Connection::drop_payload_of(uint64_t call) {
   if (reading_) reading_->run();
-  reader_.skip_payload();
+  reader_.drop_payload_of(call);
 }
 
-/// Feeds the reader, and delivers each frame that it completes. False if the connection has closed,
-/// or must pause until there is space for a payload.
-bool Connection::parse(std::span<const std::byte> bytes) {
-  using State = FrameReader::State;
+/// Hands over the frames that are complete, and finds places for the next payloads. False if the
+/// connection has closed, or must not be read for now.
+bool Connection::deliver() {
   while (!closed_) {
-    bytes = reader_.consume(bytes);
-    const FrameHeader header = reader_.header();
-    switch (reader_.state()) {
-      case State::reading:
-        return true;
-      case State::needs_space:
-        place_payload(header);
-        if (reader_.state() != State::needs_space) break;
-        read_ahead_.assign(bytes.begin(), bytes.end());
-        return false;
-      case State::complete:
-        expects_blocks_ = header.payload_bytes >= kLongLookaheadBytes;
-        on_frame(header, reader_.take());
-        loop_.run_ready();
-        break;
-      case State::broken:
-        close(reader_.error());
-        break;
+    std::optional<FrameReader::Frame> frame = reader_.take();
+    is_receiving_ = reader_.has_frames();
+    if (frame) {
+      expects_blocks_ = frame->header.payload_bytes >= kLongLookaheadBytes;
+      on_frame(frame->header, std::move(frame->packet));
+      loop_.run_ready();
+    } else if (reader_.error() != nullptr) {
+      close(reader_.error());
+    } else if (reader_.needs_space()) {
+      if (try_await_run() || !place_payloads()) return false;
+    } else if (read_ahead_.empty()) {
+      read_ahead_.shrink_to_fit();
+      return true;
+    } else {
+      const size_t left_bytes = reader_.consume(read_ahead_).size();
+      read_ahead_.erase(read_ahead_.begin(),
+                        read_ahead_.end() - static_cast<ptrdiff_t>(left_bytes));
     }
   }
   return false;
 }
 
+bool Connection::has_run_of_writes() const {
+  return traffic_class_ == TrafficClass::write && reader_.needs_space() &&
+         reader_.unplaced_bytes() > reader_.unplaced()->payload_bytes;
+}
+
+/// Buffers for writes are scarce, so beyond the first they go only to payloads that have arrived.
+/// False if no payload got a place.
+bool Connection::place_payloads() {
+  const size_t allowed_bytes = has_run_of_writes() ? arrived_bytes_ : SIZE_MAX;
+  size_t placed_bytes = 0;
+  while (const FrameHeader* header = reader_.unplaced()) {
+    if (placed_bytes > 0 && placed_bytes + header->payload_bytes > allowed_bytes) break;
+    if (!place_payload(*header)) break;
+    placed_bytes += header->payload_bytes;
+  }
+  arrived_bytes_ -= std::min(arrived_bytes_, placed_bytes);
+  if (placed_bytes == 0) on_pause();
+  return placed_bytes > 0;
+}
+
+/// False if there is no run of writes, or enough of it has arrived.
+bool Connection::try_await_run() {
+  if (!has_run_of_writes()) return false;
+  const size_t wanted_bytes = std::min(reader_.unplaced_bytes(), kMaxAwaitedBytes);
+  const size_t taken_bytes = read_ahead_.size() + socket_->max_buffered_bytes();
+  if (wanted_bytes <= std::max(arrived_bytes_, taken_bytes)) return false;
+  run_timer_ = loop_.after(kLongestWaitForRun, [this] { socket_->set_readable_at(1); });
+  socket_->when_readable(wanted_bytes - taken_bytes, [this] {
+    const auto keep_alive = shared_from_this();
+    run_timer_.reset();
+    arrived_bytes_ = read_ahead_.size() + socket_->unread_bytes();
+    if (place_payloads() && deliver()) read();
+  });
+  return true;
+}
+
 void Connection::receive_payload_on_heap() {
-  const size_t bytes = reader_.header().payload_bytes;
+  const size_t bytes = reader_.unplaced()->payload_bytes;
   const auto memory = std::make_shared_for_overwrite<std::byte[]>(bytes);
   reader_.receive_payload_into(Buffer({memory, memory.get()}, bytes));
 }

@@ -11,7 +11,8 @@ namespace epocharray::tcp {
 namespace {
 
 struct WireHeader {
-  boost::endian::little_uint32_t kind;
+  boost::endian::little_uint16_t kind;
+  boost::endian::little_uint16_t continues_run;
   boost::endian::little_uint64_t call;
   boost::endian::little_uint32_t head_bytes;
   boost::endian::little_uint32_t payload_bytes;
@@ -36,7 +37,7 @@ constexpr const char* kBadTag = "a message was damaged or forged on its way";
 
 EncodedHeader encode_header(FrameKind kind, uint64_t call, const Packet& packet) {
   EA_CHECK(packet.head.size() <= kMaxHeadBytes && packet.payload.size() <= kMaxPayloadBytes);
-  WireHeader header{.kind = static_cast<uint32_t>(kind),
+  WireHeader header{.kind = static_cast<uint16_t>(kind),
                     .call = call,
                     .head_bytes = static_cast<uint32_t>(packet.head.size()),
                     .payload_bytes = static_cast<uint32_t>(packet.payload.size())};
@@ -52,21 +53,36 @@ void sign_frame(EncodedHeader& header, const Packet& packet, const FrameSigner& 
   header = std::bit_cast<EncodedHeader>(wire);
 }
 
-size_t FrameReader::part_bytes() const {
-  if (part_ == Part::header) return encoded_.size();
-  return part_ == Part::head ? header_.head_bytes : header_.payload_bytes;
+void continue_run(EncodedHeader& header) {
+  auto wire = std::bit_cast<WireHeader>(header);
+  wire.continues_run = 1;
+  wire.own_checksum = checksum_of(wire);
+  header = std::bit_cast<EncodedHeader>(wire);
 }
 
+size_t FrameReader::part_bytes() const {
+  if (part_ == Part::header) return encoded_.size();
+  return part_ == Part::head ? head_.size() : frames_[filled_].header.payload_bytes;
+}
+
+/// The rest of the present part. Empty for a payload that is skipped, or has no place yet.
 std::span<std::byte> FrameReader::space() {
   if (part_ == Part::header) return std::span(encoded_).subspan(filled_bytes_);
-  if (part_ == Part::head) {
-    return std::as_writable_bytes(std::span(packet_.head)).subspan(filled_bytes_);
+  if (part_ == Part::head) return std::as_writable_bytes(std::span(head_)).subspan(filled_bytes_);
+  const Buffer& payload = frames_[filled_].packet.payload;
+  return payload ? payload.span().subspan(filled_bytes_) : std::span<std::byte>();
+}
+
+void FrameReader::for_each_space(absl::FunctionRef<void(std::span<std::byte>)> visit) {
+  if (space().empty()) return;
+  visit(space());
+  for (size_t index = filled_ + 1; index < placed_ && frames_[index].packet.payload; ++index) {
+    visit(frames_[index].packet.payload.span());
   }
-  return packet_.payload ? packet_.payload.span().subspan(filled_bytes_) : std::span<std::byte>();
 }
 
 std::span<const std::byte> FrameReader::consume(std::span<const std::byte> bytes) {
-  while (state_ == State::reading && !bytes.empty()) {
+  while (error_ == nullptr && !needs_space() && !bytes.empty()) {
     const size_t count = std::min(bytes.size(), part_bytes() - filled_bytes_);
     if (const auto target = space(); !target.empty()) {
       std::copy_n(bytes.begin(), count, target.begin());
@@ -78,18 +94,14 @@ std::span<const std::byte> FrameReader::consume(std::span<const std::byte> bytes
 }
 
 void FrameReader::advance(size_t bytes) {
-  EA_CHECK(state_ == State::reading && bytes <= part_bytes() - filled_bytes_);
-  filled_bytes_ += bytes;
-  while (state_ == State::reading && filled_bytes_ == part_bytes()) finish_part();
-}
-
-void FrameReader::digest_payload(size_t more_bytes) {
-  const size_t end = filled_bytes_ + more_bytes;
-  if (!packet_.payload || end == digested_bytes_) return;
-  const auto payload = packet_.payload.span();
-  const size_t begin = std::exchange(digested_bytes_, end);
-  payload_checksum_ = checksum(payload.subspan(begin, end - begin), payload_checksum_);
-  if (end == payload.size()) payload_tag_ = signer_.payload_tag(position_, payload);
+  while (error_ == nullptr && !needs_space()) {
+    const size_t count = std::min(bytes, part_bytes() - filled_bytes_);
+    filled_bytes_ += count;
+    bytes -= count;
+    if (filled_bytes_ < part_bytes()) break;
+    finish_part();
+  }
+  EA_CHECK(bytes == 0 || error_ != nullptr);
 }
 
 void FrameReader::finish_part() {
@@ -109,64 +121,86 @@ void FrameReader::finish_part() {
 
 void FrameReader::decode_header() {
   const auto wire = std::bit_cast<WireHeader>(encoded_);
-  if (wire.own_checksum != checksum_of(wire)) return fail("garbage arrived in place of a message");
   const FrameKind kind{wire.kind.value()};
-  if (kind < FrameKind::request || kind > FrameKind::failure) {
-    return fail("a message is of an unknown kind");
+  const size_t earlier_in_run = frames_.size() - filled_;
+  const bool is_in_run = wire.continues_run != 0 || earlier_in_run > 0;
+  if (wire.own_checksum != checksum_of(wire)) {
+    error_ = "garbage arrived in place of a message";
+  } else if (kind < FrameKind::request || kind > FrameKind::failure) {
+    error_ = "a message is of an unknown kind";
+  } else if (wire.head_bytes > kMaxHeadBytes || wire.payload_bytes > kMaxPayloadBytes ||
+             earlier_in_run == kMaxRunFrames || (is_in_run && wire.payload_bytes == 0)) {
+    error_ = "a message claims an absurd length";
+  } else {
+    header_ = {kind, wire.call, wire.head_bytes, wire.payload_bytes};
+    head_.resize(header_.head_bytes);
+    part_ = Part::head;
   }
-  if (wire.head_bytes > kMaxHeadBytes || wire.payload_bytes > kMaxPayloadBytes) {
-    return fail("a message claims an absurd length");
-  }
-  header_ = {kind, wire.call, wire.head_bytes, wire.payload_bytes};
-  packet_.head.resize(header_.head_bytes);
-  part_ = Part::head;
 }
 
 void FrameReader::finish_head() {
   const auto wire = std::bit_cast<WireHeader>(encoded_);
-  if (!are_equal(wire.head_tag, head_tag_of(wire, packet_, signer_, position_))) {
-    return fail(kBadTag);
+  Packet packet{std::exchange(head_, {})};
+  if (!are_equal(wire.head_tag, head_tag_of(wire, packet, signer_, position_))) {
+    error_ = kBadTag;
+    return;
   }
-  part_ = Part::payload;
-  if (header_.payload_bytes > 0) state_ = State::needs_space;
+  frames_.push_back({{header_, std::move(packet)}, wire.payload_tag, position_++});
+  if (header_.payload_bytes == 0) placed_ = filled_ = frames_.size();
+  part_ = header_.payload_bytes == 0 || wire.continues_run != 0 ? Part::header : Part::payload;
 }
 
 /// A payload that was skipped reaches nobody, and so needs no check.
 void FrameReader::finish_payload() {
-  if (packet_.payload) {
-    digest_payload(0);
-    const auto wire = std::bit_cast<WireHeader>(encoded_);
-    if (!are_equal(wire.payload_tag, payload_tag_)) return fail(kBadTag);
-    packet_.received_checksum = payload_checksum_;
+  if (SignedFrame& frame = frames_[filled_]; frame.packet.payload) {
+    const auto payload = frame.packet.payload.span();
+    if (!are_equal(frame.payload_tag, signer_.payload_tag(frame.position, payload))) {
+      error_ = kBadTag;
+      return;
+    }
+    frame.packet.received_checksum = checksum(payload);
   }
-  state_ = State::complete;
+  if (++filled_ == frames_.size()) part_ = Part::header;
 }
 
-void FrameReader::fail(const char* error) {
-  state_ = State::broken;
-  error_ = error;
+const FrameHeader* FrameReader::unplaced() const {
+  const bool has_one = error_ == nullptr && part_ == Part::payload && placed_ < frames_.size();
+  return has_one ? &frames_[placed_].header : nullptr;
+}
+
+size_t FrameReader::unplaced_bytes() const {
+  if (unplaced() == nullptr) return 0;
+  size_t bytes = 0;
+  for (const Frame& frame : std::span(frames_).subspan(placed_)) {
+    bytes += frame.header.payload_bytes;
+  }
+  return bytes;
 }
 
 void FrameReader::receive_payload_into(const Buffer& buffer) {
-  EA_CHECK(state_ == State::needs_space);
-  packet_.payload = buffer.first(header_.payload_bytes);
-  state_ = State::reading;
+  EA_CHECK(unplaced() != nullptr);
+  Frame& frame = frames_[placed_++];
+  frame.packet.payload = buffer.first(frame.header.payload_bytes);
 }
 
 void FrameReader::skip_payload() {
-  packet_.payload = {};
-  if (state_ == State::needs_space) state_ = State::reading;
+  EA_CHECK(unplaced() != nullptr);
+  ++placed_;
 }
 
-Packet FrameReader::take() {
-  EA_CHECK(state_ == State::complete);
-  ++position_;
-  payload_checksum_ = 0;
-  digested_bytes_ = 0;
-  state_ = State::reading;
-  part_ = Part::header;
-  header_ = {};
-  return std::exchange(packet_, {});
+void FrameReader::drop_payload_of(uint64_t call) {
+  for (Frame& frame : std::span(frames_).subspan(taken_)) {
+    if (frame.header.call == call) frame.packet.payload = {};
+  }
+}
+
+std::optional<FrameReader::Frame> FrameReader::take() {
+  if (taken_ < filled_) return std::move(frames_[taken_++]);
+  frames_.erase(frames_.begin(), frames_.begin() + static_cast<ptrdiff_t>(taken_));
+  placed_ -= taken_;
+  taken_ = filled_ = 0;
+  if (frames_.empty()) frames_.shrink_to_fit();  // A worker may have thousands of idle connections.
+  return std::nullopt;
 }
 
 }  // namespace epocharray::tcp

@@ -7,7 +7,6 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxHeldReplies = 32;  // The writes of one extent.
 constexpr size_t kMaxHeldBytes = 256 << 10;
-constexpr int kPausesPerHold = 9;
 /// On a faster link the hold would add noticeable latency, and its timer would cost about what it
 /// saves.
 constexpr Duration kLongRoundTrip = 500us;
@@ -48,7 +47,6 @@ Incoming::Incoming(RealLoop& loop, const Service& service, ProvenSocket proven,
                    TrafficClass traffic_class)
     : Connection(loop, traffic_class),
       service_(service),
-      traffic_class_(traffic_class),
       longest_hold_(
           service.reply_hold.value_or(hold_for(traffic_class, proven.socket->least_round_trip()))) {
   attach(std::move(proven));
@@ -59,7 +57,7 @@ void Incoming::answer(FrameKind kind, uint64_t call, Packet packet) {
   ++held_replies_;
   held_bytes_ += packet.payload.size();
   queue(kind, call, std::move(packet));
-  const bool expects_more = open_requests_ > 0 || header_under_way().kind != FrameKind{};
+  const bool expects_more = open_requests_ > 0 || is_receiving();
   if (longest_hold_ == Duration::zero() || !expects_more || held_replies_ >= kMaxHeldReplies ||
       held_bytes_ >= kMaxHeldBytes) {
     return release_replies();
@@ -73,21 +71,18 @@ void Incoming::release_replies() {
   send_queued();
 }
 
-/// In the middle of a burst of writes, the rest is on its way. Reading that in one go saves a
-/// wake-up and a request to the disk for each packet.
-Duration Incoming::pause_before_read() const {
-  const bool is_in_burst = traffic_class_ == TrafficClass::write &&
-                           header_under_way().kind != FrameKind{} &&
-                           open_requests_ + held_replies_ > 0;
-  return is_in_burst ? longest_hold_ / kPausesPerHold : Duration::zero();
-}
-
-void Incoming::place_payload(const FrameHeader& header) {
-  if (traffic_class_ != TrafficClass::write) return receive_payload_on_heap();
+bool Incoming::place_payload(const FrameHeader& header) {
   BufferPool* pool = service_.write_pool;
-  if (!pool || header.payload_bytes > pool->buffer_bytes()) return skip_payload();
-  if (const Buffer buffer = pool->try_acquire()) return receive_payload_into(buffer);
-  waiting_.spawn(wait_for_buffer(*pool));
+  if (traffic_class() != TrafficClass::write) {
+    receive_payload_on_heap();
+  } else if (!pool || header.payload_bytes > pool->buffer_bytes()) {
+    skip_payload();
+  } else if (const Buffer buffer = pool->try_acquire()) {
+    receive_payload_into(buffer);
+  } else {
+    return false;
+  }
+  return true;
 }
 
 Task<> Incoming::wait_for_buffer(BufferPool& pool) {

@@ -24,7 +24,8 @@ class Incoming final : public Connection {
 
   /// The reply to a read keeps its buffer until the kernel takes it, which it may never do.
   bool may_hold_buffer() const {
-    return is_midway() || (traffic_class_ == TrafficClass::read && !is_done_through(last_ticket()));
+    return is_midway() ||
+           (traffic_class() == TrafficClass::read && !is_done_through(last_ticket()));
   }
 
   /// Stops waiting for a buffer of the old pool.
@@ -36,13 +37,12 @@ class Incoming final : public Connection {
   void release_replies();
   Task<> wait_for_buffer(BufferPool& pool);
 
-  void place_payload(const FrameHeader& header) override;
+  bool place_payload(const FrameHeader& header) override;
+  void on_pause() override { waiting_.spawn(wait_for_buffer(*service_.write_pool)); }
   void on_frame(const FrameHeader& header, Packet packet) override;
-  Duration pause_before_read() const override;
   void on_closed(const std::string& reason) override;
 
   const Service& service_;
-  const TrafficClass traffic_class_;
   const Duration longest_hold_;
   size_t open_requests_ = 0;
   size_t held_replies_ = 0;

@@ -19,6 +19,7 @@ struct Outgoing::Call final : Pending, Recycled {
   uint64_t id = 0;
   SendQueue::Ticket ticket = 0;
   Buffer reply_space;
+  bool is_reply_arriving = false;  ///< Whether the reader has that space.
   std::function<void(Network::Outcome)> done;
   /// A failure is reported from a timer, as whoever caused it may still be on the stack.
   std::unique_ptr<Pending> failure;
@@ -30,13 +31,12 @@ Outgoing::Outgoing(RealLoop& loop, Owner& owner, std::string address, TrafficCla
       loop_(loop),
       owner_(owner),
       address_(std::move(address)),
-      traffic_class_(traffic_class),
       stripe_(stripe),
       creation_time_(loop.now()) {}
 
 Task<> Outgoing::connect(Dialer& dialer) {
   try {
-    attach(co_await dialer.dial(address_, traffic_class_));
+    attach(co_await dialer.dial(address_, traffic_class()));
     resume_reading();
   } catch (const DialError& error) {
     // Close from a timer, since closing destroys this task.
@@ -70,7 +70,7 @@ void Outgoing::detach(Call& call) {
 
 void Outgoing::cancel(Call& call) {
   withdraw(call.ticket);
-  if (header_under_way().call == call.id) skip_payload();
+  if (call.is_reply_arriving) drop_payload_of(call.id);
   detach(call);
   report_if_idle();
 }
@@ -92,15 +92,21 @@ void Outgoing::report_if_idle() {
   owner_.on_idle(*this);
 }
 
-void Outgoing::place_payload(const FrameHeader& header) {
+bool Outgoing::place_payload(const FrameHeader& header) {
   Call* call = find_call(header.call);
-  if (!call) return skip_payload();
-  if (!call->reply_space) return receive_payload_on_heap();
-  if (header.payload_bytes <= call->reply_space.size()) {
-    return receive_payload_into(call->reply_space);
+  // A second reply to a call must not land in its space after the first was handed over.
+  if (!call || call->is_reply_arriving) {
+    skip_payload();
+  } else if (!call->reply_space) {
+    receive_payload_on_heap();
+  } else if (header.payload_bytes <= call->reply_space.size()) {
+    call->is_reply_arriving = true;
+    receive_payload_into(call->reply_space);
+  } else {
+    fail(*call, "its reply is larger than the space for it");
+    skip_payload();
   }
-  fail(*call, "its reply is larger than the space for it");
-  skip_payload();
+  return true;
 }
 
 void Outgoing::on_frame(const FrameHeader& header, Packet packet) {

@@ -39,7 +39,7 @@ class Outgoing final : public Connection,
 
   const std::string& address() const { return address_; }
   bool is_busy() const { return busy_; }
-  TrafficClass traffic_class() const { return traffic_class_; }
+  size_t open_calls() const { return calls_.size(); }
   size_t stripe() const { return stripe_; }
   Time creation_time() const { return creation_time_; }
 
@@ -53,14 +53,13 @@ class Outgoing final : public Connection,
   void fail(Call& call, const std::string& reason);
   void report_if_idle();
 
-  void place_payload(const FrameHeader& header) override;
+  bool place_payload(const FrameHeader& header) override;
   void on_frame(const FrameHeader& header, Packet packet) override;
   void on_closed(const std::string& reason) override;
 
   RealLoop& loop_;
   Owner& owner_;
   const std::string address_;
-  const TrafficClass traffic_class_;
   const size_t stripe_;
   const Time creation_time_;
   bool busy_ = false;

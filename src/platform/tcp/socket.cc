@@ -2,6 +2,7 @@
 
 #include <linux/filter.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
@@ -209,7 +210,16 @@ Progress Socket::read(std::span<const iovec> parts) {
 Progress Socket::write(std::span<const iovec> parts) {
   if (!tls_) return write_raw(parts);
   const std::lock_guard lock(tls_mutex_);
-  return tls_->write(parts);
+  Progress progress = tls_->write(parts);
+  progress.has_backlog = tls_->has_backlog();
+  return progress;
+}
+
+size_t Socket::max_buffered_bytes() const { return tls_ ? TlsSession::kMaxBufferedBytes : 0; }
+
+size_t Socket::unread_bytes() {
+  int bytes = 0;
+  return ioctl(descriptor(), FIONREAD, &bytes) == 0 ? static_cast<size_t>(bytes) : 0;
 }
 
 Progress Socket::read_raw(std::span<const iovec> parts) {
@@ -286,6 +296,19 @@ void Socket::when_after_turn(Event event, std::function<void()> callback) {
       [self = shared_from_this(), type, handler = make_handler(event, std::move(callback))] {
         self->watched_->async_wait(type, handler);
       });
+}
+
+void Socket::when_readable(size_t bytes, std::function<void()> callback) {
+  set_readable_at(bytes);
+  when_after_turn(Event::readable, std::move(callback));
+}
+
+void Socket::set_readable_at(size_t bytes) {
+  const int mark = static_cast<int>(bytes);
+  // If this is refused, the socket is merely readable sooner.
+  if (mark != std::exchange(readable_at_bytes_, mark)) {
+    setsockopt(descriptor(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+  }
 }
 
 void Socket::move_to_next_io_thread() {

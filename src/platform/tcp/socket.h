@@ -22,6 +22,8 @@ struct Progress {
   bool blocked = false;
   /// An errno. The end of the stream is ECONNRESET, as the protocol has no orderly end.
   int error = 0;
+  /// After a write: as `Socket::has_backlog`.
+  bool has_backlog = false;
 };
 
 inline size_t bytes_in(std::span<const iovec> parts) {
@@ -70,6 +72,10 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   Progress read(std::span<const iovec> parts);
   Progress write(std::span<const iovec> parts);
+  /// What has arrived in the kernel. Like `read`, it may run on any thread.
+  size_t unread_bytes();
+  /// How much TLS may have taken from the kernel, and not yet handed to `read`.
+  size_t max_buffered_bytes() const;
   Task<> read_all(std::span<std::byte> bytes);
   /// Waits for at least one byte. It needs no buffer while it waits. It always lets the other
   /// sockets have a turn, so a peer that never pauses can't hold the loop.
@@ -91,6 +97,11 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void when(Event event, std::function<void()> callback);
   /// Like `when`, but makes its system call after the turn. `close` must not be used after this.
   void when_after_turn(Event event, std::function<void()> callback);
+  /// Like `when_after_turn`, for when `bytes` have arrived in the kernel. It may call back sooner:
+  /// on an error, or if the kernel has no room for that many.
+  void when_readable(size_t bytes, std::function<void()> callback);
+  /// Changes that number, also for a wait that has begun.
+  void set_readable_at(size_t bytes);
   void forget_waiters() { waiters_ = {}; }
   /// Hands the socket to another I/O thread, chosen round robin. The socket must have no waiters.
   void move_to_next_io_thread();
@@ -122,6 +133,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
       watched_;
   std::array<std::function<void()>, 2> waiters_;
   bool is_corked_ = false;
+  int readable_at_bytes_ = 1;
   mutable std::mutex tls_mutex_;
   std::unique_ptr<TlsSession> tls_;
 };

@@ -14,6 +14,8 @@ namespace epocharray::tcp {
 class TlsSession {
  public:
   enum class Role { caller, listener };
+  /// OpenSSL reads ahead by about one record of 16 KiB.
+  static constexpr size_t kMaxBufferedBytes = 64 << 10;
 
   /// Returns with all further traffic on the socket encrypted. Throws std::system_error. This is
   /// TLS 1.3 for ends that already share a key, as workers do, and needs no certificates.

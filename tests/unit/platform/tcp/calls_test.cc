@@ -3,6 +3,8 @@
 
 #include <future>
 
+#include "platform/tcp/send_queue.h"
+#include "unit/platform/tcp/raw_socket.h"
 #include "unit/platform/tcp/test_worker.h"
 
 namespace epocharray {
@@ -94,7 +96,7 @@ TEST_P(CallsTest, OnASlowLinkABurstOfWritesIsReadToItsEnd) {
   receiver.serve();
   receiver.use_pool(2, kHugeBytes);
   client.start(receiver.address, TrafficClass::write, "hold", "open all along");
-  // This one can't arrive in one piece, so the receiver pauses between its reads.
+  // This one can't arrive in one piece, so the receiver reads it in many.
   const std::string payload = pattern(kHugeBytes);
   EXPECT_TRUE(client.call(receiver.address, TrafficClass::write, "", payload).payload == payload);
 }
@@ -137,6 +139,53 @@ TEST_P(CallsTest, WritesWaitForThePoolWithoutHoldingUpOtherTrafficClasses) {
   server.loop.enter([&] { server.held[0].packet = {}; });
   wait_until_held(3);
   EXPECT_EQ(server.held[2].packet.payload.view(), pattern(100, 2));
+}
+
+TEST_P(CallsTest, RunsOfWritesArriveIntactWhateverThePool) {
+  for (const size_t buffers : {1, 5, 100}) {
+    server.use_pool(buffers, kBlockBytes);
+    const size_t first = client.calls.size();
+    const auto bytes_of = [](size_t index) { return index == 7 ? kBlockBytes + 1 : index * 600; };
+    client.loop.enter([&] {
+      for (size_t index = 0; index < 100; ++index) {
+        client.start_on_loop(server.address, TrafficClass::write,
+                             {"", Buffer::of(pattern(bytes_of(index), index))});
+      }
+    });
+    for (size_t index = 0; index < 100; ++index) {
+      const auto result = client.result_of(client.calls[first + index]);
+      ASSERT_EQ(result.error.empty(), index != 7) << result.error;
+      ASSERT_TRUE(index == 7 || result.payload == pattern(bytes_of(index), index));
+    }
+  }
+}
+
+TEST(RunsTest, ARunOfWritesThatStallsHoldsAtMostOneBufferAndThenGoesOn) {
+  TestWorker server;
+  server.serve();
+  server.use_pool(4, kBlockBytes);
+  RawSocket writer(server.port());
+  const tcp::Credentials credentials{.secret = kTestOptions.secret};
+  tcp::Handshake handshake(credentials, TrafficClass::write);
+  ASSERT_TRUE(writer.greet(handshake));
+  writer.send(handshake.say());
+  tcp::SendQueue queue;
+  for (uint64_t call = 0; call < 3; ++call) {
+    queue.push(tcp::FrameKind::request, call, {"hold", Buffer::of(pattern(kBlockBytes, call))});
+  }
+  queue.begin_batch();
+  std::string run;
+  for (const iovec& part : queue.signed_batch(handshake.frame_signers().sending)) {
+    run.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  }
+
+  const size_t cut = run.size() - kBlockBytes * 3 / 2;
+  writer.send(run.substr(0, cut));
+  ASSERT_TRUE(server.sees([&] { return server.held.size() == 1; }));
+  EXPECT_GE(server.loop.enter([&] { return server.pool->available(); }), 2);
+  writer.send(run.substr(cut));
+  ASSERT_TRUE(server.sees([&] { return server.held.size() == 3; }));
+  EXPECT_TRUE(server.held[2].packet.payload.view() == pattern(kBlockBytes, 2));
 }
 
 TEST_P(CallsTest, AWriteFailsWithoutAPoolOrIfItIsTooLarge) {

@@ -29,19 +29,19 @@ inline std::string signed_frame(EncodedHeader header, const Packet& packet = {},
 /// Each frame of a stream as "call/head/payload", and then the error if there is one. A payload
 /// that can't fit in the stream is skipped.
 inline std::vector<std::string> read_frames(const std::string& stream, size_t bytes_per_read) {
-  using State = FrameReader::State;
   std::vector<std::string> frames;
   FrameReader reader;
   auto rest = std::as_bytes(std::span(stream));
-  while (reader.state() != State::broken) {
-    const FrameHeader header = reader.header();
-    if (reader.state() == State::needs_space && header.payload_bytes > stream.size()) {
-      reader.skip_payload();
-    } else if (reader.state() == State::needs_space) {
-      reader.receive_payload_into(Buffer::of(std::string(header.payload_bytes, 0)));
-    } else if (reader.state() == State::complete) {
-      const Packet packet = reader.take();
+  while (true) {
+    if (const auto frame = reader.take()) {
+      const auto& [header, packet] = *frame;
       frames.push_back(fmt::format("{}/{}/{}", header.call, packet.head, packet.payload.view()));
+    } else if (reader.error() != nullptr) {
+      break;
+    } else if (reader.unplaced() != nullptr && reader.unplaced()->payload_bytes > stream.size()) {
+      reader.skip_payload();
+    } else if (reader.unplaced() != nullptr) {
+      reader.receive_payload_into(Buffer::of(std::string(reader.unplaced()->payload_bytes, 0)));
     } else if (rest.empty()) {
       return frames;
     } else {

@@ -60,17 +60,22 @@ int run(const Options& options) {
   task.input.explain = [&](const std::string& line) { print_once(job, line); };
   const NbodyOutcome outcome = run_nbody(job, task);
 
-  const nlohmann::ordered_json figures{{"points", outcome.rows},
-                                       {"skipped_rows", outcome.skipped_rows},
-                                       {"G", outcome.gravitational_constant},
-                                       {"first", json_of(outcome.first, outcome.is_comoving)},
-                                       {"last", json_of(outcome.last, outcome.is_comoving)},
-                                       {"worst_energy_change", outcome.worst_energy_change}};
+  nlohmann::ordered_json figures{{"points", outcome.rows},
+                                 {"skipped_rows", outcome.skipped_rows},
+                                 {"G", outcome.gravitational_constant},
+                                 {"first", json_of(outcome.first, outcome.is_comoving)},
+                                 {"last", json_of(outcome.last, outcome.is_comoving)},
+                                 {"worst_energy_change", outcome.worst_energy_change}};
+  std::string steps = fmt::format("{} steps", outcome.last.step);
+  if (outcome.individual_forces > 0) {
+    const double each = static_cast<double>(outcome.individual_forces) / outcome.rows;
+    figures["forces_per_point"] = each;
+    steps += fmt::format(", and with their substeps {:.1f} forces a point", each);
+  }
   report_result(options.json
                     ? figures.dump()
-                    : fmt::format("{} points took {} steps; the energy was off by {:.1e} "
-                                  "at most",
-                                  outcome.rows, outcome.last.step, outcome.worst_energy_change));
+                    : fmt::format("{} points took {}; the energy was off by {:.1e} at most",
+                                  outcome.rows, steps, outcome.worst_energy_change));
   job.leave();
   return 0;
 }
@@ -102,10 +107,15 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
   app.add_option("--to-redshift", task.to_redshift, "The redshift at which a comoving run ends");
   app.add_option(
       "--dt", task.dt,
-      "The length of a step, in ln a if comoving; by default the accelerations choose each");
+      "One length of step for all, in ln a if comoving; by default the accelerations choose each");
   app.add_option("--step-accuracy", task.step_accuracy,
-                 "A chosen step is the least sqrt(2 x this x softening / acceleration)")
+                 "A body's step is at most sqrt(2 x this x softening / acceleration)")
       ->default_str(fmt::format("{}", gravity::Physics().step_accuracy));
+  // This saves some disk, and prints the energy after each shortest step. It is off since one hard
+  // orbit then sets the pace of all. Use it to check a result (journal/individual-steps.md).
+  app.add_flag("--global-step", task.global_step,
+               "All bodies take the shortest step that any needs; on the way to an end, each "
+               "otherwise has its own");
   // This gains plain Newtonian steps in a box with a cosmology (not measured). It is off since such
   // a header means an expanding universe. Use it if yours does not (journal/comoving-steps.md).
   app.add_flag("--static", task.is_static,
@@ -132,6 +142,12 @@ Action define_nbody(CLI::App& app) {
   app.add_option("--snapshot-every", task.snapshot_every,
                  "Also write OUTPUT_STEP.EXT after every so many steps")
       ->check(not_negative());
+  app.add_option("--snapshot-at", task.snapshot_at,
+                 "Also write OUTPUT_tTIME.EXT at these times, or OUTPUT_zREDSHIFT.EXT at these "
+                 "redshifts if comoving")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("T1,T2,...");
   add_names_option(app, "--keep", task.bodies.columns.keep,
                    "The other columns to copy to the output, or none; by default all");
   // This gains each body's force and potential, which the last sweep computes anyway. It is off
@@ -151,7 +167,7 @@ Action define_nbody(CLI::App& app) {
       "Masses are float32.\n\n"
       "Example: epocharray generate plummer -n 100000 -o sphere.npy\n"
       "         epocharray nbody sphere.npy --until 3 --softening 0.02 -o end.npy\n"
-      "         epocharray nbody ics.hdf5 --to-redshift 0 --softening 40 --snapshot-every 200 -o "
+      "         epocharray nbody ics.hdf5 --to-redshift 0 --softening 40 --snapshot-at 2,1 -o "
       "z0.hdf5");
   return worker_program(app, {.takes_whole_host = true}, [options] { return run(*options); });
 }

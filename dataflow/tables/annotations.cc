@@ -15,7 +15,8 @@ namespace epocharray::dataflow {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_parameter,
                                                 omega_matter, omega_lambda, velocity_exponent,
                                                 hubble_constant, dark_energy_w0, dark_energy_wa)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, kernel, softening, accuracy, step_accuracy, dt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunRecord, kernel, softening, accuracy,
+                                                step_accuracy, dt, individual_steps)
 
 void to_json(nlohmann::json& json, const ParticleKind& kind) {
   json = {{"type", kind.type},           {"first_row", kind.first_row},

@@ -81,13 +81,14 @@ struct ParticleKind {
 };
 
 /// The options of the `nbody` run that wrote the rows, as far as the header has no other place for
-/// them. A run that starts from those rows takes them as its defaults, except for `dt`.
+/// them. A run that starts from those rows takes them as its defaults, except for the last two.
 struct RunRecord {
   std::string kernel;    ///< "plummer" or "spline".
   double softening = 0;  ///< Of all rows. 0 if the kinds of particle have the lengths.
   double accuracy = 0;
   double step_accuracy = 0;
   double dt = 0;  ///< 0 if the accelerations chose the steps.
+  bool individual_steps = false;
 
   friend bool operator==(const RunRecord&, const RunRecord&) = default;
 };

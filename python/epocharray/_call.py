@@ -17,7 +17,7 @@ from .phase import Phase
 # The options that may have units: lengths, and others with their powers of length,
 # velocity and mass.
 LENGTHS = ("box", "radius", "edges", "link", "softening")
-DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
+DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "snapshot_at": (1, -1, 0), "G": (1, 2, -1)}
 # The options that take either a column's name or the values themselves, each with the input that it
 # belongs to.
 VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
@@ -181,7 +181,7 @@ class Call(contextlib.ExitStack):
         if text := _units.text_of(unit):
             self.options["length_unit"] = text
 
-    def _in_units_of(self, rows: Optional[_tables.Rows], name: str) -> float:
+    def _in_units_of(self, rows: Optional[_tables.Rows], name: str) -> Any:
         wanted = 1
         units = dict(zip(("position", "velocity", "mass"), rows.units(self.options) if rows else ("", "", "")))
         for column, power in zip(units, DIMENSIONS[name]):
@@ -192,7 +192,9 @@ class Call(contextlib.ExitStack):
         if name == "dt" and rows and self._is_comoving(rows):
             raise UsageError("this run is comoving, so `dt` is a step in ln a, and has no unit. "
                              "Give a number, or `static=True` for a system that does not expand")
-        return float(_units.quantity(self.options[name], name).to_value(wanted))
+        if name == "snapshot_at" and rows and self._is_comoving(rows):
+            raise UsageError("this run is comoving, so `snapshot_at` takes redshifts, without a unit")
+        return np.asarray(_units.quantity(self.options[name], name).to_value(wanted)).tolist()
 
     def _is_comoving(self, rows: _tables.Rows) -> bool:
         header = rows.annotations

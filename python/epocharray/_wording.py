@@ -6,13 +6,13 @@ from typing import Callable, Iterator
 from .errors import UsageError
 
 _FLAGS = ("skip-bad", "open", "static", "forces", "kth-only", "resume", "resume-changed",
-          "start-over")
+          "start-over", "global-step")
 _COLUMNS = ("position", "sky", "velocity", "mass", "weight", "keep", "columns", "units",
             "reference", "reference-position", "reference-sky", "reference-units",
             "reference-weight")
 _SETTINGS = ("box", "length-unit", "radius", "link", "edges", "log-bins", "min-members", "name",
              "output", "G", "softening", "kernel", "accuracy", "steps", "until", "to-redshift",
-             "dt", "step-accuracy", "cosmology", "snapshot-every")
+             "dt", "step-accuracy", "cosmology", "snapshot-every", "snapshot-at")
 # With a job, these are no arguments of a call, but options of `epocharray run`.
 _OF_CLUSTER = ("workers", "machines", "threads", "cache", "disk", "dir", "block-size", "resume",
                "resume-changed", "start-over")

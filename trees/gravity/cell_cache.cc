@@ -115,7 +115,7 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, LeafExpander 
   units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
   if (space.periodic()) {
-    images_.emplace(reader, kinds_, units_, space, root, whole.mass, settings.accuracy);
+    images_.emplace(reader, kinds_, units_, space, root, whole.mass, settings);
     shifts_ = images_->shifts();
   }
 }

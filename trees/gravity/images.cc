@@ -33,18 +33,20 @@ void require_inside(const Box& box, const Space& space) {
 }  // namespace
 
 Images::Images(TreeReader& tree, const Kinds& kinds, const Units& units, const Space& space,
-               const Node& root, double mass, double accuracy)
+               const Node& root, double mass, const Settings& settings)
     : tree_(tree),
       kinds_(kinds),
       units_(units),
       lattice_(lattice_of(space, units)),
-      accuracy_(accuracy),
-      coarse_precision_(std::max(tuning::kCoarseFarShare * accuracy, tuning::kFinestPrecision)) {
+      accuracy_(settings.accuracy),
+      coarse_precision_(std::max(tuning::kCoarseFarShare * accuracy_, tuning::kFinestPrecision)),
+      finest_precision_(settings.has_coarse_images ? coarse_precision_
+                                                   : tuning::kFinestFarPrecision) {
   require_inside(root.box, space);
   density_ = mass * units.mass / lattice_.volume();
   const double spacing = std::cbrt(lattice_.volume() / std::max<double>(root.points.size(), 1));
   least_acceleration_ =
-      density_ * tuning::least_acceleration(spacing, lattice_.longest(), accuracy);
+      density_ * tuning::least_acceleration(spacing, lattice_.longest(), accuracy_);
 }
 
 std::vector<Position> Images::shifts() const {
@@ -67,7 +69,7 @@ const FarImages& Images::fit_for(double acceleration, const Softening& softening
 }
 
 const FarImages& Images::finest(const Softening& softening) {
-  return far(softening, tuning::kFinestFarPrecision);
+  return far(softening, finest_precision_);
 }
 
 const FarImages& Images::far(const Softening& softening, double precision) {

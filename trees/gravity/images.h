@@ -14,7 +14,7 @@ class Images {
  public:
   /// `space` is periodic, and `mass` is that of all points. The references must outlive this.
   Images(TreeReader& tree, const Kinds& kinds, const Units& units, const Space& space,
-         const Node& root, double mass, double accuracy);
+         const Node& root, double mass, const Settings& settings);
 
   const Lattice& lattice() const { return lattice_; }
   /// Where the near images lie. The first is the tree itself.
@@ -39,6 +39,7 @@ class Images {
   const Lattice lattice_;
   const double accuracy_;
   const double coarse_precision_;
+  const double finest_precision_;
   double density_;
   double least_acceleration_;
   /// At most two for each kind. Each is made when it is first needed.

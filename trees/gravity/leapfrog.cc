@@ -30,11 +30,6 @@ constexpr double kMostGrowthOfSteps = 1.25;
 /// rounding, and no further step follows.
 constexpr double kRounding = 1e-6;
 
-double softening_of(const Settings& settings, std::uint64_t id) {
-  const auto after = std::ranges::upper_bound(settings.kinds, id, {}, &KindSoftening::first_id);
-  return after == settings.kinds.begin() ? settings.softening : std::prev(after)->limited();
-}
-
 double largest_part(const std::array<double, 3>& vector) {
   return std::max({std::abs(vector[0]), std::abs(vector[1]), std::abs(vector[2])});
 }
@@ -46,6 +41,12 @@ Velocity64 after_opening_kick(const Measured& now, const Leapfrog::Step& step) {
 }
 
 }  // namespace
+
+void check_finite(const Sums& sums) {
+  if (!std::isfinite(sums.values[Sums::kKinetic] + sums.values[Sums::kPotential])) {
+    throw UsageError("a force is too large for float32: choose other units, or a softening");
+  }
+}
 
 double Expansion::hubble_rate(double scale_factor) const {
   return hubble_constant * std::sqrt(omega_matter / std::pow(scale_factor, 3) + (1 - omega_matter));
@@ -61,7 +62,6 @@ double Expansion::drift(double scale_factor, double length) const {
 
 // ---- The length of a step
 
-/// Negative if that time has passed.
 double Leapfrog::length_until(double time) const {
   return sign() * (physics_->expansion ? std::log(time / state_.time) : time - state_.time);
 }
@@ -76,7 +76,8 @@ bool Leapfrog::has_passed(const Goal& goal) const {
 
 double Leapfrog::steps_left(const Goal& goal) const {
   if (has_reached(goal)) return 0;
-  const double by_time = goal.time ? length_until(*goal.time) / usual_length() : kInfinity;
+  const double length = std::max(usual_length(), std::abs(state_.last_length));
+  const double by_time = goal.time ? length_until(*goal.time) / length : kInfinity;
   return std::min<double>(goal.steps - state_.step, std::max(1.0, std::ceil(by_time - kRounding)));
 }
 
@@ -88,10 +89,10 @@ double Leapfrog::time_after(double length) const {
   return std::abs(counted - added) <= kRounding * physics_->dt ? counted : added;
 }
 
-Leapfrog::Step Leapfrog::next_step(const Goal& goal) const {
+Leapfrog::Step Leapfrog::step_of(double wanted_length, const Goal& goal) const {
   const double left = goal.time ? length_until(*goal.time) : kInfinity;
-  const bool is_last = goal.time && left <= usual_length() * (1 + kRounding);
-  const double length = sign() * (is_last ? left : usual_length());
+  const bool is_last = goal.time && left <= wanted_length * (1 + kRounding);
+  const double length = sign() * (is_last ? left : wanted_length);
   const double end_time = is_last ? *goal.time : time_after(length);
   if (physics_->dt == 0 && !(std::isfinite(length) && end_time != state_.time)) {
     throw UsageError(fmt::format("the accelerations ask for a step of {:g} at time {:g}: give --dt",
@@ -115,11 +116,18 @@ double Leapfrog::length_for(double steepest) const {
   return std::min(longest, dt * std::pow(a, 1.5) * physics_->expansion->hubble_rate(a));
 }
 
+double Leapfrog::steepness_for(double length) const {
+  const double a = state_.time;
+  if (physics_->expansion) length /= std::pow(a, 1.5) * physics_->expansion->hubble_rate(a);
+  return 2 * physics_->step_accuracy / (length * length);
+}
+
+double Leapfrog::global_length(const Sums& sums) const {
+  return std::min(length_for(sums.steepest), kMostGrowthOfSteps * state_.chosen_length);
+}
+
 void Leapfrog::pass(const Step& step, const Sums& sums) {
-  if (physics_->dt == 0) {
-    state_.chosen_length =
-        std::min(length_for(sums.steepest), kMostGrowthOfSteps * state_.chosen_length);
-  }
+  if (physics_->dt == 0) state_.chosen_length = global_length(sums);
   pass(step);
 }
 
@@ -191,6 +199,13 @@ Velocity64 Leapfrog::kicked64(const Measured& now, const Step& step) const {
     }
   }
   return {sums.values, sums.steepest};
+}
+
+[[gnu::flatten]] Point Leapfrog::after_kick(const Point& point, const Force& force,
+                                            const Step& step) const {
+  ActivePoint active{0, state_of(point)};
+  kick({&point, 1}, {&force, 1}, physics_->settings, step, {&active, 1});
+  return join(source_of(point), active.state);
 }
 
 Velocity64 Leapfrog::velocity_for_output(const Measured& now, double factor) const {

@@ -91,6 +91,14 @@ struct Sums {
   double steepest = 0;  ///< The greatest acceleration over softening, if steps are chosen.
 };
 
+/// Throws UsageError if a force was too large.
+void check_finite(const Sums& sums);
+
+inline double softening_of(const Settings& settings, std::uint64_t id) {
+  const auto after = std::ranges::upper_bound(settings.kinds, id, {}, &KindSoftening::first_id);
+  return after == settings.kinds.begin() ? settings.softening : std::prev(after)->limited();
+}
+
 /// The closing kick of a step and the opening kick of the next use the same forces, so they are one
 /// pass. Between passes, the velocities therefore lack the closing kick.
 ///
@@ -119,6 +127,7 @@ class Leapfrog {
   explicit Leapfrog(const Physics& physics) : Leapfrog(physics, {.time = physics.start_time}) {}
   Leapfrog(const Physics& physics, const State& state) : physics_(&physics), state_(state) {}
 
+  const Physics& physics() const { return *physics_; }
   const State& state() const { return state_; }
   bool has_remainders() const { return physics_->has_remainders; }
   bool has_reached(const Goal& goal) const;
@@ -131,7 +140,16 @@ class Leapfrog {
   /// Whether a pass must come before the first step, to choose its length.
   bool needs_forces() const { return physics_->dt == 0 && state_.chosen_length == 0; }
   /// Throws UsageError if its length can't be chosen.
-  Step next_step(const Goal& goal) const;
+  Step next_step(const Goal& goal) const { return step_of(usual_length(), goal); }
+  /// The same for a step of that length, without its sign. It is shortened if the goal is nearer.
+  Step step_of(double wanted_length, const Goal& goal) const;
+  /// Negative if that time has passed.
+  double length_until(double time) const;
+  /// The longest step for that acceleration over softening, and the reverse.
+  double length_for(double steepest) const;
+  double steepness_for(double length) const;
+  /// The length that these forces choose for a step of all points.
+  double global_length(const Sums& sums) const;
 
   /// Call it for each point in a pass over the forces. `settings` are those of that pass.
   Measured measure(const Point& point, const Force& force, const Settings& settings,
@@ -143,6 +161,8 @@ class Leapfrog {
   /// Measures each of the `active` points, and gives it its velocity for the step's drift.
   Sums kick(std::span<const Point> points, std::span<const Force> forces, const Settings& settings,
             const Step& step, std::span<ActivePoint> active) const;
+  /// The same for one point.
+  Point after_kick(const Point& point, const Force& force, const Step& step) const;
   /// The measured velocity times `factor`, without the digits that mean nothing.
   Velocity64 velocity_for_output(const Measured& now, double factor) const;
 
@@ -156,10 +176,8 @@ class Leapfrog {
 
  private:
   double sign() const { return physics_->runs_backward ? -1 : 1; }
-  double length_until(double time) const;
   double usual_length() const { return physics_->dt != 0 ? physics_->dt : state_.chosen_length; }
   double time_after(double length) const;
-  double length_for(double steepest) const;
   Totals totals_of(const Sums& sums) const;
   double energy_change(const Totals& now);
 

@@ -3,9 +3,9 @@
 #include <cmath>
 
 #include "dataflow/passes/arrays.h"
+#include "trees/gravity/split_steps.h"
+#include "trees/gravity/step_phases.h"
 #include "trees/gravity/tree_forces.h"
-#include "trees/memory_tree.h"
-#include "trees/motion.h"
 #include "trees/stored/description.h"
 #include "trees/stored/unusable.h"
 
@@ -13,71 +13,41 @@ namespace epocharray::trees::gravity {
 namespace {
 
 constexpr char kSums[] = "gravity.totals";
-constexpr char kSteepest[] = "gravity.steepest";
+constexpr char kSteps[] = "gravity.steps";
 /// A saved tree has no migration, so the step after each saving takes two passes.
 constexpr int kStepsPerAdvance = 16;
-/// Steps in memory are saved after this many points times steps, which take about a second.
-constexpr std::uint64_t kPointStepsPerPhase = 1 << 20;
+/// Steps in memory are saved after this many forces on a point, which take about a second.
+constexpr std::uint64_t kForcesPerPhase = 1 << 20;
 constexpr std::uint64_t kMostStepsPerPhase = 4096;
 
-void check_finite(const Sums& sums) {
-  if (!std::isfinite(sums.values[Sums::kKinetic] + sums.values[Sums::kPotential])) {
-    throw UsageError("a force is too large for float32: choose other units, or a softening");
-  }
+float least_mass(Job& job, const Tree& tree) {
+  const PassResults results = sweep(job, "find the lightest body", tree, [](const Batch& batch) {
+    batch.phase.min("mass", std::ranges::min_element(batch.points, {}, &Point::mass)->mass);
+  });
+  return static_cast<float>(results.real("mass", Reduce::min));
 }
 
-void contribute(const Phase& phase, const Sums& sums) {
-  check_finite(sums);
-  sum_exactly(phase, kSums, sums.values);
-  phase.max(kSteepest, sums.steepest);
+/// Whether a step would be split, if no goal cut it short.
+bool would_split(const Leapfrog& leapfrog, const Survey& survey, const Space& space) {
+  return survey.sums.steepest > 0 && plan_step(leapfrog, survey, space, {}).last_slow_rung;
 }
 
-Sums sums_in(const PassResults& results) {
-  Sums sums{.steepest = results.real(kSteepest, Reduce::max)};
-  std::ranges::copy(results.exact_sums(kSums), sums.values.begin());
-  return sums;
-}
-
-StepRemainders remainders_for(const Leapfrog& leapfrog) {
-  if (!leapfrog.has_remainders()) return StepRemainders::none;
-  return leapfrog.state().step == 0 ? StepRemainders::fresh : StepRemainders::kept;
-}
-
-/// Kicks and drifts the points, and leaves them in another order. `memory` is for the solver.
-Sums step_in_memory(std::vector<Point>& points, const Tree& stored, const Leapfrog& leapfrog,
-                    const Leapfrog::Step& step, std::span<std::byte> memory) {
-  const Settings settings = leapfrog.settings();
-  MemoryTree tree(points, stored.shape, 1, stored.space);
-  std::vector<Force> forces(points.size());
-  Solver(tree, settings, instruction_sets().back(), memory).evaluate({0, points.size()}, forces);
-  std::vector<ActivePoint> active(points.size());
-  for (std::uint32_t i = 0; i < points.size(); ++i) active[i] = {i, state_of(tree.points()[i])};
-  const Sums sums = leapfrog.kick(tree.points(), forces, settings, step, active);
-  for (const auto& [i, state] : active) {
-    Point& point = points[i] = join(source_of(tree.points()[i]), state);
-    if (leapfrog.has_remainders()) {
-      drift64(point, step.drift, stored.space);
-    } else {
-      drift(point, step.drift, stored.space);
-    }
-  }
-  check_finite(sums);
-  return sums;
-}
-
-/// Gathers the Sums of each step, from which every worker can follow the `leapfrog`.
-void steps_in_memory(Phase& phase, const Tree& tree, Leapfrog leapfrog, const Goal& goal,
-                     const Array<Point>& moved) {
+/// Gathers each step and its Sums, from which every worker can follow the `leapfrog`.
+void steps_in_memory(Phase& phase, MemorySteps& steps, const Tree& tree, Leapfrog leapfrog,
+                     const Goal& goal, Stepping stepping, const Array<Point>& moved) {
   std::vector<Point> points(tree.layout.points);
   tree.get(0, points);
-  const auto memory = std::make_unique_for_overwrite<std::byte[]>(Solver::memory_bytes());
-  const std::uint64_t most =
-      std::clamp<std::uint64_t>(kPointStepsPerPhase / (points.size() + 1), 1, kMostStepsPerPhase);
-  for (std::uint64_t taken = 0; taken < most && !leapfrog.has_reached(goal); ++taken) {
-    const Leapfrog::Step step = leapfrog.next_step(goal);
-    const Sums sums =
-        step_in_memory(points, tree, leapfrog, step, {memory.get(), Solver::memory_bytes()});
+  for (std::uint64_t taken = 0; taken < kMostStepsPerPhase && steps.forces() < kForcesPerPhase &&
+                                !leapfrog.has_reached(goal);
+       ++taken) {
+    Sums sums;
+    const Leapfrog::Step step = steps.step(points, leapfrog, [&](const Survey& survey) {
+      sums = survey.sums;
+      return stepping == Stepping::global ? StepPlan{leapfrog.next_step(goal)}
+                                          : plan_step(leapfrog, survey, tree.space, goal);
+    });
     phase.gather(kSums, taken, sums);
+    if (stepping == Stepping::individual) phase.gather(kSteps, taken, step);
     leapfrog.pass(step, sums);
     const auto lost = std::ranges::find_if_not(points, is_usable, &Point::position);
     if (lost != points.end() && report_unusable(phase, lost->id, {&*lost, 1})) return;
@@ -105,7 +75,8 @@ const Tree& Simulation::tree() {
   return *tree_;
 }
 
-void Simulation::advance(const Goal& goal) {
+void Simulation::advance(const Goal& goal, Stepping stepping) {
+  if (stepping == Stepping::individual && physics_.dt == 0) return advance_individually(goal);
   if (leapfrog_.needs_forces()) measure();
   if (!tree_) {
     std::optional<ShortLife> life;  // The velocities may all be zeros so far.
@@ -115,14 +86,46 @@ void Simulation::advance(const Goal& goal) {
     tree_ = build_tree(job_, std::move(loaded_), summarizer_.shape(),
                        leapfrog_.next_step(goal).drift, life);
   }
-  if (tree_->buckets.count() == 1) return advance_in_memory(goal);
+  if (tree_->buckets.count() == 1) return advance_in_memory(goal, Stepping::global);
   for (int left = kStepsPerAdvance; left > 0 && !leapfrog_.has_reached(goal); --left) {
-    step(goal, left > 1);
+    step(goal, left > 1, Stepping::global);
   }
   tree_->drop_migration();
 }
 
-void Simulation::step(const Goal& goal, bool is_followed) {
+/// A step can be split only if its forces are known beforehand, which takes a pass of its own. So
+/// while splitting would not pay, the steps are the global ones.
+void Simulation::advance_individually(const Goal& goal) {
+  if (!physics_.has_remainders) throw UsageError("individual steps need Physics::has_remainders");
+  if (individual_.lightest < 0) individual_.lightest = least_mass(job_, tree());
+  if (tree().buckets.count() == 1) {
+    if (leapfrog_.needs_forces()) measure();
+    return advance_in_memory(goal, Stepping::individual);
+  }
+  Effort effort;
+  SplitSteps split(job_, *tree_, individual_.lightest, effort);
+  while (effort.stored_steps < kStepsPerAdvance && !leapfrog_.has_reached(goal)) {
+    const bool is_followed = effort.stored_steps + 1 < kStepsPerAdvance;
+    if (individual_.expects_split == 0 && split.is_finished()) {
+      step(goal, is_followed, Stepping::individual);
+      effort.forces += tree_->layout.points;
+      ++effort.stored_steps;
+      continue;
+    }
+    const Survey survey = split.survey(leapfrog_);
+    note(survey.sums);
+    const Leapfrog before = leapfrog_;
+    const StepPlan plan = plan_step(before, survey, tree_->space, goal);
+    individual_.expects_split = would_split(before, survey, tree_->space) ? 1 : 0;
+    leapfrog_.pass(plan.step, survey.sums);
+    split.move(before, plan, is_followed && !leapfrog_.has_reached(goal));
+  }
+  split.finish();
+  tree_->drop_migration();
+  individual_.forces += effort.forces;
+}
+
+void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
   const Leapfrog::Step step = leapfrog_.next_step(goal);
   Leapfrog after = leapfrog_;
   after.pass(step);
@@ -132,42 +135,46 @@ void Simulation::step(const Goal& goal, bool is_followed) {
   const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
     const Settings settings = leapfrog_.settings();
     TreeForces solvers(job_, *tree_, settings);
+    const Rungs rungs(leapfrog_, individual_.lightest);
     const auto kick = [&](const Batch& batch, std::span<ActivePoint> active) {
-      contribute(batch.phase,
-                 leapfrog_.kick(batch.points, solvers.of(batch), settings, step, active));
+      const std::span<const Force> forces = solvers.of(batch);
+      contribute(batch.phase, leapfrog_.kick(batch.points, forces, settings, step, active));
+      if (stepping == Stepping::global) return;
+      Census census;
+      for (const ActivePoint& point : active)
+        census.add(rungs.of(batch.points[point.place], forces[point.place]));
+      contribute(batch.phase, census);
     };
-    try {
-      Motion moved = kick_and_drift(job_, "gravity", *tree_, plan, kick);
-      solvers.finish();
-      return moved;
-    } catch (const RefusedStep& refusal) {
-      trees::drop(refusal.motion());  // A run can't go on without some of its bodies.
-      solvers.finish();
-      throw;
-    }
+    Motion moved = move_or_drop(job_, "gravity", *tree_, plan, kick, [&] { solvers.finish(); });
+    solvers.finish();
+    return moved;
   }();
-  const Sums sums = sums_in(motion.results);
-  note(sums);
-  leapfrog_.pass(step, sums);
+  const Survey survey = survey_in(motion.results);
+  note(survey.sums);
+  if (stepping == Stepping::individual)
+    individual_.expects_split = would_split(leapfrog_, survey, tree_->space) ? 1 : 0;
+  leapfrog_.pass(step, survey.sums);
   tree_ = rebuild(job_, motion);
 }
 
-/// One thread would do all the work of a single bucket anyway. A step then costs less than its
-/// syncs, so that thread takes many in one phase.
-void Simulation::advance_in_memory(const Goal& goal) {
+/// A step of a single bucket costs less than its syncs, so one worker takes many in one phase.
+void Simulation::advance_in_memory(const Goal& goal, Stepping stepping) {
   const Tree& tree = *tree_;
   const PointSet moved{tree.name, tree.layout,
                        fresh_array<Point>(job_, tree.name + ".moved", tree.layout.points),
                        tree.space};
-  const Results results = job_.phase("gravity", [&](Phase& phase) {
-    phase.for_each(1, [&](std::uint64_t) {
-      steps_in_memory(phase, tree, leapfrog_, goal, moved.points.array());
-    });
-  });
+  const auto work = [&](Phase& phase, MemorySteps& steps) {
+    steps_in_memory(phase, steps, tree, leapfrog_, goal, stepping, moved.points.array());
+  };
+  const Results results =
+      phase_in_memory(job_, "gravity", tree.space, tree.layout.points, individual_.lightest, work);
   job_.phase("drop the old " + tree.name, [&](Phase&) { tree.drop(); });
   throw_if_unusable({{results}}, "after gravity", [&] { moved.drop(); });
-  for (const Sums& sums : results.gathered<Sums>(kSums)) {
-    const Leapfrog::Step step = leapfrog_.next_step(goal);
+  const auto chosen = results.gathered<Leapfrog::Step>(kSteps);
+  if (stepping == Stepping::individual) individual_.forces += forces_in(results);
+  for (std::size_t taken = 0; const Sums& sums : results.gathered<Sums>(kSums)) {
+    const Leapfrog::Step step =
+        stepping == Stepping::global ? leapfrog_.next_step(goal) : chosen.at(taken++);
     note(sums);
     leapfrog_.pass(step, sums);
   }
@@ -187,7 +194,7 @@ void Simulation::measure(const std::function<PassResults(const Probe& probe)>& s
     contribute(batch.phase, sums);
     return all;
   };
-  note(sums_in(sweep_with ? sweep_with(probe) : sweep(job_, "gravity", tree(), probe)));
+  note(survey_in(sweep_with ? sweep_with(probe) : sweep(job_, "gravity", tree(), probe)).sums);
   solvers.finish();
 }
 
@@ -204,7 +211,9 @@ void Simulation::report(const Totals& totals) {
 std::string Simulation::save() const {
   const std::string state(reinterpret_cast<const char*>(&leapfrog_.state()),
                           sizeof(Leapfrog::State));
-  return tree_ ? state + description_of(*tree_) : state;
+  if (!tree_) return state;
+  return state + description_of(*tree_) + '\0' +
+         std::string(reinterpret_cast<const char*>(&individual_), sizeof individual_);
 }
 
 void Simulation::restore(const std::string& saved) {
@@ -212,7 +221,11 @@ void Simulation::restore(const std::string& saved) {
   saved.copy(reinterpret_cast<char*>(&state), sizeof state);
   leapfrog_ = Leapfrog(physics_, state);
   if (saved.size() > sizeof state) {
-    tree_ = tree_described_by(job_, saved.substr(sizeof state), &summarizer_);
+    const std::string description = &saved[sizeof state];
+    tree_ = tree_described_by(job_, description, &summarizer_);
+    // The states of version 0.1 end with the description.
+    saved.copy(reinterpret_cast<char*>(&individual_), sizeof individual_,
+               std::min(sizeof state + description.size() + 1, saved.size()));
   }
   if (!state.has_totals) return;
   report(state.first);

@@ -10,6 +10,14 @@ namespace epocharray::trees::gravity {
 /// Whether a point has a mass and a velocity that can be worked with.
 bool is_physical(const Point& point);
 
+/// How the steps are chosen, unless `Physics::dt` fixes them.
+enum class Stepping {
+  global,  ///< All points take the step of the one that needs the shortest.
+  /// Where that saves work, the points that need it divide a longer step by powers of two. It needs
+  /// `Physics::has_remainders`, and overwrites each point's `kth_distance` too.
+  individual
+};
+
 /// It is made to be the state of a `Job::loop`:
 ///
 ///     Simulation simulation(job, load_points(...), physics);
@@ -38,7 +46,9 @@ class Simulation {
 
   /// Takes some steps towards the goal, which must not have been reached. It takes no more steps
   /// than a replacement worker can reasonably replay.
-  void advance(const Goal& goal);
+  void advance(const Goal& goal, Stepping stepping = Stepping::global);
+  /// How often the calls with `Stepping::individual` have computed the force on a point.
+  std::uint64_t individual_forces() const { return individual_.forces; }
   /// Computes the forces, and so the totals, at the present time. It changes no point. `sweep_with`
   /// must probe every batch once, and return the sweep's results. By default it does only that.
   void measure(const std::function<PassResults(const Probe& probe)>& sweep_with = nullptr);
@@ -47,8 +57,17 @@ class Simulation {
   void restore(const std::string& saved);
 
  private:
-  void step(const Goal& goal, bool is_followed);
-  void advance_in_memory(const Goal& goal);
+  /// What individual steps keep from one `advance` to the next.
+  struct Individual {
+    std::uint64_t forces = 0;
+    float lightest = -1;  ///< The least mass. Negative until it is known.
+    /// Whether the last forces spoke for splitting a step. An integer, so that there is no padding.
+    std::uint32_t expects_split = 1;
+  };
+
+  void advance_individually(const Goal& goal);
+  void step(const Goal& goal, bool is_followed, Stepping stepping);
+  void advance_in_memory(const Goal& goal, Stepping stepping);
   void note(const Sums& sums);
   void report(const Totals& totals);
 
@@ -57,6 +76,7 @@ class Simulation {
   Report report_;
   std::optional<std::uint64_t> reported_step_;
   Leapfrog leapfrog_;
+  Individual individual_;
   const MultipoleSummarizer summarizer_;
   LoadedPoints loaded_;  // Until the tree is built.
   std::optional<Tree> tree_;

@@ -3,21 +3,18 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
-#include <fnmatch.h>
-#include <glob.h>
 
-#include <charconv>
 #include <cmath>
-#include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "dataflow/formats/finished_file.h"
 #include "trees/files/body_output.h"
 #include "trees/tasks/nbody_setup.h"
+#include "trees/tasks/nbody_snapshots.h"
 
 namespace epocharray::trees {
 namespace {
 
-namespace fs = std::filesystem;
 using gravity::Simulation;
 
 /// Between the names in a saved state: ASCII's unit separator.
@@ -26,70 +23,10 @@ constexpr char kSeparator[] = "\x1f";
 constexpr char kArrayMark[] = "\x1e";
 /// Between those names and the FileContents of the last file. Older states have neither.
 constexpr char kContentsMark = '\x1d';
+/// Between those and the moments of `--snapshot-at`, if there are any.
+constexpr char kMomentsMark = '\x1a';
 /// Follows those, except in the states of version 0.1, which wrote velocities as float32.
 constexpr char kFloat64Mark[] = "\x1c";
-
-/// run.h5 gives run_000100.h5.
-Destination snapshot_of(const Destination& output, std::uint64_t step) {
-  const std::string extension = output.is_array ? "" : fs::path(output.name).extension();
-  const std::string stem = output.name.substr(0, output.name.size() - extension.size());
-  return {fmt::format("{}_{:06}{}", stem, step, extension), output.is_array};
-}
-
-void check_snapshot_keeps_input(const Destination& snapshot, const TableReader& input) {
-  check_keeps_input(snapshot, input);
-  if (snapshot.is_array && snapshot.name == input.array) {
-    throw UsageError(snapshot.name + ": a snapshot would replace this input; give another output");
-  }
-}
-
-/// A run may start from a snapshot that an earlier run wrote under the same name, or from a link to
-/// one. Each snapshot is checked when it is due, but this finds out at the start.
-void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input) {
-  if (task.snapshot_every == 0) return;
-  std::vector<fs::path> names{input.array};
-  for (std::error_code ignored; const std::string& path : input.files)
-    names.insert(names.end(), {path, fs::canonical(path, ignored)});
-  for (const fs::path& name : names) {
-    const std::string stem = name.stem(), digits = stem.substr(stem.rfind('_') + 1);
-    std::uint64_t step = 0;
-    std::from_chars(digits.data(), digits.data() + digits.size(), step);
-    if (step > 0 && step % task.snapshot_every == 0 && step <= task.steps.value_or(step))
-      check_snapshot_keeps_input(snapshot_of(task.output, step), input);
-  }
-}
-
-/// A restarted worker, or a resumed run, expands the input's wildcard again.
-void check_snapshots_escape_wildcard(const NbodyTask& task, const TableReader& input) {
-  constexpr std::uint64_t kSnapshotsToTry = 1000;
-  if (task.snapshot_every == 0 || task.output.is_array || !input.array.empty()) return;
-  const std::string& name = task.bodies.name;
-  const std::size_t wildcard = name.find_first_of("*?[");
-  if (wildcard == std::string::npos) return;
-  const fs::path pattern = name.substr(0, name.find(':', wildcard));
-  // Folders are compared by identity, since one may have several names.
-  const auto folder_of = [](const fs::path& path) { return path.parent_path() / "."; };
-  glob_t folders{};
-  glob(folder_of(pattern).c_str(), 0, nullptr, &folders);
-  const bool shares_folder =
-      std::ranges::any_of(std::span(folders.gl_pathv, folders.gl_pathc), [&](const char* folder) {
-        std::error_code ignored;
-        return fs::equivalent(folder, folder_of(task.output.name), ignored);
-      });
-  globfree(&folders);
-  if (!shares_folder) return;
-  for (std::uint64_t count = 1;
-       count <= std::min(kSnapshotsToTry, task.steps.value_or(UINT64_MAX) / task.snapshot_every);
-       ++count) {
-    const std::string snapshot = snapshot_of(task.output, count * task.snapshot_every).name;
-    if (fnmatch(pattern.filename().c_str(), fs::path(snapshot).filename().c_str(), FNM_PERIOD) != 0)
-      continue;
-    throw UsageError(
-        fmt::format("'{}' would take in the snapshot {} after a restart; write the output to "
-                    "another folder, or narrow the wildcard",
-                    name, snapshot));
-  }
-}
 
 double total_mass(Job& job, const Tree& tree) {
   const PassResults results = sweep(job, "weigh the bodies", tree, [](const Batch& batch) {
@@ -135,12 +72,14 @@ class Run {
       job_.phase("drop the bodies", [&](Phase&) { simulation_->tree().drop(); });
     return {input_.table().rows, setup_.physics.gravitational_constant,
             is_comoving(),       now().first,
-            now().last,          now().worst_energy_change};
+            now().last,          now().worst_energy_change,
+            /*skipped_rows=*/0,  simulation_->individual_forces()};
   }
 
  private:
-  /// These, `output_` and `keep_` are the options that a resumed run may change. An iteration uses
-  /// the options that were saved before it began, since some of its phases may be replayed.
+  /// These, `output_`, `keep_` and `moments_` are the options that a resumed run may change. An
+  /// iteration uses the options that were saved before it began, since some of its phases may be
+  /// replayed.
   struct Plan {
     gravity::Goal goal;
     std::uint64_t snapshot_every = 0;
@@ -156,11 +95,19 @@ class Run {
     bool tries_options : 1 = false;  // In the next iteration, so that its phases are known.
   };
 
+  struct Moments {
+    std::vector<double> all;
+    std::size_t done = 0;
+  };
+
   const gravity::Leapfrog::State& now() const { return simulation_->leapfrog().state(); }
   bool is_comoving() const { return setup_.physics.expansion.has_value(); }
   bool has_other_options() const {
     return state_.plan != wanted_ || output_.name != task_.output.name ||
-           keep_ != task_.bodies.columns.keep;
+           keep_ != task_.bodies.columns.keep || moments_.all != setup_.snapshot_at;
+  }
+  bool has_passed(double moment) const {
+    return simulation_->leapfrog().has_passed({.time = setup_.time_of(moment)});
   }
 
   /// Finds out now, and not after days, whether the output can be written.
@@ -180,6 +127,12 @@ class Run {
     if (!has_other_options()) return;
     state_.plan = wanted_;
     state_.is_finished = false;
+    const std::span written(moments_.all.data(),
+                            output_.name == task_.output.name ? moments_.done : 0);
+    const std::size_t done = std::ranges::count_if(setup_.snapshot_at, [&](double moment) {
+      return has_passed(moment) || std::ranges::count(written, moment) > 0;
+    });
+    moments_ = {setup_.snapshot_at, done};
     output_ = task_.output;
     keep_ = task_.bodies.columns.keep;
   }
@@ -196,6 +149,12 @@ class Run {
       throw UsageError(fmt::format("the run that this one continues is past its end already, at {}",
                                    place_in_words(now().step, now().time)));
     }
+    for (const double moment : setup_.snapshot_at) {
+      if (!has_passed(moment) || std::ranges::count(moments_.all, moment) > 0) continue;
+      throw UsageError(
+          fmt::format("the run that this one continues is past --snapshot-at {} already, at {}",
+                      moment, place_in_words(now().step, now().time)));
+    }
     return !state_.is_finished || state_.tries_options || has_other_options();
   }
 
@@ -208,13 +167,17 @@ class Run {
   void work() {
     const auto [goal, every, with_forces] = state_.plan;
     const std::uint64_t step = now().step;
+    const bool has_moment = moments_.done < moments_.all.size();
+    const auto stop = has_moment ? setup_.time_of(moments_.all[moments_.done]) : goal.time;
     if (every > 0 && step % every == 0 && step > state_.last_snapshot) {
-      const Destination snapshot = snapshot_of(output_, step);
-      if (!has_other_options()) check_snapshot_keeps_input(snapshot, input_.table());
-      if (write(snapshot)) state_.last_snapshot = step;
+      if (write_snapshot(snapshot_after(output_, step))) state_.last_snapshot = step;
+    } else if (has_moment && simulation_->leapfrog().has_reached({.time = stop})) {
+      if (write_snapshot(snapshot_at(output_, moments_.all[moments_.done], is_comoving())))
+        ++moments_.done;
     } else if (!simulation_->leapfrog().has_reached(goal)) {
       const std::uint64_t next_snapshot = every > 0 ? (step / every + 1) * every : UINT64_MAX;
-      simulation_->advance({std::min(goal.steps, next_snapshot), goal.time});
+      simulation_->advance({std::min(goal.steps, next_snapshot), stop},
+                           goal.time ? setup_.stepping : gravity::Stepping::global);
     } else if (output_.name.empty()) {
       simulation_->measure();
       state_.is_finished = true;
@@ -271,6 +234,11 @@ class Run {
     return !output.is_given_up();
   }
 
+  bool write_snapshot(const Destination& snapshot) {
+    if (!has_other_options()) check_snapshot_keeps_input(snapshot, input_.table());
+    return write(snapshot);
+  }
+
   std::string place_in_words(std::uint64_t step, double time) const {
     const std::uint64_t steps = wanted_.goal.steps;
     return fmt::format("step {}{}, {} {:.4g}", step,
@@ -289,14 +257,23 @@ class Run {
     const std::string state(reinterpret_cast<const char*>(&state_), sizeof state_);
     std::string names = output_.name + (output_.is_array ? kArrayMark : "");
     for (const std::string& column : keep_) names += kSeparator + column;
-    return state + names + kContentsMark + contents_ + kFloat64Mark + '\0' + simulation_->save();
+    names += kContentsMark + contents_;
+    if (!moments_.all.empty())
+      names += kMomentsMark + nlohmann::json::array({moments_.all, moments_.done}).dump();
+    return state + names + kFloat64Mark + '\0' + simulation_->save();
   }
 
   void restore(const std::string& saved) {
     saved.copy(reinterpret_cast<char*>(&state_), sizeof state_);
     const std::string marked = &saved.at(sizeof state_);
-    const std::string names(absl::StripSuffix(marked, kFloat64Mark));
+    std::string names(absl::StripSuffix(marked, kFloat64Mark));
     writes_float64_ = names != marked;
+    moments_ = {};
+    if (const std::size_t at = names.rfind(kMomentsMark); at != std::string::npos) {
+      const auto moments = nlohmann::json::parse(names.substr(at + 1));
+      moments_ = {moments.at(0), moments.at(1)};
+      names.resize(at);
+    }
     const std::size_t mark = std::min(names.rfind(kContentsMark), names.size());
     contents_ = names.substr(std::min(mark + 1, names.size()));
     keep_ = absl::StrSplit(names.substr(0, mark), kSeparator);
@@ -315,6 +292,7 @@ class Run {
   State state_{wanted_};
   Destination output_ = task_.output;
   std::vector<std::string> keep_ = task_.bodies.columns.keep;
+  Moments moments_{setup_.snapshot_at};
   std::string contents_;  // Of the last file that was written.
   std::optional<Simulation> simulation_;
   // False for one iteration after a state of version 0.1, which may have begun a file.
@@ -325,8 +303,9 @@ class Run {
 }  // namespace
 
 NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
-  if (task.output.name.empty() && (task.snapshot_every > 0 || task.with_forces)) {
-    throw UsageError("--snapshot-every and --forces need an --output");
+  if (task.output.name.empty() &&
+      (task.snapshot_every > 0 || !task.snapshot_at.empty() || task.with_forces)) {
+    throw UsageError("--snapshot-every, --snapshot-at and --forces need an --output");
   }
   const OpenedInputs opened =
       open_inputs(job, task.bodies, {}, task.input, PointDecoder::Dynamics::read);
@@ -336,11 +315,11 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
     throw UsageError(input.table().origin + ": bodies need positions, and it has only directions");
   }
   check_keeps_input(task.output, input.table());
-  check_snapshots_keep_input(task, input.table());
-  check_snapshots_escape_wildcard(task, input.table());
   NbodySetup setup(task, opened, job.next_saved_phase() == kBeginPhase);
+  check_snapshots(task, input.table(), setup.physics.expansion.has_value());
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);
+  setup.agree_on_stepping(job);
   // The input may be an output whose record of its run another program has dropped.
   const gravity::Settings& forces = setup.physics.settings;
   if (task.softening.empty() && forces.softening == 0 && forces.kinds.empty() && task.input.explain)

@@ -11,7 +11,6 @@
 namespace epocharray::trees {
 namespace {
 
-using gravity::Goal;
 using gravity::Physics;
 
 /// Headers round their densities, and some count radiation apart.
@@ -226,11 +225,36 @@ std::optional<double> end_time_of(const NbodyTask& task, bool is_comoving) {
   return 1 / (1 + *task.to_redshift);
 }
 
-Goal choose_steps(const NbodyTask& task, Physics& physics) {
-  const std::optional<double> end = end_time_of(task, physics.expansion.has_value());
+}  // namespace
+
+/// A header's scale factor may be the float32 of the redshift that the user knows it by.
+double NbodySetup::time_of(double moment) const {
+  constexpr double kRounding = 1e-7;
+  if (!physics.expansion) return moment;
+  const double time = 1 / (1 + moment);
+  return std::abs(time / physics.start_time - 1) <= kRounding ? physics.start_time : time;
+}
+
+void NbodySetup::order_snapshots(const NbodyTask& task) {
+  snapshot_at = task.snapshot_at;
+  for (const double moment : snapshot_at) {
+    if (std::isfinite(moment) && (!physics.expansion || moment > -1)) continue;
+    throw UsageError(fmt::format("--snapshot-at takes finite {}, not {}",
+                                 physics.expansion ? "redshifts above -1" : "times", moment));
+  }
+  std::ranges::sort(snapshot_at, {},
+                    [&](double moment) { return std::abs(time_of(moment) - physics.start_time); });
+  snapshot_at.erase(std::ranges::unique(snapshot_at).begin(), snapshot_at.end());
+}
+
+void NbodySetup::choose_steps(const NbodyTask& task) {
+  std::optional<double> end = end_time_of(task, physics.expansion.has_value());
+  order_snapshots(task);
+  if (!end && !task.steps && !snapshot_at.empty()) end = time_of(snapshot_at.back());
   const double start = physics.start_time;
   const double span = !end ? 0 : physics.expansion ? std::log(*end / start) : *end - start;
-  const Goal goal{task.steps.value_or(end ? UINT64_MAX : 1), end};
+  goal = {task.steps.value_or(end ? UINT64_MAX : 1), end};
+  if (end && !snapshot_at.empty()) goal.steps = UINT64_MAX;  // A snapshot may cut a step in two.
   if (end && task.steps && (task.dt || *task.steps == 0)) {
     throw UsageError(
         "--steps and an end divide the run into equal steps, so give at least one, and no --dt");
@@ -245,10 +269,17 @@ Goal choose_steps(const NbodyTask& task, Physics& physics) {
   const double dt = end && task.steps ? span / *task.steps : task.dt.value_or(0);
   physics.dt = std::abs(dt);
   physics.runs_backward = dt < 0 || span < 0;
-  return goal;
+  if (dt == 0 && !task.global_step) stepping = gravity::Stepping::individual;
+  for (const double moment : snapshot_at) {
+    const double sign = physics.runs_backward ? -1 : 1, time = time_of(moment);
+    const bool is_early = sign * time < sign * start;
+    if (!is_early && sign * time <= sign * end.value_or(time)) continue;
+    throw UsageError(fmt::format("--snapshot-at {} is {} the run, which starts at {} {:g}", moment,
+                                 is_early ? "before the start of" : "after the end of",
+                                 physics.expansion ? "redshift" : "time",
+                                 physics.expansion ? 1 / start - 1 : start));
+  }
 }
-
-}  // namespace
 
 NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool has_begun)
     : header(opened.points().converted_header()), explanation(opened.explanation) {
@@ -258,7 +289,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool h
   const bool is_comoving = header.cosmology && opened.space.periodic() && !task.is_static;
   physics.start_time = header.time.value_or(0);
   if (is_comoving) expand(*header.cosmology, physics);
-  goal = choose_steps(task, physics);
+  choose_steps(task);
   const bool takes_steps = !gravity::Leapfrog(physics).has_reached(goal);
   if (is_comoving && takes_steps) check_flat_lcdm(*header.cosmology, input.table().origin);
 
@@ -294,6 +325,17 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool h
         "give the length of a step with --dt; or a --softening above 0, from which and the "
         "accelerations the steps are then chosen");
   }
+}
+
+/// A run that version 0.1 began has no such phase, and goes on with its global steps.
+void NbodySetup::agree_on_stepping(Job& job) {
+  if (physics.dt != 0 || job.next_saved_phase().value_or(kBeginPhase) != kBeginPhase) {
+    stepping = gravity::Stepping::global;
+    return;
+  }
+  const bool is_global = stepping == gravity::Stepping::global;
+  declare_task(job, is_global ? "nbody with --global-step" : "nbody without --global-step");
+  if (header.run) header.run->individual_steps = !is_global && goal.time;
 }
 
 std::optional<std::string> NbodySetup::derive_hubble_constant(double total_mass,

@@ -52,11 +52,18 @@ struct NbodyTask {
   /// In a comoving run, a step in ln a. By default the accelerations choose each step.
   std::optional<double> dt;
   std::optional<double> step_accuracy;
+  /// On the way to an end, all bodies take the same steps. That saves some disk, and reports the
+  /// energy after each shortest step. It is off since one hard orbit then sets the pace of all.
+  /// Turn it on to check a result (journal/individual-steps.md).
+  bool global_step = false;
 
   /// If it has a name, it gets the final bodies, in the order of the input.
   Destination output;
   /// Unless it is 0, NAME.EXT is also written as NAME_STEP.EXT after every so many steps.
   std::uint64_t snapshot_every = 0;
+  /// It is also written as NAME_tTIME.EXT at these times, or in a comoving run as
+  /// NAME_zREDSHIFT.EXT at these redshifts. Without `steps` or an end, the last of them is the end.
+  std::vector<double> snapshot_at;
   bool with_forces = false;
   /// Leaves the bodies in the store, so that a resumed run can take more steps.
   bool keeps_bodies = false;
@@ -71,6 +78,7 @@ struct NbodyOutcome {
   gravity::Totals first, last;
   double worst_energy_change = 0;
   std::uint64_t skipped_rows = 0;
+  std::uint64_t individual_forces = 0;  ///< As in Simulation.
 };
 NbodyOutcome run_nbody(Job& job, const NbodyTask& task);
 

@@ -1,0 +1,32 @@
+// What the phases of all kinds of step share: their reductions, the drift, and work in one worker's
+// memory.
+#pragma once
+
+#include "trees/gravity/memory_steps.h"
+#include "trees/motion.h"
+
+namespace epocharray::trees::gravity {
+
+/// Throws UsageError if the sums are not finite.
+void contribute(const Phase& phase, const Sums& sums);
+void contribute(const Phase& phase, const Census& census);
+Survey survey_in(const PassResults& results);
+
+StepRemainders remainders_for(const Leapfrog& leapfrog);
+/// `kick_and_drift` for a run, which can't go on without some of its bodies. If the step is
+/// refused, this drops the points, calls `clean_up`, and throws.
+Motion move_or_drop(Job& job, const std::string& name, const Tree& tree, const Step& step,
+                    const Kick& kick, const std::function<void()>& clean_up);
+
+/// Whether that many fast bodies fit in one worker's memory, and take their steps sooner there than
+/// in passes. It asks the cluster that the run began with, so that failures change nothing.
+bool suit_memory(const Layout& layout, std::uint64_t bodies);
+
+/// Collective. A phase in which one worker does `work` on that many bodies. The others have nothing
+/// to do, so it also uses as many threads as those of its machine have.
+Results phase_in_memory(Job& job, const std::string& name, const Space& space, std::uint64_t bodies,
+                        float lightest, const std::function<void(Phase&, MemorySteps&)>& work);
+/// On how many bodies such a phase has computed a force, counting each time.
+std::uint64_t forces_in(const Results& results);
+
+}  // namespace epocharray::trees::gravity

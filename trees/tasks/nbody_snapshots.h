@@ -1,0 +1,18 @@
+// The names of the snapshots of `nbody`, and checks that they do no harm to its input.
+#pragma once
+
+#include "trees/tasks/tasks.h"
+
+namespace epocharray::trees {
+
+/// run.h5 gives run_000100.h5.
+Destination snapshot_after(const Destination& output, std::uint64_t step);
+/// run.h5 gives run_t0.5.h5, or run_z0.5.h5 in a comoving run, whose moments are redshifts.
+Destination snapshot_at(const Destination& output, double moment, bool is_comoving);
+
+/// These throw UsageError. Each snapshot is checked when it is due, but the second finds out at the
+/// start.
+void check_snapshot_keeps_input(const Destination& snapshot, const TableReader& input);
+void check_snapshots(const NbodyTask& task, const TableReader& input, bool is_comoving);
+
+}  // namespace epocharray::trees

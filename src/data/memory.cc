@@ -56,7 +56,8 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   const uint64_t tables = settings.cache_bytes / block_bytes * Cache::kBookkeepingBytesPerFrame;
   const uint64_t others =
       tables - std::min(tables, kFreeBookkeepingBytes) + threads_share(settings) +
-      claims_share(settings) + directory_share(settings, block_bytes) +
+      2 * (store_table_bytes(settings) - kFreeBookkeepingBytes) + claims_share(settings) +
+      directory_share(settings, block_bytes) +
       (settings.cache_bytes < kLargeCacheBytes ? 0
                                                : kDiskTransferBytes * bounce_areas_for(settings));
   return (settings.cache_bytes - others) / block_bytes;
@@ -83,6 +84,10 @@ BufferPool reserve(Context& context, uint32_t block_bytes, size_t divisor, size_
 }
 
 }  // namespace
+
+uint64_t store_table_bytes(const Settings& settings) {
+  return std::max(kFreeBookkeepingBytes, settings.cache_bytes / 128);
+}
 
 Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process)
     : claim_bytes(context.settings.claim_bytes + claims_share(context.settings)),

@@ -32,4 +32,8 @@ struct Memory {
   std::optional<DirectoryWriter> directory;
 };
 
+/// The memory for each of the store's two tables for small accesses (Store::Options). The budget
+/// pays for all but the first MiB of each.
+uint64_t store_table_bytes(const Settings& settings);
+
 }  // namespace epocharray

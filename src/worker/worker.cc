@@ -77,7 +77,8 @@ Task<> Worker::open() {
                                .log_bytes = settings.manifest_log_bytes,
                                .on_failure = on_failure,
                                .counters = &context_.counters,
-                               .watch_period = watch_period(settings)};
+                               .watch_period = watch_period(settings),
+                               .table_bytes = store_table_bytes(settings)};
   std::unique_ptr<Store> store = co_await Store::open(context_.loop, seams_.disk, options);
   co_await ledger_.refresh();
   if (!ledger_.exists() && store->id() != StoreId::none) {

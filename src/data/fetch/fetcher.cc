@@ -141,10 +141,10 @@ Task<Buffer> Fetcher::from_either_replica(BlockId block, Placement placement, Bu
   co_return winner;
 }
 
-WorkerId Fetcher::remote_replica(BlockId block) {
+WorkerId Fetcher::nearest_replica(BlockId block) {
   const Placement placement = layout_.at(extent_of(block));
-  if (!placement || placement.includes(peers_.self())) return WorkerId::none;
-  return routes_.first_choice(placement);
+  if (!placement) return WorkerId::none;
+  return placement.includes(peers_.self()) ? peers_.self() : routes_.first_choice(placement);
 }
 
 bool Fetcher::is_on_other_hosts(BlockId block) const {

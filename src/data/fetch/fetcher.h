@@ -25,11 +25,11 @@ class Fetcher {
   /// Throws DataUnavailable if no copy is sound.
   Task<Buffer> committed(BlockId block, Buffer into);
 
-  /// The peer to ask first. None if the block is on this worker's disk, or was never written.
-  WorkerId remote_replica(BlockId block);
+  /// The replica to ask first, which may be this worker. None if the block was never written.
+  WorkerId nearest_replica(BlockId block);
   /// Whether the block has been written, and can only be had over the network.
   bool is_on_other_hosts(BlockId block) const;
-  /// How long to wait for `remote_replica` before asking the other replica too.
+  /// How long to wait for `nearest_replica` before asking the other replica too.
   Duration hedge_delay(BlockId block) const;
 
   /// Notes that a child in the tree of relays has asked for the block. This worker will then ask

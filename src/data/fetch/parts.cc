@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "data/fetch/fetch_call.h"
+#include "io/disk.h"
 #include "storage/codec/encoded_block.h"
 
 namespace epocharray {
@@ -15,6 +16,16 @@ constexpr size_t kMaxParts = 32;
 constexpr size_t kLeastCompressedBytes = 2 << 10;
 
 }  // namespace
+
+uint32_t bytes_of_pages(const IntervalSet& bytes) {
+  uint64_t total = 0, end = 0;
+  for (const Interval interval : bytes) {
+    const uint64_t begin = std::max(end, interval.begin / kPageBytes * kPageBytes);
+    end = round_up_to_page(interval.end);
+    total += end - begin;
+  }
+  return static_cast<uint32_t>(total);
+}
 
 PartsRequest::PartsRequest(WorkerId replica, uint32_t block_bytes, bool is_checkout)
     : replica_(replica), block_bytes_(block_bytes) {
@@ -115,7 +126,8 @@ Task<> PartServer::answer(Incoming call) {
 Task<> PartServer::read_part(BlockId block, IntervalSet bytes, bool is_checkout, std::byte* into,
                              char& is_missing) {
   Requests& requests = requests_[block];
-  const bool is_repeated = ++requests.all > 1;
+  const bool is_paid_for = requests.spent_bytes >= store_.block_bytes();
+  if (!is_paid_for) requests.spent_bytes += bytes_of_pages(bytes);
   const bool is_hot =
       is_checkout && requests.checkouts.note(context_.loop.now()) > HotBlocks::kFanOut;
   // An extent that is still being rebuilt is missing, never zeros.
@@ -127,12 +139,18 @@ Task<> PartServer::read_part(BlockId block, IntervalSet bytes, bool is_checkout,
   const std::byte* whole = cached_.committed(block);
   if (whole != nullptr) {
     cached_.keep_for_peers(block, {});
+  } else if (!is_paid_for) {
+    const Store::Read::Status status = co_await store_.read_part(block, bytes, buffer);
+    context_.counters.add(Counter::disk_reads);
+    is_missing = status != Store::Read::Status::data;
+    if (is_missing) co_return;
+    whole = buffer.data();
   } else {
     const Store::Read read = co_await store_.read(block, Store::Version::committed, buffer);
     context_.counters.add(Counter::disk_reads);
     is_missing = read.status != Store::Read::Status::data;
     if (is_missing) co_return;
-    if (is_repeated) cached_.keep_for_peers(block, buffer);
+    cached_.keep_for_peers(block, buffer);
     whole = buffer.data();
   }
   for (const Interval interval : bytes) {

@@ -57,6 +57,9 @@ class RecentBlocks {
   std::vector<Slot> slots_;
 };
 
+/// About what the disk has to read for these bytes of a block.
+uint32_t bytes_of_pages(const IntervalSet& bytes);
+
 /// One request, as the worker that asks builds it.
 class PartsRequest {
  public:
@@ -81,9 +84,9 @@ class PartsRequest {
   std::vector<std::byte> bytes_;
 };
 
-/// The replica verifies each whole block, and sends only the parts. A block that is asked for again
-/// stays in its cache, so that it is not read from the disk for every part. It lives for one epoch,
-/// on the loop.
+/// The replica reads and verifies the pages that hold the parts, and sends only the parts. Once a
+/// block's pages have cost as much as the block, it is read whole and stays in the cache. It lives
+/// for one epoch, on the loop.
 class PartServer {
  public:
   /// `buffers` are the BlockServer's, and are used in the same way.
@@ -94,7 +97,7 @@ class PartServer {
 
  private:
   struct Requests {
-    uint32_t all = 0;
+    uint32_t spent_bytes = 0;
     RequestBurst checkouts;
   };
 

@@ -69,10 +69,16 @@ void MachineSharing::offer(const Cache::Entry& entry) {
   if (!neighbours_.empty()) own_->list_frame(entry.block, entry.frame.span());
 }
 
-bool MachineSharing::is_near(BlockId block) const {
+bool MachineSharing::is_stored_near(BlockId block) const {
   const Placement placement = layout_->at(extent_of(block));
+  return placement.includes(peers_.self()) ||
+         std::ranges::any_of(neighbours_, [&](const Member& member) {
+           return placement.includes(member.id) && !member.is_slow_to_read;
+         });
+}
+
+bool MachineSharing::is_cached_near(BlockId block) const {
   return std::ranges::any_of(neighbours_, [&](const Member& member) {
-    if (placement.includes(member.id) && !member.is_slow_to_read) return true;
     return member.has_readable_memory && member.directory.find_frame(block, peers_.stamp());
   });
 }

@@ -29,8 +29,10 @@ class MachineSharing {
 
   /// As Fetcher::committed.
   Task<Buffer> committed(BlockId block, Buffer into, Fetcher& fetcher);
-  /// Whether the block can probably be had without a message.
-  bool is_near(BlockId block) const;
+  /// Whether a neighbour has the block in its cache, or is fetching it.
+  bool is_cached_near(BlockId block) const;
+  /// Whether the block can probably be read from this worker's file or a neighbour's.
+  bool is_stored_near(BlockId block) const;
   /// Lists a frame that holds exactly the committed bytes in this worker's directory. The cache has
   /// it removed again before the frame changes or is reused.
   void offer(const Cache::Entry& entry);

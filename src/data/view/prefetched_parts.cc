@@ -21,10 +21,10 @@ static_assert(kBurstParts <= PartPolicy::kSmallCheckoutsPerBlock, "a burst must 
 
 }  // namespace
 
-bool PartPolicy::copy_takes_part(BlockId block, uint32_t bytes, size_t blocks) {
+bool PartPolicy::copy_takes_part(BlockId block, const IntervalSet& bytes, size_t blocks) {
   uint32_t& spent = misses_[block].spent_bytes;
-  if (bytes == block_bytes_ || spent >= block_bytes_) return false;
-  spent += bytes + block_bytes_ / blocks;
+  if (bytes.bytes() == block_bytes_ || spent >= block_bytes_) return false;
+  spent += bytes_of_pages(bytes) + block_bytes_ / blocks;
   return true;
 }
 

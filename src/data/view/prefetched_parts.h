@@ -28,7 +28,7 @@ class PartPolicy {
 
   /// For a copy that touches `blocks` blocks, and wants `bytes` of this block. All of those blocks
   /// share one round trip, which is assumed to cost as much as moving a whole block.
-  bool copy_takes_part(BlockId block, uint32_t bytes, size_t blocks);
+  bool copy_takes_part(BlockId block, const IntervalSet& bytes, size_t blocks);
 
   /// A checkout pays for a whole round trip alone, so by the same rule the second miss of a block
   /// fetches the whole block. Many programs nearly always return to the blocks of an array. For

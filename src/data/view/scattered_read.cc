@@ -4,6 +4,8 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cstring>
 
+#include "io/disk.h"
+
 namespace epocharray {
 namespace {
 
@@ -13,6 +15,12 @@ constexpr size_t kMaxBytesUnderWay = 4 << 20;
 IntervalSet bytes_of(std::span<const WantedBytes> segments) {
   IntervalSet bytes;
   for (const WantedBytes& segment : segments) bytes.add(segment.bytes);
+  return bytes;
+}
+
+size_t size_of(std::span<const WantedBytes> segments) {
+  size_t bytes = 0;
+  for (const WantedBytes& segment : segments) bytes += segment.bytes.size();
   return bytes;
 }
 
@@ -46,9 +54,13 @@ ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher,
       turn_(context.loop) {}
 
 /// The replica to ask, or none if the block should come through the View.
-WorkerId ScatteredReads::part_source(BlockId block) {
-  const bool needs_message = view_.must_fetch_committed(block) && !view_.is_near(block);
-  return needs_message ? fetcher_.remote_replica(block) : WorkerId::none;
+WorkerId ScatteredReads::part_source(BlockId block, size_t bytes) {
+  if (!view_.must_fetch_committed(block) || view_.sharing().is_cached_near(block))
+    return WorkerId::none;
+  const bool is_small = bytes <= block_bytes_ / PartPolicy::kSmallCheckoutsPerBlock;
+  const bool saves_pages = is_small && block_bytes_ > kPageBytes;
+  if (!saves_pages && view_.sharing().is_stored_near(block)) return WorkerId::none;
+  return fetcher_.nearest_replica(block);
 }
 
 // ---- Copies
@@ -94,11 +106,10 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   for (const Segments segments : blocks) {
     if (turn_.is_over()) co_await turn_.yield();
     const BlockId block = segments[0].block;
-    const WorkerId replica = part_source(block);
+    const WorkerId replica = part_source(block, size_of(segments));
     const IntervalSet bytes = replica == WorkerId::none ? IntervalSet() : bytes_of(segments);
     bool ends_burst = false;
-    if (replica == WorkerId::none ||
-        !policy_.copy_takes_part(block, bytes.bytes(), blocks.size())) {
+    if (replica == WorkerId::none || !policy_.copy_takes_part(block, bytes, blocks.size())) {
       ends_burst = start(copy_whole(segments));
     } else {
       std::optional<Batch>& batch = batches[raw(replica)];
@@ -122,9 +133,7 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
 Task<> ScatteredReads::copy_whole(Segments segments) {
   Pinned loaded = co_await view_.pin(segments[0].block);
   const BriefPin pinned(cache_, std::move(loaded));
-  size_t bytes = 0;
-  for (const WantedBytes& segment : segments) bytes += segment.bytes.size();
-  OffLoop copying(context_.loop, bytes, [&] {
+  OffLoop copying(context_.loop, size_of(segments), [&] {
     for (const WantedBytes& segment : segments) {
       std::memcpy(segment.into, pinned.data() + segment.bytes.begin, segment.bytes.size());
     }
@@ -147,12 +156,14 @@ Task<> ScatteredReads::copy_parts(Batch batch) {
 
 bool ScatteredReads::checkout_takes_part(BlockId block, Interval bytes) {
   if (prefetched_.find(block, bytes) != nullptr) return view_.must_fetch_committed(block);
-  return part_source(block) != WorkerId::none && policy_.checkout_takes_part(block, bytes.size());
+  return part_source(block, bytes.size()) != WorkerId::none &&
+         policy_.checkout_takes_part(block, bytes.size());
 }
 
 bool ScatteredReads::prefetch_part(BlockId block, Interval bytes) {
   prefetched_.drop(block);
-  const WorkerId replica = prefetched_.is_busy() ? WorkerId::none : part_source(block);
+  const WorkerId replica =
+      prefetched_.is_busy() ? WorkerId::none : part_source(block, bytes.size());
   if (replica == WorkerId::none || !policy_.checkout_takes_part(block, bytes.size())) return false;
   prefetched_.start(block, bytes, replica);
   return true;
@@ -184,7 +195,7 @@ Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
 /// Returns an empty vector if the replica declines or is slow. The caller then fetches the whole
 /// block, and that fetch can turn to the other replica.
 Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval bytes) {
-  PartsRequest request(fetcher_.remote_replica(block), block_bytes_, true);
+  PartsRequest request(fetcher_.nearest_replica(block), block_bytes_, true);
   request.add(block, IntervalSet(bytes));
   TaskGroup sending(context_.loop);
   sending.spawn(request.send(context_, peers_));

@@ -1,4 +1,5 @@
-// Reads of small segments of blocks, which move only those segments between workers.
+// Reads of small segments of blocks, which move only those segments between workers, and
+// only their pages from the disk.
 #pragma once
 
 #include <deque>
@@ -17,9 +18,9 @@ struct WantedBytes {
   std::byte* into = nullptr;
 };
 
-/// A block is read through the View if it is cached, can be had on this machine, or holds this
-/// worker's own writes. For any other block, the PartPolicy decides whether only a part is fetched.
-/// This object lives for one epoch, on the loop.
+/// A block is read through the View if it is cached on this machine, or holds this worker's own
+/// writes, or if much is wanted of a block on this machine's disks. For any other block, the
+/// PartPolicy decides whether only a part is fetched. This object lives for one epoch, on the loop.
 class ScatteredReads {
  public:
   /// The most segments for one call of `copy`, which sorts them without yielding the loop.
@@ -54,7 +55,7 @@ class ScatteredReads {
     std::vector<Segments> blocks;
   };
 
-  WorkerId part_source(BlockId block);
+  WorkerId part_source(BlockId block, size_t bytes);
   std::vector<Segments> sort_into_blocks(std::vector<WantedBytes>& wanted);
   Task<> copy_whole(Segments segments);
   Task<> copy_parts(Batch batch);

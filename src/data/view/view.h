@@ -36,8 +36,7 @@ class View final : public CachedBlocks {
   bool must_fetch_committed(BlockId block) const {
     return !is_visible(block) && !is_loading(block) && !writer_.may_have_written(block);
   }
-  /// Whether another worker of this machine has the block in its file or cache, or is fetching it.
-  bool is_near(BlockId block) const { return sharing_.is_near(block); }
+  const MachineSharing& sharing() const { return sharing_; }
   bool is_loading(BlockId block) const { return loads_.contains(block); }
   /// Starts a load that somebody is about to wait for, if a frame can be had at once.
   void start_loading(BlockId block);

@@ -7,6 +7,7 @@
 // original. That allows a block to be expanded in place.
 #include "storage/codec/encoded_block.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <optional>
@@ -133,6 +134,46 @@ std::optional<size_t> try_to_compress(std::span<const std::byte> block, std::spa
   return encoded.size();
 }
 
+/// A longer description would take too much memory for each block. The tail is then just the
+/// trailer, and the description is read with the tiles.
+constexpr size_t kLongestTailBytes = 2 * 16 * kWordBytes + sizeof(Trailer);
+
+size_t column_count(std::span<const std::byte> tail) {
+  Trailer trailer;
+  std::memcpy(&trailer, tail.last(sizeof trailer).data(), sizeof trailer);
+  return trailer.columns;
+}
+
+/// Where the tiles of a compressed block lie. All are packed to one size, so its outline tells.
+/// The bytes after the last whole tile count as one more tile.
+struct Tiling {
+  explicit Tiling(const Outline& outline)
+      : tile_bytes(codec::kTileRows * column_count(outline.tail) * kWordBytes),
+        tiles(outline.block_bytes / tile_bytes),
+        end(outline.encoded_bytes - Shape::description_bytes(column_count(outline.tail))),
+        packed_bytes((end - outline.block_bytes % tile_bytes) / tiles) {}
+
+  /// The numbers of the tiles that hold these bytes of the block.
+  IntervalSet tiles_of(const IntervalSet& bytes) const {
+    IntervalSet numbers;
+    for (const Interval interval : bytes) {
+      numbers.add({static_cast<uint32_t>(interval.begin / tile_bytes),
+                   static_cast<uint32_t>((interval.end - 1) / tile_bytes + 1)});
+    }
+    return numbers;
+  }
+
+  Interval packed(Interval numbers) const {
+    return {static_cast<uint32_t>(numbers.begin * packed_bytes),
+            static_cast<uint32_t>(numbers.end > tiles ? end : numbers.end * packed_bytes)};
+  }
+
+  size_t tile_bytes;
+  size_t tiles;
+  size_t end;  ///< Where the description begins.
+  size_t packed_bytes;
+};
+
 }  // namespace
 
 size_t compress(const std::byte* block, std::span<std::byte> into) {
@@ -161,6 +202,51 @@ bool expand(std::span<const std::byte> encoded, std::span<std::byte> block) {
                shape.rest_bytes);
   codec::fastest_kernels().unpack(encoded.data(), shape.tiles, description->columns, block.data());
   return checksum(block) == description->block_checksum;
+}
+
+std::span<const std::byte> tail_of(std::span<const std::byte> encoded, size_t block_bytes) {
+  const std::optional<Description> description = read_description(encoded, block_bytes);
+  if (!description) return {};
+  const size_t bytes = Shape::description_bytes(description->columns.count);
+  return encoded.last(bytes <= kLongestTailBytes ? bytes : sizeof(Trailer));
+}
+
+IntervalSet encoded_bytes_for(const IntervalSet& wanted, const Outline& outline) {
+  if (outline.encoded_bytes == outline.block_bytes) return wanted;
+  if (outline.tail.empty()) return {};
+  const Tiling tiling(outline);
+  IntervalSet needed;
+  for (const Interval numbers : tiling.tiles_of(wanted)) {
+    if (const Interval packed = tiling.packed(numbers); packed.size() > 0) needed.add(packed);
+  }
+  if (const size_t tail = outline.encoded_bytes - outline.tail.size(); tail > tiling.end) {
+    needed.add({static_cast<uint32_t>(tiling.end), static_cast<uint32_t>(tail)});
+  }
+  return needed;
+}
+
+bool expand_part(std::span<std::byte> block, const IntervalSet& wanted, const Outline& outline) {
+  if (outline.encoded_bytes == block.size()) return true;
+  if (outline.tail.empty()) return false;
+  const std::span<std::byte> encoded = block.first(outline.encoded_bytes);
+  std::ranges::copy(outline.tail, encoded.last(outline.tail.size()).begin());
+  const std::optional<Description> description = read_description(encoded, block.size());
+  if (!description) return false;
+  const Tiling tiling(outline);
+  const IntervalSet runs = tiling.tiles_of(wanted);
+  // Tiles move toward the end of the block, so the last goes first.
+  for (size_t left = runs.count(); left > 0; --left) {
+    const Interval run = runs.begin()[left - 1];
+    const Interval packed = tiling.packed(run);
+    const std::span<std::byte> copy = scratch(packed.size() + codec::kLanes * kWordBytes);
+    std::memcpy(copy.data(), block.data() + packed.begin, packed.size());
+    const size_t whole = std::min<size_t>(run.end, tiling.tiles) - run.begin;
+    std::byte* const into = block.data() + run.begin * tiling.tile_bytes;
+    codec::fastest_kernels().unpack(copy.data(), whole, description->columns, into);
+    std::memcpy(into + whole * tiling.tile_bytes, copy.data() + whole * tiling.packed_bytes,
+                packed.size() - whole * tiling.packed_bytes);
+  }
+  return true;
 }
 
 }  // namespace epocharray

@@ -13,6 +13,7 @@
 #include <span>
 
 #include "base/buffer.h"
+#include "base/interval_set.h"
 
 namespace epocharray {
 
@@ -34,5 +35,26 @@ bool is_encoded_block(std::span<const std::byte> bytes, size_t block_bytes);
 [[nodiscard]] bool expand(std::span<std::byte> block, size_t encoded_bytes);
 /// Like the above, for an encoded block that lies elsewhere and is left unchanged.
 [[nodiscard]] bool expand(std::span<const std::byte> encoded, std::span<std::byte> block);
+
+// ---- Expanding only some bytes of a block
+
+/// The last few words of an encoded block, which tell where any of its bytes lie. A block that is
+/// not compressed needs none.
+std::span<const std::byte> tail_of(std::span<const std::byte> encoded, size_t block_bytes);
+
+/// What is known of an encoded block before any of it is read.
+struct Outline {
+  size_t block_bytes = 0;
+  size_t encoded_bytes = 0;
+  std::span<const std::byte> tail;  ///< From `tail_of`.
+};
+
+/// The bytes of the encoded block that `expand_part` needs for the `wanted` bytes of the block.
+IntervalSet encoded_bytes_for(const IntervalSet& wanted, const Outline& outline);
+/// Like `expand` in place, given only those bytes, each at its own offset in `block`. Afterwards
+/// only the `wanted` bytes are valid. The original's checksum can't be compared here, but
+/// `compress` has done that.
+[[nodiscard]] bool expand_part(std::span<std::byte> block, const IntervalSet& wanted,
+                               const Outline& outline);
 
 }  // namespace epocharray

@@ -19,9 +19,7 @@ class ShadowStore::FrozenExtents final : public Frozen {
     const Location location = locate(left_, block).value();
     const Read read =
         co_await store_.read_slot(location, SlotPool::kReadTries, std::move(into), Form::encoded);
-    if (read.status == Read::Status::corrupt && store_.holds(extent_of(block))) {
-      store_.corrupt_.insert(extent_of(block));
-    }
+    if (read.status == Read::Status::corrupt) store_.note_corrupt(block);
     left_.at(extent_of(block)).erase(position_in_extent(block));
     store_.slots_.thaw(location.slot);
     co_return read;

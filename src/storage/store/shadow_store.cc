@@ -24,6 +24,8 @@ using Kind = DiskRequest::Kind;
 
 /// The pause between two tries to read something back is the hang timeout divided by this.
 constexpr int kPausesPerHang = 100;
+/// Enough for the pages of 2.5 GB.
+constexpr uint64_t kLeastPageIndexBytes = 4 << 20;
 
 /// `errors` gets an entry if some page can't be read.
 Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes,
@@ -67,9 +69,12 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
     : loop_(loop),
       counters_(options.counters),
       watch_period_(options.watch_period),
+      page_index_(options.table_bytes, std::max(options.table_bytes, kLeastPageIndexBytes)),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout, options.counters),
-      slots_(loop, disk_, quota_, [this] { recorder_.record_outcome_now(); }),
+      slots_(
+          loop, disk_, quota_, [this] { recorder_.record_outcome_now(); },
+          [this](Slot slot) { page_index_.erase(slot); }),
       recorder_(loop, disk_, quota_, slots_, contents_, options.log_bytes),
       read_back_(loop, disk_, slots_, options.hang_timeout / kPausesPerHang) {
   disk_.on_failure([this, tell = options.on_failure](const std::string& why) {
@@ -194,16 +199,28 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
   // A staged block can be made again, but a committed one may have no other copy.
   const int tries = is_committed ? SlotPool::kReadTries : 1;
   const Read read = co_await read_slot(*location, tries, std::move(into), form);
-  if (read.status == Read::Status::corrupt && is_committed && holds(extent_of(block))) {
-    corrupt_.insert(extent_of(block));
-  }
+  if (read.status == Read::Status::corrupt && is_committed) note_corrupt(block);
   co_return read;
+}
+
+Task<Store::Read::Status> ShadowStore::read_part(BlockId block, IntervalSet bytes, Buffer into) {
+  disk_.throw_if_failed();
+  EA_CHECK(holds(extent_of(block)) && into.size() == contents_.block_bytes);
+  const auto location = locate(contents_.held, block);
+  if (!location) co_return Read::Status::zeros;
+  const bool is_intact = co_await read_bytes_of_slot(*location, bytes, std::move(into));
+  if (!is_intact) note_corrupt(block);
+  co_return is_intact ? Read::Status::data : Read::Status::corrupt;
+}
+
+void ShadowStore::note_corrupt(BlockId block) {
+  if (holds(extent_of(block))) corrupt_.insert(extent_of(block));
 }
 
 Task<Store::Read> ShadowStore::read_slot(Location location, int tries, Buffer into, Form form) {
   const Slot slot = location.slot;
   const DiskRequest request = request_for(Kind::read, slot, into);
-  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, request.buffer.size());
+  count(Counter::disk_bytes_read, request.buffer.size());
   const std::error_code error = co_await slots_.read(slot, request, tries);
   bool is_intact = false;
   OffLoop verifying(loop_, slot.bytes, [&] {
@@ -221,7 +238,7 @@ Task<> ShadowStore::write_encoded(Slot slot, Buffer encoded) {
   // Zero the rest of the last page. The buffer's earlier contents, perhaps of an array that was
   // dropped, must not reach the disk.
   std::ranges::fill(request.buffer.span().subspan(slot.bytes), std::byte{0});
-  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_written, request.buffer.size());
+  count(Counter::disk_bytes_written, request.buffer.size());
   auto unpin = slots_.pin(slot);
   if (!co_await disk_.take_space(request, std::move(unpin))) throw quota_.refusal(0);
 }
@@ -238,8 +255,15 @@ Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer encoded
   });
 
   const Slot slot = *unused;
-  co_await write_encoded(slot, std::move(encoded));
+  const bool is_indexed = slot.run().pages > 1 && page_index_.has_room_for_written();
+  std::optional<PageSums> sums;
+  OffLoop summing(loop_, is_indexed ? slot.bytes : 0, [&, block_bytes = contents_.block_bytes] {
+    if (is_indexed) sums.emplace(encoded.span(), block_bytes);
+  });
+  co_await write_encoded(slot, encoded);
+  co_await summing.done();
   if (attempt != attempt_) co_return;
+  if (sums) page_index_.insert(slot, *sums);
   recorder_.note_unsynced_blocks();
   unused = table[extent_of(block)].put(position_in_extent(block), {slot, checksum});
 }

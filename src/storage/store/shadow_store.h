@@ -3,6 +3,7 @@
 #pragma once
 
 #include "storage/store/manifest_recorder.h"
+#include "storage/store/page_index.h"
 #include "storage/store/read_back.h"
 #include "storage/store/slot_pool.h"
 #include "storage/store/store.h"
@@ -43,6 +44,7 @@ class ShadowStore final : public Store {
 
   Task<Read> read(BlockId block, Version version, Buffer into) override;
   Task<Read> read_encoded(BlockId block, Version version, Buffer into) override;
+  Task<Read::Status> read_part(BlockId block, IntervalSet bytes, Buffer into) override;
   std::unique_ptr<Frozen> freeze(std::span<const ExtentId> extents) override;
   Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) override;
   void stage_zeros(BlockId block) override;
@@ -76,10 +78,17 @@ class ShadowStore final : public Store {
   enum class Form { encoded, expanded };
   Task<Read> read_and_verify(BlockId block, Version version, Buffer into, Form form);
   Task<Read> read_slot(Location location, int tries, Buffer into, Form form);
+  Task<bool> read_bytes_of_slot(Location location, const IntervalSet& bytes, Buffer into);
+  Task<> read_pages(Slot slot, Interval pages, Buffer into, bool& is_intact);
+  Task<bool> read_and_index_slot(Location location, Buffer into);
+  void note_corrupt(BlockId block);
   Task<> write_encoded(Slot slot, Buffer encoded);
   Task<> write_block(BlockTable& table, BlockId block, Buffer encoded, uint32_t checksum);
   bool is_epoch_ending() const { return recorder_.is_preparing() || contents_.prepared; }
   void forget_attempt();
+  void count(Counter counter, uint64_t amount = 1) const {
+    if (counters_ != nullptr) counters_->add(counter, amount);
+  }
 
   Loop& loop_;
   Counters* counters_;
@@ -96,6 +105,7 @@ class ShadowStore final : public Store {
   uint64_t stages_under_way_ = 0;
   absl::btree_set<ExtentId> corrupt_;  ///< Only extents that are held.
 
+  PageIndex page_index_;
   Quota quota_;
   WatchedDisk disk_;
   SlotPool slots_;

@@ -33,11 +33,13 @@ DiskRequest request_for(DiskRequest::Kind kind, PageRun run) {
 
 }  // namespace
 
-SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<void()> record_soon)
+SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<void()> record_soon,
+                   std::function<void(Slot)> on_free)
     : loop_(loop),
       disk_(disk),
       quota_(quota),
       record_soon_(std::move(record_soon)),
+      on_free_(std::move(on_free)),
       changed_(loop),
       // Only a failed disk throws there, and that is kept for whoever comes next.
       background_([](const std::exception_ptr&) {}) {}
@@ -132,6 +134,7 @@ void SlotPool::free(Slot slot) {
     return;
   }
   unused_.insert(slot.run());
+  on_free_(slot);
   changed_.notify_all();
 }
 

@@ -97,8 +97,9 @@ class TrimPolicy {
 class SlotPool {
  public:
   /// `record_soon` is called when the pool needs its retired slots, and should have the manifest
-  /// record the last outcome.
-  SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<void()> record_soon);
+  /// record the last outcome. `on_free` is called with each slot that becomes unused.
+  SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<void()> record_soon,
+           std::function<void(Slot)> on_free);
 
   /// Starts afresh. Every page of the file is unused until `mark_taken` says otherwise. Wait for
   /// `quiet` first.
@@ -167,6 +168,7 @@ class SlotPool {
   WatchedDisk& disk_;
   Quota& quota_;
   std::function<void()> record_soon_;
+  std::function<void(Slot)> on_free_;
   uint32_t block_pages_ = 0;
   uint32_t end_page_ = 0;
   PageRuns unused_;

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/counters.h"
 #include "base/ids.h"
+#include "base/interval_set.h"
 #include "io/task.h"
 
 namespace epocharray {
@@ -55,6 +56,9 @@ class Store {
     Counters* counters = nullptr;
     /// How often to look whether the files were removed or truncated. Zero leaves it to `prepare`.
     Duration watch_period{};
+    /// The memory for the checksums of pages, and again for the places of deltas. A store that gets
+    /// small reads or writes may take a few MiB for them, even if this is less.
+    uint64_t table_bytes = 1 << 20;
   };
 
   struct Metadata {
@@ -138,6 +142,9 @@ class Store {
   virtual Task<Read> read(BlockId block, Version version, Buffer into) = 0;
   /// Like `read`, but does not expand the block. The encoded block lies at the start of `into`.
   virtual Task<Read> read_encoded(BlockId block, Version version, Buffer into) = 0;
+  /// Like `read` of the committed version, but only `bytes` of `into` are valid afterwards. As a
+  /// rule only their pages are read, and verified.
+  virtual Task<Read::Status> read_part(BlockId block, IntervalSet bytes, Buffer into) = 0;
 
   /// Some extents as they were at one commit, whatever has been committed since. It must not
   /// outlive the store. A write that finds no other room waits for the space that this keeps.

@@ -96,7 +96,9 @@ class SimulatedStore : public testing::Test {
   sim::World world{1};
   sim::SimLoop& loop = world.new_loop();
   sim::SimDisk disk{1};
-  Store::Options options{"host/3", 1 << 30, 5s};
+  Counters counters;
+  Store::Options options{
+      .worker_name = "host/3", .quota_bytes = 1 << 30, .hang_timeout = 5s, .counters = &counters};
   bool compresses = false;
   std::string snapshot = "snapshot";
   std::unique_ptr<Disk> access;

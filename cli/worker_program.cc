@@ -179,7 +179,8 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
   app.add_option("--dir", options->folder, "The store's folder; without it, a temporary one")
       ->check(not_empty())
       ->required(defaults.needs_store && !settings_from_launcher());
-  app.add_option("--max-restarts", options->max_restarts, "How often a killed worker is restarted")
+  app.add_option("--max-restarts", options->max_restarts,
+                 "How often in a row a killed worker is restarted, if it saves no work in between")
       ->capture_default_str();
   add_worker_settings(app, options->worker);
   app.get_option("--cache")->each(

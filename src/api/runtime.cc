@@ -101,6 +101,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
           [&given](Epoch epoch) {
             if (!given.etcd_endpoints.empty()) mark_epoch(given.data_folder, raw(epoch));
           },
+      .has_committed = report_commit,
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {

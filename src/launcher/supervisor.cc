@@ -167,16 +167,18 @@ Task<> Supervisor::keep_running(Worker& worker) {
     const Exit exit = co_await worker.process->wait();
     worker.process.reset();
     monitor_.note_exit(worker.index);
+    const Exit program_exit = exit_of_program(worker.heard, exit);
+    if (has_made_progress(worker.heard, program_exit)) worker.losses = worker.restarts = 0;
     if (is_suspended_ && !job_is_over()) {
       worker.pid = 0;
       changed_.notify_all();
       continue;
     }
     worker.exits.push_back(exit);
-    const bool again = handle_exit(worker, exit_of_program(worker.heard, exit));
+    const bool again = handle_exit(worker, program_exit);
     worker.pid = 0;
     if (!again) break;
-    const int doublings = std::min(int(worker.exits.size()) - 1, kMaxRestartDoublings);
+    const int doublings = std::min(worker.restarts++, kMaxRestartDoublings);
     co_await sleep(loop_, kRestartDelay * (1 << doublings));
     if (job_left_) break;
   }
@@ -249,6 +251,12 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       for (Worker& each : workers_)
         each.settings.job_began_at = strtoull(report->text.c_str(), nullptr, 10);
       caught_up_();
+      break;
+    case Report::Kind::saved_phase:
+      heard.saved_phase = true;
+      break;
+    case Report::Kind::keeps_syncing:
+      heard.keeps_syncing = true;
       break;
     case Report::Kind::failure:
       note_failure(std::move(report->text));
@@ -425,6 +433,14 @@ bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
       LogLevel::warning,
       fmt::format("{}; {}", failure.cause, again ? "restarting it" : "going on without it"));
   return again;
+}
+
+/// No restart runs a saved phase again. But a program that calls `sync` itself may repeat the same
+/// syncs on its way to the same crash, and would then be restarted for ever.
+bool Supervisor::has_made_progress(const Heard& heard, const Exit& exit) {
+  constexpr std::array kSignalsOfCrash{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+  return heard.saved_phase ||
+         (heard.keeps_syncing && std::ranges::count(kSignalsOfCrash, exit.signal) == 0);
 }
 
 /// A disk may fail for only some seconds, in which a few restarts would be used up. So those count

@@ -34,9 +34,8 @@ struct Outcome {
 
 /// It goes by what the workers report, since a script around a program may lose its exit code.
 ///
-/// - A worker that is killed, exits with kExitRestartMe, or vanishes from the job, is restarted a
-/// few
-///   times. After that the job goes on without it.
+/// - A worker that is killed, exits with kExitRestartMe, or vanishes from the job, is restarted.
+///   If that happens a few times with no progress in between, the job goes on without it.
 /// - A worker that fails by itself fails the job. The rest get a moment to notice, and are stopped.
 /// - Once a worker has left the job, those that don't follow soon are stragglers, and are stopped.
 ///   One that has left may take any time, and is only continued if it is paused.
@@ -111,6 +110,8 @@ class Supervisor {
     /// The process that has joined the job, if one has.
     pid_t program = 0;
     std::optional<int> exit_code;
+    bool saved_phase = false;
+    bool keeps_syncing = false;
     bool left = false;
     bool left_as_rank_zero = false;
     bool retired = false;
@@ -120,7 +121,9 @@ class Supervisor {
     size_t index = 0;
     std::unique_ptr<Process> process;
     Heard heard;
+    /// Both count from its last progress.
     int losses = 0;
+    int restarts = 0;
     /// Since when its disk has been failing, and the latest epoch that it had seen by then.
     std::optional<Time> disk_failing_since;
     uint64_t disk_failed_in_epoch = 0;
@@ -141,6 +144,7 @@ class Supervisor {
   void on_report(Worker& worker, std::string_view line);
   /// Decides what an exit means. True if the worker should be started again.
   bool handle_exit(Worker& worker, const Exit& exit);
+  static bool has_made_progress(const Heard& heard, const Exit& exit);
   bool may_restart(Worker& worker, const Exit& exit);
   void hear_of_checkpoint(const std::string& report);
   void note_job_left();

@@ -483,6 +483,7 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Durati
   }
   co_await wait_for_confirmation();
   hooks_.has_saved(durable_state_->store().committed().epoch);
+  hooks_.has_committed(durable_state_->last_outcome().step().kind() == wire::Step::PHASE);
   co_return durable_state_->last_outcome();
 }
 

@@ -135,6 +135,8 @@ class Worker {
     /// A sync is about to return, or the worker has caught up. So this machine has recorded the
     /// commit that began the epoch.
     std::function<void(Epoch)> has_saved = [](Epoch) {};
+    /// A sync is about to return.
+    std::function<void(bool is_of_phase)> has_committed = [](bool) {};
     std::shared_ptr<SyncObserver> sync_observer = std::make_shared<SyncObserver>();
   };
 

@@ -54,7 +54,7 @@ def run_job(arguments, seed):
     folder = arguments.folder / f"seed-{seed}"
     shape = Shape(style=["loop", "phases"][seed % 2], failure_timeout_s=arguments.failure_timeout,
                   machines=arguments.machines, own_disks=arguments.own_disks, tls=arguments.tls,
-                  workers_per_host=arguments.workers_per_host)
+                  workers_per_host=arguments.workers_per_host, has_defaults=arguments.defaults)
     counts, trouble = collections.Counter(jobs=1), ""
     with Job(folder, shape) as job:
         try:
@@ -83,6 +83,9 @@ def main():
     parser.add_argument("--workers-per-host", type=int, default=Shape.workers_per_host,
                         help="a stampede takes more than 16 workers in all")
     parser.add_argument("--failure-timeout", type=float, default=Shape.failure_timeout_s)
+    parser.add_argument("--defaults", action="store_true",
+                        help="leave the job's timeouts, restarts and block size at their defaults;\n"
+                        "--failure-timeout then only scales the faults' lengths")
     parser.add_argument("--own-disks", action="store_true",
                         help="give each host a loop device, for power losses and failing disks")
     parser.add_argument("--tls", action="store_true", help="between the workers")

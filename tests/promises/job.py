@@ -24,6 +24,8 @@ class Shape:
     workers_per_host: int = 2
     threads: int = 2
     cache_mib: int = 8
+    # The launcher then gets no timeouts, no --max-restarts and no --block-size.
+    has_defaults: bool = False
     failure_timeout_s: float = 2
     unavailable_timeout_s: float = 120
     style: str = "loop"
@@ -78,10 +80,11 @@ class Job:
 
     def _options(self, host, records):
         shape = self.shape
+        tuning = [] if shape.has_defaults else [
+            "--block-size", "16KiB", "--failure-timeout", shape.failure_timeout_s,
+            "--unavailable-timeout", shape.unavailable_timeout_s, "--max-restarts", 1000]
         return ["--host", self.hosts.addresses[host], "--workers-per-host", shape.workers_per_host,
-                "--threads", shape.threads, "--cache", f"{shape.cache_mib}MiB",
-                "--block-size", "16KiB", "--failure-timeout", shape.failure_timeout_s,
-                "--unavailable-timeout", shape.unavailable_timeout_s, "--max-restarts", 1000,
+                "--threads", shape.threads, "--cache", f"{shape.cache_mib}MiB", *tuning,
                 *["--tls"] * shape.tls, "--", "sh", "-c", THROUGH_WRAPPER, self.folder / "wrapper",
                 CLIENT, "--records", records, "--style", shape.style, "--seconds", 10**6,
                 "--stop-file", self.folder / "stop", "--array-mib", shape.array_mib,

@@ -34,6 +34,18 @@ def test_promises_hold_under_faults(folder, style, kinds):
     assert verdict.counts["hit_runs_stalled_for_1s"] > 0 or "pause_amid_hits" not in kinds
 
 
+def test_promises_hold_with_every_option_at_its_default(folder):
+    with Job(folder, Shape(machines=3, spares=0, workers_per_host=1, has_defaults=True)) as job:
+        faults = Faults(job, random.Random(0))
+        job.launch(*job.machines)
+        job.is_whole()
+        for kind in ["kill_root"] * 4 + ["pause_machine"]:
+            faults.inflict(kind)
+            job.goes_on()
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+
+
 def test_a_new_store_outlives_late_starters_and_a_disk_whose_reads_fail_for_good(folder):
     with Job(folder, Shape(**SHAPE)) as job:
         faults = Faults(job, random.Random(0))

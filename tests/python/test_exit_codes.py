@@ -278,3 +278,20 @@ def test_status_shows_a_failure_if_the_result_or_the_report_was_lost(start, fold
     status = start("status", "--dir", "store", "--json")
     status.wait(60)
     assert json.loads(status.stdout)["state"] == "failed"
+
+
+def test_restarts_with_progress_between_them_do_not_add_up(run):
+    job = run("""
+for step in range(4):
+    job.phase("save", lambda _: None)
+    job.phase("work", lambda _: job.rank == 1 and first_time(f"struck-{step}") and die())
+""", "--max-restarts", 1, "--failure-timeout", 20).succeeds()
+    assert job.stderr.count("restarting it") == 4 and "going on without it" not in job.stderr
+
+
+def test_a_program_that_repeats_its_syncs_and_then_crashes_is_not_restarted_for_ever(start, folder):
+    (folder / "program.py").write_text(
+        PREAMBLE + "for _ in range(5):\n    job.sync()\ndie(signal.SIGSEGV)")
+    job = start("run", "--workers", 1, "--max-restarts", 1, "--", sys.executable, "program.py",
+                env=ENVIRONMENT)
+    assert job.wait(60) == 128 + signal.SIGSEGV and job.stderr.count("restarting it") == 1

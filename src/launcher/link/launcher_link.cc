@@ -56,9 +56,9 @@ constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"joining", "running",    "failure", "result",  "no_ledger",
-                                  "leaving", "job_end",    "left",    "retired", "rerun",
-                                  "exit",    "checkpoint", "update"};
+constexpr std::array kReportKinds{"joining", "running",   "saved_phase", "keeps_syncing", "failure",
+                                  "result",  "no_ledger", "leaving",     "job_end",       "left",
+                                  "retired", "rerun",     "exit",        "checkpoint",    "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 constexpr std::array kPathSettings{
@@ -193,6 +193,15 @@ bool report_no_ledger(const std::string& trouble) {
 
 void report_running(uint64_t job_began_at) {
   send({Report::Kind::running, std::to_string(job_began_at)});
+}
+
+void report_commit(bool is_of_phase) {
+  // A program's first syncs may be those of its setup, which every restart repeats.
+  constexpr uint64_t kSyncsOfSetup = 2;
+  static std::atomic<uint64_t> phases = 0;
+  static std::atomic<uint64_t> syncs = 0;
+  if (is_of_phase && phases++ == 0) send({Report::Kind::saved_phase});
+  if (!is_of_phase && syncs++ == kSyncsOfSetup) send({Report::Kind::keeps_syncing});
 }
 
 void report_leaving() { send({Report::Kind::leaving}); }

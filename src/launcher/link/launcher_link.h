@@ -48,6 +48,8 @@ bool has_reported_result();
 void report_joining();
 /// Tells the launcher that this worker has caught up with the job, and `Settings::job_began_at`.
 void report_running(uint64_t job_began_at);
+/// Tells the launcher that a sync has returned, as far as that is news to it.
+void report_commit(bool is_of_phase);
 /// Tells the launcher that this worker is about to enter the job's last barrier.
 void report_leaving();
 /// Tells the launcher which generation has passed the last barrier, and where its rank 0 was. It
@@ -104,6 +106,8 @@ struct Report {
   enum class Kind {
     joining,
     running,
+    saved_phase,
+    keeps_syncing,
     failure,
     result,
     no_ledger,

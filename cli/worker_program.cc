@@ -89,7 +89,12 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   add_size_option(app, "--scrub-rate", worker.scrub_bytes_per_s,
                   "Bytes per second that each host reads to find corrupt copies; 0 turns this off");
   add_time_option(app, "--failure-timeout", worker.failure_timeout,
-                  "How long a worker may be silent before it counts as failed");
+                  "How long a worker may be silent before it counts as failed. Without this "
+                  "option, a machine that is silent to several others may be given up sooner");
+  worker.adapts_timeouts = true;
+  app.get_option("--failure-timeout")->each([&worker](const std::string&) {
+    worker.adapts_timeouts = false;
+  });
   add_time_option(app, "--save-interval", worker.save_interval,
                   "How often a long pass saves its work; by default as often as is cheap");
   add_time_option(app, "--start-timeout", worker.start_timeout,

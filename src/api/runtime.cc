@@ -125,6 +125,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
           hooks);
       recorder_->watch(*worker_);
     });
+    report_lease_holder(worker_->process());
     checkpoint_link_.pass_requests_to(worker_->checkpoints());
     updater_ = monitoring::start_ticker(monitoring::update_period(given.expected_workers), [this] {
       if (launcher_has_caught_up()) send_update();

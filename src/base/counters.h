@@ -54,6 +54,7 @@ namespace epocharray {
   X(slow_machines_removed) X(returns_refused)                                                     \
   /* Failure */                                                                                   \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
+  X(early_suspicions) X(false_alarms) X(leases_lengthened)                                        \
   X(old_lease_waits) X(snapshots_installed) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \
   X(exclusions) X(join_requests) X(liveness_probes_unanswered) X(generations_joined) X(generations_blocked)   \
   X(machines_unreached) X(frames_kept) X(suspect_disks) X(items_kept)

@@ -136,6 +136,9 @@ struct Settings {
   /// Once a worker of this launch has run in the job: an epoch after which that job has made every
   /// commit. The launcher remembers it, since all workers start again if the ledger is lost.
   uint64_t job_began_at = UINT64_MAX;
+  /// This worker's latest processes, by their ids in the ledger, that the launcher knows to have
+  /// ended. No commit needs to wait for their leases.
+  std::vector<uint64_t> ended_processes;
 
   std::string data_folder;
   /// Only for the first worker of a host among several: see `StoreFolder::place`.
@@ -181,6 +184,9 @@ struct Settings {
   uint64_t scrub_bytes_per_s = 8 << 20;
 
   std::chrono::milliseconds failure_timeout{5'000};
+  /// The user has given no --failure-timeout. It is then only an upper bound, and a job that
+  /// answers promptly waits less (cluster/membership/machine_watch.h and lease_length.h).
+  bool adapts_timeouts = false;
   /// How often a long loop saves its work. With 0, the cost of the saves decides.
   std::chrono::milliseconds save_interval{0};
   /// How long a starting job waits for all expected workers before it goes on without some.

@@ -1,5 +1,6 @@
 ea_library(membership
   SOURCES membership/admission.cc membership/joiner.cc membership/lease.cc membership/reach.cc
+          membership/lease_length.cc membership/machine_watch.cc membership/patience.cc
           membership/registrar.cc membership/timeouts.cc
   DEPENDS ea_ledger_record)
 

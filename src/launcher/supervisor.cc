@@ -26,6 +26,7 @@ constexpr Duration kFolderCheckPeriod = 250ms;
 constexpr Duration kSilenceCheckPeriod = 1s;
 constexpr Duration kRestartDelay = 100ms;
 constexpr int kMaxRestartDoublings = 5;
+constexpr size_t kLeaseHoldersKept = 4;
 constexpr uint64_t kReservedDescriptors = 64;
 constexpr int kExitSignalBase = 128;
 constexpr char kLeftInBackground[] =
@@ -214,6 +215,10 @@ void Supervisor::start(Worker& worker) {
   check_folder_();
   if (refresh_) refresh_(worker.settings);
   worker.heard = {};
+  worker.settings.ended_processes.clear();
+  for (const LeaseHolder& holder : worker.lease_holders) {
+    if (holder.has_ended()) worker.settings.ended_processes.push_back(holder.process);
+  }
   const std::string prefix = options_.quiet ? "" : fmt::format("[{}] ", worker.settings.name);
   Process::Plan plan{options_.program, worker_environment(worker.settings)};
   plan.outputs = {[prefix](std::string_view line) { pass_on(STDOUT_FILENO, prefix, line); },
@@ -246,6 +251,10 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       heard.program = number();
       heard.exit_code.reset();
       heard.wants_rerun = false;
+      break;
+    case Report::Kind::lease_holder:
+      if (worker.lease_holders.size() == kLeaseHoldersKept) worker.lease_holders.pop_front();
+      worker.lease_holders.push_back(LeaseHolder::parse(report->text));
       break;
     case Report::Kind::running:
       for (Worker& each : workers_)

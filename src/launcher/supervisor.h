@@ -5,6 +5,7 @@
 
 #include "launcher/checkpoint_watch.h"
 #include "launcher/link/job_options.h"
+#include "launcher/link/lease_holder.h"
 #include "launcher/process.h"
 #include "monitoring/display/monitor.h"
 
@@ -121,6 +122,7 @@ class Supervisor {
     size_t index = 0;
     std::unique_ptr<Process> process;
     Heard heard;
+    std::deque<LeaseHolder> lease_holders;  ///< Its latest processes.
     /// Both count from its last progress.
     int losses = 0;
     int restarts = 0;

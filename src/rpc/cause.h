@@ -24,6 +24,8 @@ struct Cause {
   Origin origin = Origin::cluster;
   /// Whether the suspect has been restarted, or its connection has failed. If not, it was silent.
   bool was_disconnected = false;
+  /// Whether the suspect's machine was given up before the failure timeout (MachineWatch).
+  bool was_early = false;
 
   /// Whether another attempt at the same epoch may fare better.
   bool worth_retrying() const {

@@ -11,7 +11,7 @@ namespace epocharray {
 GenerationState::GenerationState(Context& context, Network& network, LedgerClient& ledger,
                                  DurableState& durable_state, Memory& memory, Scrubber& scrubber,
                                  DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
-                                 Observer observer)
+                                 Patience& patience, Observer observer)
     : context_(context),
       ledger_(ledger),
       durable_state_(durable_state),
@@ -31,7 +31,10 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
                durable_state.store(), memory.cache),
       lease_(
           context, ledger, peers_, [this](Cause cause) { abort(std::move(cause)); },
-          observer_.changed, [this] { admit_joiners_if_blocked(); }),
+          observer_.changed, [this] { admit_joiners_if_urgent(); }),
+      machine_watch_(
+          context, network, peers_, patience, [this] { return can_spare_machine(); },
+          [this](Cause cause) { abort(std::move(cause)); }),
       rounds_(context, peers_),
       steps_(context, ledger, peers_, rounds_, durable_state, down_replicas,
              observer_.sync_observer),
@@ -43,6 +46,8 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
 
 void GenerationState::start(Time confirmed) {
   lease_.start(confirmed);
+  if (ledger_.record().timeout_aborts() > 0) epoch_of_silence_ = stamp().epoch;
+  machine_watch_.start();
   down_replicas_.note_members(roster_);
   if (rounds_.parent()) scope_.spawn(watch(*rounds_.parent()));
   for (const WorkerId child : rounds_.children()) scope_.spawn(watch(child));
@@ -56,6 +61,7 @@ void GenerationState::abort(Cause cause) {
   }
   if (!cause.was_disconnected) note_silent(cause.suspected);
   abort_cause_ = std::move(cause);
+  lease_.stop_adapting();
   observer_.changed();
 }
 
@@ -119,6 +125,7 @@ void GenerationState::handle(Incoming call) try {
   if (!roster_.contains(call.from())) return call.refuse();
   if (!roster_.same_machine(call.from(), self())) call.count_in(context_.counters);
   if (request.has_ping()) return lease_.answer_ping(std::move(call));
+  if (request.has_confirm_silence()) return machine_watch_.answer(std::move(call));
   if (request.has_watch()) {
     watchers_.push_back(std::move(call));
     return is_end_announced_ ? announce_end() : void();
@@ -239,9 +246,30 @@ std::optional<int> GenerationState::fewest_copies() const {
   return lacks_copies ? 1 : static_cast<int>(layout_->copies());
 }
 
-/// Joiners are normally admitted at a commit, but a blocked generation will never commit.
-void GenerationState::admit_joiners_if_blocked() {
-  if (obstacle_.empty() || ledger_.record().waiting().empty()) return;
+/// Between two commits at most one machine is given up early. So false alarms can't keep a job from
+/// committing, or take a second machine from it.
+bool GenerationState::can_spare_machine() const {
+  return attempt_ && !abort_cause_ && !awaits_repairs() && stamp().epoch != epoch_of_silence_;
+}
+
+/// Whether the machine that was given up early is back, before a commit has outdated its disks.
+bool GenerationState::is_false_alarm_over() const {
+  const wire::LedgerRecord& record = ledger_.record();
+  if (early_suspicion(record) == nullptr || !awaits_repairs() || !record.unfit().empty())
+    return false;
+  for (int index = 0; index < record.identities_size(); ++index) {
+    const WorkerId worker{static_cast<uint16_t>(index + 1)};
+    const bool is_missed =
+        !roster_.contains(worker) && durable_state_.metadata().map().tally().held(worker) > 0;
+    if (is_missed && std::ranges::count(record.waiting(), roster_.name(worker)) == 0) return false;
+  }
+  return true;
+}
+
+/// Joiners are normally admitted at a commit. But a blocked generation will never commit, and after
+/// a false alarm an abort costs less than to rebuild a machine's copies and then refill it.
+void GenerationState::admit_joiners_if_urgent() {
+  if (ledger_.record().waiting().empty() || (obstacle_.empty() && !is_false_alarm_over())) return;
   abort({ErrorKind::epoch_aborted, "worker " + ledger_.record().waiting(0) + " is joining"});
 }
 

@@ -4,6 +4,7 @@
 #include "checkpoint/checkpointer.h"
 #include "checkpoint/restorer.h"
 #include "cluster/membership/lease.h"
+#include "cluster/membership/machine_watch.h"
 #include "commit/commit_confirmation.h"
 #include "commit/sync_steps.h"
 #include "recovery/catch_up.h"
@@ -27,7 +28,7 @@ class GenerationState {
   GenerationState(Context& context, Network& network, LedgerClient& ledger,
                   DurableState& durable_state, Memory& memory, Scrubber& scrubber,
                   DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
-                  Observer observer);
+                  Patience& patience, Observer observer);
   /// `confirmed` is the start time of a read of the ledger that showed this generation running.
   void start(Time confirmed);
 
@@ -37,6 +38,7 @@ class GenerationState {
   uint64_t run() const { return run_; }
   Time lease_until() const { return lease_.until(); }
   const MachineWaits& machine_waits() const { return peers_.machine_waits(); }
+  void note_wait_for_lease() { lease_.note_wait(); }
 
   /// Null until the block report is over. A commit replaces it.
   Attempt* attempt() { return attempt_.get(); }
@@ -86,7 +88,9 @@ class GenerationState {
   Task<> watch(WorkerId neighbour);
   void note_silent(WorkerId worker);
   void block(std::string obstacle, int fewest_copies);
-  void admit_joiners_if_blocked();
+  bool can_spare_machine() const;
+  bool is_false_alarm_over() const;
+  void admit_joiners_if_urgent();
   void start_repairs(std::vector<ExtentId> to_rebuild);
   void begin_attempt();
 
@@ -105,6 +109,7 @@ class GenerationState {
   const Roster roster_;
   const uint64_t run_;
   std::optional<Cause> abort_cause_;
+  std::optional<Epoch> epoch_of_silence_;    // In which an earlier generation has ended in silence.
   WorkerId silent_worker_ = WorkerId::none;  // The worker whose silence caused the abort, if any.
   bool is_end_announced_ = false;
   std::optional<wire::Changes> drained_;  // All workers' changes, until the commit is applied.
@@ -120,6 +125,7 @@ class GenerationState {
   Peers peers_;
   MachineSharing sharing_;
   Lease lease_;
+  MachineWatch machine_watch_;
   Rounds rounds_;
   SyncSteps steps_;
   CommitConfirmation confirmation_;

@@ -110,9 +110,10 @@ Task<> Worker::serve_generation() {
     memory_->cache.erase_if([](const Cache::Entry&) { return true; });
   }
   drop_connections_to_former_members();
-  generation_state_ = std::make_unique<GenerationState>(context_, seams_.network, ledger_,
-                                                        *durable_state_, *memory_, *scrubber_,
-                                                        down_replicas_, checkpoints_, observer);
+  patience_.note_members(ledger_.record());
+  generation_state_ = std::make_unique<GenerationState>(
+      context_, seams_.network, ledger_, *durable_state_, *memory_, *scrubber_, down_replicas_,
+      checkpoints_, patience_, observer);
   served_ = generation_state_->stamp().generation;
   const wire::Run run = run_after_commit(ledger_.record());
   generation_state_->start(admission_.confirmed_at());
@@ -342,6 +343,7 @@ Task<> Worker::wait_for_lease(bool only_to_read) {
     if (has_confirmed_epoch()) {
       if (context_.loop.now() < generation_state_->lease_until()) co_return;
       context_.counters.add(Counter::lease_waits);
+      generation_state_->note_wait_for_lease();
     }
     co_await changed_.wait();
   }

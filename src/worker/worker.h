@@ -162,6 +162,9 @@ class Worker {
   Worker(Context& context, Seams seams, Hooks hooks);
   ~Worker();
 
+  /// The id by which the ledger knows this process.
+  uint64_t process() const { return admission_.process(); }
+
   /// Waits until the job runs; the first call joins it. Throws what makes that impossible, or an
   /// abort cause that must not be retried and has not been thrown yet.
   Task<RankInfo> recover();
@@ -262,6 +265,7 @@ class Worker {
   Admission admission_;
   Router router_;
   DownReplicas down_replicas_;
+  Patience patience_{context_};
   checkpoint::Schedule checkpoints_{context_, seams_.checkpoints};
   std::optional<DurableState> durable_state_;
   std::optional<Memory> memory_;

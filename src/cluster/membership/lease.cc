@@ -7,7 +7,6 @@
 namespace epocharray {
 namespace {
 constexpr int kRenewalsPerLease = 10;
-constexpr int kMachinesToSpareOne = 3;
 constexpr int kTimeoutsForRoot = 4;
 /// The least time between two machines' pings of the ledger, so that its load has a bound.
 constexpr Duration kGapBetweenPings = std::chrono::milliseconds(4);
@@ -62,9 +61,9 @@ bool Lease::is_quorum(const MachineNames& machines) const {
 
 void Lease::start(Time confirmed) {
   ledger_asked_at_ = ledger_reached_at_ = confirmed;
-  extend(confirmed, length_);
+  extend(confirmed, lengths_.from_ledger());
   const std::optional<WorkerId> parent = peers_.roster().parent(peers_.self());
-  if (parent) scope_.spawn(renew_from_parent(*parent));
+  scope_.spawn(parent ? renew_from_parent(*parent) : lengths_.adapt());
   scope_.spawn(renew_from_ledger(!parent));
   scope_.spawn(limit_lapses());
   if (watches_reach_of_ledger()) scope_.spawn(watch_reach_of_ledger());
@@ -81,14 +80,15 @@ void Lease::extend(Time asked, Duration granted) {
 }
 
 void Lease::extend_from_ledger() {
-  if (other_machines_.empty()) return extend(ledger_asked_at_, length_);
+  const Duration length = lengths_.from_ledger();
+  if (other_machines_.empty()) return extend(ledger_asked_at_, length);
   std::vector<OtherMachine> latest_first = other_machines_;
   std::ranges::sort(latest_first, std::greater(), &OtherMachine::heard_as_of);
   MachineNames heard{peers_.roster().machine_name(peers_.self())};
   for (const OtherMachine& other : latest_first) {
     if (!other.heard_as_of) return;
     heard.insert(peers_.roster().machine_name(other.worker));
-    if (is_quorum(heard)) return extend(std::min(ledger_asked_at_, *other.heard_as_of), length_);
+    if (is_quorum(heard)) return extend(std::min(ledger_asked_at_, *other.heard_as_of), length);
   }
 }
 
@@ -174,7 +174,8 @@ std::string Lease::describe_trouble() const {
   return context_.settings.name + " can't reach the ledger: " + ledger_.trouble();
 }
 
-void Lease::answer_ping(Incoming ping) const {
+void Lease::answer_ping(Incoming ping) {
+  if (ping.request().ping().wants_long_lease()) lengths_.ask_for_long();
   wire::Reply reply;
   reply.set_lease_ns(std::max(until_ - context_.loop.now(), Duration::zero()).count());
   ping.reply(std::move(reply));
@@ -182,14 +183,16 @@ void Lease::answer_ping(Incoming ping) const {
 
 Task<> Lease::renew_from_parent(WorkerId parent) {
   for (;;) {
-    co_await sleep(context_.loop, length_ / kRenewalsPerLease);
+    co_await sleep(context_.loop, lengths_.present() / kRenewalsPerLease);
     wire::Request request;
-    request.mutable_ping();
+    request.mutable_ping()->set_wants_long_lease(lengths_.take_request());
     const Time asked = context_.loop.now();
     parent_asked_at_ = asked;
     const Answer answer = co_await peers_.call(parent, std::move(request));
     parent_asked_at_.reset();
-    extend(asked, Duration(std::min<uint64_t>(answer.head.lease_ns(), length_.count())));
+    const Duration granted(std::min<uint64_t>(answer.head.lease_ns(), length_.count()));
+    lengths_.note_grant_of_parent(granted);
+    extend(asked, granted);
   }
 }
 
@@ -198,19 +201,18 @@ Task<> Lease::renew_from_parent(WorkerId parent) {
 /// little slow for the root, every worker would ask it, and it would become slower still.
 bool Lease::is_let_down_by_parent() const {
   const Time now = context_.loop.now();
-  const Duration period = length_ / kRenewalsPerLease;
+  const Duration period = lengths_.present() / kRenewalsPerLease;
   if (!parent_asked_at_) return false;
   // A view change is now to be expected, and its announcement may not get through.
-  if (now - *parent_asked_at_ >= length_) return true;
+  if (now - *parent_asked_at_ >= lengths_.present()) return true;
   // Ask early enough that this worker's children get their renewals in time.
   return until_ - now < 3 * period && now - *parent_asked_at_ >= period;
 }
 
 Task<> Lease::renew_from_ledger(bool is_root) {
-  const Duration period = length_ / kRenewalsPerLease;
   std::optional<Time> failing_since;
   for (;;) {
-    co_await sleep(context_.loop, period);
+    co_await sleep(context_.loop, lengths_.present() / kRenewalsPerLease);
     const Time asked = context_.loop.now();
     if (!is_root && !is_let_down_by_parent()) {
       failing_since.reset();

@@ -1,7 +1,7 @@
 // The lease: for how long this worker knows that no commit can happen without it.
 #pragma once
 
-#include "ledger/record/ledger_client.h"
+#include "cluster/membership/lease_length.h"
 #include "ledger/record/quorum.h"
 #include "rpc/peers.h"
 
@@ -40,7 +40,11 @@ class Lease {
   Task<> check_reach_of_ledger();
 
   Time until() const { return until_; }
-  void answer_ping(Incoming ping) const;
+  void answer_ping(Incoming ping);
+  /// A call of the program has to wait, because the lease has run out.
+  void note_wait() { lengths_.ask_for_long(); }
+  /// For a generation that is ending, where a longer lease would only delay the next commit.
+  void stop_adapting() { lengths_.freeze(); }
 
  private:
   Task<> renew_from_parent(WorkerId parent);
@@ -68,7 +72,8 @@ class Lease {
   Abort abort_;
   std::function<void()> renewed_;
   std::function<void()> ledger_read_;
-  const Duration length_;
+  const Duration length_;  // Of a long lease.
+  LeaseLength lengths_{context_, ledger_};
   /// Of the commit that the generation began with, and of its own. Nothing if none is needed.
   std::optional<Quorums> first_quorums_;
   std::optional<Quorums> own_quorums_;

@@ -73,6 +73,8 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.mutable_member()->set_is_marked(settings.is_marked);
   registration.mutable_member()->set_has_opening(settings.has_opening);
   registration.set_launch(settings.launch);
+  registration.mutable_ended_processes()->Assign(settings.ended_processes.begin(),
+                                                 settings.ended_processes.end());
   registration.set_build(settings.build);
   *registration.mutable_purpose() = purpose_of(settings);
   // There may be thousands of registrations, so they have only the inputs that are needed.
@@ -118,9 +120,10 @@ Task<> Registrar::try_finishing() {
   // While workers are still trickling in, the hosts are slow and not dead.
   const bool waited =
       now - view_change_.since >= limit && now - view_change_.last_arrival >= window() / 3;
-  const bool is_complete = all_registered(ledger_.record(), registrations, settings) ||
-                           (now - view_change_.since >= grace_for_silent(settings) &&
-                            all_but_silent_registered(ledger_.record(), registrations, settings));
+  const bool is_complete =
+      all_registered(ledger_.record(), registrations, settings) ||
+      (now - view_change_.since >= grace_for_silent(ledger_.record(), settings) &&
+       all_but_silent_registered(ledger_.record(), registrations, settings));
   if (!waited && !is_complete) co_return;
 
   if (std::string why = why_wait(ledger_.record(), joining, settings); !why.empty()) {

@@ -95,6 +95,12 @@ const wire::Member* suspected_member(const wire::LedgerRecord& record) {
   return found == record.members().end() ? nullptr : &*found;
 }
 
+const wire::Suspicion* early_suspicion(const wire::LedgerRecord& record) {
+  if (record.suspicions().empty()) return nullptr;
+  const wire::Suspicion& last = *record.suspicions().rbegin();
+  return last.was_early() && last.generation() == record.generation() ? &last : nullptr;
+}
+
 bool all_but_silent_registered(const wire::LedgerRecord& record,
                                std::span<const wire::Registration> registrations,
                                const Settings& settings) {
@@ -116,9 +122,10 @@ bool all_but_silent_registered(const wire::LedgerRecord& record,
 }
 
 /// Just over a twentieth of the timeout, which is how often a worker reads the ledger when its
-/// parent is silent.
-Duration grace_for_silent(const Settings& settings) {
-  return Duration(settings.failure_timeout) / 14;
+/// parent is silent. A machine that was given up early gets less, since it is taken back at once
+/// if it turns up before the next commit.
+Duration grace_for_silent(const wire::LedgerRecord& record, const Settings& settings) {
+  return Duration(settings.failure_timeout) / (early_suspicion(record) != nullptr ? 50 : 14);
 }
 
 Duration registration_window(const wire::LedgerRecord& record,

@@ -21,13 +21,16 @@ bool all_registered(const wire::LedgerRecord& record,
 const wire::Member* silent_member(const wire::LedgerRecord& record);
 /// The member whose silence or crash has started this view change, or null.
 const wire::Member* suspected_member(const wire::LedgerRecord& record);
+/// The suspicion that began the record's generation, if it came before the failure timeout. Else
+/// null.
+const wire::Suspicion* early_suspicion(const wire::LedgerRecord& record);
 /// Whether the view change lacks only that member, or only the whole of that member's machine.
 /// Those workers have had the failure timeout already, so they get only `grace_for_silent` more.
 /// That is enough for a worker to register if it was merely cut off from some of its peers.
 bool all_but_silent_registered(const wire::LedgerRecord& record,
                                std::span<const wire::Registration> registrations,
                                const Settings& settings);
-Duration grace_for_silent(const Settings& settings);
+Duration grace_for_silent(const wire::LedgerRecord& record, const Settings& settings);
 /// How long the view change waits in any other case, given the workers that have registered.
 Duration registration_window(const wire::LedgerRecord& record,
                              std::span<const wire::Registration> registrations,

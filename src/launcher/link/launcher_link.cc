@@ -20,6 +20,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/link/checked_json.h"
 #include "launcher/link/command.h"
+#include "launcher/link/lease_holder.h"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
 
@@ -41,14 +42,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, interval, keep, b
 
 // Everything but the secret and the command's words. These have variables of their own, so that the
 // settings' variable is safe to print.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
-    Settings, checkpoint, name, machine, launch, command, inputs, listed_hosts, expected_workers,
-    start_order, expected_machines, start, spares_saved_run, only_reads, is_search,
-    earlier_launches, data_folder, folder_place, shared_disk, ledger_folder, etcd_endpoints,
-    etcd_prefix, etcd_cluster_id, launcher_url, etcd_ca_file, etcd_cert_file, etcd_key_file, host,
-    port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief, machine_sharing,
-    scrub_bytes_per_s, failure_timeout, save_interval, start_timeout, unavailable_timeout,
-    leaves_two_copies, ask_after_epoch, is_marked, has_opening, job_began_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, checkpoint, name, machine, launch, command, inputs,
+                                   listed_hosts, expected_workers, start_order, expected_machines,
+                                   start, spares_saved_run, only_reads, is_search, earlier_launches,
+                                   data_folder, folder_place, shared_disk, ledger_folder,
+                                   etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
+                                   etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls,
+                                   cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
+                                   machine_sharing, scrub_bytes_per_s, failure_timeout,
+                                   save_interval, start_timeout, unavailable_timeout,
+                                   leaves_two_copies, ask_after_epoch, is_marked, has_opening,
+                                   job_began_at, ended_processes, adapts_timeouts)
 
 namespace {
 
@@ -56,9 +60,10 @@ constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"joining", "running",   "saved_phase", "keeps_syncing", "failure",
-                                  "result",  "no_ledger", "leaving",     "job_end",       "left",
-                                  "retired", "rerun",     "exit",        "checkpoint",    "update"};
+constexpr std::array kReportKinds{"joining",       "lease_holder", "running",    "saved_phase",
+                                  "keeps_syncing", "failure",      "result",     "no_ledger",
+                                  "leaving",       "job_end",      "left",       "retired",
+                                  "rerun",         "exit",         "checkpoint", "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 constexpr std::array kPathSettings{
@@ -189,6 +194,10 @@ void report_joining() {
 bool report_no_ledger(const std::string& trouble) {
   if (launcher_has_caught_up()) send({Report::Kind::no_ledger, trouble});
   return has_launcher();
+}
+
+void report_lease_holder(uint64_t process) {
+  send({Report::Kind::lease_holder, LeaseHolder::of_this_process(process).text()});
 }
 
 void report_running(uint64_t job_began_at) {

@@ -46,6 +46,8 @@ bool has_reported_result();
 /// when the launcher no longer listens to it, even if a script has put it in another process group.
 /// Throws UsageError if the process has left the launcher's job already.
 void report_joining();
+/// Tells the launcher by which id the ledger knows this process (launcher/link/lease_holder.h).
+void report_lease_holder(uint64_t process);
 /// Tells the launcher that this worker has caught up with the job, and `Settings::job_began_at`.
 void report_running(uint64_t job_began_at);
 /// Tells the launcher that a sync has returned, as far as that is news to it.
@@ -105,6 +107,7 @@ constexpr int kReportDescriptor = 3;
 struct Report {
   enum class Kind {
     joining,
+    lease_holder,
     running,
     saved_phase,
     keeps_syncing,

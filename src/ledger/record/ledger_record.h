@@ -14,6 +14,7 @@ namespace epocharray {
 constexpr uint32_t kLedgerFormat = 2;
 /// Whatever the failure timeout, since the next job's first commit may have to wait this long.
 constexpr std::chrono::milliseconds kLongestLease = std::chrono::seconds(10);
+constexpr int kMachinesToSpareOne = 3;
 
 wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes);
 /// The long lists come first, since a ledger may send only what follows the first change.

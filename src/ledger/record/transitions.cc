@@ -8,6 +8,7 @@
 
 #include "ledger/record/exclusion.h"
 #include "ledger/record/incarnation.h"
+#include "ledger/record/quorum.h"
 #include "ledger/record/retry_limit.h"
 
 namespace epocharray {
@@ -18,6 +19,7 @@ constexpr int kMaxSuspicions = 64;
 /// A lease lasts half the failure timeout. It is kept short because the first commit after a loss
 /// must wait for the lost worker's lease, whereas a lease that expires early only delays checkouts.
 constexpr int kLeasesPerTimeout = 2;
+constexpr int kShortLeasesPerTimeout = 5;
 
 void set_cause(wire::LedgerRecord& record, const Cause& cause) {
   record.mutable_cause()->set_kind(static_cast<uint32_t>(cause.kind));
@@ -52,15 +54,34 @@ std::vector<wire::Member> assign_identities(wire::LedgerRecord& record,
   return members;
 }
 
-/// Notes that processes which are not among `staying` may still hold leases.
-void note_old_leases(wire::LedgerRecord& record, std::span<const wire::Member> staying) {
-  std::set<uint64_t> processes;
-  for (const wire::Member& member : staying) processes.insert(member.process());
+/// Notes that members may still hold leases. The only exceptions are a process that has registered,
+/// and so has given its lease up, and one that its launcher knows to have ended.
+void note_old_leases(wire::LedgerRecord& record,
+                     std::span<const wire::Registration> registrations) {
+  std::set<uint64_t> without_lease;
+  for (const wire::Registration& each : registrations) {
+    without_lease.insert(each.member().process());
+    without_lease.insert(each.ended_processes().begin(), each.ended_processes().end());
+  }
+  const bool are_short = record.short_lease_ms() != 0 && !record.has_long_leases();
+  const uint32_t lease_ms = are_short ? record.short_lease_ms() : record.lease_ms();
   for (const wire::Member& member : record.members()) {
-    if (!processes.contains(member.process())) {
-      record.set_old_lease_ms(std::max(record.old_lease_ms(), record.lease_ms()));
+    if (!without_lease.contains(member.process())) {
+      record.set_old_lease_ms(std::max(record.old_lease_ms(), lease_ms));
     }
   }
+}
+
+/// Short leases take more renewals, which pays only if the job could go on without a machine.
+void choose_leases(wire::LedgerRecord& record, const Settings& settings) {
+  const auto part_of_timeout = [&](int parts) {
+    return std::clamp<int64_t>(settings.failure_timeout.count() / parts, 1, kLongestLease.count());
+  };
+  const bool begins_short =
+      settings.adapts_timeouts && machines_of_members(record).size() >= kMachinesToSpareOne;
+  record.set_lease_ms(part_of_timeout(kLeasesPerTimeout));
+  record.set_short_lease_ms(begins_short ? part_of_timeout(kShortLeasesPerTimeout) : 0);
+  record.clear_has_long_leases();
 }
 
 /// The job was alive when the waiting launches asked to join, so they now belong to it. That holds
@@ -131,6 +152,7 @@ void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId 
     suspicion.set_suspected(member.worker());
     suspicion.set_suspected_process(member.process());
     suspicion.set_was_silent(!cause.was_disconnected);
+    suspicion.set_was_early(cause.was_early);
     suspicion.set_generation(record.generation());
   }
 }
@@ -143,8 +165,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
             });
   choose_job(record, registrations, settings, random);
   std::vector<wire::Member> members = assign_identities(record, registrations);
-  // Whoever has registered has given up its lease, even if it is now excluded.
-  note_old_leases(record, members);
+  note_old_leases(record, registrations);
   exclude_failing_workers(record, members);
 
   record.mutable_members()->Assign(members.begin(), members.end());
@@ -155,8 +176,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   }
   forget_joiners(record);
   record.clear_liveness_probe();
-  record.set_lease_ms(std::clamp<int64_t>(settings.failure_timeout.count() / kLeasesPerTimeout, 1,
-                                          kLongestLease.count()));
+  choose_leases(record, settings);
   record.set_state(wire::LedgerRecord::RUNNING);
 }
 

@@ -161,6 +161,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .leaves_two_copies = scenario.leaves_two_copies,
           .is_marked = node.machine.is_marked,
           .has_opening = node.machine.has_opening,
+          .ended_processes = node.ended_processes,
           .data_folder = node.name,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
           .disk_bytes = scenario.disk_bytes,
@@ -170,6 +171,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .machine_sharing = scenario.machine_sharing,
           .scrub_bytes_per_s = scenario.scrub_bytes_per_s,
           .failure_timeout = timeout,
+          .adapts_timeouts = scenario.adapts_timeouts,
           .start_timeout = std::chrono::duration_cast<std::chrono::milliseconds>(
               node.machine.start_timeout.value_or(scenario.start_timeout())),
           .unavailable_timeout = scenario.timeouts_of_patience * timeout};
@@ -183,6 +185,9 @@ void Cluster::start(Node& node) {
 }
 
 void Cluster::kill(Node& node) {
+  if (node.process && node.process->worker() != nullptr)
+    node.ended_processes = {node.process->worker()->process()};
+  if (!node.machine.has_power) node.ended_processes.clear();  // The launcher is gone too.
   node.process.reset();
   if (std::ranges::none_of(nodes, [](const Node& each) { return each.process != nullptr; })) {
     last_epoch_of_earlier_jobs_ = oracle.ledger().commit_epoch();

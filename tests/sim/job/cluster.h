@@ -85,6 +85,8 @@ struct Node {
   /// these.
   std::vector<SimDisk> lost_disks;
   std::unique_ptr<Process> process;
+  /// As in Settings.
+  std::vector<uint64_t> ended_processes;
   bool has_finished = false;
   /// Its manifest may name blocks that someone has taken out of its files.
   bool has_damaged_files = false;

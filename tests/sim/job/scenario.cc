@@ -65,6 +65,8 @@ Scenario Scenario::of_seed(uint64_t seed) {
       random.pick<uint64_t>({0, 50 * kBlockBytes, Settings().scrub_bytes_per_s});
   scenario.machine_sharing = random.percent(80);
   scenario.needs_quorums = random.percent(70);
+  // Only a failure timeout that the user has chosen promises that a shorter pause aborts nothing.
+  scenario.adapts_timeouts = random.percent(50) && scenario.severity != Severity::slowness;
   return scenario;
 }
 

@@ -39,6 +39,7 @@ struct Scenario {
   /// Scrubbing would mend the damage that a directed test has aimed at some other path.
   uint64_t scrub_bytes_per_s = 0;
   Duration failure_timeout = std::chrono::seconds(1);
+  bool adapts_timeouts = false;
   /// --unavailable-timeout, in failure timeouts.
   int timeouts_of_patience = 24;
   Duration network_latency = std::chrono::microseconds(500);

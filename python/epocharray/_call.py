@@ -193,7 +193,7 @@ class Call(contextlib.ExitStack):
             raise UsageError("this run is comoving, so `dt` is a step in ln a, and has no unit. "
                              "Give a number, or `static=True` for a system that does not expand")
         if name == "snapshot_at" and rows and self._is_comoving(rows):
-            raise UsageError("this run is comoving, so `snapshot_at` takes redshifts, without a unit")
+            raise UsageError("this run is comoving, so `snapshot_at` takes plain redshifts")
         return np.asarray(_units.quantity(self.options[name], name).to_value(wanted)).tolist()
 
     def _is_comoving(self, rows: _tables.Rows) -> bool:

@@ -59,13 +59,26 @@ def test_planets_keep_their_kepler_orbits_around_a_star_that_does_not_feel_them(
     bodies["mass"][3:] = 1e-9
     np.save(folder / "in.npy", bodies)
     end = direction * 2.5 * 2 * np.pi * np.sqrt(axis**3 / mass)
-    figures = nbody("in.npy", "--until", end, "--softening", 1e-5, "-o", "out.npy").succeeds().result()
+    command = nbody("in.npy", "--until", end, "--softening", 1e-5, "-o", "out.npy")
+    figures = command.succeeds().result()
     moved = np.load(folder / "out.npy")["position"]
     nearest = axis * (1 - eccentricity)
     assert_allclose(moved[1:3] - moved[0], [[-nearest, 0, 0], [nearest, 0, 0]], atol=axis / 100)
     assert_allclose(moved[0], [3, 0, 0.4 * end], atol=1e-6)
     assert figures["last"]["time"] == end
     assert figures["forces_per_point"] < 100  # There are over 2,000 global steps.
+
+
+def test_heavy_stars_are_fast_only_where_they_have_a_close_neighbour(nbody, folder):
+    bodies = plummer(IN_MEMORY)
+    bodies["mass"] *= np.geomspace(3, 0.1, IN_MEMORY)
+    bodies[-1] = (bodies["position"][0] + [1e-4, 0, 0], bodies["velocity"][0], bodies["mass"][-1])
+    bodies["velocity"][-1, 1] += np.sqrt(bodies["mass"][[0, -1]].sum() / 1e-4)
+    np.save(folder / "in.npy", bodies)
+    command = nbody("in.npy", "--until", 0.003, "--softening", 1e-6, "-o", "out.npy")
+    assert command.succeeds().result()["forces_per_point"] < 100  # Of over 5,000 global steps.
+    moved = np.load(folder / "out.npy")["position"]
+    assert np.linalg.norm(moved[0] - moved[-1]) == pytest.approx(1e-4, rel=0.01)
 
 
 def test_a_halo_around_a_black_hole_stays_in_equilibrium(nbody, folder):
@@ -101,7 +114,7 @@ def galaxy(folder):
             "MassTable": [count and parts[kind][1] / count for kind, count in enumerate(counts)]})
         for kind, (bodies, mass, radius) in parts.items():
             file[f"PartType{kind}/Coordinates"] = bodies["position"] * radius
-            file[f"PartType{kind}/Velocities"] = bodies["velocity"] * np.float32((mass / radius)**0.5)
+            file[f"PartType{kind}/Velocities"] = bodies["velocity"] * (mass / radius)**0.5
             file[f"PartType{kind}/ParticleIDs"] = np.arange(len(bodies), dtype="u8") + 10**6 * kind
     return "in.hdf5", "--G", 1, "--kernel", "spline", "--softening", "0.05,0.002,0.001"
 
@@ -116,8 +129,7 @@ def test_substeps_in_memory_and_in_passes_agree_with_global_steps(nbody, galaxy,
     for cluster, phase in (CLUSTER, "substeps"), (TINY_CACHES, "land the fast bodies"):
         found = velocities(*end, *STORE, "--start-over", cluster=(*cluster[:8], *TINY_CACHES[8:]))
         assert phase in phases_in_store(start)
-        errors = np.linalg.norm(found - expected, axis=1) / np.linalg.norm(expected - before, axis=1)
-        print(np.percentile(errors[IN_PASSES:], [50, 99]), np.percentile(errors[:IN_PASSES], [50, 99]))
+        errors = np.divide(*np.linalg.norm([found - expected, expected - before], axis=2))
         assert np.median(errors[IN_PASSES:]) < 0.003 and np.percentile(errors, 99) < 0.02
     arrays = json.loads(start("ls", *STORE, "--json").succeeds().stdout)["arrays"]
     assert not re.search(r"pulls|marks|picked|landings|\.f\.", json.dumps(arrays))
@@ -136,9 +148,10 @@ def test_no_failure_changes_a_bit_of_substeps_in_passes(nbody, galaxy, folder):
     command.process.send_signal(signal.SIGUSR1)
     assert command.wait() == 75
     elsewhere = ("--workers", 4, *TINY_CACHES[4:])
-    assert run(*options, "--dir", "empty", "--resume", cluster=elsewhere).succeeds().result() == clean
-    for name in "_t0.002", "_t0.004", "":
-        assert (folder / f"run{name}.npy").read_bytes() == (folder / f"clean{name}.npy").read_bytes()
+    resumed = run(*options, "--dir", "empty", "--resume", cluster=elsewhere)
+    assert resumed.succeeds().result() == clean
+    for end in "_t0.002.npy", "_t0.004.npy", ".npy":
+        assert (folder / f"run{end}").read_bytes() == (folder / f"clean{end}").read_bytes()
 
 
 def test_a_clump_across_the_faces_of_an_expanding_box(nbody, folder):
@@ -155,7 +168,8 @@ def test_a_clump_across_the_faces_of_an_expanding_box(nbody, folder):
         read(folder / f"{name}.hdf5") for name in ("ics", "own", "common"))
     assert rms(wrapped(positions - right_positions, box)[:40]) < 0.001
     for rows in slice(40), slice(40, None):
-        assert rms((velocities - right_velocities)[rows]) < 0.03 * rms((right_velocities - before)[rows])
+        change = rms((right_velocities - before)[rows])
+        assert rms((velocities - right_velocities)[rows]) < 0.03 * change
 
 
 def test_bodies_that_all_want_one_step_take_it_together(nbody, start, folder):
@@ -174,8 +188,8 @@ def test_bodies_that_all_want_one_step_take_it_together(nbody, start, folder):
 @pytest.mark.parametrize("steps", [(), ("--dt", 0.04), ("--steps", 5)])
 def test_snapshots_come_at_the_given_times(nbody, folder, steps):
     np.save(folder / "in.npy", np.array([((0, 0, 0), (1, 0, 0), 1)], BODY))
-    nbody("in.npy", "--softening", 0.1, "--until", 0.5, *steps, "--snapshot-at", "0.25,0,0.125,0.25",
-          "-o", "run.npy").succeeds()
+    nbody("in.npy", "--softening", 0.1, "--until", 0.5, *steps,
+          "--snapshot-at", "0.25,0,0.125,0.25", "-o", "run.npy").succeeds()
     found = {path.name: np.load(path)["position"][0, 0] for path in folder.glob("run*.npy*")}
     assert found == pytest.approx(
         {"run_t0.npy": 0, "run_t0.125.npy": 0.125, "run_t0.25.npy": 0.25, "run.npy": 0.5})
@@ -201,15 +215,29 @@ def test_a_resumed_run_may_add_snapshots_that_it_has_not_passed(nbody, folder):
     ("1", "would replace this input")])
 def test_snapshots_that_cannot_be_written_are_refused(nbody, folder, times, complaint):
     np.save(folder / "run_t1.npy", plummer(2))
-    command = nbody("run_t1.npy", "--softening", 1, "--until", 2, f"--snapshot-at={times}", "-o", "run.npy")
+    command = nbody("run_t1.npy", "--softening", 1, "--until", 2,
+                    f"--snapshot-at={times}", "-o", "run.npy")
     assert command.wait() == 2 and complaint in command.stderr
+
+
+def test_python_takes_the_options_and_times_with_units(folder):
+    ea = pytest.importorskip("epocharray")
+    u = pytest.importorskip("astropy.units")
+    body = pytest.importorskip("astropy.table").QTable(
+        {"position": [[0.0, 0, 0]] * u.km, "velocity": [[1.0, 0, 0]] * u.km / u.s,
+         "mass": [1.0] * u.kg})
+    options = {"softening": 1, "snapshot_at": [1, 2] * u.min, "global_step": True, "workers": 1}
+    assert ea.nbody(body, output=folder / "run.npy", **options).last.time == 120
+    assert np.load(folder / "run_t60.npy")["position"][0, 0] == 60
+    with pytest.raises(TypeError, match="`snapshot_at` needs an `output`"):
+        ea.nbody(body, **options)
 
 
 def test_the_example_in_the_manual(start, folder):
     section = (ROOT / "docs/nbody.md").read_text().split("## Individual steps")[1].split("\n## ")[0]
     for line in re.findall(r"^    epocharray (.*)", section, re.MULTILINE):
         said = start(*shlex.split(line), *CLUSTER).succeeds().stdout
-    steps, forces = re.search(r"took (\d+) steps, and with their substeps ([\d.]+) forces", said).groups()
+    steps, forces = re.search(r"took (\d+) steps, .* ([\d.]+) forces", said).groups()
     assert float(forces) > int(steps)
     names = re.findall(r"`(\w+_t[\d.]+h5)`", section)
     assert names and all((folder / name).exists() for name in names)

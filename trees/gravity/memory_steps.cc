@@ -24,7 +24,8 @@ std::uint64_t MemorySteps::useful_threads(std::uint64_t bodies) {
   return std::max<std::uint64_t>(1, ceil_div(bodies, kMostPointsPerCall));
 }
 
-std::vector<Force> MemorySteps::solve(std::vector<Point>& points, const Settings& settings) {
+MemorySteps::Solution MemorySteps::solve(std::vector<Point>& points, const Leapfrog& leapfrog) {
+  const Settings settings = leapfrog.settings();
   count_(points.size());
   forces_ += points.size();
   const MultipoleSummarizer summarizer(settings);
@@ -51,18 +52,18 @@ std::vector<Force> MemorySteps::solve(std::vector<Point>& points, const Settings
     others.push_back(std::async(std::launch::async, work, thread));
   work(0);
   for (std::future<void>& other : others) other.get();
-  return forces;
+  std::vector<Rung> rungs = Rungs(leapfrog, lightest_).of(points, forces, tree);
+  return {std::move(forces), std::move(rungs)};
 }
 
 Leapfrog::Step MemorySteps::step(std::vector<Point>& points, const Leapfrog& leapfrog,
                                  const Plan& plan) {
   const Settings settings = leapfrog.settings();
-  const std::vector<Force> forces = solve(points, settings);
-  const Rungs rungs(leapfrog, lightest_);
+  const auto [forces, rungs] = solve(points, leapfrog);
   Survey survey;
   for (std::size_t i = 0; i < points.size(); ++i) {
     leapfrog.measure(points[i], forces[i], settings, survey.sums);
-    survey.census.add(rungs.of(points[i], forces[i]));
+    survey.census.add(rungs[i]);
   }
   check_finite(survey.sums);
   const StepPlan chosen = plan(survey);
@@ -70,7 +71,7 @@ Leapfrog::Step MemorySteps::step(std::vector<Point>& points, const Leapfrog& lea
   std::vector<std::size_t> fast;
   for (std::size_t i = 0; i < points.size(); ++i) {
     Point& point = points[i] = leapfrog.after_kick(points[i], forces[i], chosen.step);
-    if (chosen.last_slow_rung && chosen.is_fast(rungs.of(point, forces[i]))) {
+    if (chosen.is_fast(rungs[i])) {
       fast.push_back(i);
     } else if (leapfrog.has_remainders()) {
       drift64(point, chosen.step.drift, space_);
@@ -94,7 +95,7 @@ Leapfrog::Step MemorySteps::step(std::vector<Point>& points, const Leapfrog& lea
 std::vector<Landing> MemorySteps::land(std::vector<Point> points, Substeps substeps) {
   const Plan plan = [&](const Survey& survey) { return substeps.plan(survey, space_); };
   while (!substeps.has_ended()) substeps.pass(step(points, substeps.leapfrog(), plan));
-  const std::vector<Force> forces = solve(points, substeps.leapfrog().settings());
+  const std::vector<Force> forces = solve(points, substeps.leapfrog()).forces;
   std::vector<Landing> landings(points.size());
   for (std::size_t i = 0; i < points.size(); ++i)
     landings[Substeps::slot_of(points[i])] = substeps.landing_of(points[i], forces[i]);

@@ -33,8 +33,13 @@ class MemorySteps {
   std::vector<Landing> land(std::vector<Point> points, Substeps substeps);
 
  private:
-  /// Sorts the points, and returns their forces in the new order.
-  std::vector<Force> solve(std::vector<Point>& points, const Settings& settings);
+  struct Solution {
+    std::vector<Force> forces;
+    std::vector<Rung> rungs;
+  };
+
+  /// Sorts the points, and returns their results in the new order.
+  Solution solve(std::vector<Point>& points, const Leapfrog& leapfrog);
 
   Space space_;
   float lightest_;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "trees/gravity/multipole.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 constexpr double kPeakPull = 0.385;
 /// A body of up to this many times the least mass feels about as much as it makes others feel.
 constexpr double kLightMasses = 2;
+
+/// A heavy body should be fast whenever half of a fast body's pull comes from it.
+constexpr double kMarginOfPull = 2;
 
 /// The error of a fast body's force acts for the whole split step. So that step may last only this
 /// many of the shortest steps, over the accuracy of the forces.
@@ -32,17 +36,46 @@ constexpr double kCostOfSplitting = 1.3;
 constexpr int kExponentBias = std::numeric_limits<double>::max_exponent - 1;
 
 /// The *steepness* is the acceleration over the softening, and a rung is its square's exponent.
-Rung rung_of_squared(double steepness_squared) {
-  return static_cast<Rung>(std::bit_cast<std::uint64_t>(steepness_squared) >>
+Rung rung_of(double steepness) {
+  return static_cast<Rung>(std::bit_cast<std::uint64_t>(steepness * steepness) >>
                            (std::numeric_limits<double>::digits - 1));
 }
-Rung rung_of(double steepness) { return rung_of_squared(steepness * steepness); }
 double steepest_on(Rung rung) { return std::sqrt(std::ldexp(2.0, rung - kExponentBias)); }
 
 /// The highest rung all of whose bodies may take a step of that length.
 Rung last_rung_for(const Leapfrog& leapfrog, double length) {
   constexpr double kRounding = 1e-9;
   return rung_of(leapfrog.steepness_for(length) * (1 + kRounding)) - 1;
+}
+
+/// A search for the nearest neighbour of a point.
+struct Probe {
+  const Point* point;
+  double squared_distance;  ///< It starts as a limit.
+};
+
+void find_nearest(TreeReader& tree, const Node& node, std::span<Probe> probes) {
+  const Space& space = tree.space();
+  const auto far = std::ranges::partition(probes, [&](const Probe& probe) {
+    const Position& at = probe.point->position;
+    return space.squared_gap({at, at}, node.box) < probe.squared_distance;
+  });
+  probes = probes.first(probes.size() - far.size());
+  if (probes.empty()) return;
+  if (!node.is_leaf()) {
+    Node children[2];
+    Part unused[2];
+    read_parts(tree, 0, node.children, children, unused);
+    for (const Node& child : children) find_nearest(tree, child, probes);
+    return;
+  }
+  const std::span<const SourcePoint> sources = tree.read_sources(node);
+  for (auto& [point, least] : probes) {
+    for (const SourcePoint& source : sources) {
+      const double squared = space.squared_distance(point->position, source.where());
+      if (squared < least && source.id != point->id) least = squared;
+    }
+  }
 }
 
 /// Estimates what steps of each length would cost a set of bodies, with all their substeps. A
@@ -136,16 +169,40 @@ Physics for_substeps(const Physics& outer) {
 Rungs::Rungs(const Leapfrog& leapfrog, float lightest)
     : settings_(leapfrog.settings()),
       constant_(leapfrog.physics().gravitational_constant * leapfrog.physics().mass_scale),
-      light_mass_(kLightMasses * lightest) {}
+      light_mass_(kLightMasses * lightest),
+      harmless_steepness_(leapfrog.state().last_length == 0
+                              ? 0
+                              : leapfrog.steepness_for(2 * leapfrog.state().last_length)) {}
 
 /// A pair interacts only at the steps of its slower body. A black hole hardly feels the stars that
-/// it whirls around, so a heavy body also counts the strongest pull that it could exert.
-Rung Rungs::of(const Point& point, const Force& force) const {
-  const double inverse = 1 / softening_of(settings_, point.id), scale = constant_ * inverse;
-  const auto [x, y, z] = force.acceleration;
-  const double exerted = kPeakPull * std::max(0.0, point.mass - light_mass_) * inverse * inverse;
-  return rung_of_squared(std::max(squared_distance({x, y, z}, {}), exerted * exerted) * scale *
-                         scale);
+/// it whirls around, so a heavy body also counts its pull on its nearest neighbour.
+std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force> forces,
+                            TreeReader& tree) const {
+  std::vector<Rung> rungs(points.size());
+  std::vector<Probe> probes;
+  const auto extra_mass = [&](const Point& point) {
+    return kMarginOfPull * (point.mass - light_mass_);
+  };
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    const double inverse = 1 / softening_of(settings_, points[i].id);
+    const auto [x, y, z] = forces[i].acceleration;
+    const double felt = std::sqrt(squared_distance({x, y, z}, {}));
+    const double peak = kPeakPull * extra_mass(points[i]) * inverse * inverse;
+    const double steepness = std::abs(constant_) * std::max(felt, peak) * inverse;
+    rungs[i] = rung_of(steepness);
+    if (peak > felt && steepness > harmless_steepness_)
+      probes.push_back({&points[i], extra_mass(points[i]) / felt});
+  }
+  if (probes.empty()) return rungs;
+  Node root;
+  read_root(tree, root);
+  find_nearest(tree, root, probes);
+  for (const auto& [point, squared] : probes) {
+    const double pull = constant_ * extra_mass(*point) / squared;  // Without a neighbour, `felt`.
+    Rung& rung = rungs[point - points.data()];
+    rung = std::min(rung, rung_of(pull / softening_of(settings_, point->id)));
+  }
+  return rungs;
 }
 
 StepPlan plan_step(const Leapfrog& leapfrog, const Survey& survey, const Space& space,
@@ -168,7 +225,9 @@ Substeps::Substeps(const Leapfrog& outer, const Leapfrog::Step& whole)
     : outer_kinds_(outer.physics().settings.kinds),
       physics_(std::make_shared<Physics>(for_substeps(outer.physics()))),
       whole_(whole),
-      leapfrog_(*physics_, {.time = outer.state().time, .closing_kick = -whole.opening_kick}) {}
+      leapfrog_(*physics_, {.time = outer.state().time,
+                            .last_length = whole.length / 2,
+                            .closing_kick = -whole.opening_kick}) {}
 
 Point Substeps::enter(Point point, Slot slot) const {
   point.id = first_fast_id(outer_kinds_, point.id) | slot;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "trees/gravity/leapfrog.h"
+#include "trees/node.h"
 
 namespace epocharray::trees::gravity {
 
@@ -17,12 +18,15 @@ class Rungs {
   /// `lightest` is the least mass of any Point.
   Rungs(const Leapfrog& leapfrog, float lightest);
 
-  Rung of(const Point& point, const Force& force) const;
+  /// For some of the tree's points.
+  std::vector<Rung> of(std::span<const Point> points, std::span<const Force> forces,
+                       TreeReader& tree) const;
 
  private:
   Settings settings_;
   double constant_;
   double light_mass_;
+  double harmless_steepness_;  // It allows a step of twice the last one's length.
 };
 
 /// How many bodies are on each rung. It serves only to estimate costs, so rungs that are far apart

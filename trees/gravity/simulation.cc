@@ -97,7 +97,7 @@ void Simulation::advance(const Goal& goal, Stepping stepping) {
 /// while splitting would not pay, the steps are the global ones.
 void Simulation::advance_individually(const Goal& goal) {
   if (!physics_.has_remainders) throw UsageError("individual steps need Physics::has_remainders");
-  if (individual_.lightest < 0) individual_.lightest = least_mass(job_, tree());
+  if (std::isinf(individual_.lightest)) individual_.lightest = least_mass(job_, tree());
   if (tree().buckets.count() == 1) {
     if (leapfrog_.needs_forces()) measure();
     return advance_in_memory(goal, Stepping::individual);
@@ -135,14 +135,13 @@ void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
   const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
     const Settings settings = leapfrog_.settings();
     TreeForces solvers(job_, *tree_, settings);
-    const Rungs rungs(leapfrog_, individual_.lightest);
     const auto kick = [&](const Batch& batch, std::span<ActivePoint> active) {
       const std::span<const Force> forces = solvers.of(batch);
       contribute(batch.phase, leapfrog_.kick(batch.points, forces, settings, step, active));
       if (stepping == Stepping::global) return;
       Census census;
-      for (const ActivePoint& point : active)
-        census.add(rungs.of(batch.points[point.place], forces[point.place]));
+      const auto rungs = rungs_in(*tree_, batch, forces, {leapfrog_, individual_.lightest});
+      for (const ActivePoint& point : active) census.add(rungs[point.place]);
       contribute(batch.phase, census);
     };
     Motion moved = move_or_drop(job_, "gravity", *tree_, plan, kick, [&] { solvers.finish(); });

@@ -60,7 +60,7 @@ class Simulation {
   /// What individual steps keep from one `advance` to the next.
   struct Individual {
     std::uint64_t forces = 0;
-    float lightest = -1;  ///< The least mass. Negative until it is known.
+    float lightest = std::numeric_limits<float>::infinity();  ///< The least mass, once known.
     /// Whether the last forces spoke for splitting a step. An integer, so that there is no padding.
     std::uint32_t expects_split = 1;
   };

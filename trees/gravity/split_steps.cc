@@ -44,9 +44,11 @@ std::vector<T> records_of(const Array<T>& array, const Batch& batch) {
                                : records_at(array, batch.indices);
 }
 
+/// The parts are small, since their copies count against the worker's bound on memory.
 void for_each_part(Range range, const auto& visit) {
-  for (std::uint64_t first = range.begin; first < range.end; first += Batch::kMaxPoints)
-    visit(Range{first, std::min(first + Batch::kMaxPoints, range.end)});
+  constexpr std::uint64_t kPoints = 4096;
+  for (std::uint64_t first = range.begin; first < range.end; first += kPoints)
+    visit(Range{first, std::min(first + kPoints, range.end)});
 }
 
 /// A pass over consecutive ranges of the tree's points, few enough that each may have a result.
@@ -97,20 +99,22 @@ std::span<const Point> SplitSteps::landed(std::span<const Point> points,
 
 Survey SplitSteps::survey(const Leapfrog& leapfrog) {
   const Settings settings = leapfrog.settings();
-  const Rungs rungs(leapfrog, lightest_);
   TreeForces solvers(job_, tree_, settings);
   pulls_ = fresh_array<Pull>(job_, tree_.name + ".pulls", tree_.layout.points);
   const PassResults results = sweep(job_, "gravity", tree_, [&](const Batch& batch) {
     const std::span<const Force> forces = solvers.of(batch);
     std::vector<Point> copy;
-    const std::span<const Point> points = landed(batch.points, copy);
-    std::vector<Pull> pulls(points.size());
+    std::vector<Pull> pulls(forces.size());
+    const std::vector<Rung> rungs = rungs_in(tree_, batch, forces, {leapfrog, lightest_});
     Survey found;
-    for (std::size_t i = 0; i < points.size(); ++i) {
-      leapfrog.measure(points[i], forces[i], settings, found.sums);
-      pulls[i] = {forces[i].acceleration, rungs.of(points[i], forces[i])};
-      found.census.add(pulls[i].rung);
-    }
+    for_each_part({0, forces.size()}, [&](Range part) {
+      std::size_t i = part.begin;
+      for (const Point& point : landed(batch.points.subspan(i, part.size()), copy)) {
+        leapfrog.measure(point, forces[i], settings, found.sums);
+        pulls[i] = {forces[i].acceleration, rungs[i]};
+        found.census.add(rungs[i++]);
+      }
+    });
     contribute(batch.phase, found.sums);
     contribute(batch.phase, found.census);
     Phase::repeatable([&] { pulls_.put(batch.first, pulls); });

@@ -32,6 +32,12 @@ Survey survey_in(const PassResults& results) {
   return survey;
 }
 
+std::vector<Rung> rungs_in(const Tree& tree, const Batch& batch, std::span<const Force> forces,
+                           const Rungs& rungs) {
+  StoredTreeReader reader(tree);
+  return rungs.of(batch.points, forces, reader);
+}
+
 StepRemainders remainders_for(const Leapfrog& leapfrog) {
   if (!leapfrog.has_remainders()) return StepRemainders::none;
   return leapfrog.state().step == 0 ? StepRemainders::fresh : StepRemainders::kept;

@@ -1,5 +1,5 @@
 add_executable(epocharray_cli main.cc options.cc point_options.cc temporary_store.cc
-  worker_program.cc commands/checkpoint.cc
+  worker_program.cc commands/checkpoint.cc commands/drain.cc
   commands/bench_array.cc commands/bench_job.cc commands/bench_par.cc commands/drop.cc
   commands/files.cc commands/knn.cc commands/ls.cc commands/nbody.cc commands/run.cc
   commands/discard.cc commands/searches.cc commands/status.cc commands/verify.cc)

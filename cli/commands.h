@@ -25,6 +25,7 @@ Action define_report(CLI::App& app);
 Action define_ls(CLI::App& app);
 Action define_verify(CLI::App& app);
 Action define_checkpoint(CLI::App& app);
+Action define_drain(CLI::App& app);
 Action define_drop(CLI::App& app);
 Action define_discard(CLI::App& app);
 Action define_generate(CLI::App& app);

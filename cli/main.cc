@@ -37,6 +37,7 @@ constexpr Command kCommands[] = {
     {"ls", "Lists a store's arrays and attributes", define_ls},
     {"verify", "Checks every copy of every block in a store", define_verify},
     {"checkpoint", "Copies a store's last commit into a folder of checkpoints", define_checkpoint},
+    {"drain", "Takes this host out of a running job, with no abort", define_drain},
     {"drop", "Removes arrays and saved trees from a store", define_drop},
     {"discard", "Frees the old folders that were set aside on this host", define_discard},
     {"generate", "Makes synthetic points", define_generate},

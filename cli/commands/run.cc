@@ -49,6 +49,10 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
   app.add_flag("--new", options.may_be_new,
                "Make a new store once most hosts have reported that they are empty, without "
                "waiting for all; you vouch that the others are empty too");
+  // This takes a drained host back (no gain was measured). It is off since a host that is about to
+  // be wiped must get no copies if something starts its old command. Use it once that host is to
+  // stay (journal/draining.md).
+  app.add_flag("--rejoin", options.rejoins, "Join although this host has been drained");
   // This lets hosts without disks of their own run a job (not measured). It is off since one
   // failure then takes both copies. Use it if you trust that file server with the data
   // (journal/bugs/shared-dir-keeps-both-copies-on-one-disk.md).

@@ -34,8 +34,10 @@ Task<Worker::RankInfo> recover_on_loop(Worker& worker, Attempts& attempts) {
   co_return rank_info;
 }
 
-Worker::RankInfo wait_until_running(Runtime& runtime) {
+Worker::RankInfo wait_until_running(Runtime& runtime) try {
   return runtime.wait([&](Worker& worker) { return recover_on_loop(worker, runtime.attempts()); });
+} catch (const Drained&) {
+  exit_as_drained();
 }
 
 /// A worker that was cut off, or came late, may find that the others have finished the program.

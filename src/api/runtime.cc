@@ -1,6 +1,7 @@
 #include "api/runtime.h"
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <link.h>
 #include <sched.h>
@@ -11,6 +12,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/files.h"
+#include "base/free_space.h"
 #include "base/hash.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/rollback_mark.h"
@@ -63,6 +66,13 @@ uint32_t build_id() {
   return digest;
 }
 
+uint64_t room_for_blocks(const std::string& folder) {
+  const Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::optional<FreeSpace> space = free_space_at(opened.get());
+  if (!space) return UINT64_MAX;
+  return space->available_bytes - std::min(space->available_bytes, space->headroom_bytes);
+}
+
 constexpr std::chrono::milliseconds kInterruptionPeriod{100};
 
 }  // namespace
@@ -102,6 +112,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
             if (!given.etcd_endpoints.empty()) mark_epoch(given.data_folder, raw(epoch));
           },
       .has_committed = report_commit,
+      .free_disk_bytes = [&given] { return room_for_blocks(given.data_folder); },
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {

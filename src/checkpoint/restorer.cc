@@ -21,7 +21,7 @@ OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copi
   const std::string extents = extents_of(manifest);
   std::map<ArrayId, uint64_t> counts;
   for_each_in(extents, [&](uint64_t extent, uint32_t) { ++counts[array_of(ExtentId{extent})]; });
-  const uint64_t workers = roster.size();
+  const uint64_t workers = roster.stayers();
   std::vector<std::vector<WorkerId>> partners(workers);
   std::map<ArrayId, uint64_t> placed;
   uint64_t dealt = 0;

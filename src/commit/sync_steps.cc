@@ -26,7 +26,7 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       sync_observer_(sync_observer),
       run_(run_after_commit(ledger.record())),
       may_skip_repairs_(!context.settings.leaves_two_copies),
-      commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
+      commit_point_(context, ledger, peers.stamp().generation, peers.roster().staying_machines()) {}
 
 Task<> SyncSteps::finish_repairs(Repairs& repairs) {
   if (repairs.repairer) {
@@ -128,6 +128,10 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
 
   co_await attempt.close_claims();
   co_await wait_if_curable(finish_blocks(attempt.merger(), plan, layout, delta));
+  // A derived extent's checksum covers its old blocks too, which may be on their way from a leaver.
+  if (repairs.repairer && peers_.roster().has_leavers()) {
+    co_await repairs.repairer->wait_without(plan.leaving);
+  }
   co_await record_derived(rounds_, durable_state_.store(), durable_state_.metadata(), layout,
                           changes, delta);
   if (may_lose_derived(changes)) {
@@ -135,6 +139,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   }
   if (!changes.skips_repairs()) co_await wait_if_curable(add_repairs(plan, layout, repairs));
 
+  EA_CHECK(plan.arriving.empty() || !peers_.roster().is_leaving(peers_.self()));
   const Store& store = durable_state_.store();
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
   std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });

@@ -3,6 +3,7 @@ ea_library(launcher_link
   SOURCES link/checked_json.cc link/command.cc link/folder_checks.cc link/host_resources.cc
           link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/starts.cc
           link/checkpoint_requests.cc link/lease_holder.cc link/rollback_mark.cc link/store_folder.cc
+          link/drain_request.cc
   DEPENDS ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
@@ -11,5 +12,5 @@ ea_library(launch
 
 ea_library(hosts
   SOURCES hosts/etcd_process.cc hosts/host_folder.cc hosts/host_launcher.cc hosts/host_list.cc
-          hosts/job_status.cc hosts/other_hosts.cc hosts/real_ledger_env.cc
+          hosts/host_drain.cc hosts/job_status.cc hosts/other_hosts.cc hosts/real_ledger_env.cc
   DEPENDS ea_launch ${CMAKE_DL_LIBS})

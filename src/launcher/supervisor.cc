@@ -115,7 +115,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   } catch (const UsageError& unwritten_report) {
     fail_if_successful(outcome, unwritten_report.what());
   }
-  if (outcome.exit_code == 0) {
+  if (outcome.exit_code == 0 && !is_drained_) {
     note_success(folder_, workers_.front().settings, job_end_ ? job_end_->generation : 0);
   }
   co_return outcome;
@@ -129,6 +129,7 @@ void Supervisor::note_no_start(const Outcome& outcome) try {
 }
 
 std::optional<Supervisor::Failure> Supervisor::verdict() const {
+  if (is_drained_) return std::nullopt;
   if (failure_) return failure_;
   // Past the last barrier, the other hosts' workers may be the ones to finish the job.
   const bool others_finish = job_left_ && options_.is_on_several_hosts;
@@ -154,7 +155,7 @@ std::optional<Supervisor::Failure> Supervisor::verdict() const {
 }
 
 Task<> Supervisor::keep_running(Worker& worker) {
-  while (!worker.dismissed && !failure_) {
+  while (!worker.dismissed && !failure_ && !is_drained_) {
     if (is_suspended_) {
       co_await changed_.wait();
       continue;
@@ -298,6 +299,9 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       heard.retired = true;
       note_job_left();
       break;
+    case Report::Kind::drained:
+      note_drained();
+      break;
     case Report::Kind::rerun:
       heard.wants_rerun = true;
       break;
@@ -314,6 +318,13 @@ void Supervisor::hear_of_checkpoint(const std::string& report) {
   monitor_.note_checkpoints(checkpoints_.status());
   // The workers are stopped only after a while, in which they pass the news on to other hosts.
   if (checkpoints_.why_stopped()) fail({loop_.now(), 1, *checkpoints_.why_stopped()});
+}
+
+void Supervisor::note_drained() {
+  if (std::exchange(is_drained_, true)) return;
+  monitor_.note_drained();
+  timers_.spawn(stop_all_after(kTimeToNotice));
+  changed_.notify_all();
 }
 
 void Supervisor::note_job_left() {
@@ -405,6 +416,7 @@ Exit Supervisor::exit_of_program(const Heard& heard, Exit exit) {
 
 bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
   const Heard& heard = worker.heard;
+  if (is_drained_) return false;
   const bool gave_a_cause = !heard.failure.empty();
   if (heard.wants_rerun && !gave_a_cause) return !job_left_;
   if (exit.ok() && heard.program == 0 && exit.left_children && !worker.dismissed) {

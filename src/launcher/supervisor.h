@@ -86,6 +86,9 @@ class Supervisor {
   void give_up(std::string cause) { fail({loop_.now(), 1, std::move(cause)}); }
   /// Kills a machine's workers, and never restarts them.
   void abandon(const std::string& machine);
+  /// The job goes on without this host. Its workers get a moment to end, and none is restarted.
+  void note_drained();
+  bool is_drained() const { return is_drained_; }
   std::vector<WorkerStatus> status() const;
   const monitoring::Monitor& monitor() const { return monitor_; }
   /// Whether the whole job is known to have ended, on other hosts too, in success or failure.
@@ -187,6 +190,7 @@ class Supervisor {
 
   bool any_joined_ = false;
   bool job_left_ = false;
+  bool is_drained_ = false;
   std::optional<Time> last_seen_running_;
   bool any_succeeded_ = false;
   RestOfJob* rest_ = nullptr;

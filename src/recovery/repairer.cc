@@ -43,19 +43,36 @@ Task<> Repairer::run(std::vector<ExtentId> extents) {
   finished_.notify_all();
 }
 
+/// The other workers that may have the extent. Leavers come last, since they may be slow.
+std::vector<WorkerId> Repairer::sources_of(ExtentId extent) const {
+  const auto [spare, second_spare] = layout_.spare_copies(extent);
+  std::vector sources{layout_.at(extent).other_than(peers_.self()), spare, second_spare};
+  std::erase(sources, WorkerId::none);
+  std::erase(sources, peers_.self());
+  return sources;
+}
+
+/// Takes those out of `sources` that come before the first which holds the extent.
+Task<BlockMask> Repairer::list_blocks(ExtentId extent, std::vector<WorkerId>& sources) {
+  for (; !sources.empty(); sources.erase(sources.begin())) {
+    wire::Request request;
+    request.mutable_list_blocks()->set_extent(raw(extent));
+    const Answer listing = co_await peers_.call(sources.front(), std::move(request));
+    if (listing.head.has_stored_blocks()) co_return listing.head.stored_blocks();
+  }
+  throw Malformed("block report: a source lacks its extent");
+}
+
 Task<> Repairer::rebuild(ExtentId extent) {
-  const WorkerId source = layout_.at(extent).other_than(peers_.self());
-  wire::Request request;
-  request.mutable_list_blocks()->set_extent(raw(extent));
-  const Answer listing = co_await peers_.call(source, std::move(request));
-  if (!listing.head.has_stored_blocks()) throw Malformed("block report: a source lacks its extent");
+  std::vector<WorkerId> sources = sources_of(extent);
+  const BlockMask stored = co_await list_blocks(extent, sources);
 
   TaskGroup copies(context_.loop);
   for (uint32_t position = 0; position < kExtentBlocks; ++position) {
     const BlockId block = block_at(extent, position);
-    if ((listing.head.stored_blocks() & mask_of(block)) == 0) continue;
+    if ((stored & mask_of(block)) == 0) continue;
     Buffer buffer = co_await buffers_.acquire();
-    copies.spawn(copy_block(source, block, std::move(buffer)));
+    copies.spawn(copy_block(sources, block, std::move(buffer)));
   }
   co_await copies.wait();
   if (failures_.contains(extent) || losses_.contains(extent)) co_return;
@@ -68,12 +85,17 @@ Task<> Repairer::rebuild(ExtentId extent) {
   }
 }
 
-Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer) {
+Task<> Repairer::copy_block(std::span<const WorkerId> sources, BlockId block, Buffer buffer) {
   try {
-    const Payload encoded = co_await fetch_copy(source, block, buffer);
+    const Payload encoded = co_await fetch_copy(sources, block, buffer);
+    // The leaver has noted the damage, and will leave the extent out of its next block report.
+    if (!encoded.bytes && layout_.is_derived(extent_of(block))) {
+      throw EpochAborted(describe_(block) + " is corrupt, and must be remade");
+    }
     if (!encoded.bytes) {
       throw DataUnavailable(fmt::format("{} can't be rebuilt: its only copy, at {}, is corrupt",
-                                        describe_(block), peers_.roster().describe(source)));
+                                        describe_(block),
+                                        peers_.roster().describe(sources.front())));
     }
     co_await store_.restore(block, encoded.bytes, encoded.checksum);
   } catch (const DataUnavailable&) {
@@ -83,11 +105,11 @@ Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer) {
   }
 }
 
-/// The result is empty if neither the source nor the worker with a third copy has the block intact.
-Task<Payload> Repairer::fetch_copy(WorkerId source, BlockId block, Buffer buffer) {
-  for (const WorkerId peer : {source, layout_.third_copy(extent_of(block))}) {
-    if (peer == WorkerId::none || peer == peers_.self()) continue;
-    if (peer != source) context_.counters.add(Counter::third_copies_asked);
+/// The result is empty if none of them has the block intact.
+Task<Payload> Repairer::fetch_copy(std::span<const WorkerId> sources, BlockId block,
+                                   Buffer buffer) {
+  for (const WorkerId peer : sources) {
+    if (peer != sources.front()) context_.counters.add(Counter::third_copies_asked);
     const Fetched fetched =
         co_await fetch_encoded(peers_, peer, block, wire::Fetch::DIRECT, buffer);
     if (fetched.status == wire::Fetched::DATA) co_return fetched.encoded;
@@ -119,9 +141,9 @@ Task<> Repairer::check_block(BlockId block, Buffer buffer) {
   const Store::Read read = co_await store_.read_encoded(block, Store::Version::committed, buffer);
   if (read.status != Store::Read::Status::corrupt) co_return;
   context_.counters.add(Counter::corrupt_blocks);
-  const WorkerId source = layout_.at(extent_of(block)).other_than(peers_.self());
+  const std::vector<WorkerId> sources = sources_of(extent_of(block));
   try {
-    const Payload encoded = co_await fetch_copy(source, block, buffer);
+    const Payload encoded = co_await fetch_copy(sources, block, buffer);
     bool is_mended = false;
     if (encoded.bytes) is_mended = co_await store_.mend(block, encoded.bytes);
     if (!is_mended) {
@@ -155,17 +177,20 @@ Task<> Repairer::wait() const {
   while (running_) co_await finished_.wait();
 }
 
-Task<bool> Repairer::lacks_room(std::vector<ExtentId> unwanted) {
+Task<> Repairer::wait_without(std::vector<ExtentId> unwanted) {
   unwanted_ = std::move(unwanted);
-  co_await wait();
+  return wait();
+}
+
+Task<bool> Repairer::lacks_room(std::vector<ExtentId> unwanted) {
+  co_await wait_without(std::move(unwanted));
   co_return std::ranges::any_of(failures_, [this](const auto& failure) {
     return is_wanted(failure.first) && cause_of(failure.second).kind == ErrorKind::out_of_disk;
   });
 }
 
 Task<> Repairer::finish(std::vector<ExtentId> unwanted, Staged staged) {
-  unwanted_ = std::move(unwanted);
-  co_await wait();
+  co_await wait_without(std::move(unwanted));
   for (const auto& [extent, failure] : failures_) {
     if (is_wanted(extent)) std::rethrow_exception(failure);
   }

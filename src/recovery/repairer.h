@@ -31,14 +31,18 @@ class Repairer {
   /// Waits as `finish` does, but only says whether a copy was refused for lack of room.
   Task<bool> lacks_room(std::vector<ExtentId> unwanted);
   Task<> wait() const;
+  /// Gives up the `unwanted` extents, as `finish` does, and waits for the rest.
+  Task<> wait_without(std::vector<ExtentId> unwanted);
   bool is_running() const { return running_; }
   /// Whether a copy is still missing, be it because the repair is under way or has failed.
   bool lacks_copies() const { return running_ || !failures_.empty() || !losses_.empty(); }
 
  private:
+  std::vector<WorkerId> sources_of(ExtentId extent) const;
+  Task<BlockMask> list_blocks(ExtentId extent, std::vector<WorkerId>& sources);
   Task<> rebuild(ExtentId extent);
-  Task<> copy_block(WorkerId source, BlockId block, Buffer buffer);
-  Task<Payload> fetch_copy(WorkerId source, BlockId block, Buffer buffer);
+  Task<> copy_block(std::span<const WorkerId> sources, BlockId block, Buffer buffer);
+  Task<Payload> fetch_copy(std::span<const WorkerId> sources, BlockId block, Buffer buffer);
   Task<> check_held_blocks();
   Task<> check_block(BlockId block, Buffer buffer);
   void note_loss(BlockId block);

@@ -55,6 +55,7 @@ Roster::Roster(const wire::LedgerRecord& record)
     ranks_[raw(id)] = size();
     members_.push_back({id, static_cast<int>(machine_starts_.size()) - 1, member.address(),
                         member.process(), member.has_commit(), member.shared_memory()});
+    if (!member.is_leaving()) stayers_ = size();
   }
   machine_starts_.push_back(size());
   fan_out_across_machines_ = fan_out_across(machines());
@@ -91,9 +92,10 @@ std::vector<WorkerId> Roster::children(WorkerId id) const {
 }
 
 std::vector<WorkerId> Roster::partners(WorkerId id) const {
+  if (is_leaving(id)) return {};
   const int machine = member(id).machine;
   const int after = machine_starts_[machine + 1];
-  const int elsewhere = size() - (after - machine_starts_[machine]);
+  const int elsewhere = stayers_ - (after - machine_starts_[machine]);
   const int count = elsewhere <= kMaxPartners ? elsewhere : kPartners;
   // Take even steps through the other machines' workers, shifted by this worker's index on its own
   // machine, so that every worker is the partner of about equally many.
@@ -101,7 +103,7 @@ std::vector<WorkerId> Roster::partners(WorkerId id) const {
   std::vector<WorkerId> partners;
   for (int step = 0; step < count; ++step) {
     const int offset = (place + step * elsewhere / count) % elsewhere;
-    partners.push_back(members_[(after + offset) % size()].id);
+    partners.push_back(members_[(after + offset) % stayers_].id);
   }
   return partners;
 }

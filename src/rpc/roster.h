@@ -32,6 +32,12 @@ class Roster {
 
   int size() const { return static_cast<int>(members_.size()); }
   int machines() const { return static_cast<int>(machine_starts_.size()) - 1; }
+  /// The members from this rank on are *leavers*, whose machines are being drained. They serve
+  /// their copies until the generation's only commit, and get none. Two machines always stay.
+  int stayers() const { return stayers_; }
+  int staying_machines() const { return members_.at(stayers_ - 1).machine + 1; }
+  bool has_leavers() const { return stayers_ < size(); }
+  bool is_leaving(WorkerId id) const { return rank_of(id) >= stayers_; }
   /// By rank.
   const std::vector<Member>& members() const { return members_; }
   const Member& member(WorkerId id) const { return members_.at(rank_of(id)); }
@@ -66,7 +72,7 @@ class Roster {
   std::vector<WorkerId> children(WorkerId id) const;
 
   /// An owner's *partners* are the workers that may get its backups. There are at most 32, all on
-  /// other machines.
+  /// other machines, and none is leaving.
   std::vector<WorkerId> partners(WorkerId id) const;
   /// For each machine, whether a worker there and one on this machine are partners, either way.
   std::vector<bool> partner_machines(int machine) const;
@@ -76,6 +82,7 @@ class Roster {
   std::vector<Member> members_;
   std::vector<int> ranks_;
   std::vector<int> machine_starts_;
+  int stayers_ = 0;
   int fan_out_across_machines_ = 1;
 };
 

@@ -5,6 +5,7 @@
 #include "cluster/membership/timeouts.h"
 #include "commit/derived_commit.h"
 #include "recovery/block_report.h"
+#include "recovery/draining.h"
 
 namespace epocharray {
 
@@ -201,7 +202,16 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
 
   co_await catch_up(context_, durable_state_, record, std::move(fetched));
   if (!layout_) lay_out(metadata);
+  if (roster_.has_leavers()) {
+    check_room_for_drain(*layout_, durable_state_, self(), context_.settings.disk_bytes,
+                         observer_.free_disk_bytes());
+  }
   co_await wait_until_all_have_caught_up(rounds_, lease_);
+  co_await begin_work(record);
+}
+
+Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
+  if (!rounds_.parent()) scope_.spawn(confirm_drains(ledger_, stamp().generation));
   durable_state_.note_confirmed();
   context_.settings.is_marked = context_.settings.has_opening = true;
   const checkpoint::Restorer::Commit commit =

@@ -22,6 +22,7 @@ class GenerationState {
     std::function<void()> changed;
     std::function<void(std::exception_ptr)> disk_failed;
     SyncObserver& sync_observer;
+    std::function<uint64_t()> free_disk_bytes;  ///< As in Worker::Hooks.
   };
 
   /// The ledger's record must list this worker.
@@ -85,6 +86,7 @@ class GenerationState {
 
  private:
   Task<> assemble(wire::LedgerRecord record);
+  Task<> begin_work(const wire::LedgerRecord& record);
   Task<> watch(WorkerId neighbour);
   void note_silent(WorkerId worker);
   void block(std::string obstacle, int fewest_copies);

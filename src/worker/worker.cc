@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/free_space.h"
+#include "ledger/record/drains.h"
 #include "ledger/record/inputs.h"
 #include "ledger/record/transitions.h"
 
@@ -103,7 +104,7 @@ Task<> Worker::open() {
 Task<> Worker::serve_generation() {
   GenerationState::Observer observer{[this] { on_change(); },
                                      [this](const std::exception_ptr& error) { stop_for(error); },
-                                     *hooks_.sync_observer};
+                                     *hooks_.sync_observer, hooks_.free_disk_bytes};
   // A disk that is at the last commit has prepared every commit so far, and each of those has
   // dropped its changed blocks from the cache. Otherwise any cached block may be stale.
   if (!durable_state_->has_last_commit(ledger_.record())) {
@@ -237,6 +238,9 @@ void Worker::set_abort_cause(bool has_commit) {
     abort_cause = {ErrorKind::fenced,
                    fmt::format("the job has gone on to epoch {} without worker {}",
                                record.commit_epoch(), context_.settings.name)};
+  } else if (is_own_generations && record.cause().is_for_drain()) {
+    abort_state_.pass(std::move(abort_cause));
+    return on_change();
   } else {
     context_.counters.add(Counter::aborts);
     // If later generations have ended too, the recorded cause is theirs. It is no reason not to
@@ -490,6 +494,9 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Durati
 }
 
 Task<wire::SavePoll> Worker::poll(std::string loop, wire::SavePoll mine) {
+  // Only the root's record is up to date.
+  mine.set_is_awaited(generation_state_ && drain_awaits_commit(ledger_.record()) &&
+                      !generation_state_->roster().parent(generation_state_->self()));
   const std::function<Task<wire::Changes>(Attempt&)> meet = [&](Attempt& attempt) {
     wire::Changes part;
     part.mutable_outcome()->mutable_step()->set_name(fmt::format("the loop '{}'", loop));

@@ -137,6 +137,8 @@ class Worker {
     std::function<void(Epoch)> has_saved = [](Epoch) {};
     /// A sync is about to return.
     std::function<void(bool is_of_phase)> has_committed = [](bool) {};
+    /// How much of the data folder's file system blocks may still take.
+    std::function<uint64_t()> free_disk_bytes = [] { return UINT64_MAX; };
     std::shared_ptr<SyncObserver> sync_observer = std::make_shared<SyncObserver>();
   };
 

@@ -85,6 +85,9 @@ class Hosts:
                            "--secret-file", self.secret_file, *arguments,
                            wrapper=[*limits, *self.wrapper(host)], env=env)
 
+    def drain(self, host):
+        return self._start("drain", "--dir", self.folder(host), wrapper=self.wrapper(host), env=None)
+
     def launch_all(self, *arguments, among=None, env=None):
         """{host: its launcher}"""
         hosts = range(len(self.addresses)) if among is None else among

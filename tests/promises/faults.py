@@ -14,7 +14,8 @@ import subprocess
 import sys
 import time
 
-from harness import TEST_PROGRAMS, send
+from harness import TEST_PROGRAMS, send, wait_until
+from job import PATIENCE_S
 from means import Means
 
 FEWEST_MACHINES = 3
@@ -30,7 +31,8 @@ def fault(method):
 
 class Faults(Means):
     def possible(self, kind):
-        if kind in ("lose_machine", "lose_etcd_leader", "wipe_two_a_commit_apart"):
+        if kind in ("lose_machine", "lose_etcd_leader", "wipe_two_a_commit_apart",
+                    "crash_during_drain"):
             return len(self._job.machines) > FEWEST_MACHINES
         if kind in ("power_loss", "power_loss_everywhere", "hang_disk", "fail_disk", "fill_disk"):
             return bool(self._job.disks)
@@ -499,3 +501,33 @@ class Faults(Means):
         with self._down(host):
             os.truncate(self._hosts.launcher_folder(host) / "worker-0" / "blocks", 0)
         self._then_lose_another(host)
+
+    # Drains
+
+    def _drain(self, hosts, meanwhile=lambda: None):
+        """Their folders go as soon as the command allows it. The operator then takes them back."""
+        job = self._job
+        drains = {host: self._hosts.drain(host) for host in hosts}
+        meanwhile()
+        for host, drain in drains.items():
+            if drain.wait(PATIENCE_S) != 0:
+                assert re.search("its launcher has ended|no job is running", drain.stderr)
+                launcher = job.launchers[host]
+                wait_until(lambda it=launcher: it.workers() or it.process.poll() is not None,
+                           "its next launcher", PATIENCE_S)
+                self._hosts.drain(host).succeeds(PATIENCE_S)
+            job.crash(host)
+            job.wipe(host)
+        job.goes_on()
+        job.launch(*hosts, resume=True, options=["--rejoin"])
+
+    @fault
+    def drain_machines(self):
+        self._drain(self._two_hosts()[:1 + (len(self._job.machines) > FEWEST_MACHINES)])
+
+    @fault
+    def crash_during_drain(self):
+        def crash():
+            self._sleep(0, 1.5)
+            self._random.choice([self.kill_root, self.kill_worker, self.crash_everything])()
+        self._drain([self._host()], crash)

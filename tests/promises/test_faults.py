@@ -64,6 +64,14 @@ def test_workers_that_share_a_host_may_stop_and_die_at_any_instruction(folder):
     assert verdict.counts["reached_neighbour_copies"] and verdict.counts["reached_neighbour_file_reads"]
 
 
+def test_hosts_are_drained_and_wiped_also_amid_crashes(folder):
+    kinds = ["drain_machines", "crash_during_drain"]
+    with Job(folder, Shape(machines=4, spares=0, workers_per_host=1, cache_mib=4)) as job:
+        torment(job, 0, kinds, len(kinds), collections.Counter())
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+
+
 def test_files_that_are_damaged_under_a_host_are_no_copy(folder):
     kinds = ["remove_live_folder", "truncate_live_file"]
     with Job(folder, Shape(machines=3, spares=0, workers_per_host=1)) as job:

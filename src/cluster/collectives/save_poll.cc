@@ -13,6 +13,7 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other) {
   into.set_has_work(into.has_work() || other.has_work());
   into.set_is_recovering(into.is_recovering() || other.is_recovering());
   into.set_needs_room(into.needs_room() || other.needs_room());
+  into.set_is_awaited(into.is_awaited() || other.is_awaited());
   into.set_threads(into.threads() + other.threads());
   into.set_cores(into.cores() + other.cores());
   into.set_phase_s(into.phase_s() + other.phase_s());
@@ -40,7 +41,7 @@ double idle_seconds_of_save(const wire::SavePoll& all) {
 bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
   if (all.is_recovering()) return false;
-  return all.needs_room() ||
+  return all.needs_room() || all.is_awaited() ||
          idle_seconds_of_save(all) <= kMostIdleShare * all.phase_s() / all.threads();
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/membership/timeouts.h"
+#include "ledger/record/drains.h"
 #include "ledger/record/transitions.h"
 
 namespace epocharray {
@@ -34,6 +35,7 @@ Task<bool> Admission::join() {
     const uint64_t generation = record.generation();
     const bool has_commit = co_await check_disk_(record);
     if (record.generation() != generation) continue;  // Another task has read a newer record.
+    if (has_left(record, context_.settings.machine)) throw Drained();
     if (job_is_over()) co_return false;
     if (is_displaced(record, launch)) {
       co_await wait_to_take_back(pause);

@@ -13,6 +13,11 @@ struct Outdated : Fenced {
   Outdated() : Fenced("later hosts have gone on with the job, so this worker starts again") {}
 };
 
+/// The worker's machine has left the job for good.
+struct Drained : Fenced {
+  Drained() : Fenced("this host has been drained") {}
+};
+
 /// It reads the ledger again and again, and does what the record calls for:
 ///
 ///   its job is displaced                       takes the store back, once the other can't use it
@@ -47,7 +52,7 @@ class Admission {
   /// Returns true once the ledger's record lists this process in a generation that is new to it,
   /// and false if its job is over. Throws Fenced if another process has taken its place, and
   /// UsageError if another job is running, or the last run is not this worker's to resume. It may
-  /// also throw Outdated.
+  /// also throw Outdated or Drained.
   Task<bool> join();
   /// Why this worker can only wait for its job's other hosts. Empty if nothing holds it up.
   std::string obstacle() const { return registrar_.obstacle(); }

@@ -8,6 +8,7 @@
 
 #include "cluster/membership/reach.h"
 #include "cluster/membership/timeouts.h"
+#include "ledger/record/drains.h"
 #include "ledger/record/exclusion.h"
 #include "ledger/record/retry_limit.h"
 #include "ledger/record/transitions.h"
@@ -54,6 +55,8 @@ Task<> Registrar::advance(bool has_commit) {
     if (!posted) co_return;
     view_change_ = {generation, now, now + time_to_first_look(), now};
   }
+  // It registers only to give up its lease.
+  if (is_drained_for_good(ledger_.record(), context_.settings.machine)) co_return;
   if (context_.loop.now() >= view_change_.next_look) co_await try_finishing();
 }
 
@@ -136,10 +139,10 @@ Task<> Registrar::try_finishing() {
     co_return;
   }
   if (!continues_job(ledger_.record(), registrations, settings) &&
-      joining.size() < settings.expected_workers) {
+      joining.size() < expected_workers(ledger_.record(), settings)) {
     context_.log(LogLevel::warning,
                  fmt::format("only {} of {} workers joined within the start timeout",
-                             joining.size(), settings.expected_workers));
+                             joining.size(), expected_workers(ledger_.record(), settings)));
   }
   const std::string refusal = co_await finish(joining, std::set<uint64_t>());
   if (!refusal.empty()) co_return co_await finish_without_newcomers(joining, refusal);

@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "ledger/record/drains.h"
 #include "ledger/record/runs.h"
 
 namespace epocharray {
@@ -73,7 +74,7 @@ Duration shortest_window(const wire::LedgerRecord& record, const Settings& setti
 bool all_registered(const wire::LedgerRecord& record,
                     std::span<const wire::Registration> registrations, const Settings& settings) {
   if (!continues_job(record, registrations, settings) &&
-      (registrations.size() < settings.expected_workers ||
+      (registrations.size() < expected_workers(record, settings) ||
        count_of_job(record, registrations) > 0)) {
     return false;
   }
@@ -137,7 +138,7 @@ Duration registration_window(const wire::LedgerRecord& record,
   // workers may be alive, and need time to notice the view change.
   const Duration to_registration = 2 * settings.failure_timeout;
   const size_t of_job = count_of_job(record, registrations);
-  const bool are_all_here = registrations.size() - of_job >= settings.expected_workers;
+  const bool are_all_here = registrations.size() - of_job >= expected_workers(record, settings);
   const Duration window = are_all_here ? to_registration + shortest_window(record, settings)
                                        : Duration(settings.start_timeout);
   if (of_job == 0) return window;

@@ -157,6 +157,7 @@ Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<Extent
                         prepared_.SerializeAsString()};
   co_await store_->prepare(std::move(record));
   // Old and new versions are both on the disk now.
+  bytes_at_last_prepare_ = store_->bytes_of_blocks();
   context_.counters.set(Counter::prepared_disk_bytes, store_->allocated_bytes());
   context_.counters.raise_to(Counter::peak_disk_bytes, store_->allocated_bytes());
 }

@@ -58,6 +58,8 @@ class DurableState {
   /// Whether that commit is known to be recorded on enough machines (commit_confirmation.h).
   bool is_confirmed() const { return is_confirmed_; }
   void note_confirmed() { is_confirmed_ = true; }
+  /// What the old and the new blocks took together, when this process last prepared an epoch.
+  uint64_t bytes_at_last_prepare() const { return bytes_at_last_prepare_; }
 
  private:
   const wire::Incarnation& incarnation() const { return metadata_.ledger().incarnation(); }
@@ -69,6 +71,7 @@ class DurableState {
   std::unique_ptr<Store> store_;
   Metadata metadata_;
   wire::Delta prepared_;
+  uint64_t bytes_at_last_prepare_ = 0;
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
   Epoch job_began_at_{context_.settings.job_began_at};

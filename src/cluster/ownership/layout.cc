@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/hash.h"
 #include "base/malformed.h"
 #include "base/run_list.h"
 
@@ -32,7 +33,7 @@ class Layout::Holdings {
         missing_(roster.size(), RunReader({})),
         machine_if_complete_(size_t{UINT16_MAX} + 1, kIncomplete) {
     for (const Roster::Member& member : roster.members()) {
-      machine_if_complete_[raw(member.id)] = member.machine;
+      if (!roster.is_leaving(member.id)) machine_if_complete_[raw(member.id)] = member.machine;
     }
     for (const wire::BlockReport::Holding& holding : block_report.holdings()) {
       const WorkerId worker{static_cast<uint16_t>(holding.worker())};
@@ -55,7 +56,7 @@ class Layout::Holdings {
            (extra_.empty() || !extra_.contains(extent));
   }
 
-  /// The members that hold the extent: its owner and its backup first, if they do.
+  /// The members that hold the extent: its owner and its backup first, and leavers last.
   Workers sources(ExtentId extent, Placement placement) {
     Workers sources;
     for (const WorkerId worker : {placement.owner, placement.backup}) {
@@ -65,6 +66,10 @@ class Layout::Holdings {
     }
     if (const auto extra = extra_.find(extent); extra != extra_.end()) {
       sources.insert(sources.end(), extra->second.begin(), extra->second.end());
+    }
+    if (roster_.has_leavers()) {
+      std::ranges::stable_partition(sources,
+                                    [&](WorkerId one) { return !roster_.is_leaving(one); });
     }
     return sources;
   }
@@ -113,7 +118,7 @@ bool Layout::is_safe(Placement placement) const {
 
 void Layout::forget_amendments() {
   amendments_ = {};
-  third_copies_ = {};
+  spare_copies_ = {};
   replaced_ = {};
   unavailable_.clear();
   needs_rebuilding_ = false;
@@ -129,7 +134,7 @@ void Layout::set(ExtentId extent, Placement from, Placement to) {
 }
 
 void Layout::amend(const wire::BlockReport& block_report) {
-  const auto& members = roster_.members();
+  const auto members = std::span(roster_.members()).first(roster_.stayers());
   const int64_t share = fair_share();
   const bool rebalance = share >= kMinShareToRebalance &&
                          std::any_of(members.begin(), members.end(),
@@ -144,23 +149,17 @@ void Layout::amend(const wire::BlockReport& block_report) {
     if (sources.empty()) {
       unavailable.add(raw(extent));
       const WorkerId stand_in = members[raw(extent) % members.size()].id;
-      return set(extent, placement, restore_copies({stand_in}, {&stand_in, 1}));
+      return set(extent, placement, restore_copies(extent, {stand_in}, {&stand_in, 1}));
     }
-    Placement amended = restore_copies(placement, sources);
+    Placement amended = restore_copies(extent, placement, sources);
     if (rebalance && amended == placement && sources.size() >= 2 &&
         placement == Placement{sources[0], sources[1]}) {
       amended = share_with_newcomer(placement, share);
     }
     // With one machine left the job waits, and never uses this layout.
     EA_CHECK(is_safe(amended) || roster_.machines() == 1);
-    const auto holders =
-        std::ranges::count_if(sources, [&](WorkerId one) { return amended.includes(one); });
-    EA_CHECK(holders > 0);
-    needs_rebuilding_ |= holders < copies_;
     set(extent, placement, amended);
-    const auto third_copy = std::find_if(
-        sources.begin(), sources.end(), [&](WorkerId source) { return !amended.includes(source); });
-    if (third_copy != sources.end()) third_copies_.set(extent, {*third_copy});
+    note_copies(extent, amended, sources);
   });
   unavailable_ = unavailable.finish();
   RunWriter lost;
@@ -168,9 +167,25 @@ void Layout::amend(const wire::BlockReport& block_report) {
   lost_ = merge_runs(lost_, lost.finish());
 }
 
+void Layout::note_copies(ExtentId extent, Placement amended, std::span<const WorkerId> sources) {
+  Workers spares;
+  std::ranges::copy_if(sources, std::back_inserter(spares),
+                       [&](WorkerId source) { return !amended.includes(source); });
+  const size_t holders = sources.size() - spares.size();
+  EA_CHECK(holders > 0 || roster_.is_leaving(sources.front()));
+  needs_rebuilding_ |= holders < (is_derived(extent) ? 1 : copies_);
+  if (spares.empty()) return;
+  spares.resize(2, WorkerId::none);
+  spare_copies_.set(extent, {spares[0], spares[1]});
+}
+
 void Layout::amend_derived(ExtentId extent, Placement placement,
                            std::span<const WorkerId> sources) {
-  if (!sources.empty()) return set(extent, placement, {sources.front()});
+  if (!sources.empty()) {
+    const Placement amended{first_replica(extent, sources)};
+    if (amended.owner != sources.front()) note_copies(extent, amended, sources);
+    return set(extent, placement, amended);
+  }
   newly_lost_.set(extent, placement);
   replaced_.move(placement, {});
   has_damaged_copies_ |= roster_.contains(placement.owner) || roster_.contains(placement.backup);
@@ -181,7 +196,7 @@ int64_t Layout::fair_share() const {
   for (size_t id = 1; id < roster_.id_limit(); ++id) {
     extents += committed_.tally().owned(WorkerId{static_cast<uint16_t>(id)});
   }
-  return extents * copies_ / roster_.size();
+  return extents * copies_ / roster_.stayers();
 }
 
 /// The measure by which repairs are spread over the workers. The next commit waits for the last
@@ -193,11 +208,25 @@ int64_t Layout::burden(WorkerId worker) const {
   return committed_.tally().held(worker) + (is_new ? 1 : kWeightOfRepair) * replaced_.held(worker);
 }
 
-Placement Layout::restore_copies(Placement placement, std::span<const WorkerId> sources) const {
-  const WorkerId survivor = sources.front();
+/// The first source, unless that is leaving. Otherwise the least burdened of a few that stay.
+WorkerId Layout::first_replica(ExtentId extent, std::span<const WorkerId> sources) const {
+  if (!roster_.is_leaving(sources.front())) return sources.front();
+  std::array<WorkerId, 4> drawn{};
+  uint64_t random = raw(extent);
+  for (WorkerId& worker : drawn) {
+    random = scramble(random + 1);
+    worker = roster_.members()[random % roster_.stayers()].id;
+  }
+  return std::ranges::min(drawn, {}, [this](WorkerId worker) { return burden(worker); });
+}
+
+Placement Layout::restore_copies(ExtentId extent, Placement placement,
+                                 std::span<const WorkerId> sources) const {
+  const WorkerId survivor = first_replica(extent, sources);
   if (copies_ == 1 || roster_.machines() == 1) return {survivor};
   const auto is_elsewhere = [&](WorkerId worker) {
-    return roster_.contains(worker) && !roster_.same_machine(worker, survivor);
+    return roster_.contains(worker) && !roster_.is_leaving(worker) &&
+           !roster_.same_machine(worker, survivor);
   };
 
   // The best choice for the second replica is a worker that has a copy already. Next best is the

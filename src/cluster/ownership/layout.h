@@ -15,7 +15,9 @@ namespace epocharray {
 /// are used at once, and the next commit makes them part of the map.
 ///
 /// Each amended placement names at least one worker that holds the extent already. The other one
-/// may have to rebuild it, and answers "not here" until it has.
+/// may have to rebuild it, and answers "not here" until it has. No placement names a leaver,
+/// though. If only leavers hold an extent, all of its replicas rebuild it from those
+/// `spare_copies`.
 ///
 /// The exception is an unavailable extent, which no member holds. It gets two stand-ins that always
 /// answer "not here", so every way of reading it ends in DataUnavailable. No commit records them.
@@ -35,9 +37,12 @@ class Layout {
   void forget_amendments();
 
   Placement at(ExtentId extent) const;
-  /// A member outside the placement that keeps a copy until the commit, if there is one. It is the
-  /// last resort when the new replica has no copy yet, and the other replica's copy is corrupt.
-  WorkerId third_copy(ExtentId extent) const { return third_copies_.at(extent).owner; }
+  /// The members outside the placement that keep a copy until the commit, or `none`. They are the
+  /// last resort when no replica has a sound copy yet.
+  std::array<WorkerId, 2> spare_copies(ExtentId extent) const {
+    const Placement spares = spare_copies_.at(extent);
+    return {spares.owner, spares.backup};
+  }
   const OwnershipMap& amendments() const { return amendments_; }
   /// Whether a replica lacked its extent in the block report, and there has been no commit since.
   bool needs_rebuilding() const { return needs_rebuilding_; }
@@ -76,7 +81,10 @@ class Layout {
   class Holdings;
 
   int64_t burden(WorkerId worker) const;
-  Placement restore_copies(Placement placement, std::span<const WorkerId> sources) const;
+  Placement restore_copies(ExtentId extent, Placement placement,
+                           std::span<const WorkerId> sources) const;
+  WorkerId first_replica(ExtentId extent, std::span<const WorkerId> sources) const;
+  void note_copies(ExtentId extent, Placement amended, std::span<const WorkerId> sources);
   Placement share_with_newcomer(Placement placement, int64_t fair_share) const;
   int64_t fair_share() const;
   void set(ExtentId extent, Placement from, Placement to);
@@ -90,7 +98,7 @@ class Layout {
   std::string lost_;
   bool has_damaged_copies_ = false;
   OwnershipMap amendments_;
-  OwnershipMap third_copies_;
+  OwnershipMap spare_copies_;
   Tally replaced_;  // By how much the amendments change the map's tally.
   std::string unavailable_;
   bool needs_rebuilding_ = false;

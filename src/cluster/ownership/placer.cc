@@ -23,15 +23,22 @@ Placer::Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits)
     : loop_(loop), layout_(layout), self_(self), limits_(std::move(limits)) {}
 
 bool Placer::is_within_share(int64_t extents) const {
-  const double share = static_cast<double>(limits_.declared_extents()) / layout_.roster().size();
+  const double share = static_cast<double>(limits_.declared_extents()) / layout_.roster().stayers();
   return static_cast<double>(extents) < share * kShareSlack + kExtraExtents;
 }
 
 bool Placer::has_room_for(int64_t extents) const {
-  return is_within_share(extents) && !limits_.disk_is_filling() && !limits_.is_slow(self_);
+  return is_within_share(extents) && takes_copies();
+}
+
+bool Placer::takes_copies() const {
+  return !layout_.roster().is_leaving(self_) && !limits_.disk_is_filling() &&
+         !limits_.is_slow(self_);
 }
 
 Placement Placer::choose(WorkerId preferred, WorkerId reader) {
+  if (layout_.roster().is_leaving(preferred)) preferred = WorkerId::none;
+  if (layout_.roster().is_leaving(reader)) reader = WorkerId::none;
   if (reader != WorkerId::none && limits_.is_slow(reader)) reader = WorkerId::none;
   if (preferred != WorkerId::none && preferred != self_ && !limits_.is_slow(preferred) &&
       is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
@@ -48,7 +55,7 @@ Placement Placer::choose(WorkerId preferred, WorkerId reader) {
 /// anyway, or if the program has asked for it. Otherwise there would be more pairs of machines
 /// whose simultaneous loss loses data.
 bool Placer::may_back_up(WorkerId owner, bool is_asked) {
-  if (layout_.copies() == 1 || limits_.disk_is_filling() || limits_.is_slow(self_)) return false;
+  if (layout_.copies() == 1 || !takes_copies()) return false;
   if (is_asked) return !layout_.roster().same_machine(owner, self_);
   return shares_data_with(layout_.roster().member(owner).machine);
 }
@@ -93,10 +100,11 @@ Placement Placer::place_at(WorkerId owner, WorkerId reader) {
 }
 
 WorkerId Placer::lighter_of_two() {
-  const auto& members = layout_.roster().members();
+  const auto members = std::span(layout_.roster().members()).first(layout_.roster().stayers());
   if (members.size() == 1) return self_;
+  const size_t others = members.size() - (layout_.roster().is_leaving(self_) ? 0 : 1);
   const auto another = [&] {
-    const size_t step = 1 + loop_.random() % (members.size() - 1);
+    const size_t step = 1 + loop_.random() % others;
     return members[(layout_.roster().rank_of(self_) + step) % members.size()].id;
   };
   const auto load = [&](WorkerId worker) {

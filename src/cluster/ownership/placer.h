@@ -44,6 +44,7 @@ class Placer {
  private:
   bool is_within_share(int64_t extents) const;
   bool has_room_for(int64_t extents) const;
+  bool takes_copies() const;
   bool may_back_up(WorkerId owner, bool is_asked);
   bool shares_data_with(int machine);
   bool admit_machine(int machine);

@@ -68,8 +68,9 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
     co_return into;
   }
   // A damaged copy of a derived extent stays on the disk until the next commit.
-  const bool is_given_up =
-      layout_.is_derived(extent_of(block)) && !placement.includes(peers_.self());
+  const bool is_given_up = layout_.is_derived(extent_of(block)) &&
+                           !placement.includes(peers_.self()) &&
+                           layout_.spare_copies(extent_of(block)).front() != peers_.self();
   if (!store_.holds(extent_of(block)) || is_given_up) {
     co_return co_await from_peers(block, placement, into);
   }
@@ -99,10 +100,10 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
 Task<Buffer> Fetcher::from_peers(BlockId block, Placement placement, Buffer into) {
   const Buffer found = co_await from_either_replica(block, placement, into);
   if (found) co_return found;
-  if (const WorkerId third_copy = layout_.third_copy(extent_of(block));
-      third_copy != WorkerId::none && third_copy != peers_.self()) {
+  for (const WorkerId spare : layout_.spare_copies(extent_of(block))) {
+    if (spare == WorkerId::none || spare == peers_.self()) continue;
     context_.counters.add(Counter::third_copies_asked);
-    const bool is_there = co_await routes_.from_replica(third_copy, block, into);
+    const bool is_there = co_await routes_.from_replica(spare, block, into);
     if (is_there) co_return into;
   }
   throw_unavailable(block, placement);

@@ -209,7 +209,7 @@ Task<> EtcdProcess::run_once() {
   watching.spawn(watch_means_to_connect(process));
   const Exit exit = co_await process.wait();
   trouble_ = exit.describe() + fatal_line;
-  if (!is_failing_)
+  if (!is_failing_ && !expects_removal_)
     monitoring::announce(LogLevel::warning, "this host's member of the ledger " + trouble_);
   is_failing_ = true;
 }

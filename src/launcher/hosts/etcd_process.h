@@ -33,6 +33,7 @@ class EtcdProcess {
   /// Starts the only member of a new cluster.
   void start_new_cluster(uint64_t token);
   void erase();
+  void expect_removal(bool is_expected) { expects_removal_ = is_expected; }
 
  private:
   void run_with(std::vector<std::string> cluster_flags);
@@ -53,6 +54,7 @@ class EtcdProcess {
   bool has_process_ = false;
   bool was_healthy_ = false;
   bool is_failing_ = false;
+  bool expects_removal_ = false;
   std::string trouble_;
   /// The flags that tell etcd which cluster to join or create.
   std::vector<std::string> cluster_flags_;

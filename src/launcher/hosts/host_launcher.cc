@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
+#include "launcher/hosts/host_drain.h"
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/other_hosts.h"
 #include "launcher/hosts/real_ledger_env.h"
@@ -157,7 +158,12 @@ class HostLauncher final : LedgerAgent::Workers {
         server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
                 [this](std::string_view path) { return answer(path); }),
         agent_(loop, env_, *this, agent_options(hosts, options, folder, workers)),
-        other_hosts_(loop, env_, agent_, workers.front()) {
+        other_hosts_(loop, env_, agent_, workers.front()),
+        drain_(loop, agent_, supervisor_, folder.path(), [this] {
+          Settings settings = first_worker_;
+          refresh(settings);
+          return settings;
+        }) {
     supervisor_.on_running([this] { folder_.note_caught_up(); });
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
@@ -173,6 +179,8 @@ class HostLauncher final : LedgerAgent::Workers {
   Task<> run() {
     if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
     co_await wait_for_ledger();
+    if (options_.rejoins) co_await drain_.rejoin();
+    drain_.serve_requests();
     for (const fs::path folder : agent_.folders_of_hosts()) {
       if (!folder.empty()) recall_starts(folder / first_worker_.host, first_worker_);
     }
@@ -181,6 +189,7 @@ class HostLauncher final : LedgerAgent::Workers {
     outcome_ = co_await supervisor_.run(&other_hosts_);
     reopening_.clear();
     stage_ = Stage::concluding;
+    if (supervisor_.is_drained()) co_return co_await leave_as_drained();
     if (!stopping_) co_await note_ending();
     if (const std::optional<JobEnd> end = supervisor_.own_end(); end && outcome_.exit_code == 0) {
       co_await other_hosts_.record_success(*end);
@@ -189,6 +198,18 @@ class HostLauncher final : LedgerAgent::Workers {
     if (outcome_.exit_code == 0 && !stopping_) co_await agent_.update_known_hosts();
     stage_ = Stage::lingering;
     if (!stopping_) co_await linger();
+    if (supervisor_.is_drained()) co_await drain_.leave();
+    finish();
+  }
+
+  Task<> leave_as_drained() {
+    co_await drain_.leave();
+    if (supervisor_.is_welcome()) {
+      monitoring::announce(LogLevel::info, "this host is drained, and the job goes on without it");
+    } else {
+      outcome_ = {.exit_code = 2,
+                  .cause = "this host has been drained. To take it back, start it with --rejoin"};
+    }
     finish();
   }
 
@@ -393,6 +414,7 @@ class HostLauncher final : LedgerAgent::Workers {
   HttpServer server_;
   LedgerAgent agent_;
   OtherHosts other_hosts_;
+  HostDrain drain_;
   Scope noting_;
   Scope reopening_;
   Scope scope_{[this](std::exception_ptr error) {

@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, order, state, store,
                                    binding, member, offer_id, offer, listed, empty_since, proposal,
                                    promised, obstacle, has_failed, busy, is_at_work, lacks_ledger,
-                                   generation, epoch, is_welcome, job_is_over, age_ms,
+                                   generation, epoch, is_welcome, job_is_over, is_leaving, age_ms,
                                    workers_age_ms)
 
 namespace {

@@ -46,6 +46,9 @@ class RealLedgerEnv final : public LedgerEnv {
   std::string member_trouble() const override { return member_ ? member_->trouble() : ""; }
   void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
   void erase_member() override;
+  void expect_removal_of_member(bool is_expected) override {
+    if (member_) member_->expect_removal(is_expected);
+  }
   Task<LedgerBinding> create_ledger(ClusterStatus status, wire::LedgerRecord record) override;
   EtcdApi& etcd(const LedgerBinding& binding) override;
   EtcdApi& local_etcd(uint64_t ledger) override;

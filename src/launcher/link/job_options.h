@@ -44,6 +44,8 @@ struct JobOptions {
   bool rebuild_ledger = false;
   /// On several hosts: make a new store even if some hosts have not said that they are empty.
   bool may_be_new = false;
+  /// On several hosts: take part even if this host has been drained.
+  bool rejoins = false;
   /// This launcher runs only one host's part of the job.
   bool is_on_several_hosts = false;
   /// Those of --hosts.

@@ -69,7 +69,7 @@ void report_checkpoint(const std::string& news);
 /// Tells the launcher the code that exit() was given, which a wrapper script may lose.
 void report_exit(int code);
 
-// These three end the process with kExitRestartMe, so that a script around it does not go on as if
+// These four end the process with kExitRestartMe, so that a script around it does not go on as if
 // the program had run.
 
 /// The worker's disk has failed. Another process may fare better.
@@ -79,6 +79,8 @@ void report_exit(int code);
 [[noreturn]] void exit_to_start_again(const std::string& why);
 /// The worker was cut off, or came late, and the others have finished the program.
 [[noreturn]] void retire();
+/// The worker's host has been drained, and the others go on with the program.
+[[noreturn]] void exit_as_drained();
 
 /// This host can't do the job's work. Its launcher fails with `cause`, while the other hosts only
 /// see it go.
@@ -118,6 +120,7 @@ struct Report {
     job_end,
     left,
     retired,
+    drained,
     rerun,
     exit,
     checkpoint,

@@ -144,6 +144,7 @@ MemberHealth Controller::health_of(const EtcdMember& member) {
   MemberHealth health{member};
   if (const auto found = hosts_.find(member.host); found != hosts_.end()) {
     const LauncherStatus& host = found->second;
+    health.is_leaving = host.is_leaving;
     const bool is_there = host.binding.member_id == member.id && host.member != MemberState::none;
     if (is_there && host.member == MemberState::healthy) {
       down_since_.erase(member.id);
@@ -169,6 +170,7 @@ std::vector<std::string> Controller::find_spares() const {
   for (const std::string& name : setup_.known_hosts) {
     const auto host = hosts_.find(name);
     if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;
+    if (host->second.is_leaving) continue;
     if (std::ranges::count(status_.members, name, &EtcdMember::host) != 0) continue;
     if (job_runs && !host->second.is_welcome && std::ranges::count(setup_.listed_hosts, name) == 0)
       continue;
@@ -237,6 +239,13 @@ Task<> Controller::check_own_member(std::vector<EtcdMember> members) {
   if (!is_sound) throw std::runtime_error("no other member agrees with this host's");
 }
 
+/// A leader that removed itself would leave the ledger without one until an election.
+Task<> Controller::hand_over() {
+  for (const EtcdMember& member : other_voters(status_.members, setup_.self.host)) {
+    if (!health_of(member).is_leaving) co_return co_await etcd_.hand_leadership_to(member.id);
+  }
+}
+
 Task<> Controller::carry_out(Reconfiguration change) {
   if (change.step == Step::none || change.step == Step::wait) co_return;
   if (change.step != Step::remove) co_await check_own_member(status_.members);
@@ -253,6 +262,8 @@ Task<> Controller::carry_out(Reconfiguration change) {
     co_await etcd_.add_learner(member.host);
   } else if (change.step == Step::promote) {
     co_await etcd_.promote(member.id);
+  } else if (member.host == setup_.self.host && setup_.self.is_leaving) {
+    co_await hand_over();
   } else {
     co_await etcd_.remove(member.id);
     if (down_since_.erase(member.id) == 0) co_return;

@@ -42,6 +42,7 @@ class Controller {
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;
   Task<> check_own_member(std::vector<EtcdMember> members);
+  Task<> hand_over();
   Task<> carry_out(Reconfiguration change);
 
   Loop& loop_;

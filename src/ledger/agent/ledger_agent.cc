@@ -22,6 +22,8 @@ constexpr Duration kSlowestPoll = 4s;
 constexpr Duration kGrace = 10s;
 /// How long a host that could open the store leaves that to each one before it.
 constexpr Duration kTurnToOpen = 2s;
+/// The controller asks the hosts that could take a member more often than this.
+constexpr Duration kTimeToBeHeard = 400ms;
 /// The first hosts of the list are the *seeds*, and poll each other. Every other host polls one
 /// seed and a few neighbours, because polls between all pairs would swamp a job of hundreds of
 /// hosts.
@@ -136,6 +138,17 @@ bool LedgerAgent::is_needed_by_others() const {
   if (self_.state != State::ready) return !self_.has_failed;
   return options_.at_site ? created_ledger_at_.has_value()
                           : env_.member_state() != MemberState::none;
+}
+
+void LedgerAgent::set_leaving(bool is_leaving) {
+  if (!std::exchange(self_.is_leaving, is_leaving)) leaving_since_ = loop_.now();
+  env_.expect_removal_of_member(is_leaving);
+}
+
+bool LedgerAgent::may_leave() const {
+  if (options_.at_site || self_.state == State::searching) return true;
+  return self_.state == State::ready && read_at_ >= leaving_since_ + kTimeToBeHeard &&
+         std::ranges::count(self_.binding.members, options_.self, &EtcdMember::host) == 0;
 }
 
 // ---- Asking other launchers
@@ -436,7 +449,7 @@ Task<> LedgerAgent::check_ledger() {
     if (newest.number > self_.binding.number && !workers_.are_running())
       co_return co_await leave_ledger("the store has been opened again without this host");
     newest.member_id = self_.binding.member_id;
-    if (!reading_ && newest.ledger == self_.binding.ledger &&
+    if (!is_answering && newest.ledger == self_.binding.ledger &&
         newest.revision > self_.binding.revision)
       co_return bind(newest);
   }
@@ -473,12 +486,13 @@ bool LedgerAgent::is_beyond_hope(const Answers& answers) {
     if (host == nullptr) {
       ++silent;
     } else if (host->binding.member_id != member.id || host->member == MemberState::none) {
-      ++ended;
+      // A leaver's member was removed on purpose, and this list is older than that.
+      host->is_leaving ? --voters : ++ended;
     } else {
       healthy += host->member == MemberState::healthy;
     }
   }
-  if (2 * ended >= voters) return true;
+  if (ended > 0 && 2 * ended >= voters) return true;
   const Time now = loop_.now();
   if (silent != 0 || 2 * healthy > voters) had_hope_at_ = now;
   if (reading_ || now - read_at_ < options_.failure_timeout) return false;
@@ -634,6 +648,7 @@ bool LedgerAgent::has_heard_enough() const { return peers_.has_sample() || age()
 /// The first hosts of the list are the likeliest to be given a member, so they poll most often. If
 /// hundreds polled as often, answering them would take a good part of each member's machine.
 Duration LedgerAgent::poll_period() const {
+  if (self_.is_leaving) return 2 * kFastPoll;
   const bool at_rest = self_.state == State::ready && reading_ &&
                        (options_.at_site || !reading_->status.reconfiguring);
   const Duration per_host = at_rest ? 100ms : self_.state == State::ready ? 40ms : 2ms;

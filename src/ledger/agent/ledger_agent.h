@@ -67,6 +67,10 @@ class LedgerAgent {
   std::set<std::string> folders_of_hosts() const { return peers_.folders(); }
   /// Whether other hosts' workers may depend on this launcher.
   bool is_needed_by_others() const;
+  /// While this is set, the controller gives this host no member, and replaces the one that it has.
+  void set_leaving(bool is_leaving);
+  /// Whether a host that is leaving has no member, and is not about to get one.
+  bool may_leave() const;
   /// The hosts of --hosts. On a host with a member, also the hosts that have joined since.
   const std::vector<std::string>& known_hosts() const { return known_hosts_; }
   /// That list is up to two seconds old. This brings it up to date, if the ledger answers.
@@ -133,6 +137,7 @@ class LedgerAgent {
   std::optional<Time> heard_all_at_;
 
   Opener opener_{loop_, env_, self_, record_};
+  Time leaving_since_{};
   Time searching_since_ = started_;
   /// The host that has last asked for a promise, or told of a ledger.
   std::string proposer_;

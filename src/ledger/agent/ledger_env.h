@@ -114,6 +114,8 @@ struct LauncherStatus {
   bool is_welcome = false;
   /// It knows that its job has ended or failed, though its workers may still be running.
   bool job_is_over = false;
+  /// Its host is being drained, and so is to have no member of etcd.
+  bool is_leaving = false;
   /// Since the launcher was started, and since it first started its workers (or else 0).
   int64_t age_ms = 0;
   int64_t workers_age_ms = 0;
@@ -223,6 +225,8 @@ class LedgerEnv {
   /// Starts a member without any files, which joins the members of `cluster`.
   virtual void start_member(const std::vector<EtcdMember>& cluster) = 0;
   virtual void erase_member() = 0;
+  /// While this is set, the member's end is no reason for a warning.
+  virtual void expect_removal_of_member(bool /*is_expected*/) {}
 
   /// Makes a ledger with that status and that record. Unless it is in a site's etcd, its only
   /// member is on this host. Throws std::runtime_error.

@@ -12,6 +12,7 @@ bool is_worse(const MemberHealth& a, const MemberHealth& b) {
 /// A learner gets three times as long to start while a voter is down. A new etcd process makes two
 /// calls to the listed members, and each waits 10 s for a member that is paused.
 Step step_for_learner(const MemberHealth& learner, bool is_a_voter_down) {
+  if (learner.is_leaving) return Step::remove;
   if (!learner.down_for) return Step::promote;
   const Duration limit = kTimeToStart * (is_a_voter_down ? 3 : 1);
   return learner.is_gone || learner.down_for >= limit ? Step::remove : Step::wait;
@@ -21,7 +22,8 @@ Step step_for_learner(const MemberHealth& learner, bool is_a_voter_down) {
 
 Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
                                      std::span<const std::string> spares, Duration timeout) {
-  int voters = 0, healthy = 0;
+  int voters = 0, healthy = 0, staying = 0;
+  const MemberHealth* leaver = nullptr;
   const MemberHealth* learner = nullptr;
   const MemberHealth* down = nullptr;
   for (const MemberHealth& health : members) {
@@ -29,6 +31,8 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
     if (health.member.learner) continue;
     ++voters;
     healthy += !health.down_for;
+    if (!health.down_for && !health.is_leaving) ++staying;
+    if (!health.down_for && health.is_leaving) leaver = &health;
     if (health.down_for && (down == nullptr || is_worse(health, *down))) down = &health;
   }
   const auto next = [&](Step step, const EtcdMember& member = {}) {
@@ -39,7 +43,7 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
   // information is wrong, and we change nothing.
   if (tolerance < 0) return next(Step::none);
 
-  const bool can_grow = healthy < wanted_voters(healthy + (learner != nullptr) + spares.size());
+  const bool can_grow = staying < wanted_voters(staying + (learner != nullptr) + spares.size());
   const bool may_remove = down != nullptr && (voters > 3 || down->is_gone || down->is_failing);
   const bool must_remove =
       may_remove && (down->is_gone || down->down_for >= timeout * (tolerance > 0 ? 3 : 1));
@@ -50,6 +54,8 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
                 learner->member);
   }
   if (may_remove) return next(must_remove ? Step::remove : Step::wait, down->member);
+  if (leaver != nullptr && down == nullptr && staying > 0 && (voters > 3 || !can_grow))
+    return next(Step::remove, leaver->member);
   return can_grow ? next(Step::add, {.host = spares[0]}) : next(Step::none);
 }
 

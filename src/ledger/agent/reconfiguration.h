@@ -18,6 +18,8 @@ struct MemberHealth {
   /// Its launcher answers that this member is not there, or that it keeps exiting.
   bool is_gone = false;
   bool is_failing = false;
+  /// Its host is being drained.
+  bool is_leaving = false;
 };
 
 struct Reconfiguration {
@@ -39,7 +41,8 @@ struct Reconfiguration {
 /// could take one, the best first.
 ///
 /// A silent voter may only be paused. If it were removed from three, and another voter were then
-/// lost, the quorum would be gone for good. So it is removed only once a fourth has a vote.
+/// lost, the quorum would be gone for good. So it is removed only once a fourth has a vote. So is
+/// a voter that is leaving, unless no other host could take its place.
 Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
                                      std::span<const std::string> spares, Duration timeout);
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "ledger/record/drains.h"
+
 namespace epocharray {
 
 uint64_t author_of(const wire::Incarnation& incarnation, uint64_t epoch) {
@@ -105,6 +107,7 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   *copy.mutable_finished_launches() = record.finished_launches();
   copy.set_lease_ms(record.lease_ms());
   copy.set_own_machine(machine);
+  for (const std::string& drained : drained_for_good(record)) copy.add_drained(drained);
   if (!needs_quorums(record)) return copy;
   *copy.mutable_commit_machines() = record.commit_machines();
   *copy.mutable_machines() = machines_of_members(record);

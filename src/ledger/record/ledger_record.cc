@@ -26,6 +26,7 @@ std::string serialize(wire::LedgerRecord record) {
   lists.mutable_identities()->Swap(record.mutable_identities());
   lists.mutable_members()->Swap(record.mutable_members());
   lists.mutable_exclusions()->Swap(record.mutable_exclusions());
+  lists.mutable_drains()->Swap(record.mutable_drains());
   lists.mutable_launches()->Swap(record.mutable_launches());
   lists.mutable_ended_launches()->Swap(record.mutable_ended_launches());
   lists.mutable_earlier_launches()->Swap(record.mutable_earlier_launches());

@@ -103,6 +103,7 @@ bool Quorums::may_open(const Answers& answers) const {
 MachineList machines_of_members(const wire::LedgerRecord& record) {
   MachineList machines;
   for (const wire::Member& member : record.members()) {
+    if (member.is_leaving()) continue;
     const std::string& name = member_identity(record, member).machine();
     if (machines.empty() || machines.rbegin()->name() != name) machines.Add()->set_name(name);
   }

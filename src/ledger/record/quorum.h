@@ -53,7 +53,7 @@ class Quorums {
   std::map<std::string, std::string> rack_of_;
 };
 
-/// The machines of the record's members.
+/// The machines that make the generation's commits: those of its members, less the leavers.
 MachineList machines_of_members(const wire::LedgerRecord& record);
 
 /// Whether the ledger comes from an opening, so that another opening may replace it at any time.

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "ledger/record/drains.h"
 #include "ledger/record/inputs.h"
 
 namespace epocharray {
@@ -137,7 +138,7 @@ bool may_be_coming_back(const Record& record, Registrations registrations,
   std::set<std::string_view> machines;
   for (const wire::Registration& each : registrations) machines.insert(each.identity().machine());
   const bool is_on_several_hosts = finisher.ledger_folder.empty();
-  if (!is_on_several_hosts || machines.size() >= finisher.expected_machines) return false;
+  if (!is_on_several_hosts || machines.size() >= expected_machines(record, finisher)) return false;
   return saved.started_over() ||
          (runs_saved_run(record) && start_of(record.purpose()) == Start::over);
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "ledger/record/drains.h"
 #include "ledger/record/exclusion.h"
 #include "ledger/record/incarnation.h"
 #include "ledger/record/quorum.h"
@@ -22,6 +23,7 @@ constexpr int kLeasesPerTimeout = 2;
 constexpr int kShortLeasesPerTimeout = 5;
 
 void set_cause(wire::LedgerRecord& record, const Cause& cause) {
+  record.clear_cause();
   record.mutable_cause()->set_kind(static_cast<uint32_t>(cause.kind));
   record.mutable_cause()->set_message(cause.message.substr(0, kMaxCauseBytes));
 }
@@ -105,9 +107,11 @@ void close_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) 
     set_cause(record, *failure);
     note_old_leases(record, {});
   } else if (!record.members().empty()) {
+    confirm_drains(record);
     record.set_last_rank_zero_machine(member_identity(record, record.members(0)).machine());
   }
   record.clear_members();
+  call_off_drains(record, "the job has ended first");
   adopt_waiting_launches(record);
   forget_joiners(record);
   retire_job(record);
@@ -138,7 +142,13 @@ void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId 
   }
   record.set_generation(record.generation() + 1);
   record.set_state(wire::LedgerRecord::OPEN);
-  set_cause(record, cause);
+  // The job may well have room with the machines that were to leave.
+  const bool keeps_leavers =
+      cause.kind == ErrorKind::out_of_disk &&
+      refuse_moving_drains(record, "too little disk would stay: " + cause.message);
+  set_cause(record, keeps_leavers
+                        ? Cause{ErrorKind::epoch_aborted, "a drain is refused: " + cause.message}
+                        : cause);
   if (cause.origin != Cause::Origin::cluster) {
     add_failed_attempt(record, cause.origin == Cause::Origin::worker ? reporter : WorkerId::none);
   }
@@ -166,7 +176,12 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   choose_job(record, registrations, settings, random);
   std::vector<wire::Member> members = assign_identities(record, registrations);
   note_old_leases(record, registrations);
+  std::erase_if(members, [&](const wire::Member& member) {
+    return is_drained_for_good(record, member_identity(record, member).machine());
+  });
   exclude_failing_workers(record, members);
+  if (!settings.leaves_two_copies) call_off_drains(record, "this job moves no copies");
+  apply_drains(record, members);
 
   record.mutable_members()->Assign(members.begin(), members.end());
   begin_authorship(record);
@@ -181,6 +196,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
 }
 
 bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool is_fit) {
+  if (is_drained(record, settings.machine)) return false;
   const bool is_new = !absl::c_linear_search(record.waiting(), settings.name);
   auto& unfit = *record.mutable_unfit();
   const auto entry = std::find(unfit.begin(), unfit.end(), settings.name);
@@ -205,6 +221,11 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest) {
   record.clear_timeout_aborts();
   record.clear_failed_attempts();
   adopt_waiting_launches(record);
+  if (drain_awaits_commit(record)) {
+    note_copies_moved(record);
+    start_view_change(record, {ErrorKind::epoch_aborted, "a machine is being drained"});
+    return record.mutable_cause()->set_is_for_drain(true);
+  }
   for (const std::string& name : record.waiting()) {
     if (absl::c_linear_search(record.unfit(), name)) continue;
     return start_view_change(record, {ErrorKind::epoch_aborted, "worker " + name + " is joining"});

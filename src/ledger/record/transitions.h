@@ -2,7 +2,7 @@
 //
 //     start_view_change    any state -> OPEN    workers may register for the new generation
 //     finish_view_change   OPEN -> RUNNING      the members are fixed
-//     commit               RUNNING -> RUNNING   or -> OPEN, if joiners are waiting
+//     commit               RUNNING -> RUNNING   or -> OPEN, if joiners or drains are waiting
 //     end_job              any state -> ENDED
 //     turn_away            OPEN -> ENDED
 //     take_back            any state -> OPEN    a displaced job returns
@@ -19,8 +19,8 @@ void start_view_change(wire::LedgerRecord& record, const Cause& cause,
                        WorkerId reporter = WorkerId::none);
 
 /// Makes the registered workers, who must be `eligible`, the members, less those who are
-/// excluded. `settings` are those of a worker that need not wait (`why_wait`). A new run gets its
-/// id from `random`.
+/// excluded or drained. `settings` are those of a worker that need not wait (`why_wait`), and is
+/// not drained for good. A new run gets its id from `random`.
 void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registration> registrations,
                         const Settings& settings, uint64_t random);
 
@@ -29,7 +29,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
 bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool is_fit);
 
 /// The commit point. If joiners are waiting and fit, the same write starts a view change that
-/// admits them.
+/// admits them. So it does if a drain is under way.
 void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest = false);
 
 /// Ends the job: cleanly, with all members at the last barrier, or else for `failure`.

@@ -127,6 +127,11 @@ Status Monitor::status() const {
   return now;
 }
 
+void Monitor::note_drained() {
+  const std::lock_guard lock(mutex_);
+  status_.is_drained = true;
+}
+
 void Monitor::finish(int exit_code, std::string outcome) {
   stop_showing();
   {

@@ -38,6 +38,7 @@ class Monitor {
   /// Removes the bar, and writes the status file for the last time, and the report. Throws
   /// UsageError if the report can't be written, and the status then shows a failure.
   void finish(int exit_code, std::string outcome);
+  void note_drained();
 
   Status status() const;
 

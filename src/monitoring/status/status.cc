@@ -87,6 +87,7 @@ bool does_count_hold(const Status& status, const WorkerState& foremost, int work
 }
 
 std::string state_of(const Status& status, const WorkerState& foremost) {
+  if (status.exit_code && status.is_drained) return "drained";
   if (status.exit_code && status.checkpoint.has_stopped_job) return "stopped";
   if (status.exit_code) return *status.exit_code == 0 ? "succeeded" : "failed";
   if (foremost.stage <= Stage::recovering) return name_of(foremost.stage);
@@ -128,14 +129,15 @@ void Status::add_host(Status other) {
   // The job's own facts come from one host: one that is still at work if there is any, or else one
   // that saw the job succeed.
   const auto authority = [](const Status& status) {
-    return std::tuple(!status.workers.empty(), !status.exit_code, status.exit_code == 0,
-                      status.history.total().epochs);
+    return std::tuple(!status.is_drained, !status.workers.empty(), !status.exit_code,
+                      status.exit_code == 0, status.history.total().epochs);
   };
   if (authority(other) > authority(*this)) {
     program = std::move(other.program);
     started_unix_s = other.started_unix_s;
     seconds = other.seconds;
     exit_code = other.exit_code;
+    is_drained = other.is_drained;
     outcome = std::move(other.outcome);
     history = std::move(other.history);
   }
@@ -338,6 +340,7 @@ std::optional<Status> parse_status(std::string_view line) try {
   status.shared_disk = all.value("shared_disk", false);
   status.checkpoint = all.value("checkpoint", status.checkpoint);
   status.set_aside = all.value("set_aside", status.set_aside);
+  status.is_drained = all.at("state") == "drained";
   if (!all.at("exit_code").is_null()) status.exit_code = all.at("exit_code").get<int>();
   return status;
 } catch (const json::exception&) {

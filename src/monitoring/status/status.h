@@ -96,6 +96,8 @@ struct Status {
   double seconds = 0;
   /// Once the launcher has ended.
   std::optional<int> exit_code;
+  /// This host has left the job, so it does not know how that ends.
+  bool is_drained = false;
   std::string outcome;
   /// The hosts keep both copies of each block on one disk or file server.
   bool shared_disk = false;

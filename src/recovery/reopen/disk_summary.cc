@@ -92,6 +92,7 @@ DiskSummary in_brief(DiskSummary summary) {
   summary.mutable_ledger()->clear_identities();
   summary.mutable_ledger()->clear_commit_machines();
   summary.mutable_ledger()->clear_machines();
+  summary.mutable_ledger()->clear_drained();
   summary.mutable_ledger()->clear_purpose();
   summary.mutable_ledger()->clear_launches();
   summary.mutable_ledger()->clear_finished_launches();

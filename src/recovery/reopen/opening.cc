@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "epocharray/errors.hpp"
+#include "ledger/record/drains.h"
 #include "ledger/record/incarnation.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
@@ -72,6 +73,11 @@ class Opening {
         plan_reopening(disks_, options_.random, options_.lease, options_.back_to_epoch,
                        options_.allows_missing_data || !terms_.unlisted_are_gone);
     OpeningPlan plan{.silent = silent_hosts(offers_, terms_)};
+    // A drained host counts for nothing, whether it is silent, wiped or still has its folder.
+    for (const std::string& host : drained_for_good(base.record)) {
+      for (auto* hosts : {&plan.silent, &answers_.witnesses, &answers_.marked, &answers_.empty})
+        hosts->erase(host);
+    }
     if (terms_.unlisted_are_gone ? !plan.silent.empty() : !follows_rules(base, plan)) return plan;
     wire::LedgerRecord& record = plan.record.emplace(base.record);
     for (const std::string& host : answers_.witnesses) record.add_commit_machines()->set_name(host);
@@ -181,8 +187,9 @@ class Opening {
   /// A witness has locked its workers' folders, so no process there can have a lease.
   bool have_all_workers_ended(const wire::LedgerRecord& record, const OpeningPlan& plan) const {
     return plan.silent.empty() && !terms_.unlisted_are_gone &&
-           std::ranges::all_of(record.identities(), [this](const wire::Identity& identity) {
-             return answers_.witnesses.contains(present_name(identity.machine()));
+           std::ranges::all_of(record.identities(), [&](const wire::Identity& identity) {
+             return is_drained(record, identity.machine()) ||
+                    answers_.witnesses.contains(present_name(identity.machine()));
            });
   }
 
@@ -213,8 +220,10 @@ class Opening {
         quorums_of(old.machines()).without(answers_.witnesses),
         [this](const std::string& host) { return !answers_.empty.contains(host); });
     const bool has_finished = saved.id() == old.run() && saved.state() == wire::Run::FINISHED;
-    return !unseen.empty() && (is_some_host_silent || !silent_hosts(offers_, terms_).empty()) &&
-           !has_finished && !terms_.unlisted_are_gone;
+    MachineNames silent = silent_hosts(offers_, terms_);
+    for (const std::string& host : old.drained()) silent.erase(host);
+    return !unseen.empty() && (is_some_host_silent || !silent.empty()) && !has_finished &&
+           !terms_.unlisted_are_gone;
   }
 
   /// A job outlives its ledger, so its launchers go on with it in the new one.
@@ -233,6 +242,7 @@ class Opening {
     record.set_has_visit_committed(record.has_job_committed() &&
                                    Start{old.purpose().start()} == Start::visit);
     for (const wire::Offer* offer : offers_) {
+      if (is_drained(record, offer->host())) continue;
       if (std::ranges::count(old.launches(), offer->launch()) != 0 ||
           is_same(offer->command(), old.purpose().command()))
         record.mutable_waiting()->MergeFrom(offer->workers());
@@ -280,8 +290,11 @@ OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms
                          : plan_new_store(all, terms, options);
   if (!plan.record) return plan;
   plan.record->mutable_incarnation()->set_number(next_number(offers));
-  plan.record->mutable_listed_hosts()->Assign(terms.listed_by_all.begin(),
-                                              terms.listed_by_all.end());
+  for (const std::string& host : terms.listed_by_all) {
+    if (!is_drained(*plan.record, host)) plan.record->add_listed_hosts(host);
+  }
+  for (wire::Drain& drain : *plan.record->mutable_drains())
+    drain.set_is_listed(std::ranges::count(terms.listed_by_all, drain.machine()) != 0);
   return plan;
 }
 

@@ -210,6 +210,12 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   record.set_map_digest(leader.committed().map_digest());
   record.set_copies(old.copies());
   *record.mutable_identities() = old.identities();
+  for (const std::string& machine : old.drained()) {
+    wire::Drain& drain = *record.add_drains();
+    drain.set_machine(machine);
+    drain.set_state(wire::Drain::DONE);  // A quorum had the commit before any disk got this list.
+    drain.set_is_for_good(true);
+  }
   if (record.commit_epoch() != 0) *record.mutable_saved_run() = run_of(disks, leader);
   // The copy was made when its job began. If that job ran the saved run, its lists are out of date.
   if (old.run() == record.saved_run().id() &&
@@ -360,6 +366,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
 
   std::set<std::string> absent;
   for (const wire::Identity& identity : plan.record.identities()) absent.insert(identity.machine());
+  for (const wire::Drain& drain : plan.record.drains()) absent.erase(drain.machine());
   std::vector<std::string_view> held;
   for (const DiskSummary* disk : disks) {
     check_agrees(*disk, leader, plan.record);

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <filesystem>
 #include <future>
 #include <numeric>
 #include <thread>
@@ -94,6 +95,28 @@ TEST(Driven, ALongLoopCountsEachItemOnce) {
       [](Phase& phase) { phase.max("ended", 1); });
   for (const Results& results : phases) EXPECT_EQ(results.integer("ended"), 1);
   items.check(phases);
+}
+
+/// Items are so long, until the test has drained some hosts, that no save would be due for a while.
+TEST(Driven, ALongLoopOutlastsADrain) {
+  Job job = Job::join();
+  const Words runs = array_of_extents(job, "runs", 12);
+  const uint64_t stride = runs.size() / kItems;
+  job.phase("fill", [&](Phase&) { fill(runs, part_of(runs, job.rank(), job.size()), 1); });
+  const auto body = [&](Phase&, uint64_t item) {
+    say(fmt::format("began item {}", item));
+    if (!std::filesystem::exists("drained.flag")) std::this_thread::sleep_for(2s);
+    runs.set(item * stride, runs.get(item * stride) + 1);
+  };
+  job.for_each(
+      "count", [] { return Items{.count = kItems}; }, body);
+  job.phase("check", [&](Phase&) {
+    for (uint64_t index = 0; index < runs.size(); ++index) {
+      const bool is_counted = index % stride == 0 && index < kItems * stride;
+      ASSERT_EQ(runs.get(index), word_at(index, 1) + (is_counted ? 1 : 0));
+    }
+  });
+  EXPECT_EQ(job.counters().at("aborts"), 0);
 }
 
 /// The saves by the clock are too rare to help.

@@ -25,7 +25,9 @@ Task<> create_derived(Client& client) {
   co_await client.edit(wire::Edit::DERIVE, array);
 }
 
-bool has_lost(Client& client) { return !client.worker().layout().lost().empty(); }
+bool has_lost(Client& client) {
+  return client.worker().attempt() != nullptr && !client.worker().layout().lost().empty();
+}
 
 /// As in the public API, nothing is read while something is lost. The oracle compares every byte.
 Task<> remake_or_read(Client& client) {
@@ -68,6 +70,21 @@ TEST(Derived, WhatALostMachineHadIsRemade) {
   });
   EXPECT_GT(counts["sim.extents_remade"], 25);
   EXPECT_LT(counts["sim.extents_remade"], 25 * kExtents / 2);
+}
+
+TEST(Derived, ADrainMovesTheOnlyCopiesAndRemakesThoseThatAreCorrupt) {
+  auto counts = with_many_seeds({1, 2, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, with_many(remake_or_read));
+    script.run_to_epoch(2);
+    const bool has_rot = scenario.seed % 3 == 0;
+    if (has_rot) script.faults.rot_blocks(script.machine(1), 2);
+    for (const size_t machine : {0, 1}) script.faults.drain(script.machine(machine));
+    auto found = script.finish();
+    EXPECT_TRUE(has_rot || found["sim.extents_remade"] + found["aborts"] == 0);
+    return found;
+  });
+  EXPECT_EQ(counts["sim.machines_drained"], 2 * 25);
+  EXPECT_GT(counts["sim.extents_remade"], 0);
 }
 
 TEST(Derived, AFaultAtAnyStepOfARemakeCostsNoByte) {

@@ -5,7 +5,9 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/lease.h"
+#include "ledger/record/drains.h"
 #include "sim/job/audit.h"
+#include "sim/job/ledger_loss.h"
 #include "storage/store/replay.h"
 
 namespace epocharray::sim {
@@ -222,7 +224,17 @@ void Cluster::replace_ledger(const wire::LedgerRecord& record, size_t workers) {
   first_generation_ = record.generation();
   last_epoch_of_earlier_jobs_ = record.commit_epoch();
   expected_workers_ = workers;
+  wipe_drained_machines();
   relaunch();
+}
+
+void Cluster::change_ledger(const std::function<void(wire::LedgerRecord&)>& change) {
+  if (ledger.version == 0 || ledger.is_lost || !ledger.has_quorum || ledger.is_read_only) return;
+  auto record = wire::parse<wire::LedgerRecord>(ledger.record);
+  change(record);
+  ledger.record = serialize(record);
+  ++ledger.version;
+  observe(ledger.record);
 }
 
 void Cluster::observe(const std::string& record) {
@@ -242,6 +254,7 @@ void Cluster::observe(const std::string& record) {
                     fmt::join(members, " "), fmt::join(now.waiting(), " "), now.cause().message()));
   }
   if (is_commit) audit_commit();
+  wipe_drained_machines();
   if (job_has_ended()) stop_unadmitted_workers();
   if (on_swap) on_swap(before);
 }
@@ -267,6 +280,52 @@ void Cluster::audit_commit() {
                             raw(commit.stamp.epoch), describe(*block), commit.copies));
   }
   ++report.counts["sim.commits_audited"];
+}
+
+/// Machines that stay must have recorded a commit that needs nothing of the leaver's, be it a copy
+/// or a vote. One of them is enough only where it is a quorum.
+void Cluster::audit_drain(const std::string& leaver) {
+  MachineNames holders;
+  std::optional<Quorums> quorums;
+  for (const Node& node : nodes) {
+    if (node.machine.has_rotten_manifest) return;
+    std::vector<SimDisk> disks = node.lost_disks;
+    disks.push_back(node.disk);
+    for (SimDisk& disk : disks) {
+      disk.lose_power();
+      const DiskSummary found = summarize(disk, node.name);
+      const MachineList& makers = machines_of_commit(found.ledger(), found.committed().commit());
+      if (found.committed().commit().epoch() == 0 || Quorums(makers).contains(leaver) ||
+          std::ranges::count(found.machines(), leaver) != 0) {
+        continue;
+      }
+      holders.insert(found.ledger().own_machine());
+      if (scenario.needs_quorums) quorums.emplace(makers);
+      if (quorums && quorums->is_quorum(holders, holders)) return;
+    }
+  }
+  holders.erase(leaver);
+  if (quorums || holders.empty()) {
+    report.fail("saved: " + leaver + " is drained before a commit without it is confirmed");
+  }
+}
+
+/// That is no fault, so nothing may rest on these disks from now on.
+void Cluster::wipe_drained_machines() {
+  for (Machine& machine : machines) {
+    const std::string name = fmt::format("m{}", static_cast<int>(machine.id));
+    if (!has_left(oracle.ledger(), name) || !std::exchange(machine.is_leaving, false)) continue;
+    audit_drain(name);
+    ++report.counts["sim.machines_drained"];
+    machine.is_gone = true;
+    machine.has_power = false;
+    links.set_power(machine.id, false);
+    for (Node* node : machine.nodes) {
+      kill(*node);
+      node->disk.wipe();
+      node->lost_disks.clear();
+    }
+  }
 }
 
 /// A disk that was lost since the block report counts, as the worker could not know of that.
@@ -301,6 +360,11 @@ void Cluster::stop_unadmitted_workers() {
     if (node.process && node.process->context.counters[Counter::join_requests] == 0) kill(node);
     node.has_finished = true;
   }
+}
+
+int64_t Cluster::staying_machines() const {
+  return std::ranges::count_if(
+      machines, [](const Machine& machine) { return !machine.is_gone && !machine.is_leaving; });
 }
 
 bool Cluster::job_has_ended() const {

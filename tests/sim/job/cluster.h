@@ -68,6 +68,8 @@ struct Machine {
   bool is_marked = true;
   bool has_opening = false;
   bool is_gone = false;
+  /// It has asked to be drained, and is gone as soon as that is done.
+  bool is_leaving = false;
   /// It has a fault that stays, so its workers need not finish.
   bool is_crippled = false;
   bool has_rot = false;
@@ -126,7 +128,11 @@ class Cluster {
   void relaunch();
   /// Puts a new ledger with this record in the place of a lost one, and relaunches so many workers.
   void replace_ledger(const wire::LedgerRecord& record, size_t workers);
+  /// A launcher's swap. It is lost if the ledger takes none.
+  void change_ledger(const std::function<void(wire::LedgerRecord&)>& change);
 
+  /// Those that are neither gone nor leaving.
+  int64_t staying_machines() const;
   bool job_has_ended() const;
   bool is_finished() const;
   /// Whether the disks that are left lack some of the last commit.
@@ -145,6 +151,8 @@ class Cluster {
   Settings settings_of(const Node& node) const;
   void observe(const std::string& record);
   void audit_commit();
+  void audit_drain(const std::string& leaver);
+  void wipe_drained_machines();
   void stop_unadmitted_workers();
 
   Start start_ = Start::plain;

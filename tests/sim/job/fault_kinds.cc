@@ -45,8 +45,13 @@ void restore_old_disks(const Blow& b) { b.faults.restore_old_disks(b.machine, b.
 void start_late(const Blow& b) { b.faults.start_late(b.machine, b.duration); }
 
 void destroy(const Blow& b) {
-  const auto left = std::ranges::count(b.cluster.machines, false, &Machine::is_gone);
-  left > 2 ? b.faults.destroy(b.machine) : wipe(b);
+  b.cluster.staying_machines() > 2 ? b.faults.destroy(b.machine) : wipe(b);
+}
+
+void drain(const Blow& b) {
+  for (Machine* machine : {&b.machine, &b.other}) {
+    if (b.cluster.staying_machines() > 2) b.faults.drain(*machine);
+  }
 }
 
 // ---- The network
@@ -198,6 +203,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"machine_pause", outage, pause_machine, kMayStay},
       {"program_abort", outage, abort_from_program},
       {"join", outage, join},
+      {"drain", joint_outage, drain},
       {"late_starters", joint_outage, start_late},
       {"empty_disks", loss, wipe},
       {"old_disks", loss, restore_old_disks},

@@ -1,5 +1,9 @@
 #include "sim/job/faults.h"
 
+#include <fmt/format.h>
+
+#include "ledger/record/drains.h"
+
 namespace epocharray::sim {
 namespace {
 
@@ -134,6 +138,13 @@ void Faults::destroy(Machine& machine) {
 
 void Faults::add_machine(int workers) {
   if (!cluster_.job_has_ended()) cluster_.add_machine(workers);
+}
+
+void Faults::drain(Machine& machine) {
+  cluster_.change_ledger([&](wire::LedgerRecord& record) {
+    machine.is_leaving = true;
+    ask_to_drain(record, fmt::format("m{}", static_cast<int>(machine.id)), Leave::for_good);
+  });
 }
 
 void Faults::lose_ledger(Duration duration, const Machine* absent, Duration absence) {

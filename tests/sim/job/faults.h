@@ -39,6 +39,8 @@ class Faults {
   const SimDisk* backup_of(const Node& node) const;
 
   void add_machine(int workers);
+  /// The machine is wiped, and gone, as soon as the ledger says that it may be.
+  void drain(Machine& machine);
 
   /// Loses every member of the ledger. After `duration` the store is reopened from its disks, if
   /// possible without `absent`, whose workers are restarted after `absence` more.

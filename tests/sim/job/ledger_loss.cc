@@ -5,11 +5,10 @@
 
 namespace epocharray::sim {
 
-DiskSummary summarize(const Node& node) {
-  const std::string first = node.disk.contents(store::name_of(FileId{0}));
-  const std::string second = node.disk.contents(store::name_of(FileId{1}));
-  const DiskSummary summary =
-      summarize_manifest(store::replay({first, second}, node.name), node.name);
+DiskSummary summarize(const SimDisk& disk, const std::string& name) {
+  const std::string first = disk.contents(store::name_of(FileId{0}));
+  const std::string second = disk.contents(store::name_of(FileId{1}));
+  const DiskSummary summary = summarize_manifest(store::replay({first, second}, name), name);
   return wire::parse<DiskSummary>(summary.SerializeAsString());
 }
 

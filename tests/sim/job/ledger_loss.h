@@ -6,7 +6,8 @@
 
 namespace epocharray::sim {
 
-DiskSummary summarize(const Node& node);
+DiskSummary summarize(const SimDisk& disk, const std::string& name);
+inline DiskSummary summarize(const Node& node) { return summarize(node.disk, node.name); }
 
 /// Does what the launchers do for `--rebuild-ledger`, with the same functions. Call it from outside
 /// any process.

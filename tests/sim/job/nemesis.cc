@@ -165,8 +165,7 @@ void Nemesis::note_losses(int machines) {
 
 /// A commit between two reopenings makes no room for a loss: the second leaves out another machine.
 bool Nemesis::can_lose_a_machine() const {
-  return is_fully_copied() && !faults_.is_reopening_twice() &&
-         std::ranges::count(cluster_.machines, false, &Machine::is_gone) > 2;
+  return is_fully_copied() && !faults_.is_reopening_twice() && cluster_.staying_machines() > 2;
 }
 
 bool Nemesis::is_fully_copied() const {

@@ -610,6 +610,30 @@ class Faults {
 
   // ---- Faults with the operator's help
 
+  /// Up to all but two hosts give up their members, as for a drain, while another may be restarted.
+  void drain_members() {
+    Names leavers = some(random_.between(2, machines_.size() - 1));
+    const std::string stayer = leavers.back();
+    leavers.pop_back();
+    const size_t ledgers = store().ledgers.size();
+    for (const std::string& host : leavers) hosts_.try_to_leave(host);
+    wait(2s);
+    if (machines_.size() - leavers.size() > 2 && random_.percent(50)) {
+      hosts_.crash(stayer);
+      wait(5s);
+      hosts_.launch(stayer, options_);
+    }
+    for (const std::string& host : leavers) {
+      const bool may_leave = world_.run_until([&] { return hosts_.try_to_leave(host); }, kTimeout);
+      if (!may_leave || std::ranges::count(voters(), host) != 0)
+        hosts_.report(host + " keeps its vote, though it is leaving");
+      hosts_.stop_launcher(host);
+    }
+    world_.run_for(5s);
+    if (voters().empty() || store().ledgers.size() != ledgers)
+      hosts_.report("the ledger has not outlived a drain");
+  }
+
   /// Between the tries the hosts may be started without the option.
   void interrupt_a_rebuilding() {
     for (int tries = 0; tries < 3; ++tries) {
@@ -814,6 +838,7 @@ class Faults {
                                         EA_FAULT(start_with_most_folders_empty, 3),
                                         EA_FAULT(kill_most_members, 2),
                                         EA_FAULT(interrupt_openings, 2),
+                                        EA_FAULT(drain_members, 3),
                                         EA_FAULT(restore_a_disk_beside_a_host_that_was_left_out, 3),
                                         EA_FAULT(split_the_hosts_after_half_a_rebuilding, 5),
                                         EA_FAULT(interrupt_a_rebuilding, 2)};

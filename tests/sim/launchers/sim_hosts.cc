@@ -183,6 +183,10 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
 
   bool is_working() const { return has_workers_ && !job_is_over_; }
   void end_job() { job_is_over_ = true; }
+  bool try_to_leave() {
+    agent_->set_leaving(true);
+    return agent_->may_leave();
+  }
   /// The real one is renewed all the time. No snapshot here is as young as one of its steps.
   void leave_mark() {
     if (is_intact_) host_.marks_in_memory.at(store_) = folder_.mark = loop_.random() | 1;
@@ -584,6 +588,8 @@ void Hosts::pause(const std::string& name) {
   host.loop->pause();
   note_loss();
 }
+
+bool Hosts::try_to_leave(const std::string& host) { return at(host).launcher->try_to_leave(); }
 
 void Hosts::cut(const std::string& one, const std::string& other) {
   if (one != other) cuts_.insert(std::minmax(one, other));

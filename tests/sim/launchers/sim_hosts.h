@@ -62,6 +62,8 @@ class Hosts {
   void stop_launcher(const std::string& host);
   void crash(const std::string& host);
   void pause(const std::string& host);
+  /// As a drain does: asks that the host's member of etcd be replaced. Returns whether it has been.
+  bool try_to_leave(const std::string& host);
   void cut(const std::string& one, const std::string& other);
   /// Ends every pause and every cut.
   void heal();

@@ -1,0 +1,177 @@
+#include "ledger/record/drains.h"
+
+#include <algorithm>
+
+namespace epocharray {
+namespace {
+
+using Drain = wire::Drain;
+using Record = wire::LedgerRecord;
+
+constexpr size_t kFewestMachines = 2;
+constexpr const char* kTooFewWouldStay =
+    "fewer than two machines would stay, and the store keeps two copies";
+
+bool is_under_way(const Drain& drain) {
+  return drain.state() == Drain::ASKED || drain.state() == Drain::MOVING;
+}
+
+bool has_moved(const Drain& drain) {
+  return drain.state() == Drain::MOVED || drain.state() == Drain::DONE;
+}
+
+void refuse(Drain& drain, const std::string& why) {
+  drain.set_state(Drain::REFUSED);
+  drain.set_refusal(why);
+}
+
+template <class List, class Condition>
+bool erase_from(List& list, Condition condition) {
+  const int before = list.size();
+  list.erase(std::remove_if(list.begin(), list.end(), condition), list.end());
+  return list.size() != before;
+}
+
+template <class Members>
+size_t count_staying_machines(const Record& record, const Members& members) {
+  std::set<std::string_view> machines;
+  for (const wire::Member& member : members)
+    machines.insert(member_identity(record, member).machine());
+  for (const Drain& drain : record.drains()) {
+    if (drain.state() != Drain::REFUSED) machines.erase(drain.machine());
+  }
+  return machines.size();
+}
+
+}  // namespace
+
+const Drain* find_drain(const Record& record, std::string_view machine) {
+  const auto found = std::ranges::find(record.drains(), machine, &Drain::machine);
+  return found == record.drains().end() ? nullptr : &*found;
+}
+
+bool is_drained(const Record& record, std::string_view machine) {
+  const Drain* drain = find_drain(record, machine);
+  return drain != nullptr && has_moved(*drain);
+}
+
+bool is_drained_for_good(const Record& record, std::string_view machine) {
+  return is_drained(record, machine) && find_drain(record, machine)->is_for_good();
+}
+
+std::set<std::string> drained_for_good(const Record& record) {
+  std::set<std::string> machines;
+  for (const Drain& drain : record.drains()) {
+    if (has_moved(drain) && drain.is_for_good()) machines.insert(drain.machine());
+  }
+  return machines;
+}
+
+bool has_left(const Record& record, std::string_view machine) {
+  const Drain* drain = find_drain(record, machine);
+  return drain != nullptr && drain->is_for_good() && drain->state() == Drain::DONE;
+}
+
+bool drain_awaits_commit(const Record& record) {
+  return std::ranges::any_of(record.drains(), is_under_way);
+}
+
+uint32_t expected_machines(const Record& record, const Settings& settings) {
+  const int64_t gone = std::ranges::count_if(record.drains(), &Drain::is_listed);
+  return uint32_t(std::max<int64_t>(1, settings.expected_machines - gone));
+}
+
+uint32_t expected_workers(const Record& record, const Settings& settings) {
+  return uint32_t(uint64_t{settings.expected_workers} * expected_machines(record, settings) /
+                  settings.expected_machines);
+}
+
+bool ask_to_drain(Record& record, const std::string& machine, Leave leave) {
+  auto& drains = *record.mutable_drains();
+  erase_from(drains, [&](const Drain& each) {
+    return each.machine() == machine && each.state() == Drain::REFUSED;
+  });
+  if (const auto asked = std::ranges::find(drains, machine, &Drain::machine);
+      asked != drains.end()) {
+    if (asked->is_for_good() || leave == Leave::for_now) return false;
+    asked->set_is_for_good(true);
+    // No disk knows of a machine that has left for now. It takes a view change to tell them.
+    if (has_moved(*asked)) asked->set_state(Drain::ASKED);
+    return true;
+  }
+  Drain& drain = *drains.Add();
+  drain.set_machine(machine);
+  drain.set_is_for_good(leave == Leave::for_good);
+  if (record.state() == Record::RUNNING &&
+      count_staying_machines(record, record.members()) < kFewestMachines) {
+    refuse(drain, kTooFewWouldStay);
+  }
+  return true;
+}
+
+bool end_drain(Record& record, std::string_view machine) {
+  return erase_from(*record.mutable_drains(), [&](const Drain& drain) {
+    return drain.machine() == machine && !is_under_way(drain);
+  });
+}
+
+bool confirm_drains(Record& record) {
+  bool has_changed = false;
+  for (Drain& drain : *record.mutable_drains()) {
+    if (drain.state() != Drain::MOVED) continue;
+    drain.set_state(Drain::DONE);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+void apply_drains(Record& record, std::vector<wire::Member>& members) {
+  auto& drains = *record.mutable_drains();
+  if (drains.empty()) return;
+  // Machines may have been lost since the drains were asked for. The latest give way first.
+  for (auto drain = drains.rbegin(); drain != drains.rend(); ++drain) {
+    if (count_staying_machines(record, members) >= kFewestMachines) break;
+    if (is_under_way(*drain) || !drain->is_for_good()) refuse(*drain, kTooFewWouldStay);
+  }
+  for (Drain& drain : drains) {
+    if (drain.state() == Drain::ASKED) drain.set_state(Drain::MOVING);
+  }
+  std::erase_if(members, [&](const wire::Member& member) {
+    return is_drained(record, member_identity(record, member).machine());
+  });
+  for (wire::Member& member : members) {
+    const Drain* drain = find_drain(record, member_identity(record, member).machine());
+    member.set_is_leaving(drain != nullptr && drain->state() == Drain::MOVING);
+  }
+  std::ranges::stable_partition(members, std::not_fn(&wire::Member::is_leaving));
+}
+
+void note_copies_moved(Record& record) {
+  for (Drain& drain : *record.mutable_drains()) {
+    if (drain.state() != Drain::MOVING) continue;
+    drain.set_state(Drain::MOVED);
+    if (!drain.is_for_good()) continue;
+    // No opening will look for the store there.
+    erase_from(*record.mutable_listed_hosts(),
+               [&](const std::string& host) { return host == drain.machine(); });
+  }
+}
+
+bool refuse_moving_drains(Record& record, const std::string& why) {
+  bool was_any_moving = false;
+  for (Drain& drain : *record.mutable_drains()) {
+    if (drain.state() != Drain::MOVING) continue;
+    refuse(drain, why);
+    was_any_moving = true;
+  }
+  return was_any_moving;
+}
+
+void call_off_drains(Record& record, const std::string& why) {
+  erase_from(*record.mutable_drains(), std::not_fn(&Drain::is_for_good));
+  for (Drain& drain : *record.mutable_drains()) {
+    if (is_under_way(drain)) refuse(drain, why);
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,37 @@
+#include "recovery/draining.h"
+
+#include <fmt/format.h>
+
+#include "ledger/record/drains.h"
+
+namespace epocharray {
+
+void check_room_for_drain(const Layout& layout, DurableState& durable_state, WorkerId self,
+                          uint64_t quota_bytes, uint64_t free_bytes) {
+  const Store& store = durable_state.store();
+  const uint64_t held = store.held().size();
+  const auto due = static_cast<uint64_t>(layout.held(self));
+  if (due <= held) return;
+  // The extents to come are taken to compress, and to be rewritten, like those that are here.
+  const uint64_t extent_bytes =
+      held == 0 ? uint64_t{kExtentBlocks} * store.block_bytes()
+                : std::max(store.bytes_of_blocks(), durable_state.bytes_at_last_prepare()) / held;
+  const Roster& roster = layout.roster();
+  const uint64_t workers_here = roster.members_on(roster.member(self).machine).size();
+  const uint64_t more_bytes = std::min(quota_bytes, free_bytes / workers_here);
+  const uint64_t room_bytes = std::min(quota_bytes, store.allocated_bytes() + more_bytes);
+  if (due * extent_bytes <= room_bytes) return;
+  throw OutOfDisk(fmt::format(
+      "{} would need {} bytes, but {} {} bytes", roster.describe(self), due * extent_bytes,
+      room_bytes == quota_bytes ? "its quota (--disk) is" : "its file system has room for",
+      room_bytes));
+}
+
+Task<> confirm_drains(LedgerClient& ledger, Generation generation) {
+  const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
+    return is_running(record, generation) && confirm_drains(record);
+  };
+  co_await ledger.update(change);
+}
+
+}  // namespace epocharray

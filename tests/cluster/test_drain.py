@@ -1,0 +1,84 @@
+"""`epocharray drain`, on pretend hosts with the etcd that their launchers keep."""
+import json
+import re
+import shutil
+
+from harness import EPOCHARRAY, wait_until
+from probed import Committing
+from programs import command_line
+
+
+def status_of(hosts, host):
+    return json.loads((hosts.launcher_folder(host) / "status.json").read_text())
+
+
+def test_most_hosts_leave_and_the_store_opens_without_them(make_hosts, folder):
+    job, leavers, stayers = Committing(make_hosts(5), folder), [0, 1, 2], [3, 4]
+    hosts = job.hosts
+    job.launch(*leavers, *stayers, failure_timeout_s=5)
+    job.goes_on()
+    for host, drain in [(host, hosts.drain(host)) for host in leavers]:
+        drain.succeeds(90)
+        job.launchers.pop(host).succeeds()
+        assert status_of(hosts, host)["state"] == "drained" and host not in hosts.voters(host)
+        hosts.drain(host).succeeds()
+        shutil.rmtree(hosts.folder(host))
+    job.goes_on()
+    refused = hosts.drain(3)
+    assert refused.wait() == 1 and "fewer than two machines would stay" in refused.stderr
+    assert not any("rolling back" in launcher.stderr for launcher in job.launchers.values())
+
+    # A power failure, and the same command. Something starts it on a wiped host too.
+    hosts.crash(*stayers)
+    for host in stayers:
+        hosts.erase_marks(host)
+    job.launch(0, *stayers, failure_timeout_s=5)
+    unwanted = job.launchers.pop(0)
+    assert unwanted.wait(90) == 2 and "--rejoin" in unwanted.stderr and "won" not in unwanted.stdout
+    job.goes_on()
+    assert not any("start timeout" in launcher.stderr for launcher in job.launchers.values())
+
+    job.launch(0, options=["--rejoin"], failure_timeout_s=5)
+    job.goes_on(0)
+    job.stop()
+    late = hosts.drain(0)
+    assert late.wait() == 1 and "no job is running" in late.stderr
+
+
+def test_a_long_loop_saves_early_for_a_drain(make_hosts, folder):
+    hosts, drained = make_hosts(4), folder / "drained.flag"
+    launchers = hosts.launch_all(
+        "--cache", "8MiB", "--block-size", "4KiB", "--",
+        *command_line("Driven.ALongLoopOutlastsADrain"))
+    wait_until(lambda: all("began item" in each.stdout for each in launchers.values()), "items")
+    for host, drain in [(host, hosts.drain(host)) for host in (0, 1)]:
+        drain.succeeds(90)
+        shutil.rmtree(hosts.folder(host))
+    drained.touch()
+    for launcher in launchers.values():
+        launcher.succeeds(90)
+    begun = re.findall(r"began item (\d+)", "".join(each.stdout for each in launchers.values()))
+    assert len(begun) == len(set(begun))
+    assert status_of(hosts, 2)["history"]["aborts"] == []
+    for launcher in [hosts.launch(host, "--", EPOCHARRAY, "verify") for host in (2, 3)]:
+        launcher.succeeds(90)
+
+
+def test_a_job_that_ends_first_keeps_the_host(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    (folder / "stop.hold").touch()
+    job.launch(0, 1, 2, failure_timeout_s=5)
+    wait_until(lambda: all("holding" in each.stdout for each in job.launchers.values()), "a phase")
+    drain = job.hosts.drain(1)
+    wait_until(lambda: "draining this host" in job.launchers[1].stderr, "the request")
+    (folder / "stop.hold").rename(folder / "stop")
+    job.stop()
+    assert drain.wait() == 1 and "keep its folder" in drain.stderr and "ended" in drain.stderr
+
+
+def test_only_a_host_can_be_drained(start, folder):
+    nothing = start("drain", "--dir", folder / "nothing")
+    assert nothing.wait() == 2 and "has no folder of a host" in nothing.stderr
+    start("generate", "uniform", "-n", 1000, "--array", "a", "--dir", folder / "store").succeeds()
+    alone = start("drain", "--dir", folder / "store")
+    assert alone.wait() == 2 and "several hosts" in alone.stderr

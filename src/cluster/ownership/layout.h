@@ -1,6 +1,7 @@
 // Where extents are during an epoch: the committed map, as amended for the present members.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "cluster/ownership/derived_extents.h"

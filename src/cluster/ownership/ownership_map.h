@@ -1,11 +1,9 @@
-// Which two workers hold each extent. Every worker has the whole map: four bytes for each extent
-// in a part of an array that was ever written.
+// Which two workers hold each extent. Every worker has the whole map: six bytes for each *range*,
+// which is consecutive extents that have the same two, or none.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include <array>
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -67,14 +65,26 @@ class OwnershipMap {
   /// The same for all of them, and many times faster, but `visit` must not change the map.
   template <class Visit>
   void scan(Visit visit) const {
+    scan_ranges([&](ExtentId begin, ExtentId end, Placement placement) {
+      for (ExtentId extent = begin; extent < end; extent = next(extent)) visit(extent, placement);
+    });
+  }
+
+  /// Calls `visit(begin, end, placement)` for the owned ranges. A long one comes in parts.
+  template <class Visit>
+  void scan_ranges(Visit visit) const {
     for (const auto& [number, page] : pages_) {
-      for (uint64_t index = 0; index < kPageExtents; ++index) {
-        const Placement placement = page->placements[index];
-        if (placement) visit(ExtentId{number * kPageExtents + index}, placement);
+      const uint64_t first = number * kPageExtents;
+      for (auto range = page.begin(); range != page.end(); ++range) {
+        if (!range->placement) continue;
+        const uint64_t end = range + 1 == page.end() ? kPageExtents : range[1].begin;
+        visit(ExtentId{first + range->begin}, ExtentId{first + end}, range->placement);
       }
     }
   }
 
+  /// About what it takes in memory, which is also more than its run list takes.
+  uint64_t bytes() const;
   bool empty() const { return pages_.empty(); }
   const Tally& tally() const { return tally_; }
 
@@ -86,13 +96,19 @@ class OwnershipMap {
   std::string encode() const;
 
  private:
-  static constexpr uint64_t kPageExtents = 256;
-  struct Page {
-    std::array<Placement, kPageExtents> placements;
-    uint32_t owned = 0;
+  /// A change moves the ranges of one page at most.
+  static constexpr uint64_t kPageExtents = 2048;
+  struct RangeStart {
+    uint16_t begin = 0;  ///< Within the page. The range ends where the next one begins.
+    Placement placement;
   };
+  /// Neighbours differ. No extent is owned before the first.
+  using Page = std::vector<RangeStart>;
 
-  absl::btree_map<uint64_t, std::unique_ptr<Page>> pages_;
+  static Placement set_in(Page& page, uint16_t index, Placement placement);
+
+  absl::btree_map<uint64_t, Page> pages_;
+  uint64_t room_for_ranges_ = 0;  // In all pages.
   Tally tally_;
   uint64_t digest_ = 0;
 };

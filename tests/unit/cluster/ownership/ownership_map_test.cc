@@ -15,7 +15,7 @@ TEST(OwnershipMap, AgreesWithAPlainMapAndItsDigestIgnoresHistory) {
   OwnershipMap map;
   std::map<ExtentId, Placement> plain;
   for (int change = 0; change < 20'000; ++change) {
-    const ExtentId extent{(uint64_t{random() % 3} << 40) + random() % 700};
+    const ExtentId extent{(uint64_t{random() % 3} << 40) + 1700 + random() % 700};
     const int owner = random() % 4;
     const Placement placement =
         owner == 0 ? Placement{} : Placement{worker(owner), worker(owner + 1)};
@@ -38,6 +38,25 @@ TEST(OwnershipMap, AgreesWithAPlainMapAndItsDigestIgnoresHistory) {
   const auto [extent, placement] = *plain.begin();
   direct.set(extent, {placement.backup, placement.owner});
   EXPECT_NE(direct.digest(), map.digest());
+}
+
+TEST(OwnershipMap, ItsMemoryGoesByRangesAndComesBack) {
+  constexpr uint64_t kExtents = 100'000;
+  OwnershipMap map;
+  const auto set_in_ranges_of = [&](uint64_t length) {
+    for (uint64_t extent = 0; extent < kExtents; ++extent)
+      map.set(ExtentId{extent}, {worker(1), worker(2 + int(extent / length % 5))});
+  };
+  set_in_ranges_of(1);
+  EXPECT_LT(map.bytes(), 7 * kExtents);
+  set_in_ranges_of(100);
+  EXPECT_LT(map.bytes(), kExtents / 5);
+  EXPECT_GT(map.bytes(), map.encode().size());
+
+  OwnershipMap sparse;
+  for (uint64_t extent = 0; extent < kExtents; extent += 200)
+    sparse.set(ExtentId{extent}, {worker(1)});
+  EXPECT_LT(sparse.bytes(), 20 * kExtents / 200);
 }
 
 TEST(OwnershipMap, CanBeEmptiedWhileItIsVisited) {

@@ -1,6 +1,7 @@
 #include "cluster/ownership/placer.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace epocharray {
 namespace {
@@ -16,6 +17,11 @@ constexpr double kLeastUsualHolding = 0.7;
 constexpr double kMostUsualHolding = 1.1;
 /// A backup goes to a reader's machine only while that holds at most this much more than others.
 constexpr double kReaderSlack = 1.15;
+/// Stripes double in length whenever the store would otherwise have twice this many.
+constexpr uint64_t kFewStripes = 1 << 16;
+constexpr uint64_t kMostStripeExtents = 64;
+/// Far more than a worker's threads write at a time.
+constexpr size_t kRememberedStripes = 4096;
 
 }  // namespace
 
@@ -36,18 +42,18 @@ bool Placer::takes_copies() const {
          !limits_.is_slow(self_);
 }
 
-Placement Placer::choose(WorkerId preferred, WorkerId reader) {
+Placement Placer::choose(WorkerId preferred, WorkerId reader, ExtentId extent) {
   if (layout_.roster().is_leaving(preferred)) preferred = WorkerId::none;
   if (layout_.roster().is_leaving(reader)) reader = WorkerId::none;
   if (reader != WorkerId::none && limits_.is_slow(reader)) reader = WorkerId::none;
   if (preferred != WorkerId::none && preferred != self_ && !limits_.is_slow(preferred) &&
       is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
-    if (!may_back_up(preferred, reader == self_)) return place_at(preferred);
+    if (!may_back_up(preferred, reader == self_)) return place_at(extent, preferred);
     chosen_.move({}, {preferred, self_});
     return {preferred, self_};
   }
   const bool has_room = has_room_for(layout_.owned(self_) + chosen_.owned(self_));
-  return place_at(has_room ? self_ : lighter_of_two(), reader);
+  return place_at(extent, has_room ? self_ : lighter_of_two(), reader);
 }
 
 /// Whether this worker may be the backup of an extent that it writes for `owner`. A copy that stays
@@ -92,9 +98,9 @@ bool Placer::may_take_over() const {
   return has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
 }
 
-Placement Placer::place_at(WorkerId owner, WorkerId reader) {
+Placement Placer::place_at(ExtentId extent, WorkerId owner, WorkerId reader) {
   const WorkerId near = backup_near(owner, reader);
-  const Placement placement{owner, near != WorkerId::none ? near : backup_for(owner)};
+  const Placement placement{owner, near != WorkerId::none ? near : backup_of_stripe(extent, owner)};
   chosen_.move({}, placement);
   return placement;
 }
@@ -158,6 +164,21 @@ WorkerId Placer::counterpart_beside(WorkerId partner) const {
   if (roster.same_machine(partner, self_)) return partner;
   const auto members = roster.members_on(roster.member(partner).machine);
   return members[roster.place_on_machine(self_) % members.size()].id;
+}
+
+/// In a large store, a *stripe* of consecutive extents gets one backup, so that every worker's map
+/// has long ranges. Each worker takes the others to hold as much as it does.
+WorkerId Placer::backup_of_stripe(ExtentId extent, WorkerId owner) {
+  const auto own =
+      static_cast<uint64_t>(std::max<int64_t>(0, layout_.owned(self_) + chosen_.owned(self_)));
+  const uint64_t length =
+      std::bit_floor(std::min(own * layout_.roster().size() / kFewStripes, kMostStripeExtents));
+  if (length <= 1) return backup_for(owner);
+  if (stripe_backups_.size() == kRememberedStripes) stripe_backups_.clear();
+  const auto [stripe, is_new] =
+      stripe_backups_.try_emplace({ExtentId{raw(extent) / length * length}, owner});
+  if (is_new) stripe->second = backup_for(owner);
+  return stripe->second;
 }
 
 WorkerId Placer::backup_for(WorkerId owner) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -34,10 +35,11 @@ class Placer {
   /// if it has room, or else a lightly loaded worker. The backup goes to the machine of the
   /// `reader`, if that machine has room and kMaxExtraMachines allows it. If this worker names
   /// itself as the reader beside a preferred owner, that limit does not apply.
-  Placement choose(WorkerId preferred = WorkerId::none, WorkerId reader = WorkerId::none);
+  Placement choose(WorkerId preferred = WorkerId::none, WorkerId reader = WorkerId::none,
+                   ExtentId extent = {});
   /// For another worker's extent that this one rewrites.
   bool may_take_over() const;
-  Placement take_over() { return place_at(self_); }
+  Placement take_over(ExtentId extent = {}) { return place_at(extent, self_); }
   /// Takes back a choice that was not used.
   void cancel(Placement placement) { chosen_.move(placement, {}); }
 
@@ -48,19 +50,22 @@ class Placer {
   bool may_back_up(WorkerId owner, bool is_asked);
   bool shares_data_with(int machine);
   bool admit_machine(int machine);
-  Placement place_at(WorkerId owner, WorkerId reader = WorkerId::none);
+  Placement place_at(ExtentId extent, WorkerId owner, WorkerId reader = WorkerId::none);
   WorkerId backup_near(WorkerId owner, WorkerId reader);
   WorkerId lighter_of_two();
   /// The worker on the partner's machine that has the same index there as this worker has on its
   /// own.
   WorkerId counterpart_beside(WorkerId partner) const;
   WorkerId backup_for(WorkerId owner);
+  WorkerId backup_of_stripe(ExtentId extent, WorkerId owner);
 
   Loop& loop_;
   const Layout& layout_;
   const WorkerId self_;
   Limits limits_;
   Tally chosen_;
+  /// By the first extent of each stripe that got a backup lately, and its owner.
+  std::map<std::pair<ExtentId, WorkerId>, WorkerId> stripe_backups_;
   std::vector<bool> partner_machines_;  // Of this worker's machine. Filled when first needed.
   std::optional<std::set<int>> extra_machines_;  // Likewise.
 };

@@ -231,7 +231,7 @@ Arbiter::Progress Arbiter::try_decide(Waiting& part, uint32_t batch_id) {
   if (must_give_way(part)) return Progress::batch_fails;
   if (!recall_obstacles(part.id, extent, part.claimant, part.bytes)) return Progress::must_wait;
   if (extent.is_free() && !layout_.at(part.id)) {
-    extent.proposal = layout_.trim(part.id, placer_.choose());
+    extent.proposal = layout_.trim(part.id, placer_.choose({}, {}, part.id));
   }
   std::optional<wire::Grant> grant = extent.decide(part.claimant, part.bytes, batch_id);
   if (!grant) {

@@ -326,7 +326,7 @@ wire::ExtentRequest Claimant::extent_request_for(ExtentId extent, const ClaimSta
   extent_request.set_extent(raw(extent));
   if (!layout_.at(extent) && !state.proposal) {
     const Placement proposal =
-        layout_.trim(extent, placer_.choose(state.preferred_owner, state.reader));
+        layout_.trim(extent, placer_.choose(state.preferred_owner, state.reader, extent));
     if (proposal.owner == state.preferred_owner) context_.counters.add(Counter::extents_placed);
     if (state.reader != WorkerId::none && state.preferred_owner == WorkerId::none &&
         proposal.backup != WorkerId::none) {

@@ -176,7 +176,7 @@ bool Writer::is_finished(BlockId block) const {
 
 Placement Writer::target_of(ExtentId extent, ExtentWrites& writes) {
   if (is_rewritten(writes) && may_move(extent, writes)) {
-    writes.target = layout_.trim(extent, placer_.take_over());
+    writes.target = layout_.trim(extent, placer_.take_over(extent));
     context_.counters.add(Counter::extents_moved);
   }
   if (!writes.target) writes.target = claimant_.placement_of(extent);

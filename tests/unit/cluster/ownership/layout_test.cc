@@ -283,5 +283,24 @@ TEST(Placer, AWorkerThatPlacesExtentsEverywhereWritesToOneWorkerOfEachMachine) {
   EXPECT_GT(third_machines, 0);
 }
 
+TEST(Placer, InALargeStoreNeighboursShareABackupAndPartnersStillShareTheLoad) {
+  constexpr uint64_t kExtents = 3600;  // Of each of 400 workers: 3 TB.
+  sim::World world(1);
+  const Roster roster(running_record(registrations_of(400, 1)));
+  const OwnershipMap empty;
+  const Layout layout(empty, roster, 2);
+  Placer placer(world.new_loop(), layout, worker(1),
+                {[] { return 400 * kExtents; }, [] { return false; }});
+  OwnershipMap map;
+  for (uint64_t step = 0; step < kExtents; ++step) {
+    const ExtentId extent{step % 2 * kExtents + step / 2};  // Two threads take turns.
+    map.set(extent, placer.choose({}, {}, extent));
+  }
+  EXPECT_LT(map.encode().size(), 2 * kExtents);
+  const std::vector<WorkerId> partners = roster.partners(worker(1));
+  for (const WorkerId partner : partners)
+    EXPECT_NEAR(map.tally().held(partner), 1.0 * kExtents / partners.size(), 32);
+}
+
 }  // namespace
 }  // namespace epocharray

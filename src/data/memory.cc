@@ -1,6 +1,7 @@
 #include "data/memory.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 
@@ -10,6 +11,8 @@ namespace epocharray {
 namespace {
 
 constexpr uint64_t kFreeBookkeepingBytes = 1 << 20;
+constexpr uint64_t kFreeMetadataBytes = 2 << 20;
+constexpr size_t kCacheOverMetadata = 16;
 
 /// From this size up, the budget also pays for disk transfers, threads, claims and the directory. A
 /// smaller cache could not afford them, so they count as overhead outside the budget.
@@ -109,6 +112,26 @@ Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uin
   if (table.empty()) return;
   directory.emplace(table, *shape, process);
   cache.watch_changes([this](BlockId block) { directory->remove_frame(block); });
+}
+
+void Memory::pay_for_metadata(uint64_t bytes, uint32_t block_bytes) {
+  const size_t due = std::min<size_t>((bytes - std::min(bytes, kFreeMetadataBytes)) / block_bytes,
+                                      cache.frames() / kCacheOverMetadata);
+  const size_t paid = metadata_frames.size();
+  // The need rises and falls with each sync, so frames come back only once it has halved.
+  if (2 * due < paid) {
+    malloc_trim(0);
+    metadata_frames.resize(due);
+  } else if (due > paid) {
+    std::ranges::move(cache.try_allocate_from_end(due - paid), std::back_inserter(metadata_frames));
+    while (metadata_frames.size() < due) {
+      Buffer frame = cache.try_allocate();
+      if (!frame) break;
+      metadata_frames.push_back(std::move(frame));
+    }
+    cache.release_memory(std::span(metadata_frames).subspan(paid));
+  }
+  scratch_frames = scratch_frames - paid + metadata_frames.size();
 }
 
 }  // namespace epocharray

@@ -15,6 +15,11 @@ struct Memory {
   /// Throws UsageError if the budget is too small. `process` is this worker's id in the ledger.
   Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process);
 
+  /// The store's metadata takes `bytes` of the heap at its peak. Beyond the first few MiB, the
+  /// cache pays for that with frames whose memory it releases: up to a sixteenth of them, since a
+  /// sort counts on the rest. Frames that are in use now are taken at a later call.
+  void pay_for_metadata(uint64_t bytes, uint32_t block_bytes);
+
   const size_t claim_bytes;  ///< Heap for claim tables. The excess spills to the disk.
   BufferPool outgoing;       ///< Flushes of whole blocks, until both replicas have answered.
   BufferPool incoming;       ///< Peers' flushes, until they are staged or logged.
@@ -26,6 +31,8 @@ struct Memory {
   BufferPool serving;  ///< Replies to fetches.
   Cache cache;
   WriteBuffers write_buffers;
+  std::vector<Buffer> metadata_frames;
+  /// Those that are lent and can't be recalled: to the program, and the `metadata_frames`.
   size_t scratch_frames = 0;
   SharedMemory& shared;
   /// What the machine's other workers may read. Empty if there are none, or sharing is off.

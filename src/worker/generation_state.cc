@@ -287,7 +287,16 @@ Task<> GenerationState::wait_if_curable(std::exception_ptr error) {
   return down_replicas_.wait_if_curable(std::move(error), peers_, durable_state_.metadata().map());
 }
 
+/// A snapshot holds the map's list and the checksums twice more while it is encoded. A commit's
+/// moves are in the round's message, the delta, its encoding and the manifest's record.
+void GenerationState::pay_for_metadata(uint64_t moves_bytes) {
+  const Metadata& metadata = durable_state_.metadata();
+  const uint64_t kept_bytes = metadata.map().bytes() + metadata.derived().checksums().size();
+  memory_.pay_for_metadata(4 * kept_bytes + 7 * moves_bytes, metadata.block_bytes());
+}
+
 void GenerationState::begin_attempt() {
+  pay_for_metadata(0);
   EA_CHECK(durable_state_.store().committed().epoch == stamp().epoch &&
            !durable_state_.store().prepared());
   if (!layout_->lost().empty()) forget_unowned_blocks(memory_.cache, *layout_);
@@ -324,6 +333,7 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
       co_await steps_.drain(*attempt_, *layout_, repairs_, std::move(contribution), reads_in_sync_);
   end_step(Counter::sync_drain_us);
   const wire::Changes& changes = *drained_;
+  pay_for_metadata(changes.moves().size());
   if (changes.outcome().step().kind() == wire::Step::LEAVE) {
     job_ended_ = true;
     co_return observer_.changed();

@@ -94,6 +94,7 @@ class GenerationState {
   bool is_false_alarm_over() const;
   void admit_joiners_if_urgent();
   void start_repairs(std::vector<ExtentId> to_rebuild);
+  void pay_for_metadata(uint64_t moves_bytes);
   void begin_attempt();
 
   Task<> sync(wire::Outcome contribution);

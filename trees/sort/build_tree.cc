@@ -31,7 +31,7 @@ class GroupBuilder {
                             {.consumed = {runs_.records()},
                              .added_bytes = writer_.added_bytes(),
                              .is_guess = may_have_many_migrants(),
-                             .wants_to_derive = life.has_value()});
+                             .wants_to_derive = life && plan_.may_derive});
     std::optional<double> step_bytes;
     if (life && writer_.migration() != nullptr) step_bytes = life->filled_bytes;
     if (budget.may_derive_output(step_bytes)) {

@@ -31,9 +31,13 @@ constexpr std::uint64_t kMostSamplesPerPartition = 1024;
 constexpr double kBucketHeadroom = 2.5;
 /// It is just as rare that a partition gets more than this many times its share.
 constexpr double kPartitionHeadroom = 1.5;
-/// These bound the serial work: one thread cuts no more planes than this from one sample.
+/// This bounds the serial work: one thread cuts no more planes than this from one sample.
 constexpr std::uint64_t kMostBucketsPerPartition = 2048;
-constexpr std::uint64_t kMostPartitions = 8192;
+/// Every worker has the planes between the partitions, which come in a reduction of at most 4 MiB.
+/// This allows three partitions for each of 20,000 machines.
+constexpr std::uint64_t kMostPartitions = (2 << 20) / sizeof(Plane);
+/// A sample for the partitions is larger than this only if they would get too few points each.
+constexpr std::uint64_t kAmplePartitionSamples = 1 << 21;
 /// To give every worker equally many buckets, their number may grow by up to an eighth.
 constexpr std::uint64_t kBucketsOverRounding = 8;
 
@@ -104,10 +108,11 @@ Layout layout_for(const ClusterSize& cluster, std::uint64_t points) {
       std::max(std::min(points / (cluster.threads * kItemsPerThread), points / layout.buckets),
                kMinItemPoints));
   layout.sample_stride = stride_for(layout, layout.buckets * kSamplesPerBucket);
-  layout.partition_sample_stride =
-      stride_for(layout, std::min({layout.partitions * kMostSamplesPerPartition,
-                                   kMostPartitions * kLeastSamplesPerPartition,
-                                   cluster.worker_bytes / sizeof(SamplePoint)}));
+  layout.partition_sample_stride = stride_for(
+      layout,
+      std::min({layout.partitions * kMostSamplesPerPartition,
+                std::max(kAmplePartitionSamples, layout.partitions * kLeastSamplesPerPartition),
+                cluster.worker_bytes / sizeof(SamplePoint)}));
   return layout;
 }
 

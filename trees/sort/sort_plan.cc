@@ -1,5 +1,6 @@
 #include "trees/sort/sort_plan.h"
 
+#include "dataflow/passes/arrays.h"
 #include "dataflow/shuffle/partitions.h"
 #include "trees/memory/local_tree.h"
 
@@ -34,7 +35,15 @@ constexpr double kLeastDeliveredBlocks = 6;
 constexpr std::uint64_t kAmpleRunsPerThread = 16;
 constexpr std::uint64_t kFairDeliveredBlocks = 12;
 /// Each part of a delivered run takes an extent at least, and every worker has a map of them all.
-constexpr std::uint64_t kMostDeliveredParts = 1 << 21;
+/// Runs are shortened only up to the first number of parts. They are delivered up to the second, or
+/// while a worker has the third in bytes of memory for each part.
+constexpr std::uint64_t kMostMergedParts = 1 << 21;
+constexpr std::uint64_t kFewDeliveredParts = 1 << 19;
+constexpr std::uint64_t kWorkerBytesPerPart = 768;
+/// Each run's row of the directory has a piece for every bucket. With longer rows than this, its
+/// index takes level after level, and a reader makes more requests for that than for its points. In
+/// two levels, each partition has a few short rows of its own.
+constexpr std::uint64_t kMostBucketsInOneLevel = 1 << 16;
 /// The blocks that a merge keeps cached, one of each run, take at most a quarter of a worker's
 /// memory.
 constexpr std::uint64_t kMemoryOverOpenBlocks = 4;
@@ -70,13 +79,19 @@ Grouping choose_groups(const Layout& layout, std::uint64_t thread_bytes, double 
   return groups;
 }
 
+std::uint64_t most_delivered_parts(const Layout& layout) {
+  const std::uint64_t worker_bytes = 2 * layout.thread_bytes * layout.threads() / layout.workers;
+  return std::max(kFewDeliveredParts, worker_bytes / kWorkerBytesPerPart);
+}
+
 /// The shortest runs that a shard of one worker can merge through its cache.
 std::uint64_t merged_run_points(const Layout& layout, std::uint64_t thread_bytes,
                                 std::uint64_t block_points) {
   const std::uint64_t open_blocks = thread_bytes * layout.threads_per_shard /
                                     (kMemoryOverOpenBlocks * block_points * sizeof(Point));
-  const std::uint64_t runs = std::min(
-      {open_blocks, kAmpleRunsPerThread * layout.threads(), kMostDeliveredParts / layout.shards});
+  const std::uint64_t runs =
+      std::min({open_blocks, kAmpleRunsPerThread * layout.threads(),
+                std::min(kMostMergedParts, most_delivered_parts(layout)) / layout.shards});
   return std::max(ceil_div(layout.points, std::max<std::uint64_t>(1, runs)),
                   kFairDeliveredBlocks * block_points * layout.shards);
 }
@@ -86,17 +101,21 @@ std::uint64_t merged_run_points(const Layout& layout, std::uint64_t thread_bytes
 SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
     : thread_bytes(memory_for_thread(layout, block_points)),
       most_run_points(std::min(RunBuffer::records_in(thread_bytes, sizeof(Point)),
-                               kAmplePieceBlocks * block_points * layout.buckets)) {
+                               kAmplePieceBlocks * block_points * layout.buckets)),
+      may_derive(layout.points / (kExtentBlocks * block_points) <= most_delivered_parts(layout)) {
   const double run_points = std::min(most_run_points, layout.points / layout.threads() + 1);
   const double run_blocks = run_points / block_points;
   groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
 
   const auto can_deliver = [&](const Grouping& to) {
-    return to.shards > 1 && run_blocks / to.shards >= kLeastDeliveredBlocks;
+    return to.shards > 1 && run_blocks / to.shards >= kLeastDeliveredBlocks &&
+           layout.points / run_points * to.shards <= most_delivered_parts(layout);
   };
   is_delivered = can_deliver(groups);
   const std::uint64_t merged = merged_run_points(layout, thread_bytes, block_points);
-  merges_in_cache = is_delivered && layout.workers == layout.shards && merged <= most_run_points;
+  const bool has_long_rows = layout.buckets > kMostBucketsInOneLevel;
+  merges_in_cache = is_delivered && !has_long_rows && layout.workers == layout.shards &&
+                    merged <= most_run_points;
   if (merges_in_cache) {
     most_run_points = merged;
     groups = single_buckets(layout);
@@ -108,7 +127,8 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
       layout.partitions > 1 ? Grouping{layout.buckets, layout.partitions / layout.partition_waves,
                                        layout.partition_waves}
                             : choose_partitions(layout, layout.buckets);
-  if (run_blocks / groups.count() < least && 2 * first_level.count() < groups.count()) {
+  if (has_long_rows ||
+      (run_blocks / groups.count() < least && 2 * first_level.count() < groups.count())) {
     groups = single_buckets(layout);
     partitions = first_level;
     is_delivered = can_deliver(first_level);

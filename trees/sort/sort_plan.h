@@ -21,6 +21,9 @@ struct SortPlan {
   /// What each thread may take for a run or a group.
   std::uint64_t thread_bytes;
   std::uint64_t most_run_points;
+  /// Whether every worker has the memory for a checksum of each extent, which derived points need.
+  /// One takes as much as a delivered part does in the map.
+  bool may_derive;
   /// The buckets that the build collects at once.
   Grouping groups;
   /// The partitions of the first level, if the sort has two levels.

@@ -7,7 +7,7 @@
 namespace epocharray::trees {
 
 /// Space is cut in two levels: into partitions, and each of those into equally many buckets. Every
-/// worker has the planes between the partitions, which are a few thousand at most. The planes
+/// worker has the planes between the partitions, which are a few for each machine. The planes
 /// within them, and the buckets' sizes, lie in arrays. So the functions marked "In a phase" read
 /// those arrays, and work only inside a phase. A copy refers to the same arrays. The const
 /// functions are thread-safe.

@@ -11,6 +11,7 @@ namespace {
 /// Each region starts at the start of an extent, unless an extent is more than this many times as
 /// large as a region.
 constexpr std::uint64_t kMostExtentsOverRegion = 4;
+constexpr std::uint64_t kMostUnpaidTopBytes = 4 << 20;
 
 /// Records of a NodeArray, in memory.
 class Records {
@@ -244,6 +245,9 @@ void NodeArray::put_top(Job& job, const Buckets& buckets, const Summarizer* summ
   if (buckets.partitions() == 1) return;
   job.phase("join the partitions of " + array_.name(), [&](Phase& phase) {
     phase.for_each(1, [&](std::uint64_t) {
+      // The cache pays for the roots and the nodes above them, which take the place of this memory.
+      const std::uint64_t bytes = 3 * buckets.partitions() * array_.info().record_bytes;
+      const Scratch unused = job.scratch(bytes - std::min(bytes, kMostUnpaidTopBytes));
       const auto root_of = [&](std::uint64_t partition) {
         return partition_top(buckets, partition);
       };

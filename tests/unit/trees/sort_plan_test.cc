@@ -71,7 +71,7 @@ TEST(SortPlan, ALargeWorkerMergesShortRunsIfItsCacheHoldsABlockOfEach) {
   EXPECT_GE(3'600'000'000 / hundred.most_run_points, 200 * 12);
 
   const SortPlan full = plan_for(cluster_of(400, 1, 2, 4'000'000'000), 45'000'000'000);
-  EXPECT_TRUE(full.merges_in_cache);
+  EXPECT_TRUE(full.merges_in_cache && full.may_derive);
   EXPECT_LE(45'000'000'000 / full.most_run_points * 400, 1 << 21);
 
   const SortPlan cramped = plan_for(cluster_of(16, 1, 1, 128'000'000), 1'000'000'000);
@@ -102,6 +102,22 @@ TEST(Layout, TheLargestJobsFitInSmallCachesAndWithManyThreads) {
     EXPECT_EQ(plan.partitions->count(), layout.partitions);
   }
   EXPECT_THROW(layout_for(cluster_of(1, 1, 1, 1 << 20), kPoints), UsageError);
+}
+
+TEST(SortPlan, TheDirectoryAndTheMapStaySmallAtTenTimesTheSize) {
+  ClusterSize crowded = cluster_of(400, 64, 1, 2'000'000'000);
+  crowded.machines_act_as_one = true;
+  for (const auto& [cluster, points] :
+       {std::pair(cluster_of(4000, 1, 2, 4'000'000'000), 450'000'000'000),
+        std::pair(crowded, 1'440'000'000'000)}) {
+    const Layout layout = layout_for(cluster, points);
+    EXPECT_EQ(layout.partitions, cluster.machines * layout.partition_waves);
+    const SortPlan plan(layout, kBlockPoints);
+    ASSERT_TRUE(plan.partitions);
+    EXPECT_FALSE(plan.is_delivered || plan.may_derive);
+    const std::uint64_t pieces = points / plan.most_run_points * layout.partitions;
+    EXPECT_GT(points / pieces, kBlockPoints);
+  }
 }
 
 TEST(Layout, AMachineHasWholePartitionsAndItsShardsEquallyManyBuckets) {

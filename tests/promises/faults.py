@@ -527,7 +527,9 @@ class Faults(Means):
 
     @fault
     def crash_during_drain(self):
+        pid = self._random.choice([self._job.progress.root_pid(), self._worker(), None])
+
         def crash():
-            self._sleep(0, 1.5)
-            self._random.choice([self.kill_root, self.kill_worker, self.crash_everything])()
+            self._sleep(0, 1)
+            self.crash_everything() if pid is None else send(pid, signal.SIGKILL)
         self._drain([self._host()], crash)

@@ -198,6 +198,16 @@ end:
               votes[id] = votes[id] | BIT(ATTEMPT);
               me.state = voted }
 
+  /* The record and the blocks are synced side by side, so a crash may leave the record alone. */
+  :: d_step { me.state == running && me.epoch < EPOCHS && my_disk.prepared == NONE && me.staged &&
+              crashes < CRASHES ->
+              my_disk.prepared = ATTEMPT;
+              my_disk.prepared_contents = ZEROS;
+#ifdef VOTE_BEFORE_BLOCKS_ARE_SYNCED
+              votes[id] = votes[id] | BIT(ATTEMPT);
+#endif
+              forget_memory() }
+
   /* The root sends its swap, which lands at any later time, even after the root's death. */
   :: d_step { me.state == voted && me.generation == generation && IS_ROOT && !swap &&
               me.epoch == epoch && ALL(votes, members, ATTEMPT) ->

@@ -14,6 +14,9 @@ using Kind = DiskRequest::Kind;
 constexpr size_t kSampledBlocks = 4;
 /// The memory for blocks that are being read back.
 constexpr size_t kReadingBytes = 512 << 10;
+/// While the kernel reports no other writer, reading back can find only corruption. Short epochs
+/// that write no block here share those reads, which would be most of their requests to the disk.
+constexpr Duration kReadBackPeriod = std::chrono::milliseconds(100);
 
 using LabelPages = std::array<LabelPage, kLabelPages>;
 
@@ -124,7 +127,18 @@ Task<> FolderGuard::write_label_page(size_t page, LabelPage contents) {
   pages_[page] = is_written ? std::optional(contents) : std::nullopt;
 }
 
+Task<> FolderGuard::check_without_new_blocks() {
+  if (loop_.now() < read_back_due_) {
+    co_await check_files();
+    if (other_writers_seen_ == other_writers_checked_) co_return;
+  }
+  co_await check_blocks(contents_.changes.staged, Record::prepare);
+  co_await check();
+}
+
 Task<> FolderGuard::check() {
+  // In step with the clock, so that a host's workers all delay the same sync.
+  read_back_due_ = loop_.now() + kReadBackPeriod - loop_.now().time_since_epoch() % kReadBackPeriod;
   TaskGroup checks(loop_);
   checks.spawn(check_files());
   checks.spawn(check_label());
@@ -203,6 +217,7 @@ Task<> FolderGuard::check_files() {
   const uint64_t changes_before = std::exchange(changes_seen_, disk_.changes_of_blocks_file());
   const Disk::Examined examined = co_await disk_.examine();
   const std::vector<Disk::FileState>& files = examined.files;
+  other_writers_seen_ = examined.other_writers;
   const size_t manifest = raw(manifest_.file());
   const bool manifest_has_changed_size = files[manifest] != manifest_states_[manifest];
   std::copy_n(files.begin(), kManifestFiles, manifest_states_.begin());

@@ -63,9 +63,11 @@ class FolderGuard {
 
   /// Each of these fails the disk if it finds damage. The contents must not change during `check`.
   Task<> check();
+  /// In place of `check_blocks` and `check`, after a prepare that has written no label.
+  Task<> check_without_new_blocks();
   Task<> check_label();
-  /// Call it between the label and the record that names the `fresh` blocks. A copy that is put
-  /// back after that has the wrong label.
+  /// Call it after writing the label of the record that names the `fresh` blocks. A copy that is
+  /// put back after that has the wrong label.
   enum class Record { seals, prepare };
   Task<> check_blocks(const BlockTable& fresh, Record record);
   /// For a job's end, which has no prepare. Blocks may be staged meanwhile.
@@ -111,6 +113,8 @@ class FolderGuard {
   uint64_t changes_seen_ = 0;
   // Disk::Examined::other_writers, before all blocks were last found intact.
   uint64_t other_writers_checked_ = 0;
+  std::optional<uint64_t> other_writers_seen_;  // By the last check of the files.
+  Time read_back_due_{};
   Scope watching_;
 };
 

@@ -131,11 +131,11 @@ Task<> ManifestRecorder::record_outcome_and_wait() {
 }
 
 Task<> ManifestRecorder::record_commit() {
-  co_await record_outcome_and_wait();
   while (repeated_ != contents_.committed) {
     if (!repeating_) repeating_ = std::make_shared<Job>();
     co_await result_of(repeating_);
   }
+  co_await record_outcome_and_wait();
 }
 
 bool ManifestRecorder::wants_checkpoint() const {
@@ -183,7 +183,9 @@ Task<> ManifestRecorder::run() {
   is_running_ = true;
   try {
     while (true) {
-      if (installing_) {
+      if (named_only_in_spare_ && named_only_in_spare_ != contents_.prepared) {
+        co_await retract_from_spare();
+      } else if (installing_) {
         co_await finish(*installing_, record_install(*installing_));
         installing_.reset();
       } else if (checkpoint_snapshot_) {
@@ -289,13 +291,32 @@ Task<> ManifestRecorder::record_prepare(PrepareJob& job) {
   // One page more, for the outcome.
   co_await make_room(frame_bytes(record) + kPageBytes, reserve,
                      !has_blocks && contents_.changes.gained.empty());
-  if (has_blocks || has_mended_blocks_ || guard_.lacks_label()) co_await sync_blocks();
-  co_await guard_.check_blocks(contents_.changes.staged, FolderGuard::Record::prepare);
-  co_await append(record);
-  // This check comes last, so that it shows that the files were still in place after everything had
+  // The record's label vouches for mended blocks whether or not the epoch commits.
+  const bool vouches = has_mended_blocks_ || guard_.lacks_label();
+  if (vouches) co_await sync_blocks();
+  // A check comes last, so that it shows that the files were still in place after everything had
   // become durable.
-  co_await guard_.check();
+  if (has_blocks || vouches) {
+    co_await append_with_staged_blocks(record);
+    co_await guard_.check();
+  } else {
+    co_await append(record);
+    co_await guard_.check_without_new_blocks();
+  }
   contents_.prepared = job.commit;
+}
+
+/// The record may become durable before the blocks that it names. That does no harm: an epoch is
+/// committed only if its prepare has returned.
+Task<> ManifestRecorder::append_with_staged_blocks(record::Record& record) {
+  TaskGroup steps(loop_);
+  if (std::exchange(has_unsynced_blocks_, false)) {
+    steps.spawn(disk_.sync(kBlocksFile));
+    co_await guard_.write_new_label();
+  }
+  steps.spawn(append(record));
+  steps.spawn(guard_.check_blocks(contents_.changes.staged, FolderGuard::Record::prepare));
+  co_await steps.wait();
 }
 
 Task<> ManifestRecorder::record_outcome() {
@@ -304,11 +325,34 @@ Task<> ManifestRecorder::record_outcome() {
   co_await append(record);
 }
 
+/// A crash may leave only the spare's record. That looks like a lost last record, and counts too.
 Task<> ManifestRecorder::repeat_commit() {
-  if (outcome_ != Outcome::recorded) co_await record_outcome();
+  // The spare lacks room only if someone has cut it short, on a disk that is full.
+  bool has_spare = false;
+  if (contents_.id != StoreId::none) has_spare = co_await manifest_.make_room(0);
   const Stamp commit = contents_.committed;
-  if (contents_.id != StoreId::none) co_await manifest_.repeat_in_spare(commit);
+  if (outcome_ == Outcome::recorded) {
+    if (has_spare) co_await manifest_.repeat_in_spare(commit);
+  } else if (has_spare) {
+    record::Record record;
+    record.mutable_outcome();
+    record.set_blocks_label(guard_.label());
+    co_await manifest_.append_and_repeat(commit, record);
+    outcome_is_recorded();
+  } else {
+    co_await record_outcome();
+  }
   repeated_ = commit;
+}
+
+/// An opening may have undone that commit. If the spare went on naming it, the log would seem to
+/// have lost records.
+Task<> ManifestRecorder::retract_from_spare() {
+  const bool is_committed =
+      std::exchange(named_only_in_spare_, std::nullopt) == contents_.committed;
+  if (is_committed || contents_.id == StoreId::none) co_return;
+  const bool has_spare = co_await manifest_.make_room(0);
+  if (has_spare) co_await manifest_.repeat_in_spare(contents_.committed);
 }
 
 Task<> ManifestRecorder::make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve) {

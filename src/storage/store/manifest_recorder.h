@@ -22,12 +22,14 @@ class ManifestRecorder {
     repeated_ = found.committed;
     // Any write to a damaged manifest would cut off what lies past the damage.
     inherits_one_record_ = found.is_named_once && found.damage.empty();
+    if (found.prepared == found.latest_named && found.damage.empty())
+      named_only_in_spare_ = found.prepared;
     return manifest_.resume(found, file_bytes, files);
   }
   FolderGuard& guard() { return guard_; }
   const FolderGuard& guard() const { return guard_; }
 
-  /// The blocks file must be synced before another record names a block.
+  /// The blocks file must be synced along with the next record that names a block.
   void note_unsynced_blocks() { has_unsynced_blocks_ = true; }
   /// The blocks file must be synced before the next prepare, even if that names no block.
   void note_mended_block() { has_unsynced_blocks_ = has_mended_blocks_ = true; }
@@ -110,8 +112,10 @@ class ManifestRecorder {
   Task<> record_checkpoint();
   Task<> record_seals(SealJob& job);
   Task<> record_prepare(PrepareJob& job);
+  Task<> append_with_staged_blocks(record::Record& record);
   Task<> record_outcome();
   Task<> repeat_commit();
+  Task<> retract_from_spare();
   Task<> make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve);
   Task<> sync_blocks();
   Task<> append(record::Record& record);
@@ -129,6 +133,8 @@ class ManifestRecorder {
   bool has_mended_blocks_ = false;
   bool inherits_one_record_ = false;
   Stamp repeated_;  ///< The last commit that needs no record in the spare file.
+  /// A prepared epoch whose commit an earlier process has recorded only in the spare file.
+  std::optional<Stamp> named_only_in_spare_;
 
   // The work, in the order in which it is taken up.
   std::shared_ptr<InstallJob> installing_;

@@ -106,10 +106,21 @@ Task<> ManifestWriter::append(Stamp stamp, const record::Record& record) {
   co_await disk_.sync(position_.file);
 }
 
+Task<> ManifestWriter::append_and_repeat(Stamp commit, const record::Record& record) {
+  TaskGroup both(loop_);
+  both.spawn(write_frame(position_, store_, commit, record));
+  both.spawn(write_to_spare(commit));
+  co_await both.wait();
+  for (const FileId file : {FileId{0}, FileId{1}}) both.spawn(disk_.sync(file));
+  co_await both.wait();
+}
+
 Task<> ManifestWriter::repeat_in_spare(Stamp commit) {
-  // The spare lacks room only if someone has cut it short, on a disk that is full.
-  const bool has_room = co_await make_room(0);
-  if (!has_room) co_return;
+  co_await write_to_spare(commit);
+  co_await disk_.sync(other_manifest(position_.file));
+}
+
+Task<> ManifestWriter::write_to_spare(Stamp commit) {
   record::Record record;
   record.mutable_outcome();
   // With the salt of the file in use, it is never taken for a part of the spare's own log.
@@ -120,7 +131,6 @@ Task<> ManifestWriter::repeat_in_spare(Stamp commit) {
   const FileId spare = other_manifest(position_.file);
   const DiskRequest request{Kind::write, spare, label.offset, 0, encode_frame(label, record)};
   co_await disk_.require(request);
-  co_await disk_.sync(spare);
 }
 
 Task<Store::ManifestCheck> ManifestWriter::check_next_record() {

@@ -41,9 +41,11 @@ class ManifestWriter {
   /// Appends the record and syncs it. `stamp` is the commit that the store is at.
   Task<> append(Stamp stamp, const record::Record& record);
 
-  /// Names the commit once more, in the last page of the spare file. The file in use must name it
-  /// already. A lost last record looks like one that was never written, unless this one tells.
+  /// Names the commit once more, in the last page of the spare file. A lost last record looks like
+  /// one that was never written, unless this one tells. Call `make_room` first.
   Task<> repeat_in_spare(Stamp commit);
+  /// Both at once. Either may become durable first.
+  Task<> append_and_repeat(Stamp commit, const record::Record& record);
 
   /// Unlike the other tasks, this one may run beside them, and may be cancelled.
   Task<Store::ManifestCheck> check_next_record();
@@ -66,6 +68,7 @@ class ManifestWriter {
 
  private:
   uint64_t log_allowance_bytes() const;
+  Task<> write_to_spare(Stamp commit);
   Task<> write_last_frame_again(std::string_view file);
   Task<bool> pages_read_back(FileId file, uint64_t begin, uint64_t end);
   void note_head(FileId file, std::string_view bytes);

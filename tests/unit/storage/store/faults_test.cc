@@ -349,6 +349,32 @@ TEST_F(StoreFaults, ARecordedCommitIsKnownWithoutItsLastRecords) {
   }
 }
 
+// A power loss may keep either of the two records, and an opening may then undo the commit.
+TEST_F(StoreFaults, ACommitThatOnlyTheSpareNamesLeavesNoTraceOnceItIsRolledBack) {
+  commit_numbered(3);
+  wait(store->record_commit());
+  const ManifestPosition end = position();
+  disk.punch_hole(name_of(end.file), end.last_offset, kPageBytes);
+  restart();
+  ASSERT_EQ(store->prepared(), replayed().latest_named);
+  store->rollback();
+  wait(store->close());
+  EXPECT_EQ(replayed().damage, "");
+  EXPECT_EQ(replayed().latest_named.epoch, Epoch{2});
+}
+
+TEST_F(StoreFaults, TheNextPrepareFindsAnOldManifestHoweverSoonItComes) {
+  for (const bool reports_writers : {true, false}) {
+    start_afresh();
+    disk.faults.reports_other_writers = reports_writers;
+    commit_numbered(1);
+    const sim::SimDisk old = disk;
+    commit_numbered(1);
+    disk.overwrite(name_of(position().file), old);
+    EXPECT_THAT([&] { prepare(); }, ThrowsMessage<DiskFailure>(HasSubstr("was overwritten")));
+  }
+}
+
 // The parent's epoch, 2, differs in one bit from the prepared one.
 TEST_F(StoreFaults, NoFlippedBitTurnsARollbackIntoACommit) {
   commit_numbered(2);

@@ -22,9 +22,13 @@ EtcdClient::Size size_of(const std::vector<Json>& ranges) {
   return is_one_key ? EtcdClient::Size::small : EtcdClient::Size::large;
 }
 
+Found header_of(const Json& reply) {
+  return {.revision = etcd::number_at(reply.at("header"), "revision"),
+          .member = etcd::number_at(reply.at("header"), "member_id")};
+}
+
 Found found_in(const Json& reply) {
-  Found found{.revision = etcd::number_at(reply.at("header"), "revision"),
-              .member = etcd::number_at(reply.at("header"), "member_id")};
+  Found found = header_of(reply);
   for (const Json& response : reply.at("responses")) {
     found.ranges.push_back(response.at("response_range").value("kvs", Json::array()));
   }
@@ -103,6 +107,20 @@ Task<Found> ConfirmedReads::ask_other_than(uint64_t member, std::vector<Json> ra
     second_.move_past(second_.current_endpoint());
   }
   throw std::runtime_error("only one of its members answers");
+}
+
+/// A member that has applied the write needs no word from the leader to tell what became of it.
+/// That saves two round trips of three, and the write has mostly got there before this request.
+Task<Found> ConfirmedReads::ask_about_write(uint64_t member, uint64_t revision, Json range) {
+  second_.move_past(first_.current_endpoint());
+  const std::optional<Json> reply = co_await second_.read_stale(range);
+  if (reply) {
+    Found found = header_of(*reply);
+    found.ranges.push_back(reply->value("kvs", Json::array()));
+    if (found.member != member && found.revision >= revision) co_return found;
+  }
+  const std::vector<Json> ranges(1, range);
+  co_return co_await ask_other_than(member, ranges);
 }
 
 Task<bool> ConfirmedReads::ping() {

@@ -31,6 +31,8 @@ class ConfirmedReads {
   Task<Found> read(std::vector<Json> ranges);
   /// The same read, on the word of any one member but `member`.
   Task<Found> ask_other_than(uint64_t member, std::vector<Json> ranges);
+  /// The same for one range, as of `revision` or later, which `member` has just written.
+  Task<Found> ask_about_write(uint64_t member, uint64_t revision, Json range);
   /// Whether the members that the next read would ask are within reach.
   Task<bool> ping();
   /// After two members have disagreed. Which of them is damaged is unknown, so pairs take turns.

@@ -124,6 +124,22 @@ Task<Json> EtcdClient::call_once(std::string method, const Json& request, Size s
   return try_each_endpoint("/v3/" + method, request.dump(), false, size);
 }
 
+Task<std::optional<Json>> EtcdClient::read_stale(Json range) {
+  range["serializable"] = true;
+  const size_t cursor = cursor_;
+  const Url url = endpoints_.at(cursor % endpoints_.size());
+  const std::string path = "/v3/kv/range";
+  const std::string body = range.dump();
+  const HttpClient::Limits limits{first_try(), first_try()};
+  try {
+    const HttpResponse response = co_await http_.post(url, path, body, limits);
+    co_return std::optional<Json>(std::in_place, parse_own_reply(response, 0));
+  } catch (const std::runtime_error&) {
+    move_on_from(cursor);
+    co_return std::nullopt;
+  }
+}
+
 Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, bool repeatable,
                                          Size size) {
   const Time deadline = loop_.now() + kCallLimit;

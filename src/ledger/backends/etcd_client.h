@@ -63,6 +63,9 @@ class EtcdClient {
   Task<Json> call(std::string method, const Json& request, Size size = Size::small);
   /// Never sends the request twice. After an exception it may or may not take effect.
   Task<Json> call_once(std::string method, const Json& request, Size size = Size::small);
+  /// For a serializable read, whose answer may be older than one before it. Only the current
+  /// endpoint is asked. Nothing if that fails, and the client then moves on.
+  Task<std::optional<Json>> read_stale(Json range);
 
  private:
   Task<Json> try_each_endpoint(std::string path, std::string body, bool repeatable, Size size);

@@ -191,8 +191,9 @@ class EtcdLedger final : public Ledger {
     const bool has_second = co_await confirmed_.has_second_member();
     if (has_second) {
       const uint64_t member = etcd::number_at(reply.at("header"), "member_id");
+      const Json range = etcd::get(prefix_ + kDeltaKey);
       const ConfirmedReads::Found found =
-          co_await confirmed_.ask_other_than(member, record_ranges(prefix_, false));
+          co_await confirmed_.ask_about_write(member, swap.version, range);
       if (version_in(found) > swap.version) co_return Swap();
       if (version_in(found) < swap.version || parts_in(found).delta != parts.delta) {
         confirmed_.change_members();

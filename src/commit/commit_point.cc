@@ -26,17 +26,22 @@ CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation gene
       machines_(machines),
       view_change_started_by_(ledger.generation_seen_at()) {}
 
-Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest, bool is_guest) {
-  co_await wait_for_stale_leases();
-  const Time began = context_.loop.now();
-  co_await wait_for_fault_tolerance();
-  const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
+void CommitPoint::plan(Epoch prepared, uint64_t map_digest, bool is_guest) {
+  planned_ = [this, prepared, map_digest, is_guest](wire::LedgerRecord& record) {
     if (!is_running(record, generation_) || record.commit_epoch() == raw(prepared)) return false;
     EA_CHECK(record.commit_epoch() + 1 == raw(prepared));
     epocharray::commit(record, map_digest, is_guest);
     return true;
   };
-  co_await update_ledger(change);
+  draft_ = ledger_.draft_ahead(planned_);
+}
+
+Task<> CommitPoint::commit() {
+  co_await wait_for_stale_leases();
+  const Time began = context_.loop.now();
+  co_await wait_for_fault_tolerance();
+  Task<> update = ledger_.update(std::exchange(planned_, nullptr), std::exchange(draft_, {}));
+  co_await await_update(std::move(update));
   context_.counters.add(Counter::sync_ledger_us,
                         (context_.loop.now() - began) / std::chrono::microseconds(1));
   if (!is_running(ledger_.record(), generation_)) throw EpochAborted(kGenerationEnded);
@@ -50,15 +55,15 @@ Task<> CommitPoint::commit_restore(std::function<void(wire::LedgerRecord&)> rest
     restore(record);
     return true;
   };
-  co_await update_ledger(change);
+  co_await await_update(ledger_.update(change));
   throw EpochAborted(kGenerationEnded);
 }
 
 /// Aborts if the write keeps failing. A ledger that answers reads keeps the leases alive, so if it
 /// accepts no writes, nothing else would end this generation.
-Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {
+Task<> CommitPoint::await_update(Task<> update) {
   TaskGroup updating(context_.loop);
-  updating.spawn(ledger_.update(change));
+  updating.spawn(std::move(update));
   for (;;) {
     const bool is_done = co_await updating.wait_for(2 * context_.settings.failure_timeout);
     if (is_done) co_return;
@@ -138,7 +143,7 @@ Task<> CommitPoint::end_job() {
     epocharray::end_job(record, std::nullopt);
     return true;
   };
-  co_await update_ledger(change);
+  co_await await_update(ledger_.update(change));
   const wire::LedgerRecord& record = ledger_.record();
   if (record.state() != wire::LedgerRecord::ENDED || last_cause(record)) {
     throw EpochAborted(kGenerationEnded);

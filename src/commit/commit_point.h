@@ -12,9 +12,11 @@ class CommitPoint {
   /// Construct it after seeing the view change finish. The generation has `machines` machines.
   CommitPoint(Context& context, LedgerClient& ledger, Generation generation, int machines);
 
+  /// Says what `commit` will write. Call it while the workers prepare.
+  void plan(Epoch prepared, uint64_t map_digest, bool is_guest);
   /// Makes the prepared epoch the last commit. Throws EpochAborted if the generation has ended by
   /// then. In that case only the ledger can tell whether the commit was made.
-  Task<> commit(Epoch prepared, uint64_t map_digest, bool is_guest);
+  Task<> commit();
   /// Ends the job cleanly. Throws EpochAborted if the generation ended in some other way first.
   Task<> end_job();
   /// Commits a restored checkpoint, by a change that also ends the generation. So it always throws.
@@ -24,7 +26,7 @@ class CommitPoint {
   bool awaits_stale_leases() const;
 
  private:
-  Task<> update_ledger(const LedgerClient::Change& change);
+  Task<> await_update(Task<> update);
   Task<> wait_for_stale_leases();
   Task<> wait_for_fault_tolerance();
   bool may_commit_with(Ledger::Tolerance tolerance);
@@ -34,6 +36,8 @@ class CommitPoint {
   const Generation generation_;
   const int machines_;
   const Time view_change_started_by_;  // The view change started no later than this.
+  LedgerClient::Change planned_;
+  std::optional<LedgerClient::Draft> draft_;
   bool is_first_commit_ = true;
   std::optional<Time> lacks_voter_since_;
 };

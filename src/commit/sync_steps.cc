@@ -110,8 +110,8 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   sync_observer_.all_drained();
   wire::Delta delta;
   delta.set_run(run_.id());
-  is_guest_ = changes.outcome().step().is_of_guest();
-  if (!is_guest_ &&
+  const bool is_guest = changes.outcome().step().is_of_guest();
+  if (!is_guest &&
       run_.SerializeAsString() != durable_state_.metadata().run().SerializeAsString()) {
     *delta.mutable_changed_run() = run_;
   }
@@ -144,6 +144,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
   std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });
   const Stamp commit{peers_.stamp().generation, next(peers_.stamp().epoch)};
+  if (!rounds_.parent()) commit_point_.plan(commit.epoch, plan.map_digest, is_guest);
   co_await durable_state_.prepare(commit, std::move(delta), std::move(plan.arriving),
                                   std::move(plan.leaving));
   co_return plan.map_digest;
@@ -211,9 +212,7 @@ Task<> SyncSteps::commit(uint64_t map_digest) {
         EA_CHECK(mine.map_digest() == theirs.map_digest());
         if (theirs.has_account()) sync_observer_.add(*mine.mutable_account(), theirs.account());
       },
-      [this](wire::Prepared& all) {
-        return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest(), is_guest_);
-      });
+      [this](wire::Prepared&) { return commit_point_.commit(); });
   const wire::Prepared all = co_await round;
   sync_observer_.all_prepared(all.account());
 }

@@ -89,7 +89,6 @@ class SyncSteps {
   DownReplicas& down_replicas_;
   SyncObserver& sync_observer_;
   const wire::Run run_;
-  bool is_guest_ = false;  // As of the prepared epoch.
   /// Whether an epoch that changes no block may commit if there is no room for the repairs. Without
   /// that, an array could not be dropped to make the room.
   const bool may_skip_repairs_;

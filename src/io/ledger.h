@@ -52,6 +52,8 @@ class Ledger {
   }
   /// Replaces the record if it is still at `expected`.
   virtual void swap(Version expected, std::string record, std::function<void(Swap)> done) = 0;
+  /// A hint that this swap is likely to follow. It changes nothing that a read could see.
+  virtual void expect_swap(Version /*expected*/, const std::string& /*record*/) {}
 
   /// Workers register for a generation here. A registration replaces the last one of the same name.
   /// It need not survive a power loss.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cinttypes>
+#include <future>
 
 #include "base/files.h"
 #include "base/hash.h"
@@ -66,12 +67,29 @@ class EmbeddedLedger final : public Ledger {
   }
 
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override {
-    auto work = [this, expected, record = std::move(record), nonce = loop_.random()] {
-      Swap swap = folder_.swap(expected, record, nonce);
+    auto work = [this, expected, record = std::move(record), nonce = loop_.random(),
+                 ahead = std::exchange(ahead_, nullptr)] {
+      const bool is_written = ahead && ahead->expected == expected && ahead->record == record &&
+                              ahead->is_written.get_future().get();
+      Swap swap = is_written ? folder_.move_head(expected, ahead->nonce)
+                             : folder_.swap(expected, record, nonce);
       if (swap.won) asio::post(threads_.executor(), [this] { tidy(); });
       return swap;
     };
     calls_.start(run(threads_.executor(), std::move(work)), std::move(done));
+  }
+
+  /// Leaves the swap one of its three fsyncs.
+  void expect_swap(Version expected, const std::string& record) override {
+    ahead_ = std::make_shared<WrittenAhead>(WrittenAhead{expected, record, loop_.random()});
+    asio::post(threads_.executor(), [this, ahead = ahead_] {
+      try {
+        folder_.write_record(ahead->expected, ahead->record, ahead->nonce);
+        ahead->is_written.set_value(true);
+      } catch (const std::exception&) {
+        ahead->is_written.set_value(false);  // The swap tries again, and reports the error.
+      }
+    });
   }
 
   void post(std::string name, std::string value, std::function<void(std::string)> done) override {
@@ -95,6 +113,13 @@ class EmbeddedLedger final : public Ledger {
   }
 
  private:
+  struct WrittenAhead {
+    Version expected = 0;
+    std::string record;
+    uint64_t nonce = 0;
+    std::promise<bool> is_written;
+  };
+
   static Task<Tolerance> outside_every_machine() { co_return Tolerance::enough; }
 
   /// Runs `work` on a thread. Its exception, or a timeout, becomes the result's error.
@@ -134,6 +159,7 @@ class EmbeddedLedger final : public Ledger {
 
   RealLoop& loop_;
   LedgerFolder folder_;
+  std::shared_ptr<WrittenAhead> ahead_;
   std::atomic<int> queued_ = 0;
   ThreadPool threads_{kThreads};
   asio::strand<ThreadPool::Executor> in_order_{threads_.executor()};
@@ -163,11 +189,21 @@ Ledger::Reading LedgerFolder::read(Ledger::Version known) {
 }
 
 Ledger::Swap LedgerFolder::swap(Ledger::Version expected, std::string_view record, uint64_t nonce) {
+  if (find_head().version != expected) return {};
+  write_record(expected, record, nonce);
+  return move_head(expected, nonce);
+}
+
+void LedgerFolder::write_record(Ledger::Version expected, std::string_view record,
+                                uint64_t nonce) const {
+  write_file(path_of(kRecord, {expected + 1, nonce}), sealed(record), Durability::synced);
+  sync_folder(records_);  // The record's name must be durable before a head can point at it.
+}
+
+Ledger::Swap LedgerFolder::move_head(Ledger::Version expected, uint64_t nonce) {
   const Name old_head = find_head();
   if (old_head.version != expected) return {};
   const Name head{expected + 1, nonce};
-  write_file(path_of(kRecord, head), sealed(record), Durability::synced);
-  sync_folder(records_);  // The record's name must be durable before a head can point at it.
   if (rename(path_of(kHead, old_head).c_str(), path_of(kHead, head).c_str()) != 0) {
     if (errno != ENOENT) throw_errno("rename", path_of(kHead, old_head));
     // NFS also reports this for a rename that succeeded, if it had to send the request twice. So

@@ -27,6 +27,9 @@ class LedgerFolder {
   Ledger::Reading read(Ledger::Version known);
   /// `nonce` must be random.
   Ledger::Swap swap(Ledger::Version expected, std::string_view record, uint64_t nonce);
+  /// The two halves of a swap. The first alone changes nothing.
+  void write_record(Ledger::Version expected, std::string_view record, uint64_t nonce) const;
+  Ledger::Swap move_head(Ledger::Version expected, uint64_t nonce);
   /// Removes the records that earlier swaps, won or lost, have left behind.
   void tidy();
   /// Removes the ledger's own files, and no others. Nobody may be using it.

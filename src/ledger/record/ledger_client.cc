@@ -89,14 +89,28 @@ Task<bool> LedgerClient::ping() {
   co_return co_await future.get();
 }
 
-Task<> LedgerClient::update(Change change) {
-  for (;;) {
-    wire::LedgerRecord changed = record_;
-    if (!change(changed)) co_return;
-    if (exists()) check_swap(record_, changed);
+std::optional<LedgerClient::Draft> LedgerClient::draft_of(const Change& change) const {
+  Draft draft{version_, record_};
+  if (!change(draft.record)) return std::nullopt;
+  if (exists()) check_swap(record_, draft.record);
+  draft.bytes = serialize(draft.record);
+  return draft;
+}
+
+std::optional<LedgerClient::Draft> LedgerClient::draft_ahead(const Change& change) {
+  std::optional<Draft> draft = draft_of(change);
+  if (draft) ledger_.expect_swap(draft->replaces, draft->bytes);
+  return draft;
+}
+
+Task<> LedgerClient::update(Change change, std::optional<Draft> draft) {
+  for (;; draft.reset()) {
+    if (!draft || draft->replaces != version_) draft = draft_of(change);
+    if (!draft) co_return;
+    wire::LedgerRecord& changed = draft->record;
     Future<Ledger::Swap> future(context_.loop);
     context_.counters.add(Counter::ledger_calls);
-    ledger_.swap(version_, serialize(changed), future.callback());
+    ledger_.swap(version_, std::move(draft->bytes), future.callback());
     const Ledger::Swap swap = co_await future.get();
     if (swap.is_too_large) {
       throw RecordTooLarge(fmt::format(

@@ -45,7 +45,18 @@ class LedgerClient {
   /// returns false. A swap whose reply was lost may have won, so `change` must recognize its own
   /// work. The first try uses `record` as it is, without a read. Throws RecordTooLarge.
   using Change = std::function<bool(wire::LedgerRecord&)>;
-  Task<> update(Change change);
+  Task<> update(Change change) { return update(std::move(change), std::nullopt); }
+
+  /// The work of a swap that can be done ahead. It grows with the list of members.
+  struct Draft {
+    Ledger::Version replaces = 0;
+    wire::LedgerRecord record;
+    std::string bytes;
+  };
+  /// Nothing if `change` returns false.
+  std::optional<Draft> draft_ahead(const Change& change);
+  /// `draft` must be of the same change. It is used unless the record has changed since.
+  Task<> update(Change change, std::optional<Draft> draft);
 
   /// Makes the first record of a new store, unless there is one.
   Task<> create(uint32_t block_bytes);
@@ -61,6 +72,7 @@ class LedgerClient {
   void avoid(const std::string& machine) { ledger_.avoid(machine); }
 
  private:
+  std::optional<Draft> draft_of(const Change& change) const;
   void take(wire::LedgerRecord record, Ledger::Version version);
 
   Context& context_;

@@ -37,12 +37,11 @@ CommitConfirmation::CommitConfirmation(Context& context, Peers& peers, Store& st
       asked_(whom_to_ask(peers.roster(), peers.self(), record)) {}
 
 Task<> CommitConfirmation::confirm() {
+  if (peers_.roster().place_on_machine(peers_.self()) != 0) co_return;
   TaskGroup steps(context_.loop);
-  if (peers_.roster().place_on_machine(peers_.self()) == 0) steps.spawn(record_locally());
+  steps.spawn(record_locally());
   for (const WorkerId worker : asked_) steps.spawn(ask(worker));
   co_await steps.wait();
-  confirmed_ = peers_.stamp().epoch;
-  answer_those_due();
 }
 
 Task<> CommitConfirmation::record_locally() {
@@ -64,8 +63,7 @@ void CommitConfirmation::receive(Incoming call) {
 
 void CommitConfirmation::answer_those_due() {
   for (Incoming& call : std::exchange(waiting_, {})) {
-    const bool is_local = peers_.roster().same_machine(call.from(), peers_.self());
-    if ((is_local ? confirmed_ : recorded_) == Epoch{call.request().epoch()}) {
+    if (recorded_ == Epoch{call.request().epoch()}) {
       call.reply();
     } else {
       waiting_.push_back(std::move(call));

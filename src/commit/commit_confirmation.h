@@ -13,8 +13,8 @@ namespace epocharray {
 
 /// Confirms the commits of one generation. Only the first worker of each machine writes to its disk
 /// for this. At the same time it asks the first workers of one or two other machines, so the step
-/// costs one fdatasync or one round trip, whichever is longer. The machine's other workers ask
-/// their parents in the sync tree, and record the commit later, with their next prepare.
+/// costs one fdatasync or one round trip, whichever is longer. The machine's other workers hear of
+/// the commit only once it is confirmed, and record it later, with their next prepare.
 class CommitConfirmation {
  public:
   /// `record` lists the generation's members.
@@ -23,8 +23,7 @@ class CommitConfirmation {
 
   /// Returns once the commit that began the present epoch is confirmed.
   Task<> confirm();
-  /// Takes a request of the present epoch. A worker of another machine is answered once this disk
-  /// has recorded the commit. A worker of this machine is answered once the commit is confirmed.
+  /// Takes a request of the present epoch, and answers once this disk has recorded the commit.
   void receive(Incoming call);
 
  private:
@@ -37,7 +36,6 @@ class CommitConfirmation {
   Store& store_;
   const std::vector<WorkerId> asked_;
   Epoch recorded_{};
-  Epoch confirmed_{};
   std::vector<Incoming> waiting_;  // At most one from each worker that asks this one.
 };
 

@@ -43,12 +43,25 @@ Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
 void Rounds::answer_children(wire::Round::Kind kind, const Payload& decision) {
   std::vector<Incoming> calls = std::exchange(arrived_[kind], {});
   EA_CHECK(calls.size() >= children_.size());  // A round decides nothing without every worker.
-  for (const bool is_local : {false, true}) {
-    for (Incoming& call : calls) {
-      if (peers_.roster().same_machine(call.from(), peers_.self()) == is_local)
-        call.reply({}, decision);
+  std::vector<Incoming> local;
+  for (Incoming& call : calls) {
+    if (peers_.roster().same_machine(call.from(), peers_.self())) {
+      local.push_back(std::move(call));
+    } else {
+      call.reply({}, decision);
     }
   }
+  if (kind == wire::Round::PREPARE) {
+    EA_CHECK(held_.empty());
+    held_ = std::move(local);
+    held_decision_ = decision;
+  } else {
+    for (Incoming& call : local) call.reply({}, decision);
+  }
+}
+
+void Rounds::release_own_machine() {
+  for (Incoming& call : std::exchange(held_, {})) call.reply({}, held_decision_);
 }
 
 }  // namespace epocharray

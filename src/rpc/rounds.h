@@ -19,7 +19,8 @@ class Rounds {
   void receive(Incoming call);
 
   /// Merges the parts of all workers on the way up the tree. The root then calls `decide`, which
-  /// may change the merged part, and every worker gets the result.
+  /// may change the merged part, and every worker gets the result. That of a PREPARE round reaches
+  /// the children on this machine only with `release_own_machine`.
   template <class Part>
   Task<Part> exchange(wire::Round::Kind kind, Part part, std::function<void(Part&, Part)> merge,
                       std::function<Task<>(Part&)> decide) {
@@ -37,6 +38,8 @@ class Rounds {
     co_return wire::parse<Part>(payload.bytes.view());
   }
 
+  void release_own_machine();
+
  private:
   Task<Payload> part_of(wire::Round::Kind kind, size_t arrival);
   Task<Payload> ask_parent(wire::Round::Kind kind, Payload part);
@@ -47,6 +50,8 @@ class Rounds {
   const std::optional<WorkerId> parent_;
   const std::vector<WorkerId> children_;
   std::array<std::vector<Incoming>, wire::Round::Kind_ARRAYSIZE> arrived_;
+  std::vector<Incoming> held_;  // For `release_own_machine`, which answers with `held_decision_`.
+  Payload held_decision_;
   uint64_t link_bytes_ = 0;
   Signal arrival_;
 };

@@ -352,6 +352,7 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   apply_commit(changes, map_digest);
   drained_.reset();
   co_await confirmation_.confirm();
+  rounds_.release_own_machine();
   end_step(Counter::sync_confirm_us);
   durable_state_.note_confirmed();
   checkpointer_.after_confirmation();

@@ -8,7 +8,8 @@
 namespace epocharray::sim {
 
 Task<> Client::remake(Remade how) {
-  if (worker_.layout().has_damaged_copies()) co_return;
+  // After an abort there may be no layout, and the sync that follows throws.
+  if (worker_.attempt() == nullptr || worker_.layout().has_damaged_copies()) co_return;
   contribution_.mutable_step()->set_is_remake(true);
   std::vector<ExtentId> lost;
   for_each_in(worker_.layout().lost(),

@@ -10,7 +10,9 @@
 #include "dataflow/passes/arrays.h"
 #include "trees/gravity/step_phases.h"
 #include "trees/gravity/tree_forces.h"
+#include "trees/motion/step_passes.h"
 #include "trees/sort/plan_layout.h"
+#include "trees/stored/batch_pass.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -66,6 +68,18 @@ PassResults for_each_range(Job& job, const std::string& name, const Tree& tree, 
                         .body = run});
 }
 
+/// As `sweep`, but an item is a bucket. A small tree's usual items make poor batches for a solver.
+PassResults sweep_buckets(Job& job, const std::string& name, const Tree& tree,
+                          const BatchBody& body) {
+  BatchPass batches(job, tree,
+                    [&](std::uint64_t bucket) { return tree.buckets.points_of(bucket); });
+  const auto run = [&](Phase& phase, std::uint64_t bucket) {
+    batches.for_each_batch(phase, bucket, body);
+  };
+  const Schedule schedule = Schedule::even(tree.buckets.count(), tree.layout.shards, 1);
+  return run_pass(job, batches.pass(name, schedule.backwards(), run));
+}
+
 /// The cluster that a layout was planned for, which may have changed since.
 ClusterSize cluster_of(const Layout& layout, std::uint64_t block_bytes) {
   return {.workers = layout.workers,
@@ -101,7 +115,7 @@ Survey SplitSteps::survey(const Leapfrog& leapfrog) {
   const Settings settings = leapfrog.settings();
   TreeForces solvers(job_, tree_, settings);
   pulls_ = fresh_array<Pull>(job_, tree_.name + ".pulls", tree_.layout.points);
-  const PassResults results = sweep(job_, "gravity", tree_, [&](const Batch& batch) {
+  const PassResults results = sweep_buckets(job_, "gravity", tree_, [&](const Batch& batch) {
     const std::span<const Force> forces = solvers.of(batch);
     std::vector<Point> copy;
     std::vector<Pull> pulls(forces.size());
@@ -208,7 +222,7 @@ void SplitSteps::land_in_passes(const FastBodies& fast, Substeps substeps) {
   }
 
   TreeForces solvers(job_, tree, substeps.leapfrog().settings());
-  sweep(job_, "land the fast bodies", tree, [&](const Batch& batch) {
+  sweep_buckets(job_, "land the fast bodies", tree, [&](const Batch& batch) {
     const std::span<const Force> forces = solvers.of(batch);
     std::vector<Point> copy;
     std::vector<std::uint64_t> slots;
@@ -249,7 +263,7 @@ void SplitSteps::move(const Leapfrog& leapfrog, const StepPlan& plan, bool is_fo
   Step step{.dt = plan.step.drift,
             .filled_bytes = sizeof(Pull),  // The disks hold these, and the landings, meanwhile.
             .remainders = remainders_for(leapfrog)};
-  if (is_followed) step.next_dt = step.dt;
+  if (is_followed && sends_migrants_) step.next_dt = step.dt;
   std::optional<FastBodies> fast;
   if (plan.last_slow_rung) {
     const Substeps substeps(leapfrog, plan.step);
@@ -274,6 +288,9 @@ void SplitSteps::move(const Leapfrog& leapfrog, const StepPlan& plan, bool is_fo
     drop_arrays(fast);
     if (fast) fast->landings.drop();
   });
+  // Beside the pulls, the disks often lack room for a step in one pass. Migrants are then sent in
+  // vain.
+  if (tree_.migration && !motion.step->next) sends_migrants_ = false;
   job_.phase("drop the forces", [&](Phase&) { drop_arrays(fast); });
   landings_ = fast ? std::optional(fast->landings) : std::nullopt;
   tree_ = rebuild(job_, motion);

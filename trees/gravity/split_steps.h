@@ -24,7 +24,7 @@ class SplitSteps {
   /// Computes the forces, and stores them.
   Survey survey(const Leapfrog& leapfrog);
   /// Kicks and drifts with those forces, and replaces the tree. If a step `is_followed` by another
-  /// of about its length, that one takes a pass less.
+  /// of about its length, that one may take a pass less.
   void move(const Leapfrog& leapfrog, const StepPlan& plan, bool is_followed);
   /// Whether the tree's velocities are right without `finish`.
   bool is_finished() const { return !landings_; }
@@ -54,6 +54,7 @@ class SplitSteps {
   Tree& tree_;
   float lightest_;
   Effort& effort_;
+  bool sends_migrants_ = true;
   Array<Pull> pulls_;                       // For each point of the tree.
   std::optional<Array<Landing>> landings_;  // Of the last step, if that was split.
 };

@@ -83,6 +83,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [defaults.md](defaults.md) | What `knn` and `nbody` take of a host when nobody says |
 | [units-and-headers.md](units-and-headers.md) | Reading a file as its author meant it, or refusing it |
 | [long-runs.md](long-runs.md) | Steps without end: truncating the saved phases, snapshots, resuming, and quick small steps |
+| [individual-steps.md](individual-steps.md) | A time step for each body: split steps, in memory and out of core |
 | [small-kicks.md](small-kicks.md) | Velocities in float64, in a point that has room for float32 |
 | [comoving-steps.md](comoving-steps.md) | Choosing the step, drifting round a box, and following an expanding universe |
 | [snapshots.md](snapshots.md) | Snapshots in and out, and the columns that a run does not change |

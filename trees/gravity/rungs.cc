@@ -23,8 +23,7 @@ constexpr double kMarginOfPull = 2;
 /// many of the shortest steps, over the accuracy of the forces.
 constexpr double kMostErrorOfKick = 0.25;
 
-// Costs are in units of one body's step in a pass. journal/individual-steps.md has the
-// measurements.
+// Rough costs, in units of one body's step in a pass (journal/individual-steps.md).
 constexpr double kCostOfSyncs = 100'000;
 constexpr double kCostInMemory = 2;
 /// Starting a solver counts as this many bodies in memory. In open space it costs only 20. The rest

@@ -42,7 +42,7 @@ struct Settings {
   /// there are kinds, the tree must have been built for these settings: see MultipoleSummarizer.
   std::vector<KindSoftening> kinds = {};
   /// In a box, the pull of the far images is right only to 0.02 x `accuracy` of the mean density
-  /// times the side. A solver then starts ten times sooner. It is off since weak forces would miss
+  /// times the side. A solver then starts five times sooner. It is off since weak forces would miss
   /// their accuracy. Substeps turn it on, since a smooth error cancels between their kicks
   /// (journal/individual-steps.md).
   bool has_coarse_images = false;

@@ -152,7 +152,12 @@ Figures read(Job& job, const ReadOptions& options) {
   };
   // The caches start out with what was written last, which no pattern would have put there.
   job.phase("warm up", [&](Phase& phase) { run(phase, options.seconds / 2); });
+  const double cpu_seconds_before = cpu_seconds();
   const Results results = job.phase("read", [&](Phase& phase) { run(phase, options.seconds); });
+  // A worker that only serves has left that phase's function long before its work is done.
+  const Results usage = job.phase("report", [&](Phase& phase) {
+    phase.sum("cpu_seconds", cpu_seconds() - cpu_seconds_before);
+  });
   array.drop();
 
   const double rate = results.real("rate");
@@ -162,6 +167,7 @@ Figures read(Job& job, const ReadOptions& options) {
   };
   const Latencies latencies(results, "latencies");
   const auto block_mb = static_cast<double>(job.block_bytes()) / 1e6;
+  const double cold_gb = static_cast<double>(results.integer("loads")) * block_mb / 1e3;
   return {{"pattern", options.pattern},
           {"prefetch", options.prefetch},
           {"threads", job.threads()},
@@ -173,6 +179,7 @@ Figures read(Job& job, const ReadOptions& options) {
           // A block that had to be prefetched was no hit.
           {"hit_rate", std::max(0.0, 1 - per_operation("loads") - per_operation("part_fetches"))},
           {"cold_mb_per_s", rate * per_operation("loads") * block_mb},
+          {"cpu_seconds_per_gb", cold_gb > 0 ? usage.real("cpu_seconds") / cold_gb : 0},
           {"disk_mb_per_s", rate * per_operation("disk_reads") * block_mb},
           {"peer_fetches_per_s", rate * per_operation("peer_fetches")}};
 }

@@ -45,26 +45,31 @@ Figures write(Job& job, const WriteOptions& options) {
   const uint64_t key = options.seed + 1;
   const CounterWatch counters(job);
   const Stopwatch watch;
+  const double cpu_seconds_before = cpu_seconds();
   if (options.pattern == "partitioned") {
     write_version(job, array, key);
   } else {
     write_interleaved(job, array, key);
   }
   const double seconds = watch.seconds();
+  const double own_cpu_seconds = cpu_seconds() - cpu_seconds_before;
   const Results results = job.phase("report", [&](Phase& phase) {
     phase.max("seconds", seconds);
+    phase.sum("cpu_seconds", own_cpu_seconds);
     counters.contribute(phase, kCounters);
   });
   verify_all(job, array, key);
 
   const auto total = [&](const char* name) { return static_cast<double>(results.integer(name)); };
   const auto blocks = static_cast<double>(block_count(array));
+  const double mb = blocks * static_cast<double>(job.block_bytes()) / 1e6;
   array.drop();
   return {
       {"pattern", options.pattern},
       {"bytes", options.bytes},
       {"seconds", results.real("seconds")},
-      {"mb_per_s", blocks * static_cast<double>(job.block_bytes()) / 1e6 / results.real("seconds")},
+      {"mb_per_s", mb / results.real("seconds")},
+      {"cpu_seconds_per_gb", results.real("cpu_seconds") / mb * 1e3},
       {"claim_round_trips_per_1000", 1000 * total("claim_round_trips") / total("write_checkouts")},
       {"disk_writes_per_block", total("disk_writes") / blocks}};
 }

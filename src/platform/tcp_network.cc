@@ -70,19 +70,13 @@ Budget share_descriptors(const TcpOptions& options, bool loopback) {
                        .challenged = challenged}};
 }
 
-/// Enough that the connections to all peers together can keep every I/O thread busy.
-size_t stripes_for(const RealLoop& loop, const TcpOptions& options) {
-  const size_t peers = std::max<size_t>(options.workers, 2) - 1;
-  return (loop.io_threads() + peers - 1) / peers;
-}
-
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(RealLoop& loop, const TcpOptions& options, const Budget& budget,
              std::shared_ptr<tcp::Socket> listener, uint16_t port)
       : address_(fmt::format("{}:{}", options.host, port)),
         credentials_{.secret = options.secret, .tls = options.tls},
-        client_(loop, credentials_, budget.outgoing, stripes_for(loop, options)),
+        client_(loop, credentials_, budget.outgoing),
         server_(loop, std::move(listener), options.host, credentials_, budget.unproven,
                 options.reply_hold) {
     if (options.tls) return;  // Datagrams are signed, but not encrypted.

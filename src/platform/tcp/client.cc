@@ -8,37 +8,68 @@ namespace {
 /// a deadlock.
 constexpr Duration kLongestWait = std::chrono::seconds(1);
 
-constexpr size_t kMaxCallsOnStripe = 16;
+/// Calls that have yet to be sent share a stripe, and so a run, up to the writes of one extent.
+constexpr size_t kMaxUnsentOnStripe = 32;
+/// This many I/O threads are kept busy by the connections to and from one peer, without stripes.
+constexpr size_t kThreadsWithoutStripes = 2;
+constexpr size_t kMaxFurtherStripesPerThread = 3;
+/// An idle stripe makes room for another only at this age, which bounds the rate of handshakes.
+constexpr Duration kLeastStripeAge = std::chrono::seconds(5);
 
 }  // namespace
 
-Client::Client(RealLoop& loop, const Credentials& credentials, size_t max_connections,
-               size_t stripes)
+Client::Client(RealLoop& loop, const Credentials& credentials, size_t max_connections)
     : loop_(loop),
       dialer_(loop, credentials),
       max_connections_(max_connections),
-      connections_(stripes * kTrafficClasses),
-      change_stripe_(loop, [this] { next_stripe(); }) {}
+      connections_(loop.io_threads() * kTrafficClasses) {}
+
+Client::ByAddress& Client::table_of(size_t stripe, TrafficClass traffic_class) {
+  return connections_[stripe * kTrafficClasses + static_cast<size_t>(traffic_class)];
+}
 
 Outgoing& Client::connection_to(const std::string& address, TrafficClass traffic_class) {
-  size_t stripe = 0;
-  if (traffic_class != TrafficClass::control && connections_.size() > kTrafficClasses) {
-    if (calls_on_stripe_ == kMaxCallsOnStripe) next_stripe();
-    ++calls_on_stripe_;
-    stripe = stripe_;
-    change_stripe_.schedule();
-  }
-  auto& connection =
-      connections_[stripe * kTrafficClasses + static_cast<size_t>(traffic_class)][address];
-  Outgoing::Owner& owner = *this;
-  if (!connection)
+  const size_t stripe = choose_stripe(address, traffic_class);
+  auto& connection = table_of(stripe, traffic_class)[address];
+  if (!connection) {
+    Outgoing::Owner& owner = *this;
     connection = std::make_shared<Outgoing>(loop_, owner, address, traffic_class, stripe);
+    further_stripes_ += stripe > 0 ? 1 : 0;
+  }
   return *connection;
 }
 
-void Client::next_stripe() {
-  stripe_ = (stripe_ + 1) % (connections_.size() / kTrafficClasses);
-  calls_on_stripe_ = 0;
+size_t Client::choose_stripe(const std::string& address, TrafficClass traffic_class) {
+  if (traffic_class == TrafficClass::control || loop_.io_threads() <= kThreadsWithoutStripes)
+    return 0;
+  std::optional<size_t> unopened;
+  const Outgoing* least_busy = nullptr;
+  for (size_t stripe = 0; stripe < loop_.io_threads(); ++stripe) {
+    const ByAddress& table = table_of(stripe, traffic_class);
+    if (const auto found = table.find(address); found == table.end()) {
+      if (stripe == 0) return 0;
+      if (!unopened) unopened = stripe;
+    } else if (const size_t unsent = found->second->unsent_frames();
+               unsent > 0 && unsent < kMaxUnsentOnStripe) {
+      return stripe;
+    } else if (!least_busy || found->second->open_calls() < least_busy->open_calls()) {
+      least_busy = found->second.get();
+    }
+  }
+  EA_CHECK(least_busy != nullptr);
+  return unopened && least_busy->is_busy() && may_add_stripe() ? *unopened : least_busy->stripe();
+}
+
+bool Client::may_add_stripe() {
+  if (moving_blocks_.size() >= std::min(loop_.io_threads(), max_connections_)) return false;
+  if (further_stripes_ < kMaxFurtherStripesPerThread * loop_.io_threads()) return true;
+  const Time limit = loop_.now() - kLeastStripeAge;
+  const auto old = std::ranges::find_if(idle_, [limit](const Outgoing& each) {
+    return each.stripe() > 0 && each.creation_time() < limit;
+  });
+  if (old == idle_.end()) return false;
+  old->close("it was idle");
+  return true;
 }
 
 void Client::reset() {
@@ -80,9 +111,8 @@ void Client::on_idle(Outgoing& connection) {
 void Client::on_closed(Outgoing& connection) {
   connection.unlink();
   dialed_.erase(&connection);
-  connections_[connection.stripe() * kTrafficClasses +
-               static_cast<size_t>(connection.traffic_class())]
-      .erase(connection.address());
+  further_stripes_ -= connection.stripe() > 0 ? 1 : 0;
+  table_of(connection.stripe(), connection.traffic_class()).erase(connection.address());
   if (moving_blocks_.erase(&connection) > 0) dial_waiting();
 }
 

@@ -8,15 +8,15 @@
 namespace epocharray::tcp {
 
 /// A worker's outgoing connections: one for each peer and traffic class in use, and a bounded
-/// number of idle ones. A connection keeps only one thread busy at each end. So a worker with more
-/// I/O threads than peers opens several connections to a peer, called *stripes*, and spreads its
-/// reads and writes over them.
+/// number of idle ones. A connection keeps only one thread busy at each end. So while a worker has
+/// fewer busy connections than I/O threads, it opens further ones to a busy peer, called *stripes*,
+/// and spreads its reads and writes over them.
 class Client final : Outgoing::Owner {
  public:
   /// When more than `max_connections` are open, idle ones are closed. When that many are busy with
   /// reads or writes, a new connection for reads or writes waits before it is dialed. The
   /// credentials must outlive the client.
-  Client(RealLoop& loop, const Credentials& credentials, size_t max_connections, size_t stripes);
+  Client(RealLoop& loop, const Credentials& credentials, size_t max_connections);
   ~Client() { reset(); }
 
   /// The result is valid until the caller returns to the loop. The caller must make a call on it.
@@ -26,12 +26,15 @@ class Client final : Outgoing::Owner {
 
  private:
   using List = boost::intrusive::list<Outgoing, boost::intrusive::constant_time_size<false>>;
+  using ByAddress = absl::flat_hash_map<std::string, std::shared_ptr<Outgoing>>;
 
   void on_busy(Outgoing& connection) override;
   void on_idle(Outgoing& connection) override;
   void on_closed(Outgoing& connection) override;
 
-  void next_stripe();
+  size_t choose_stripe(const std::string& address, TrafficClass traffic_class);
+  bool may_add_stripe();
+  ByAddress& table_of(size_t stripe, TrafficClass traffic_class);
   void dial(Outgoing& connection);
   void dial_waiting();
   void close_surplus();
@@ -41,11 +44,8 @@ class Client final : Outgoing::Owner {
   const size_t max_connections_;
   /// By stripe and traffic class, and then by address.
   static constexpr size_t kTrafficClasses = 3;
-  std::vector<absl::flat_hash_map<std::string, std::shared_ptr<Outgoing>>> connections_;
-  /// The calls of one turn share a stripe, and so a system call, unless they are many.
-  size_t stripe_ = 0;
-  size_t calls_on_stripe_ = 0;
-  RealLoop::EndOfTurn change_stripe_;
+  std::vector<ByAddress> connections_;
+  size_t further_stripes_ = 0;  ///< The connections of all stripes but the first.
   /// The connections that have been dialed, and the subset that is busy with reads or writes.
   absl::flat_hash_set<const Outgoing*> dialed_;
   absl::flat_hash_set<const Outgoing*> moving_blocks_;

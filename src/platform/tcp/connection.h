@@ -29,6 +29,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Frames go out at the end of the turn, so that those of one turn share a system call.
   SendQueue::Ticket send(FrameKind kind, uint64_t call, Packet packet);
   SendQueue::Ticket last_ticket() const { return unsent_.last_ticket(); }
+  /// How many frames wait for the next batch.
+  size_t unsent_frames() const { return unsent_.waiting_frames(); }
   /// Whether the frames up to this one have all been handed to the kernel, or lost.
   bool is_done_through(SendQueue::Ticket ticket) const;
   /// Whether a frame has arrived only in part, or the socket has stopped taking bytes.

@@ -15,15 +15,17 @@ constexpr size_t kFullBatchBytes = 1400 << 10;
 SendQueue::Ticket SendQueue::push(FrameKind kind, uint64_t call, Packet packet) {
   const EncodedHeader header = encode_header(kind, call, packet);
   frames_.emplace_hint(frames_.end(), ++last_ticket_, Frame{header, std::move(packet)});
+  ++waiting_frames_;
   return last_ticket_;
 }
 
 void SendQueue::withdraw(Ticket ticket) {
-  if (ticket > last_in_batch_) frames_.erase(ticket);
+  if (ticket > last_in_batch_) waiting_frames_ -= frames_.erase(ticket);
 }
 
 void SendQueue::clear() {
   frames_.clear();
+  waiting_frames_ = 0;
   batch_ = {};
 }
 
@@ -38,6 +40,7 @@ void SendQueue::begin_batch(size_t max_frames) {
     payload_bytes += frame.packet.payload.size();
     last_in_batch_ = ticket;
   }
+  waiting_frames_ -= frames.size();
   batch_.parts.reserve(frames.size() * kPartsPerFrame);
   const auto has_payload = [](const Frame* frame) { return frame->packet.payload.size() > 0; };
   for (auto first = frames.begin(); first != frames.end();) {

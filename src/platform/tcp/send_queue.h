@@ -30,6 +30,8 @@ class SendQueue {
   std::span<const iovec> signed_batch(const FrameSigner& signer);
   void mark_sent(size_t bytes);
 
+  /// How many are in no batch yet.
+  size_t waiting_frames() const { return waiting_frames_; }
   bool empty() const { return frames_.empty(); }
   Ticket last_ticket() const { return last_ticket_; }
   bool is_done_through(Ticket ticket) const { return empty() || frames_.begin()->first > ticket; }
@@ -53,6 +55,7 @@ class SendQueue {
 
   std::map<Ticket, Frame, std::less<>, RecyclingAllocator<std::pair<const Ticket, Frame>>> frames_;
   Batch batch_;
+  size_t waiting_frames_ = 0;
   Ticket last_ticket_ = 0;
   Ticket last_in_batch_ = 0;
   uint64_t next_position_ = 0;

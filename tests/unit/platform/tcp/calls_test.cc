@@ -282,6 +282,23 @@ TEST_P(CallsTest, ManyThreadsCallAndCancelOverSeveralConnections) {
   EXPECT_GT(open_descriptors(), descriptors_before + 2 * kThreads);
 }
 
+TEST_P(CallsTest, ABigWorkerOpensAStripeForEachThreadToItsOneBusyPeerAmongMany) {
+  constexpr size_t kThreads = 4;
+  TcpOptions in_large_job = options();
+  in_large_job.workers = 50;
+  TestWorker big(in_large_job, kThreads);
+  big.call(server.address, TrafficClass::read);
+  const size_t descriptors = open_descriptors();
+  big.call(server.address, TrafficClass::read);
+  EXPECT_EQ(open_descriptors(), descriptors);
+  for (size_t calls = 1; calls <= 3 * kThreads; ++calls) {
+    const size_t before = open_descriptors();
+    big.start(server.address, TrafficClass::read, "hold");
+    wait_until_held(calls);
+    EXPECT_EQ(open_descriptors() > before, calls > 1 && calls <= kThreads) << calls;
+  }
+}
+
 TEST_P(CallsTest, AResetAtEitherEndFailsOpenCallsAndLaterOnesWork) {
   size_t held = 0;
   for (TestWorker* worker : {&client, &server}) {

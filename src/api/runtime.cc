@@ -90,7 +90,7 @@ void HitGate::open_until(Time until, const Loop& loop) {
 
 Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     : interrupted_(std::move(interrupted)),
-      loop_(io_threads_for(settings)),
+      loop_(io_threads_for(settings), settings.cache_bytes),
       context_{loop_, std::move(settings), write_log_line},
       save_gate_(save_gate_options()) {
   context_.settings.build = build_id();

@@ -148,6 +148,9 @@ std::span<SharedWorkQueue::Work> fill_round(std::vector<SharedWorkQueue::Work>& 
   return work.subspan(count);
 }
 
+/// A large cache has large reserves, and so as many blocks under way as several threads have.
+size_t threads_like(uint64_t cache_bytes) { return std::min<size_t>(cache_bytes / (64 << 20), 16); }
+
 uint64_t fresh_seed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -173,8 +176,9 @@ struct RealLoop::State {
   uint64_t random_counter = fresh_seed();
 };
 
-RealLoop::RealLoop(size_t io_threads)
-    : recycler_(io_threads), state_(std::make_unique<State>(*this, io_threads)) {
+RealLoop::RealLoop(size_t io_threads, uint64_t cache_bytes)
+    : recycler_(std::max(io_threads, threads_like(cache_bytes))),
+      state_(std::make_unique<State>(*this, io_threads)) {
   const NoSignals no_signals;
   try {
     for (size_t index = 0; index < io_threads; ++index) {

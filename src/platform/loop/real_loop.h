@@ -54,8 +54,8 @@ class RealLoop final : public Loop {
     std::function<void()> action_;
   };
 
-  /// Starts the I/O threads, with all signals blocked in them.
-  explicit RealLoop(size_t io_threads = 1);
+  /// Starts the I/O threads, with all signals blocked in them. `cache_bytes` sizes the Recycler.
+  explicit RealLoop(size_t io_threads = 1, uint64_t cache_bytes = 0);
   /// Whatever was built on the loop must have been destroyed, inside `enter`.
   ~RealLoop() override;
 

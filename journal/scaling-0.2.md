@@ -7,3 +7,24 @@ One host can't answer these, because its network costs almost nothing and its wo
 1. What does the main job take there against cf3b00f3 and par, and where do the cores' seconds go?
 2. A derived first tree lost on one host. Does it win where a byte on the network is dear?
 3. Does the whole job fit a machine's disk and memory with the 113 million points that each of 400 machines will have?
+
+## The first answers
+
+Eight two-core EPYC VMs, each with one worker of two threads, at 24c037ee. Each row is one run, and all had right answers. Par was 137 to 162 s by the machine, with a median of 147,
+for 288 million points and a network taken at 340 MB/s.
+
+| | Seconds | Over par | Load; sort; the steps | Bytes a point: written; read; sent | Peak disk |
+|---|---|---|---|---|---|
+| cf3b00f3 | 145 | 0.99 | 13; 17; 45, 38, 32 | | 2.68 |
+| 24c037ee | 111 | 0.75 | 15; 16; 34, 27, 19 | 384; 169; 195 | 2.68 |
+| ... with a derived first tree | 110 | 0.75 | 14; 9; 37, 28, 21 | 349; 172; 173 | 2.90 |
+| ... with 906 million points and caches of 4 GB | 339 | 0.73 | 46; 52; 103, 79, 58 | 382; 152; 190 | 2.67 |
+
+So the derived tree again gives back in the steps what it gains in the sort, and stays off. The full share fits: the fullest disk held 21 GB, and no worker passed its cache.
+
+Of the second row's 1,770 core-seconds, 740 were the workers' own, 189 the kernel's for them, 114 interrupts, 326 other processes (mostly the tunnels), 146 the hypervisor's, and 243 idle.
+The mark of 0.65 par needs 240 fewer. Half of the idle time is spent waiting for writes, and in the large run's sort even the busiest machine idled for a sixth of the time.
+
+## The next question
+
+4. Why do all machines wait for writes while none is saturated? The suspects are I/O threads that queue behind computing ones, too few blocks under way, and BBR's pacing.

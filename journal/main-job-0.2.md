@@ -81,3 +81,29 @@ which is 0.76. On both VMs the hypervisor took cores away during some runs. `--u
 Its rms force error is 5.7e-4, where it was 4.2e-4 and 1e-3 is allowed.
 journal/less-computing.md has the records. At dfdf97f the job took 24.8 s, which was 0.68 times par, and a build
 without compression took 40.6 s in one run, which was 1.11 times par (journal/one-pass.md).
+
+## No constant is the cause
+
+All constants had been chosen on a crowded Xeon with few workers. So we varied them at 24c037ee on the quiet EPYC, with all 16 workers, three runs each and the untimed checks left out.
+The unchanged code took 19.0 to 22.3 s in six runs between them, so only a change of a tenth would have shown. None did.
+
+| Change | Seconds | Counts that moved |
+|---|---|---|
+| None | 19.0, 19.6, 20.3, 21.0, 21.2, 22.3 | The steps read 204 bytes a point, and block on 8,300 reads |
+| Each worker bound to two cores | 17.7, 20.5, 20.7 | |
+| Reading twice as far ahead, with 160 loads under way for 64 | 18.7, 19.4, 20.0 | 213 bytes, 9,500 blocking reads |
+| Sources read 0.4 times as far ahead, with 48 requests under way for 16 | 19.0, 20.2, 20.5 | |
+| A halo explored wider, and far sources five times as often | 20.6, 21.1, 22.0 | 223 bytes, 7,700 blocking reads |
+| No window for writes | 19.2, 19.6, 20.0 | |
+| A tighter one | 20.3, 20.3, 20.6 | |
+| Fewer, larger buckets | 19.0, 20.7, 22.8 | 209 bytes |
+| 20 buckets a thread | 20.8, 21.5, 22.1 | 197 bytes |
+| Fewer saves that free space | 19.9, 21.7, 22.4 | Peak disk 2.73 for 2.63 |
+| More of them | 21.5, 21.6, 22.5 | Peak disk 2.47 |
+| Files that grow by at least 32 MiB | 20.6, 20.7, 21.6 | |
+| A derived first tree, with fewer saves | 19.1, 21.8, 22.3 | Peak disk 3.00 |
+| With the checks; and then no space given back | 19.7, 20.5, 21.2; 19.8, 19.8, 20.6 | |
+| **The store in memory** | **15.5, 16.0, 16.7** | 1.2, 1.4, 6.0, 4.2 and 3.1 s |
+
+So there are two floors, and each lies above the mark of 14.5 s. The disk alone needs 16.5 s for these bytes, and with no disk at all the job needs 16.
+The disk costs the load and the sort 2.9 s, and the three steps only 1.5.

@@ -12,7 +12,8 @@ namespace epocharray {
 struct detail::AccumulatorState {
   /// One for each of the worker's compute threads, so that they don't wait for each other.
   struct alignas(64) Shard {
-    Shard(const Combiner& combiner, size_t memory_bytes) : buffer(combiner, memory_bytes) {}
+    Shard(const Combiner& combiner, const Strips& strips, size_t memory_bytes)
+        : buffer(combiner, strips, memory_bytes) {}
     std::mutex mutex;
     UpdateBuffer buffer;
     bool is_open = true;
@@ -71,8 +72,9 @@ RawAccumulator detail::Accumulators::begin(Target target, Reduce how,
 
   const std::shared_ptr<AccumulatorState> state(
       new AccumulatorState{&client, array.id, array.info, target.attempt, attempt_number});
+  const Strips strips(array.records_per_block);
   for (int thread = 0; thread < settings.threads; ++thread) {
-    state->shards.emplace_back(combiner, buffer_bytes / settings.threads);
+    state->shards.emplace_back(combiner, strips, buffer_bytes / settings.threads);
   }
   open_.push_back({state, std::move(reservation)});
   return RawAccumulator(state);

@@ -22,7 +22,8 @@ ea_library(view
   DEPENDS ea_sharing ea_write)
 
 ea_library(accumulate
-  SOURCES accumulate/accumulations.cc accumulate/update_log.cc
+  SOURCES accumulate/accumulations.cc accumulate/combiner.cc accumulate/update_log.cc
+          accumulate/updates.cc
   DEPENDS ea_collectives ea_view)
 
 ea_library(stealing

@@ -60,6 +60,7 @@ ea_test(reopen_test COMPUTES SOURCES recovery/reopen/opening_test.cc
         recovery/reopen/reopen_plan_test.cc DEPENDS ea_reopen)
 ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc inspection/store_test.cc
         DEPENDS ea_inspection)
+ea_test(updates_test COMPUTES SOURCES data/accumulate/updates_test.cc DEPENDS ea_accumulate)
 ea_test(stealing_test SOURCES data/stealing/assignment_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/save_poll_test.cc
         DEPENDS ea_commit)

@@ -8,7 +8,7 @@
 namespace epocharray {
 namespace {
 
-/// A full buffer is sorted without yielding the loop, which takes about 10 ms at this size.
+/// A full buffer is sorted without yielding the loop, which takes about 5 ms at this size.
 constexpr size_t kMaxBufferBytes = 16 << 20;
 constexpr size_t kMaxParallelSends = 64;
 /// Their indices go in a message's head, which is limited.
@@ -77,6 +77,7 @@ Task<> Accumulations::send(ArrayId array, const Updates& updates) {
   const ArrayShape& shape = arrays_.at(array).shape;
   std::map<WorkerId, std::vector<uint32_t>> by_collector;
   for (uint32_t position = 0; position < updates.size();) {
+    // The updates of an extent lie together, since they are in the order of their strips.
     Range rest{updates.index(position), shape.size()};
     std::vector<uint32_t>& positions = by_collector[collector_of(shape.take_extent(rest).first)];
     while (position < updates.size() && updates.index(position) < rest.begin) {
@@ -104,13 +105,14 @@ Task<> Accumulations::send_some(ArrayId array, const Updates& updates, WorkerId 
   wire::Request request;
   wire::Accumulate& head = *request.mutable_accumulate();
   head.set_array(raw(array));
-  std::string values;
-  values.reserve(positions.size() * record_bytes);
-  uint64_t last = 0;
-  for (const uint32_t position : positions) {
-    head.add_steps(updates.index(position) - last);
-    last = updates.index(position);
-    values.append(reinterpret_cast<const char*>(updates.value(position)), record_bytes);
+  head.mutable_steps()->Reserve(static_cast<int>(positions.size()));
+  std::string values(positions.size() * record_bytes, '\0');
+  void* end = values.data();
+  for (uint64_t last = 0; const uint32_t position : positions) {
+    const uint64_t index = updates.index(position);
+    head.mutable_steps()->AddAlreadyReserved(
+        static_cast<int64_t>(index - std::exchange(last, index)));
+    end = mempcpy(end, updates.value(position), record_bytes);
   }
   return peers_.tell(collector, std::move(request), Payload::of(Buffer::of(std::move(values))));
 }
@@ -124,25 +126,33 @@ Task<> Accumulations::receive(Incoming call) {
   const size_t record_bytes = array.shape.record_bytes();
   if (values.size() != head.steps_size() * record_bytes) throw Malformed("updates");
 
-  uint64_t index = 0;
-  uint64_t end_of_block = 0;
-  const std::byte* value = values.data();
-  for (const uint64_t step : head.steps()) {
-    if (step >= array.shape.size() - index) throw Malformed("updates beyond their array");
-    index += step;
-    if (index >= end_of_block) {
-      const BlockId block = array.shape.block_of(index);
-      const Range records = array.shape.records_of(block);
-      BlockMask& touched = array.touched[extent_of(block)];
-      if ((touched & mask_of(block)) == 0) array.log->expect(records.size());
-      touched |= mask_of(block);
-      end_of_block = records.end;
-    }
-    if (array.log->is_full()) co_await array.log->make_room();
-    array.log->add(index, value);
-    value += record_bytes;
+  Arriving rest{{head.steps().data(), static_cast<size_t>(head.steps_size())}, values.data()};
+  while (!rest.steps.empty()) {
+    co_await array.log->make_room();
+    rest = collect(array, rest);
   }
   call.reply();
+}
+
+/// Adds updates to the log until it is full, and returns the others.
+Accumulations::Arriving Accumulations::collect(Array& array, Arriving updates) {
+  const size_t record_bytes = array.shape.record_bytes();
+  UpdateLog& log = *array.log;
+  Range records;  // Of the last update's block.
+  auto [steps, value, index] = updates;
+  for (; !steps.empty() && !log.is_full(); steps = steps.subspan(1), value += record_bytes) {
+    index += static_cast<uint64_t>(steps.front());
+    if (index < records.begin || index >= records.end) {
+      if (index >= array.shape.size()) throw Malformed("updates beyond their array");
+      const BlockId block = array.shape.block_of(index);
+      records = array.shape.records_of(block);
+      BlockMask& touched = array.touched[extent_of(block)];
+      if ((touched & mask_of(block)) == 0) log.expect(records.size());
+      touched |= mask_of(block);
+    }
+    log.add(index, value);
+  }
+  return {steps, value, index};
 }
 
 // ---- The sync

@@ -35,7 +35,8 @@ class Accumulations {
   Task<> begin(wire::Array array, Combiner combiner);
   bool includes(ArrayId array) const { return arrays_.contains(array); }
 
-  /// Returns once the updates have reached their collectors. Their indices must lie in the array.
+  /// Returns once the updates have reached their collectors. They must come from an UpdateBuffer,
+  /// and their indices must lie in the array.
   Task<> send(ArrayId array, const Updates& updates);
   /// Answers an Accumulate request.
   Task<> receive(Incoming call);
@@ -52,6 +53,14 @@ class Accumulations {
     absl::btree_map<ExtentId, BlockMask> touched;
   };
 
+  /// What is left of a message.
+  struct Arriving {
+    std::span<const int64_t> steps;
+    const std::byte* values = nullptr;
+    uint64_t last_index = 0;
+  };
+
+  static Arriving collect(Array& array, Arriving updates);
   WorkerId collector_of(ExtentId extent) const;
   Task<> send_some(ArrayId array, const Updates& updates, WorkerId collector,
                    std::span<const uint32_t> positions);

@@ -1,114 +1,16 @@
 #include "data/accumulate/update_log.h"
 
-#include <fmt/format.h>
-#include <boost/sort/pdqsort/pdqsort.hpp>
-
 #include <algorithm>
 #include <map>
 
-#include "base/reduce.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 namespace {
 
-/// What an update takes beside two copies of its value: its place in the hash table, in the list
-/// that is sorted, and in the result.
-constexpr size_t kBookkeepingBytes = 56;
-
-template <class T, Reduce how>
-void combine_records(std::byte* into, const std::byte* value, uint32_t bytes) {
-  for (uint32_t offset = 0; offset < bytes; offset += sizeof(T)) {
-    T a;
-    T b;
-    std::memcpy(&a, into + offset, sizeof a);
-    std::memcpy(&b, value + offset, sizeof b);
-    a = reduced(how, a, b);
-    std::memcpy(into + offset, &a, sizeof a);
-  }
-}
-
-struct ElementType {
-  std::string_view name;
-  uint32_t bytes;
-  std::array<Combiner::Function, 3> functions;  // By Reduce.
-};
-
-template <class T>
-constexpr ElementType element_type(std::string_view name) {
-  return {name,
-          sizeof(T),
-          {combine_records<T, Reduce::sum>, combine_records<T, Reduce::min>,
-           combine_records<T, Reduce::max>}};
-}
-
-constexpr std::array kElementTypes{element_type<int8_t>("|i1"),  element_type<uint8_t>("|u1"),
-                                   element_type<int16_t>("<i2"), element_type<uint16_t>("<u2"),
-                                   element_type<int32_t>("<i4"), element_type<uint32_t>("<u4"),
-                                   element_type<int64_t>("<i8"), element_type<uint64_t>("<u8"),
-                                   element_type<float>("<f4"),   element_type<double>("<f8")};
-constexpr std::array kOperatorNames{"sum", "min", "max"};
-
 constexpr size_t kMaxFanIn = 64;
 
 }  // namespace
-
-Combiner::Combiner(Reduce how, std::string_view type, uint32_t record_bytes)
-    : record_bytes_(record_bytes) {
-  const auto operation = static_cast<size_t>(how);
-  if (operation >= kOperatorNames.size()) throw UsageError("the operator must be sum, min or max");
-  const std::string_view name = type.starts_with('(') ? type.substr(type.find(')') + 1) : type;
-  const auto element = std::ranges::find(kElementTypes, name, &ElementType::name);
-  if (element == kElementTypes.end() || record_bytes % element->bytes != 0) {
-    throw UsageError(fmt::format(
-        "records of {} bytes and type '{}' can't be accumulated: a record must be one or several "
-        "integers or floating-point numbers of one type",
-        record_bytes, type));
-  }
-  combine_ = element->functions[operation];
-  name_ = fmt::format("{} of {}", kOperatorNames[operation], name);
-}
-
-void Updates::append(uint64_t index, const std::byte* value) {
-  const size_t end = bytes_.size();
-  bytes_.resize(end + update_bytes_);
-  std::memcpy(&bytes_[end], &index, sizeof index);
-  std::memcpy(&bytes_[end + sizeof index], value, update_bytes_ - sizeof index);
-}
-
-void Updates::append_bytes(std::span<const std::byte> bytes) {
-  bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
-}
-
-void Updates::erase_first(size_t count) {
-  bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<ptrdiff_t>(count * update_bytes_));
-}
-
-UpdateBuffer::UpdateBuffer(Combiner combiner, size_t memory_bytes)
-    : combiner_(std::move(combiner)),
-      capacity_(memory_bytes / (kBookkeepingBytes + 2 * size_t{combiner_.record_bytes()}) + 1) {}
-
-void UpdateBuffer::add(uint64_t index, const std::byte* value) {
-  const size_t record_bytes = combiner_.record_bytes();
-  const auto [place, is_new] = positions_.try_emplace(index, positions_.size());
-  if (!is_new) return combiner_(&values_[place->second * record_bytes], value);
-  if (values_.empty()) values_.reserve(capacity_ * record_bytes);
-  values_.insert(values_.end(), value, value + record_bytes);
-}
-
-Updates UpdateBuffer::take() {
-  std::vector<std::pair<uint64_t, uint32_t>> order(positions_.begin(), positions_.end());
-  boost::sort::pdqsort_branchless(order.begin(), order.end(),
-                                  [](const auto& a, const auto& b) { return a.first < b.first; });
-  const size_t record_bytes = combiner_.record_bytes();
-  Updates updates(combiner_.record_bytes());
-  updates.reserve(order.size());
-  for (const auto& [index, position] : order)
-    updates.append(index, &values_[position * record_bytes]);
-  positions_.clear();
-  positions_.reserve(order.size());
-  values_.clear();
-  return updates;
-}
 
 /// Writes one run, with several blocks under way at a time.
 class UpdateLog::Appender {
@@ -141,7 +43,7 @@ class UpdateLog::Appender {
   }
 
   Task<> write(Buffer bytes, BlockId& place) {
-    place = co_await log_.spill_.write_block(std::move(bytes));
+    place = co_await log_.spill_.write_block(compress(bytes.data(), bytes));
     log_.context_.counters.add(Counter::update_blocks_spilled);
   }
 
@@ -155,7 +57,8 @@ class UpdateLog::Appender {
 class UpdateLog::Merge {
  public:
   /// `in_memory` counts as one more run.
-  Merge(UpdateLog& log, std::vector<Run> runs, Updates in_memory) : log_(log) {
+  Merge(UpdateLog& log, std::vector<Run> runs, Updates in_memory)
+      : log_(log), recent_(log.combiner_, log.strips_) {
     sources_.emplace_back(log.context_.loop, Run(), std::move(in_memory));
     for (Run& run : runs) {
       Source& source =
@@ -167,28 +70,24 @@ class UpdateLog::Merge {
 
   Task<> start() {
     for (size_t number = 0; number < sources_.size(); ++number) {
-      co_await refill(sources_[number]);
+      if (sources_[number].window.empty()) co_await refill(sources_[number]);
       enqueue(number);
     }
   }
 
   Task<Updates> read() {
     Updates merged(record_bytes());
-    uint64_t last = 0;
-    while (!heap_.empty()) {
-      const auto [index, number] = heap_.front();
-      Source& source = sources_[number];
-      if (!merged.empty() && index == last) {
-        log_.combiner_(merged.last_value(), source.window.value(source.next));
-      } else if (merged.bytes().size() < log_.block_bytes_) {
-        merged.append(index, source.window.value(source.next));
-        last = index;
-      } else {
-        break;
-      }
+    merged.reserve(log_.block_bytes_ / record_bytes());
+    // It ends only between two strips, so that no later result repeats an index.
+    for (uint64_t last_strip = 0; !heap_.empty();) {
+      const auto [strip, number] = heap_.front();
+      if (strip != last_strip && merged.bytes().size() >= log_.block_bytes_) break;
+      last_strip = strip;
       std::ranges::pop_heap(heap_, std::greater());
       heap_.pop_back();
-      if (++source.next == source.window.size()) co_await refill(source);
+      Source& source = sources_[number];
+      take_strip(source, strip, merged);
+      if (source.next == source.window.size()) co_await refill(source);
       enqueue(number);
     }
     co_return merged;
@@ -208,16 +107,27 @@ class UpdateLog::Merge {
 
   uint32_t record_bytes() const { return log_.combiner_.record_bytes(); }
 
+  uint64_t next_strip(const Source& source) const {
+    return log_.strips_.number_of(source.window.index(source.next));
+  }
+
+  void take_strip(Source& source, uint64_t strip, Updates& into) {
+    for (; source.next < source.window.size() && next_strip(source) == strip; ++source.next) {
+      recent_.add(into, source.window.index(source.next), source.window.value(source.next));
+    }
+  }
+
   void enqueue(size_t number) {
     const Source& source = sources_[number];
     if (source.next == source.window.size()) return;
-    heap_.emplace_back(source.window.index(source.next), number);
+    heap_.emplace_back(next_strip(source), number);
     std::ranges::push_heap(heap_, std::greater());
   }
 
-  /// Afterwards the window has a whole update, unless the run has ended.
+  /// For a window that is used up. Afterwards it has a whole update, unless the run has ended.
   Task<> refill(Source& source) {
-    source.window.erase_first(std::exchange(source.next, 0));
+    source.window.clear();
+    source.next = 0;
     Run& run = source.unread;
     while (source.window.empty() && !run.blocks.empty()) {
       co_await source.reading.wait();
@@ -238,8 +148,9 @@ class UpdateLog::Merge {
   }
 
   UpdateLog& log_;
+  RecentUpdates recent_;
   std::deque<Source> sources_;
-  /// Each source's next index, with the source's number. The least is on top.
+  /// Each source's next strip, with the source's number. The least is on top.
   std::vector<std::pair<uint64_t, size_t>> heap_;
 };
 
@@ -250,9 +161,10 @@ UpdateLog::UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Com
       scope_(scope),
       combiner_(combiner),
       block_bytes_(block_bytes),
+      strips_(block_bytes / combiner.record_bytes()),
       fan_in_(std::clamp<size_t>(memory_bytes / block_bytes / 2, 2, kMaxFanIn)),
       write_buffers_(context.loop, fan_in_, block_bytes),
-      buffer_(combiner, memory_bytes),
+      buffer_(combiner, strips_, memory_bytes),
       changed_(context.loop),
       merge_advanced_(context.loop) {}
 

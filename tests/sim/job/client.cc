@@ -355,7 +355,8 @@ Task<bool> Client::accumulate(ArrayId array, Reduce how) {
 
 Task<> Client::add(ArrayId array, Reduce how, std::vector<uint64_t> indices) {
   const wire::Array& shape = arrays().at(array);
-  UpdateBuffer buffer(Combiner(how, "|u1", shape.record_bytes()), 0);
+  UpdateBuffer buffer(Combiner(how, "|u1", shape.record_bytes()),
+                      Strips(kBlockBytes / shape.record_bytes()), 0);
   for (const uint64_t index : indices) {
     const std::string_view value = draw_bytes(shape.record_bytes());
     buffer.add(index, reinterpret_cast<const std::byte*>(value.data()));

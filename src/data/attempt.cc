@@ -49,8 +49,8 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
               table_space_),
       part_log_(context, spill_, memory.log_pages, memory.cache,
                 std::max(kMinLogIndexBytes, memory.claim_bytes / 2), scope_),
-      merger_(context, durable_state.store(), durable_state.metadata().catalogue(), fetcher_,
-              part_log_, memory.merging, memory.bases, scope_),
+      merger_(context, durable_state.store(), durable_state.metadata().catalogue(), layout,
+              fetcher_, part_log_, memory.merging, memory.bases, scope_),
       view_(context, peers, sharing, fetcher_, writer_, memory.cache, memory.scratch_frames,
             memory.write_buffers, scope_),
       server_(context, peers, durable_state.store(), fetcher_, memory.cache, memory.serving, view_),
@@ -89,7 +89,7 @@ void Attempt::handle(Incoming call) {
     case wire::Request::kAccumulate:
       return spawn(accumulations_.receive(std::move(call)));
     case wire::Request::kReadBack:
-      return spawn(merger_.read_back(std::move(call), peers_, layout_));
+      return spawn(merger_.read_back(std::move(call), peers_));
     case wire::Request::kZero:
       return spawn(merger_.zero(std::move(call)));
     case wire::Request::kFetch:

@@ -113,6 +113,8 @@ class Comparison {
       if (placement.owner != audit.worker || placement.backup == WorkerId::none) continue;
       const DiskAudit& backup = *audits_.at(placement.backup);
       if (!audit.missing_extents.empty() || !backup.missing_extents.empty()) continue;
+      // The manifest has no checksum of the whole of a block that has deltas.
+      if (!audit.corrupt_blocks.empty() || !backup.corrupt_blocks.empty()) continue;
       if (backup.digests.at(packed) == digest) continue;
       ++disagreeing_;
       add_problem(fmt::format("{} and {} hold different bytes for some block",

@@ -62,7 +62,8 @@ void Scrubber::note_prepared_blocks() {
     BlockMask staged = 0;
     for (uint32_t position = 0; position < kExtentBlocks; ++position) {
       const BlockId block = block_at(extent, position);
-      if (store.is_staged(block)) staged |= mask_of(block);
+      // A delta leaves the block's older bytes where they are, so they must still be read.
+      if (store.is_staged_whole(block)) staged |= mask_of(block);
     }
     Written& written = written_[extent];
     if ((written.blocks & ~staged) == 0 || written.since < now - postponement()) written = {0, now};

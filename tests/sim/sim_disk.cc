@@ -354,6 +354,20 @@ bool SimDisk::rot(std::string_view prefix) {
   return true;
 }
 
+void SimDisk::misplace_page(const std::string& name) {
+  const auto found = files_.find(name);
+  if (found == files_.end()) return;
+  File& file = found->second;
+  std::vector<size_t> settled;
+  for (size_t page = 0; page < std::min(file.visible.size(), file.durable.size()); ++page) {
+    const Page& bytes = file.visible[page];
+    if (bytes && !bytes->empty() && bytes == file.durable[page]) settled.push_back(page);
+  }
+  if (settled.empty()) return;
+  const size_t from = settled[below(settled.size())], to = settled[below(settled.size())];
+  file.visible[to] = file.durable[to] = file.visible[from];
+}
+
 void SimDisk::flip_bit(const std::string& name, uint64_t offset, int bit) {
   File& file = files_.at(name);
   const size_t page = offset / kPageBytes;

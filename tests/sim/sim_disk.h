@@ -78,6 +78,9 @@ class SimDisk {
   /// Flips one bit in a page that is not all zeros, in a file whose name starts with `prefix`
   /// ("blocks", "manifest"). False if there is none.
   bool rot(std::string_view prefix = "");
+  /// Copies one page of the file over another, as a write does that goes astray. A lost write
+  /// leaves the same behind: a page that is sound in itself, and not the one that belongs there.
+  void misplace_page(const std::string& name);
   void flip_bit(const std::string& name, uint64_t offset, int bit);
 
   /// A file as a process would read it now. Empty if it is missing.

@@ -18,7 +18,7 @@ ea_test(ledger_test SOURCES ledger/backends/contract_test.cc
         ledger/backends/ledger_folder_test.cc
         ledger/backends/record_split_test.cc DEPENDS ea_hosts)
 ea_test(store_test SOURCES storage/store/faults_test.cc storage/store/real_files_test.cc
-        storage/store/pages_test.cc
+        storage/store/deltas_test.cc storage/store/pages_test.cc
         storage/store/space_test.cc storage/store/workload.cc DEPENDS ea_store ea_sim ea_platform)
 if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thread.
   ea_test(gravity_test COMPUTES SHARDS 8 SOURCES trees/gravity/solver_test.cc

@@ -22,6 +22,9 @@ constexpr size_t kExtentWays = 8;
 enum : size_t { kPlaceOffset, kPlaceBytesAndChecksum, kPlaceWords };
 constexpr size_t kRowWords = kExtentBlocks * kPlaceWords;
 
+/// The offset of a block that has deltas. Only its own worker can put it together.
+constexpr uint64_t kNoPlace = UINT64_MAX;
+
 /// There are twice as many slots as entries, so that few sets overflow.
 constexpr size_t kSlotsPerEntry = 2;
 
@@ -146,7 +149,7 @@ void DirectoryWriter::update_extent(ExtentId extent, const Store& store) {
   for (uint32_t position = 0; position < kExtentBlocks; ++position) {
     const Store::FileRange place = store.place_of(block_at(extent, position));
     const size_t word = shape_.row(row) + position * kPlaceWords;
-    table_[word + kPlaceOffset] = place.offset;
+    table_[word + kPlaceOffset] = place.has_deltas ? kNoPlace : place.offset;
     table_[word + kPlaceBytesAndChecksum] = uint64_t{place.encoded_bytes} << 32 | place.checksum;
   }
   put(table_, *slot + kExtentRow, row);
@@ -234,6 +237,7 @@ std::optional<DirectoryReader::Stored> DirectoryReader::find_stored(BlockId bloc
       shape_.row(load(table_, *slot + kExtentRow)) + position_in_extent(block) * kPlaceWords;
   std::array<uint64_t, kPlaceWords> words{};
   if (!neighbour_->read_table(first, words) || !is_still(kVersion, *version)) return std::nullopt;
+  if (words[kPlaceOffset] == kNoPlace) return std::nullopt;
   const uint64_t packed = words[kPlaceBytesAndChecksum];
   return Stored{
       {words[kPlaceOffset], static_cast<uint32_t>(packed >> 32), static_cast<uint32_t>(packed)},

@@ -1,7 +1,5 @@
 #include "data/write/fragments.h"
 
-#include <cstring>
-
 namespace epocharray {
 namespace {
 
@@ -39,9 +37,7 @@ void append_fragments(std::string& out, BlockId block, const IntervalSet& bytes,
       }
       const size_t room = most_bytes - (out.size() - start) - kMaxPartHeadBytes;
       const auto size = static_cast<uint32_t>(std::min<size_t>(rest.size(), room));
-      append_varint(out, rest.begin);
-      append_varint(out, size);
-      out.append(reinterpret_cast<const char*>(contents.data()) + rest.begin, size);
+      append_part(out, {rest.begin, rest.begin + size}, contents);
       rest.begin += size;
     }
   }
@@ -57,13 +53,6 @@ Fragment take_fragment(std::string_view& bytes, uint32_t block_bytes) {
   const Fragment fragment{block, bytes.substr(0, length)};
   bytes.remove_prefix(length);
   return fragment;
-}
-
-void apply_parts(std::string_view parts, std::span<std::byte> block) {
-  for_each_part(parts, static_cast<uint32_t>(block.size()),
-                [&](uint32_t offset, std::string_view bytes) {
-                  std::memcpy(block.data() + offset, bytes.data(), bytes.size());
-                });
 }
 
 }  // namespace epocharray

@@ -21,11 +21,12 @@ constexpr const char* kNoSoundCopy =
 
 }  // namespace
 
-Merger::Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher,
-               PartLog& log, BufferPool& merging, BufferPool& bases, Scope& scope)
+Merger::Merger(Context& context, Store& store, const Catalogue& committed, const Layout& layout,
+               Fetcher& fetcher, PartLog& log, BufferPool& merging, BufferPool& bases, Scope& scope)
     : context_(context),
       store_(store),
       committed_(committed),
+      layout_(layout),
       fetcher_(fetcher),
       log_(log),
       merging_(merging),
@@ -139,10 +140,24 @@ Task<> Merger::merge(BlockId block) {
   if (!log_.contains(block)) co_return;
   const Buffer contents = co_await merging_.acquire();
   const IntervalSet gaps = co_await log_.replay(block, contents);
+  if (suits_delta(block, gaps)) {
+    Task<bool> staging = store_.stage_delta(block, gaps.gaps(block_bytes_), contents);
+    const bool is_staged = co_await staging;
+    if (is_staged) co_return;
+  }
   if (gaps.empty()) note_written_whole(block);
   if (!gaps.empty()) co_await fill_gaps(block, gaps, contents);
   context_.counters.add(Counter::disk_writes);
   co_await compress_and_stage(block, contents);
+}
+
+/// A derived extent's checksum must not depend on the epochs in which its bytes were written, so
+/// its blocks are always whole. So is an array's short last block if most of it is written: that
+/// may be meant to replace a block that is lost.
+bool Merger::suits_delta(BlockId block, const IntervalSet& gaps) const {
+  const uint32_t changed_bytes = block_bytes_ - gaps.bytes();
+  return !gaps.empty() && layout_.at(extent_of(block)) && !layout_.is_derived(extent_of(block)) &&
+         changed_bytes < end_of_records(committed_, block_bytes_, block) / 2;
 }
 
 Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
@@ -223,7 +238,7 @@ Task<> Merger::zero(Incoming call) {
   call.reply();
 }
 
-Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
+Task<> Merger::read_back(Incoming call, Peers& peers) {
   const wire::ReadBack& asked = call.request().read_back();
   const BlockId block{asked.block()};
   IntervalSet own = wire::decode(asked.written(), block_bytes_);
@@ -239,7 +254,7 @@ Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
     // While this task holds the block's lock, the bytes of later claims can't get into the staged
     // block.
     context_.counters.add(Counter::claim_lists_asked);
-    own = co_await ask_for_claims(peers, layout, block, call.from(), block_bytes_);
+    own = co_await ask_for_claims(peers, layout_, block, call.from(), block_bytes_);
   }
   const Buffer staged = co_await merging_.acquire();
   bool is_sound = true;
@@ -296,6 +311,7 @@ Task<> Merger::finish() {
   // The other replica's `restore` may have begun a merge here.
   while (!busy_.empty()) co_await block_unlocked_.wait();
   co_await log_.close();
+  co_await store_.write_deltas();
   if (known_bytes_.empty()) co_return;
   // This throws the error that names the block, unless the block has come within reach since.
   Buffer buffer = co_await bases_.acquire();

@@ -16,18 +16,19 @@ namespace epocharray {
 /// The owner and the backup merge independently. A whole block goes straight to the disk. Parts
 /// wait in the PartLog, in the hope that the rest of their block will follow. Bytes that never
 /// arrive are taken from the block's *present bytes*: its staged version if there is one, or else
-/// its committed version. The Merger lives for one epoch, on the loop.
+/// its committed version. If few bytes have changed, they are staged alone, as a delta. The Merger
+/// lives for one epoch, on the loop.
 class Merger {
  public:
   /// Blocks are put together in `merging`, and `bases` holds their present bytes meanwhile.
-  Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher, PartLog& log,
-         BufferPool& merging, BufferPool& bases, Scope& scope);
+  Merger(Context& context, Store& store, const Catalogue& committed, const Layout& layout,
+         Fetcher& fetcher, PartLog& log, BufferPool& merging, BufferPool& bases, Scope& scope);
 
   /// Each answers the request of its name in rpc/wire/messages.proto.
   Task<> write(Incoming call);
   Task<> write_parts(Incoming call);
   Task<> zero(Incoming call);
-  Task<> read_back(Incoming call, Peers& peers, const Layout& layout);
+  Task<> read_back(Incoming call, Peers& peers);
   /// Answers the other replica's `restore`, in one of `buffers`.
   Task<> fetch_staged(Incoming call, BufferPool& buffers);
 
@@ -56,6 +57,7 @@ class Merger {
   Task<> reply_with_own_bytes(Incoming& call, IntervalSet own, Buffer staged);
   Task<> lock_and_merge(BlockId block);
   Task<> merge(BlockId block);
+  bool suits_delta(BlockId block, const IntervalSet& gaps) const;
   Task<> compress_and_stage(BlockId block, const Buffer& bytes);
   Task<> fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into);
   Task<Buffer> present_bytes(BlockId block);
@@ -65,6 +67,7 @@ class Merger {
   Context& context_;
   Store& store_;
   const Catalogue& committed_;
+  const Layout& layout_;
   Fetcher& fetcher_;
   PartLog& log_;
   BufferPool& merging_;

@@ -1,5 +1,6 @@
 #include "storage/store/block_table.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -13,12 +14,18 @@ PageRun run_of(const std::pair<const uint32_t, uint32_t>& entry) {
 
 constexpr BlockMask bit(uint32_t position) { return BlockMask{1} << position; }
 
-void merge(const ExtentBlocks& changes, ExtentBlocks& into, SlotVisitor unused) {
+void merge(const ExtentBlocks& changes, ExtentBlocks& into, SlotVisitor unused,
+           DeltaVisitor unused_delta) {
   for_each_position(changes.stored() | changes.zeroed(), [&](uint32_t position) {
     const auto location = changes.find(position);
     const auto before = location ? into.put(position, *location) : into.erase(position);
     if (before) unused(*before);
+    into.cut_deltas(position, 0, unused_delta);
   });
+  for (const BlockDelta& delta : changes.deltas()) {
+    into.cut_deltas(delta.position, delta.kept, unused_delta);
+    into.add_delta(delta);
+  }
 }
 
 }  // namespace
@@ -107,19 +114,48 @@ std::optional<Slot> ExtentBlocks::put_zeros(uint32_t position) {
   return erase(position);
 }
 
-void apply_changes(const Changes& changes, BlockTable& held, SlotVisitor unused) {
+std::span<const BlockDelta> ExtentBlocks::deltas_of(uint32_t position) const {
+  return std::ranges::equal_range(deltas_, position, {}, &BlockDelta::position);
+}
+
+BlockMask ExtentBlocks::with_deltas() const {
+  BlockMask blocks = 0;
+  for (const BlockDelta& delta : deltas_) blocks |= bit(delta.position);
+  return blocks;
+}
+
+void ExtentBlocks::add_delta(const BlockDelta& delta) {
+  deltas_.insert(std::ranges::upper_bound(deltas_, delta.position, {}, &BlockDelta::position),
+                 delta);
+}
+
+void ExtentBlocks::cut_deltas(uint32_t position, size_t kept, DeltaVisitor removed) {
+  const auto chain = std::ranges::equal_range(deltas_, position, {}, &BlockDelta::position);
+  if (chain.size() <= kept) return;
+  const auto first = chain.begin() + static_cast<ptrdiff_t>(kept);
+  std::for_each(first, chain.end(), removed);
+  deltas_.erase(first, chain.end());
+  if (deltas_.size() <= deltas_.capacity() / 4) deltas_.shrink_to_fit();
+}
+
+void apply_changes(const Changes& changes, BlockTable& held, SlotVisitor unused,
+                   DeltaVisitor unused_delta) {
+  const auto give_up = [&](const ExtentBlocks& blocks) {
+    for_each_slot(blocks, unused);
+    for (const BlockDelta& delta : blocks.deltas()) unused_delta(delta);
+  };
   for (const ExtentId extent : changes.dropped) {
     const auto found = held.find(extent);
     if (found == held.end()) continue;
-    for_each_slot(found->second, unused);
+    give_up(found->second);
     held.erase(found);
   }
   for (const ExtentId extent : changes.gained) held.try_emplace(extent);
   for (const auto& [extent, staged] : changes.staged) {
     if (const auto found = held.find(extent); found != held.end()) {
-      merge(staged, found->second, unused);
+      merge(staged, found->second, unused, unused_delta);
     } else {
-      for_each_slot(staged, unused);
+      give_up(staged);
     }
   }
 }
@@ -147,6 +183,23 @@ void for_each_slot(const ExtentBlocks& blocks, SlotVisitor visit) {
 
 void for_each_slot(const BlockTable& table, SlotVisitor visit) {
   for (const auto& [extent, blocks] : table) for_each_slot(blocks, visit);
+}
+
+std::span<const BlockDelta> deltas_in(const BlockTable& table, BlockId block) {
+  const auto found = table.find(extent_of(block));
+  if (found == table.end()) return {};
+  return found->second.deltas_of(position_in_extent(block));
+}
+
+void for_each_delta(const BlockTable& table, DeltaVisitor visit) {
+  for (const auto& [extent, blocks] : table) {
+    for (const BlockDelta& delta : blocks.deltas()) visit(delta);
+  }
+}
+
+void for_each_page(const BlockDelta& delta, SlotVisitor visit) {
+  for (uint32_t page = 0; page < delta.pages(); ++page)
+    visit({delta.first_page + page, kPageBytes});
 }
 
 }  // namespace epocharray::store

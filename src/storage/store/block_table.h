@@ -1,5 +1,5 @@
-// Which slot holds which block. That takes twelve bytes of memory for each block, and about fifty
-// for each extent.
+// Which slot holds which block. That takes twelve bytes of memory for each block, about 75 for each
+// extent, and 48 for each delta.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <bit>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -79,6 +80,29 @@ struct Location {
   friend bool operator==(const Location&, const Location&) = default;
 };
 
+/// The longest chain of deltas that a block can have.
+constexpr size_t kMaxDeltas = 4;
+constexpr uint32_t kDeltaZones = 256;
+using Zones = std::bitset<kDeltaZones>;
+
+/// The place of a *delta*: parts (codec/parts.h) that lie over a stored block. The deltas of one
+/// epoch lie back to back, and so share pages.
+struct BlockDelta {
+  /// The block is divided into equal zones, and a bit is set for each that the delta touches. A
+  /// small read can then pass over most deltas.
+  Zones zones;
+  uint32_t first_page = 0;
+  uint32_t bytes = 0;
+  uint32_t checksum = 0;
+  uint16_t offset_in_page = 0;
+  uint8_t position = 0;  ///< The block's, in its extent.
+  uint8_t kept = 0;      ///< So many of the block's older deltas stay. This one replaces the rest.
+
+  uint64_t offset() const { return first_page * kPageBytes + offset_in_page; }
+  uint64_t pages() const { return round_up_to_page(uint64_t{offset_in_page} + bytes) / kPageBytes; }
+};
+using DeltaVisitor = absl::FunctionRef<void(const BlockDelta&)>;
+
 /// The blocks of one extent, or an epoch's changes to them.
 class ExtentBlocks {
  public:
@@ -94,12 +118,23 @@ class ExtentBlocks {
   std::optional<Slot> erase(uint32_t position);
   std::optional<Slot> put_zeros(uint32_t position);
 
+  /// In the order of their positions, and each block's from the oldest on. Among an epoch's
+  /// changes, a block has at most one, and is then neither stored nor zeroed.
+  std::span<const BlockDelta> deltas() const { return deltas_; }
+  std::span<const BlockDelta> deltas_of(uint32_t position) const;
+  BlockMask with_deltas() const;
+  /// It becomes its block's newest.
+  void add_delta(const BlockDelta& delta);
+  /// Removes all but the block's `kept` oldest deltas.
+  void cut_deltas(uint32_t position, size_t kept, DeltaVisitor removed);
+
  private:
   size_t index_of(uint32_t position) const;
 
   BlockMask stored_ = 0;
   BlockMask zeroed_ = 0;
   absl::InlinedVector<Location, 1> locations_;
+  std::vector<BlockDelta> deltas_;
 };
 
 /// Ordered, so that the same history always gives the same files.
@@ -114,14 +149,20 @@ struct Changes {
 };
 
 /// Used both by a commit and by the replay of its record. `unused` is called for every slot, old or
-/// staged, that `held` does not name afterwards.
-void apply_changes(const Changes& changes, BlockTable& held, SlotVisitor unused);
+/// staged, that `held` does not name afterwards, and `unused_delta` for every such delta.
+void apply_changes(
+    const Changes& changes, BlockTable& held, SlotVisitor unused = [](Slot) {},
+    DeltaVisitor unused_delta = [](const BlockDelta&) {});
 
 std::vector<ExtentId> extents_in(const BlockTable& table);
 BlockMask stored_in(const BlockTable& table, ExtentId extent);
 std::optional<Location> locate(const BlockTable& table, BlockId block);
+std::span<const BlockDelta> deltas_in(const BlockTable& table, BlockId block);
+/// These leave out the pages of deltas.
 void for_each_slot(const ExtentBlocks& blocks, SlotVisitor visit);
 void for_each_slot(const BlockTable& table, SlotVisitor visit);
+void for_each_delta(const BlockTable& table, DeltaVisitor visit);
+void for_each_page(const BlockDelta& delta, SlotVisitor visit);
 
 template <class F>
 void for_each_position(BlockMask mask, F visit) {

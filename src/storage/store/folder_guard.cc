@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "storage/store/delta_pages.h"
 
 namespace epocharray::store {
 namespace {
@@ -34,14 +35,15 @@ DiskRequest read_of_labels() {
 
 size_t count_blocks(const BlockTable& table) {
   size_t count = 0;
-  for (const auto& [extent, blocks] : table) count += blocks.locations().size();
+  for (const auto& [extent, blocks] : table)
+    count += blocks.locations().size() + blocks.deltas().size();
   return count;
 }
 
 /// `holes` ascend.
-bool touches_a_hole(Slot slot, const std::vector<Disk::Hole>& holes) {
-  const auto hole = std::ranges::upper_bound(holes, slot.offset(), {}, &Disk::Hole::end);
-  return hole != holes.end() && hole->begin < slot.offset() + slot.bytes;
+bool touches_a_hole(uint64_t offset, uint32_t bytes, const std::vector<Disk::Hole>& holes) {
+  const auto hole = std::ranges::upper_bound(holes, offset, {}, &Disk::Hole::end);
+  return hole != holes.end() && hole->begin < offset + bytes;
 }
 
 }  // namespace
@@ -174,11 +176,17 @@ Task<> FolderGuard::require_intact(const BlockTable& table, size_t stride) {
   bool has_lost_block = false;
   TaskGroup reads(loop_);
   size_t index = 0;
+  const size_t window = std::max<size_t>(kReadingBytes / contents_.block_bytes, 1);
   for (const auto& [extent, blocks] : table) {
     for (const Location location : blocks.locations()) {
       if (index++ % stride != 0 || has_lost_block) continue;
-      reads.spawn(note_if_lost(location, has_lost_block));
-      co_await reads.wait(std::max<size_t>(kReadingBytes / contents_.block_bytes, 1) - 1);
+      reads.spawn(note_if_lost(is_intact(location), has_lost_block));
+      co_await reads.wait(window - 1);
+    }
+    for (const BlockDelta delta : blocks.deltas()) {
+      if (index++ % stride != 0 || has_lost_block) continue;
+      reads.spawn(note_if_lost(is_intact(delta), has_lost_block));
+      co_await reads.wait(window - 1);
     }
   }
   co_await reads.wait();
@@ -187,8 +195,8 @@ Task<> FolderGuard::require_intact(const BlockTable& table, size_t stride) {
   disk_.fail_for_damage(kBlocksFile, "has lost blocks that were written to it");
 }
 
-Task<> FolderGuard::note_if_lost(Location location, bool& has_lost_block) {
-  const bool is_sound = co_await is_intact(location);
+Task<> FolderGuard::note_if_lost(Task<bool> is_intact, bool& has_lost_block) {
+  const bool is_sound = co_await is_intact;
   has_lost_block = has_lost_block || !is_sound;
 }
 
@@ -245,8 +253,13 @@ Task<bool> FolderGuard::has_block_in_a_hole() {
   for (const BlockTable* table : {&contents_.held, &contents_.changes.staged}) {
     for (const auto& [extent, blocks] : *table) {
       for (const Location location : blocks.locations()) {
-        if (!touches_a_hole(location.slot, holes)) continue;
+        if (!touches_a_hole(location.slot.offset(), location.slot.bytes, holes)) continue;
         const bool is_sound = co_await is_intact(location);
+        if (!is_sound) co_return true;
+      }
+      for (const BlockDelta delta : blocks.deltas()) {
+        if (!touches_a_hole(delta.offset(), delta.bytes, holes)) continue;
+        const bool is_sound = co_await is_intact(delta);
         if (!is_sound) co_return true;
       }
     }
@@ -260,6 +273,11 @@ Task<bool> FolderGuard::is_intact(Location location) {
                             page_buffer(round_up_to_page(slot.bytes))};
   const std::error_code error = co_await slots_.read(slot, request);
   co_return !error && checksum(request.buffer.span().first(slot.bytes)) == location.checksum;
+}
+
+Task<bool> FolderGuard::is_intact(BlockDelta delta) {
+  const Buffer parts = co_await read_delta(disk_, slots_, delta);
+  co_return static_cast<bool>(parts);
 }
 
 void FolderGuard::start_watching(Duration period) { watching_.spawn(watch(period)); }

@@ -82,11 +82,12 @@ class FolderGuard {
   Task<> check_manifest(bool is_whole);
   Task<> check_spare_manifest();
   Task<> require_intact(const BlockTable& table, size_t stride);
-  Task<> note_if_lost(Location location, bool& has_lost_block);
+  static Task<> note_if_lost(Task<bool> is_intact, bool& has_lost_block);
   Task<> make_suspect();
   Task<> watch(Duration period);
   Task<bool> has_block_in_a_hole();
   Task<bool> is_intact(Location location);
+  Task<bool> is_intact(BlockDelta delta);
   Task<> write_unrecorded_label();
   Task<> write_label_page(size_t page, LabelPage contents);
   int64_t unexplained_bytes(const std::vector<Disk::FileState>& files) const;

@@ -1,5 +1,6 @@
 #include "storage/store/frame.h"
 
+#include <algorithm>
 #include <climits>
 #include <cstring>
 #include <new>
@@ -31,6 +32,49 @@ uint32_t checksum_of(const void* frame, uint64_t body_bytes) {
   return checksum(bytes.subspan(offsetof(Header, format_version)));
 }
 
+constexpr size_t kZoneBitmapBytes = kDeltaZones / 8;
+
+std::string encode_zones(const Zones& zones) {
+  std::string numbers, bitmap(kZoneBitmapBytes, '\0');
+  for (size_t zone = 0; zone < kDeltaZones; ++zone) {
+    if (!zones[zone]) continue;
+    numbers += static_cast<char>(zone);
+    bitmap[zone / 8] = static_cast<char>(bitmap[zone / 8] | 1 << zone % 8);
+  }
+  return numbers.size() < kZoneBitmapBytes ? numbers : bitmap;
+}
+
+Zones decode_zones(std::string_view bytes) {
+  Zones zones;
+  if (bytes.size() < kZoneBitmapBytes) {
+    for (const char zone : bytes) zones.set(static_cast<uint8_t>(zone));
+  } else {
+    for (size_t zone = 0; zone < kDeltaZones; ++zone) zones[zone] = (bytes[zone / 8] >> zone % 8 & 1) != 0;
+  }
+  return zones;
+}
+
+bool decode_delta(const record::Delta& delta, ExtentBlocks& into) {
+  if (delta.position() >= kExtentBlocks || delta.kept() >= kMaxDeltas || delta.bytes() == 0 ||
+      delta.offset() / kPageBytes >= kMaxPages ||
+      into.deltas_of(delta.position()).size() == kMaxDeltas) {
+    return false;
+  }
+  into.add_delta({decode_zones(delta.zones()), static_cast<uint32_t>(delta.offset() / kPageBytes), delta.bytes(),
+                  delta.checksum(), static_cast<uint16_t>(delta.offset() % kPageBytes),
+                  static_cast<uint8_t>(delta.position()), static_cast<uint8_t>(delta.kept())});
+  return true;
+}
+
+void encode_delta(const BlockDelta& delta, record::Delta& into) {
+  into.set_position(delta.position);
+  into.set_kept(delta.kept);
+  into.set_offset(delta.offset());
+  into.set_bytes(delta.bytes);
+  into.set_checksum(delta.checksum);
+  into.set_zones(encode_zones(delta.zones));
+}
+
 bool decode_extent(const record::Extent& extent, ExtentBlocks& into) {
   const int count = std::popcount(extent.stored());
   if (extent.first_pages_size() != count || extent.encoded_bytes_size() != count ||
@@ -45,7 +89,8 @@ bool decode_extent(const record::Extent& extent, ExtentBlocks& into) {
     ++index;
   });
   for_each_position(extent.zeroed(), [&](uint32_t position) { into.put_zeros(position); });
-  return true;
+  return std::ranges::all_of(extent.deltas(),
+                             [&](const record::Delta& delta) { return decode_delta(delta, into); });
 }
 
 }  // namespace
@@ -106,6 +151,7 @@ void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& 
     into.add_encoded_bytes(location.slot.bytes);
     into.add_checksums(location.checksum);
   }
+  for (const BlockDelta& delta : blocks.deltas()) encode_delta(delta, *into.add_deltas());
 }
 
 bool decode_extents(const google::protobuf::RepeatedPtrField<record::Extent>& extents,

@@ -13,11 +13,12 @@
 
 namespace epocharray::store {
 
-constexpr uint32_t kFormatVersion = 4;
-/// Format 3 has the same frames. But its readers would take a derived array's lost extents for
-/// zeros, so they must refuse what this version has written.
+constexpr uint32_t kFormatVersion = 5;
+/// Formats 3 and 4 have the same frames. But their readers would overlook deltas, and those of 3
+/// would take a derived array's lost extents for zeros. So they must refuse what this one writes.
+constexpr uint32_t kFormatWithoutDeltas = 4;
 constexpr bool is_known_format(uint32_t version) {
-  return version == 3 || version == kFormatVersion;
+  return version >= 3 && version <= kFormatVersion;
 }
 
 struct FrameLabel {

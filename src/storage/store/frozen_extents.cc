@@ -7,27 +7,39 @@ class ShadowStore::FrozenExtents final : public Frozen {
  public:
   FrozenExtents(ShadowStore& store, std::span<const ExtentId> extents) : store_(store) {
     for (const ExtentId extent : extents) left_[extent] = store.contents_.held.at(extent);
-    for_each_slot(left_, [this](Slot slot) { store_.slots_.freeze(slot); });
+    const auto freeze = [this](Slot slot) { store_.slots_.freeze(slot); };
+    for_each_slot(left_, freeze);
+    for_each_delta(left_, [&](const BlockDelta& delta) { delta_pages_.add(delta, freeze); });
   }
   ~FrozenExtents() override {
     for_each_slot(left_, [this](Slot slot) { store_.slots_.thaw(slot); });
+    for_each_delta(left_, [this](const BlockDelta& delta) { thaw(delta); });
   }
 
   BlockMask stored(ExtentId extent) const override { return stored_in(left_, extent); }
 
   Task<Read> take(BlockId block, Buffer into) override {
     const Location location = locate(left_, block).value();
-    const Read read =
-        co_await store_.read_slot(location, SlotPool::kReadTries, std::move(into), Form::encoded);
+    Chain chain = chain_in(left_, block);
+    const Read read = co_await store_.read_chain(std::move(chain), SlotPool::kReadTries,
+                                                 std::move(into), Form::encoded);
     if (read.status == Read::Status::corrupt) store_.note_corrupt(block);
-    left_.at(extent_of(block)).erase(position_in_extent(block));
+    ExtentBlocks& blocks = left_.at(extent_of(block));
+    blocks.erase(position_in_extent(block));
+    blocks.cut_deltas(position_in_extent(block), 0,
+                      [this](const BlockDelta& delta) { thaw(delta); });
     store_.slots_.thaw(location.slot);
     co_return read;
   }
 
  private:
+  void thaw(const BlockDelta& delta) {
+    delta_pages_.remove(delta, [this](Slot page) { store_.slots_.thaw(page); });
+  }
+
   ShadowStore& store_;
   BlockTable left_;
+  PageUsers delta_pages_;
 };
 
 std::unique_ptr<Store::Frozen> ShadowStore::freeze(std::span<const ExtentId> extents) {

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
 #include "storage/codec/encoded_block.h"
+#include "storage/store/delta_pages.h"
 #include "storage/store/folder_guard.h"
 #include "storage/store/replay.h"
 
@@ -116,11 +117,21 @@ bool StoreInspector::read_bytes(uint64_t offset, std::span<std::byte> into) {
   return true;
 }
 
+std::string StoreInspector::read_delta(const store::BlockDelta& delta) {
+  std::string parts(delta.bytes, '\0');
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(parts));
+  if (!read_bytes(delta.offset(), bytes) || checksum(bytes) != delta.checksum) parts.clear();
+  return parts;
+}
+
 bool StoreInspector::has_suspect_blocks_file() {
   uint64_t end = store::kLabelSlot.bytes;
   for (const store::BlockTable* table : {&found_->held, &found_->changes.staged}) {
     for_each_slot(*table,
                   [&](store::Slot slot) { end = std::max(end, slot.offset() + slot.bytes); });
+    for_each_delta(*table, [&](const store::BlockDelta& delta) {
+      end = std::max(end, delta.offset() + delta.bytes);
+    });
   }
   std::array<std::byte, store::kLabelSlot.bytes> bytes{};
   return !read_bytes(end - 1, std::span(bytes).first(1)) || !read_bytes(0, bytes) ||
@@ -134,10 +145,14 @@ void StoreInspector::forget_lost_extents() {
     const auto encoded = std::span(bytes).first(location.slot.bytes);
     return read_bytes(location.slot.offset(), encoded) && checksum(encoded) == location.checksum;
   };
+  const auto is_lost = [&](const store::BlockDelta& delta) { return read_delta(delta).empty(); };
   std::vector<ExtentId> lost;
   for (const store::BlockTable* table : {&found_->held, &found_->changes.staged}) {
     for (const auto& [extent, blocks] : *table) {
-      if (!std::ranges::all_of(blocks.locations(), is_intact)) lost.push_back(extent);
+      if (!std::ranges::all_of(blocks.locations(), is_intact) ||
+          std::ranges::any_of(blocks.deltas(), is_lost)) {
+        lost.push_back(extent);
+      }
     }
   }
   for (const ExtentId extent : lost) {
@@ -157,7 +172,16 @@ Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {
   const std::span<std::byte> encoded = into.first(place->bytes);
   const bool is_intact = read_bytes(place->offset, encoded) &&
                          checksum(encoded) == place->checksum && expand(into, place->bytes);
-  return {is_intact ? Status::data : Status::corrupt, place->checksum, place->bytes};
+  const std::span<const store::BlockDelta> deltas = store::deltas_in(found_->held, block);
+  if (deltas.empty()) {
+    return {is_intact ? Status::data : Status::corrupt, place->checksum, place->bytes};
+  }
+  const auto apply = [&](const store::BlockDelta& delta) {
+    const std::string parts = read_delta(delta);
+    return !parts.empty() && store::apply_delta(parts, into);
+  };
+  return {is_intact && std::ranges::all_of(deltas, apply) ? Status::data : Status::corrupt, 0,
+          block_bytes()};
 }
 
 }  // namespace epocharray

@@ -13,15 +13,16 @@
 namespace epocharray {
 
 namespace store {
+struct BlockDelta;
 struct Replayed;
-}
+}  // namespace store
 
 /// The manifest is read once, at construction. If the folder's worker is running and commits after
 /// that, blocks that it has replaced may read as corrupt. Use an inspector from one thread at a
 /// time.
 class StoreInspector {
  public:
-  /// Where a block's encoded form lies.
+  /// Where a block's encoded form lies, without its deltas.
   struct FileRange {
     std::filesystem::path file;
     uint64_t offset = 0;
@@ -54,13 +55,15 @@ class StoreInspector {
   /// Empty if the block is zeros, or its extent not held.
   std::optional<FileRange> place_of(BlockId block) const;
   /// Reads and verifies a committed block of a held extent. Unlike Store::read, it fills `into` for
-  /// a block of zeros too.
+  /// a block of zeros too. A block that has deltas counts as uncompressed, with no checksum.
   Store::Read read(BlockId block, std::span<std::byte> into);
   /// For readers that want the bytes, and not a verdict on the disk. `read` is thread-safe then.
   void use_page_cache();
 
  private:
   bool has_suspect_blocks_file();
+  /// Empty if the delta is corrupt.
+  std::string read_delta(const store::BlockDelta& delta);
   bool read_bytes(uint64_t offset, std::span<std::byte> into);
 
   std::filesystem::path folder_;

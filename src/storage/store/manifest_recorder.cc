@@ -18,6 +18,13 @@ record::Record seals_record(const BlockTable& extents) {
   return record;
 }
 
+record::Record heals_record(const BlockTable& blocks) {
+  record::Record record;
+  for (const auto& [extent, some] : blocks)
+    encode_extent(extent, some, *record.mutable_heals()->add_extents());
+  return record;
+}
+
 record::Record prepare_record(Stamp commit, const Changes& changes, const BlockTable& held,
                               std::string delta) {
   record::Record record;
@@ -40,17 +47,21 @@ record::Record prepare_record(Stamp commit, const Changes& changes, const BlockT
 }
 
 bool stores_blocks(const record::Prepare& prepare) {
-  return std::ranges::any_of(prepare.staged(), [](const auto& staged) { return staged.stored(); });
+  return std::ranges::any_of(prepare.staged(), [](const auto& staged) {
+    return staged.stored() != 0 || staged.deltas_size() > 0;
+  });
 }
 
 }  // namespace
 
 ManifestRecorder::ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots,
-                                   Contents& contents, uint64_t min_log_bytes)
+                                   DeltaPages& delta_pages, Contents& contents,
+                                   uint64_t min_log_bytes)
     : loop_(loop),
       disk_(disk),
       quota_(quota),
       slots_(slots),
+      delta_pages_(delta_pages),
       contents_(contents),
       manifest_(loop, disk, quota, min_log_bytes),
       guard_(loop, disk, quota, slots, manifest_, contents),
@@ -96,6 +107,16 @@ std::vector<ExtentId> ManifestRecorder::being_sealed() const {
     for (const auto& [extent, blocks] : job->extents) extents.push_back(extent);
   }
   return extents;
+}
+
+Task<> ManifestRecorder::heal(const BlockTable& blocks) {
+  EA_CHECK(!is_preparing() && !contents_.prepared);
+  if (!next_healing_) next_healing_ = std::make_shared<HealJob>();
+  apply_changes({.gained = extents_in(blocks), .staged = blocks}, next_healing_->changes.staged,
+                [this](Slot slot) { slots_.free(slot); });
+  Task<> result = result_of(next_healing_);
+  wake();
+  return result;
 }
 
 Task<> ManifestRecorder::prepare(Stamp commit, std::string delta) {
@@ -198,6 +219,10 @@ Task<> ManifestRecorder::run() {
         co_await finish(*sealing_, record_seals(*sealing_));
         for_each_slot(sealing_->extents, [this](Slot slot) { slots_.free(slot); });
         sealing_.reset();
+      } else if (next_healing_) {
+        const std::shared_ptr<HealJob> job = std::move(next_healing_);
+        co_await finish(*job, record_heals(*job));
+        for_each_slot(job->changes.staged, [this](Slot slot) { slots_.free(slot); });
       } else if (preparing_) {
         co_await finish(*preparing_, record_prepare(*preparing_));
         preparing_.reset();
@@ -268,17 +293,29 @@ Task<> ManifestRecorder::record_checkpoint() {
 }
 
 Task<> ManifestRecorder::record_seals(SealJob& job) {
-  record::Record record = seals_record(job.extents);
+  Task<> appending = append_copies(seals_record(job.extents), job.extents);
+  co_await appending;
+  contents_.held.merge(job.extents);
+}
+
+Task<> ManifestRecorder::record_heals(HealJob& job) {
+  Task<> appending = append_copies(heals_record(job.changes.staged), job.changes.staged);
+  co_await appending;
+  delta_pages_.apply(std::exchange(job.changes, {}), contents_.held,
+                     [this](Slot slot) { slots_.free(slot); });
+}
+
+/// For a record that names new copies of committed blocks.
+Task<> ManifestRecorder::append_copies(record::Record record, const BlockTable& copies) {
   record.set_blocks_label(kLongestLabel);
   const uint64_t reserve =
-      ManifestWriter::drop_reserve_bytes(contents_.held.size() + job.extents.size());
+      ManifestWriter::drop_reserve_bytes(contents_.held.size() + copies.size());
   co_await make_room(frame_bytes(record), reserve, false);
   co_await sync_blocks();
-  co_await guard_.check_blocks(job.extents, FolderGuard::Record::seals);
+  co_await guard_.check_blocks(copies, FolderGuard::Record::seals);
   co_await append(record);
   // Check now: two more labels would overwrite both pages, and hide a replaced file.
   co_await guard_.check_label();
-  contents_.held.merge(job.extents);
 }
 
 Task<> ManifestRecorder::record_prepare(PrepareJob& job) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/store/block_table.h"
+#include "storage/store/delta_pages.h"
 #include "storage/store/folder_guard.h"
 
 namespace epocharray::store {
@@ -14,8 +15,8 @@ namespace epocharray::store {
 /// Each wait may throw DiskFailure, and OutOfDisk if the record found no room.
 class ManifestRecorder {
  public:
-  ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots, Contents& contents,
-                   uint64_t min_log_bytes);
+  ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots,
+                   DeltaPages& delta_pages, Contents& contents, uint64_t min_log_bytes);
   /// Continues from the state that `replay` found in the files.
   Task<> resume(const Replayed& found, std::span<const uint64_t> file_bytes,
                 const ManifestBytes& files) {
@@ -47,6 +48,10 @@ class ManifestRecorder {
   Task<> seal(ExtentId extent, BlockTable& restored);
   std::vector<ExtentId> being_sealed() const;
 
+  /// Puts these whole blocks in the place of committed ones. Their slots are the recorder's from
+  /// the call on, even if the task never runs. Nothing may be prepared, or being prepared.
+  Task<> heal(const BlockTable& blocks);
+
   /// Records the contents' changes, which must stay as they are until the epoch has ended.
   Task<> prepare(Stamp commit, std::string delta);
   bool is_preparing() const { return preparing_ != nullptr; }
@@ -66,6 +71,8 @@ class ManifestRecorder {
   }
 
   Task<Store::ManifestCheck> check_next_record() { return manifest_.check_next_record(); }
+  /// False until a store that an older version wrote has had a checkpoint.
+  bool has_latest_format() const { return manifest_.has_latest_format(); }
   bool wants_checkpoint() const;
   /// Works in the background. Does nothing while another checkpoint is under way.
   void checkpoint(std::string snapshot);
@@ -95,6 +102,9 @@ class ManifestRecorder {
   struct SealJob : Job {
     BlockTable extents;
   };
+  struct HealJob : Job {
+    Changes changes;
+  };
   struct PrepareJob : Job {
     Stamp commit;
     std::string delta;
@@ -111,6 +121,8 @@ class ManifestRecorder {
   Task<> record_install(const InstallJob& job);
   Task<> record_checkpoint();
   Task<> record_seals(SealJob& job);
+  Task<> record_heals(HealJob& job);
+  Task<> append_copies(record::Record record, const BlockTable& copies);
   Task<> record_prepare(PrepareJob& job);
   Task<> append_with_staged_blocks(record::Record& record);
   Task<> record_outcome();
@@ -125,6 +137,7 @@ class ManifestRecorder {
   WatchedDisk& disk_;
   Quota& quota_;
   SlotPool& slots_;
+  DeltaPages& delta_pages_;
   Contents& contents_;
   ManifestWriter manifest_;
   FolderGuard guard_;
@@ -142,6 +155,7 @@ class ManifestRecorder {
   std::shared_ptr<Job> repeating_;
   std::shared_ptr<SealJob> sealing_;
   std::shared_ptr<SealJob> next_sealing_;  ///< Gathers seals while the disk is busy.
+  std::shared_ptr<HealJob> next_healing_;
   std::shared_ptr<PrepareJob> preparing_;
   std::shared_ptr<Job> checking_;
   Outcome outcome_ = Outcome::recorded;

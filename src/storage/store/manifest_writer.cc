@@ -124,7 +124,8 @@ Task<> ManifestWriter::write_to_spare(Stamp commit) {
   record::Record record;
   record.mutable_outcome();
   // With the salt of the file in use, it is never taken for a part of the spare's own log.
-  const FrameLabel label{.store = store_,
+  const FrameLabel label{.format_version = position_.format_version,
+                         .store = store_,
                          .salt = position_.salt,
                          .stamp = commit,
                          .offset = capacity_bytes_ - kPageBytes};
@@ -172,7 +173,7 @@ uint64_t ManifestWriter::log_allowance_bytes() const {
 }
 
 bool ManifestWriter::wants_checkpoint(size_t held_extents) const {
-  return (checked_.is_corrupt && checked_.salt == position_.salt) ||
+  return !has_latest_format() || (checked_.is_corrupt && checked_.salt == position_.salt) ||
          position_.end_offset - position_.log_offset >= log_allowance_bytes() ||
          missing_bytes(drop_reserve_bytes(held_extents) + kNextEpochBytes) > 0;
 }
@@ -239,7 +240,11 @@ Task<> ManifestWriter::write_frame(ManifestPosition& position, StoreId store, St
   uint64_t& written = written_bytes_[raw(position.file)];
   const uint64_t room = capacity_bytes_ - std::min(capacity_bytes_, end);
   const uint64_t zeros = end > written ? std::min(kZeroAheadBytes, room) : 0;
-  const FrameLabel label{.store = store, .salt = position.salt, .stamp = stamp, .offset = offset};
+  const FrameLabel label{.format_version = position.format_version,
+                         .store = store,
+                         .salt = position.salt,
+                         .stamp = stamp,
+                         .offset = offset};
   const DiskRequest request{Kind::write, position.file, offset, 0,
                             encode_frame(label, record, zeros)};
   co_await disk_.require(request);

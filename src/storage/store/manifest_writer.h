@@ -54,6 +54,7 @@ class ManifestWriter {
   /// False if there is no room. The log then goes on as it was.
   Task<bool> write_checkpoint(const Checkpoint& checkpoint);
 
+  bool has_latest_format() const { return position_.format_version == kFormatVersion; }
   /// The file in use.
   FileId file() const { return position_.file; }
   /// Whether the file still holds what was written to it. With `is_whole` it checks the whole file.

@@ -23,8 +23,24 @@ bool has_zeroed_blocks(const BlockTable& table) {
   return std::ranges::any_of(table, [](const auto& entry) { return entry.second.zeroed() != 0; });
 }
 
+/// Whether each delta lies over a committed block, and is no longer than one.
+bool has_sound_deltas(const BlockTable& table, const Replayed& store) {
+  const auto fits = [&](const BlockDelta& delta) { return delta.bytes <= store.block_bytes; };
+  return std::ranges::all_of(table, [&](const auto& entry) {
+    return (entry.second.with_deltas() & ~stored_in(store.held, entry.first)) == 0 &&
+           std::ranges::all_of(entry.second.deltas(), fits);
+  });
+}
+
 bool has_sound_slots(const Replayed& store) {
-  std::vector<Slot> slots;
+  absl::btree_set<Slot> delta_pages;
+  for (const BlockTable* table : {&store.held, &store.changes.staged}) {
+    if (!has_sound_deltas(*table, store)) return false;
+    for_each_delta(*table, [&](const BlockDelta& delta) {
+      for_each_page(delta, [&](Slot page) { delta_pages.insert(page); });
+    });
+  }
+  std::vector<Slot> slots(delta_pages.begin(), delta_pages.end());
   const auto collect = [&](Slot slot) { slots.push_back(slot); };
   for_each_slot(store.held, collect);
   for_each_slot(store.changes.staged, collect);
@@ -53,6 +69,7 @@ std::optional<Replayed> read_head(const Frame& frame, FileId file) {
   store.blocks_label = record->blocks_label();
   store.repeats_commits = head.repeats_commits();
   store.position = {file, head.sequence(), frame.label.salt, head.log_offset(), frame.end_offset};
+  store.position.format_version = std::max(frame.label.format_version, kFormatWithoutDeltas);
   return store;
 }
 
@@ -114,6 +131,7 @@ class FileReplay {
   bool take_record(Stamp stamp, record::Record& record) {
     if (record.has_prepare()) return take_prepare(stamp, *record.mutable_prepare());
     if (record.has_seals()) return take_seals(stamp, record.seals());
+    if (record.has_heals()) return take_heals(stamp, record.heals());
     if (record.has_outcome()) move_to(stamp);
     return record.has_outcome();
   }
@@ -142,6 +160,14 @@ class FileReplay {
     return true;
   }
 
+  bool take_heals(Stamp stamp, const record::Heals& heals) {
+    Changes changes;
+    if (!decode_extents(heals.extents(), changes.staged)) return false;
+    move_to(stamp);
+    apply_changes(changes, store_.held);
+    return true;
+  }
+
   std::string_view file_;
   Replayed& store_;
   uint64_t& offset_;
@@ -166,9 +192,9 @@ std::vector<Replayed> read_heads(const ManifestBytes& files, std::string_view wh
     const std::string_view bytes = files[raw(file)];
     const auto frame = decode_frame(bytes, 0);
     if (frame && !is_known_format(frame->label.format_version)) {
-      throw UsageError(fmt::format(
-          "the data of {} is in disk format {}, and this epocharray knows only 3 and {}", whose,
-          frame->label.format_version, kFormatVersion));
+      throw UsageError(
+          fmt::format("the data of {} is in disk format {}, and this epocharray knows only 3 to {}",
+                      whose, frame->label.format_version, kFormatVersion));
     }
     if (auto head = frame ? read_head(*frame, file) : std::nullopt) {
       heads.push_back(std::move(*head));
@@ -250,7 +276,7 @@ bool is_spare(FileId file, const Replayed& store) {
 
 void resolve_prepared(Replayed& store, bool committed) {
   if (committed) {
-    apply_changes(store.changes, store.held, [](Slot) {});
+    apply_changes(store.changes, store.held);
     store.committed = *store.prepared;
     store.metadata.deltas.push_back(std::move(store.metadata.prepared_delta));
   }

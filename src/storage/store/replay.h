@@ -8,6 +8,7 @@
 
 #include "storage/store/block_table.h"
 #include "storage/store/files.h"
+#include "storage/store/frame.h"
 #include "storage/store/store.h"
 
 namespace epocharray::store {
@@ -21,6 +22,9 @@ struct ManifestPosition {
   uint64_t end_offset = 0;
   /// Where the frame begins that was written last. While the log is empty, that is the head.
   uint64_t last_offset = 0;
+  /// That of the log's next frame. An older reader looks at the head's format, and would take a
+  /// frame of a later one for a torn tail. So only a checkpoint raises it.
+  uint32_t format_version = kFormatVersion;
 };
 
 /// A store as its manifest describes it. No two of its blocks share a page.

@@ -69,13 +69,16 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
     : loop_(loop),
       counters_(options.counters),
       watch_period_(options.watch_period),
+      table_bytes_(options.table_bytes),
+      epoch_ended_(loop),
+      delta_pages_(options.counters),
       page_index_(options.table_bytes, std::max(options.table_bytes, kLeastPageIndexBytes)),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout, options.counters),
       slots_(
           loop, disk_, quota_, [this] { recorder_.record_outcome_now(); },
           [this](Slot slot) { page_index_.erase(slot); }),
-      recorder_(loop, disk_, quota_, slots_, contents_, options.log_bytes),
+      recorder_(loop, disk_, quota_, slots_, delta_pages_, contents_, options.log_bytes),
       read_back_(loop, disk_, slots_, options.hang_timeout / kPausesPerHang) {
   disk_.on_failure([this, tell = options.on_failure](const std::string& why) {
     recorder_.wake_waiters();
@@ -105,7 +108,9 @@ Task<> ShadowStore::load() {
   const auto mark_taken = [this](Slot slot) { slots_.mark_taken(slot); };
   if (contents_.id != StoreId::none) mark_taken(kLabelSlot);
   for_each_slot(contents_.held, mark_taken);
+  committed_slot_bytes_ = bytes_of_blocks();
   for_each_slot(contents_.changes.staged, mark_taken);
+  delta_pages_.add_all(contents_, mark_taken);
   co_await recorder_.guard().resume(found.blocks_label);
   if (watch_period_ > Duration::zero()) recorder_.guard().start_watching(watch_period_);
   // The counted space can exceed the quota: the quota may have been lowered, and the file's holes
@@ -132,6 +137,7 @@ uint64_t ShadowStore::stored_bytes(ExtentId extent) const {
   uint64_t bytes = 0;
   for_each_slot(contents_.held.at(extent),
                 [&](Slot slot) { bytes += round_up_to_page(slot.bytes); });
+  for (const BlockDelta& delta : contents_.held.at(extent).deltas()) bytes += delta.bytes;
   return bytes;
 }
 
@@ -148,7 +154,8 @@ std::optional<BlockId> ShadowStore::next_stored(BlockId block) const {
 Store::FileRange ShadowStore::place_of(BlockId block) const {
   const auto location = locate(contents_.held, block);
   if (!location) return {};
-  return {location->slot.offset(), location->slot.bytes, location->checksum};
+  return {location->slot.offset(), location->slot.bytes, location->checksum,
+          !deltas_in(contents_.held, block).empty()};
 }
 
 std::vector<ExtentId> ShadowStore::prepared_extents() const {
@@ -175,6 +182,11 @@ uint32_t ShadowStore::checksum_after_commit(ExtentId extent) const {
 }
 
 bool ShadowStore::is_staged(BlockId block) const {
+  return is_staged_whole(block) || unwritten_.contains(block) ||
+         !deltas_in(contents_.changes.staged, block).empty();
+}
+
+bool ShadowStore::is_staged_whole(BlockId block) const {
   const auto found = contents_.changes.staged.find(extent_of(block));
   return found != contents_.changes.staged.end() &&
          ((found->second.stored() | found->second.zeroed()) & mask_of(block)) != 0;
@@ -194,27 +206,29 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
   const bool is_committed = version == Version::committed;
   EA_CHECK(is_committed ? holds(extent_of(block)) : is_staged(block));
   EA_CHECK(into.size() == contents_.block_bytes);
-  const auto location = locate(is_committed ? contents_.held : contents_.changes.staged, block);
-  if (!location) co_return Read{Read::Status::zeros};
+  Chain chain = is_committed ? chain_in(contents_.held, block) : staged_chain(block);
+  if (!chain.base) co_return Read{Read::Status::zeros};
   // A staged block can be made again, but a committed one may have no other copy.
-  const int tries = is_committed ? SlotPool::kReadTries : 1;
-  const Read read = co_await read_slot(*location, tries, std::move(into), form);
-  if (read.status == Read::Status::corrupt && is_committed) note_corrupt(block);
+  const bool needs_committed = is_committed || !is_staged_whole(block);
+  const int tries = needs_committed ? SlotPool::kReadTries : 1;
+  const Read read = co_await read_chain(std::move(chain), tries, std::move(into), form);
+  if (read.status == Read::Status::corrupt && needs_committed) note_corrupt(block);
   co_return read;
 }
 
 Task<Store::Read::Status> ShadowStore::read_part(BlockId block, IntervalSet bytes, Buffer into) {
   disk_.throw_if_failed();
   EA_CHECK(holds(extent_of(block)) && into.size() == contents_.block_bytes);
-  const auto location = locate(contents_.held, block);
-  if (!location) co_return Read::Status::zeros;
-  const bool is_intact = co_await read_bytes_of_slot(*location, bytes, std::move(into));
+  Chain chain = chain_in(contents_.held, block);
+  if (!chain.base) co_return Read::Status::zeros;
+  const bool is_intact = co_await read_bytes_of_chain(std::move(chain), bytes, std::move(into));
   if (!is_intact) note_corrupt(block);
   co_return is_intact ? Read::Status::data : Read::Status::corrupt;
 }
 
 void ShadowStore::note_corrupt(BlockId block) {
   if (holds(extent_of(block))) corrupt_.insert(extent_of(block));
+  if (!deltas_in(contents_.held, block).empty()) corrupt_chains_.insert(block);
 }
 
 Task<Store::Read> ShadowStore::read_slot(Location location, int tries, Buffer into, Form form) {
@@ -265,6 +279,7 @@ Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer encoded
   if (attempt != attempt_) co_return;
   if (sums) page_index_.insert(slot, *sums);
   recorder_.note_unsynced_blocks();
+  if (&table == &contents_.changes.staged) forget_staged_delta(block);
   unused = table[extent_of(block)].put(position_in_extent(block), {slot, checksum});
 }
 
@@ -277,6 +292,7 @@ Task<> ShadowStore::stage(BlockId block, Buffer encoded, uint32_t checksum) {
 
 void ShadowStore::stage_zeros(BlockId block) {
   EA_CHECK(!is_epoch_ending());
+  forget_staged_delta(block);
   const auto before =
       contents_.changes.staged[extent_of(block)].put_zeros(position_in_extent(block));
   if (before) slots_.free(*before);
@@ -290,12 +306,13 @@ Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
   disk_.throw_if_failed();
   const auto location = locate(contents_.held, block);
   if (!location) co_return;
+  const bool has_deltas = place_of(block).has_deltas;
   Buffer encoded = bytes;
-  if (location->slot.bytes < contents_.block_bytes) {
+  if (has_deltas || location->slot.bytes < contents_.block_bytes) {
     encoded = compress(bytes.data(), page_buffer(contents_.block_bytes));
   }
   const bool is_written = co_await mend(block, std::move(encoded));
-  if (!is_written) co_return;
+  if (!is_written || has_deltas) co_return;  // A record makes a new slot durable.
   co_await disk_.sync(kBlocksFile);
   if (locate(contents_.held, block) != location) co_return;
   co_await read_back_.require_readable(location->slot, location->checksum);
@@ -303,6 +320,7 @@ Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
 
 Task<bool> ShadowStore::mend(BlockId block, Buffer encoded) {
   disk_.throw_if_failed();
+  if (place_of(block).has_deltas) co_return co_await replace_chain(block, std::move(encoded));
   const auto location = locate(contents_.held, block);
   if (!location || encoded.size() != location->slot.bytes ||
       checksum(encoded.span()) != location->checksum) {
@@ -326,6 +344,8 @@ Task<> ShadowStore::install_snapshot(StoreId id, uint32_t block_bytes, Stamp com
   contents_.id = StoreId::none;
   contents_.committed = {};
   contents_.held.clear();
+  delta_pages_.clear();
+  committed_slot_bytes_ = 0;
   co_await recorder_.install_snapshot(id, block_bytes, commit, std::move(snapshot), old_epoch,
                                       std::move(keep));
 }
@@ -388,11 +408,16 @@ Task<> ShadowStore::close() {
 
 void ShadowStore::commit() {
   for (const ExtentId extent : contents_.changes.dropped) corrupt_.erase(extent);
+  corrupt_chains_.clear();
   EA_CHECK(contents_.prepared.has_value() && !recorder_.is_preparing());
   uint64_t written_pages = 0;
   for_each_slot(contents_.changes.staged, [&](Slot slot) { written_pages += slot.run().pages; });
+  uint64_t delta_bytes = 0;
+  for_each_delta(contents_.changes.staged,
+                 [&](const BlockDelta& delta) { delta_bytes += delta.bytes; });
+  written_pages += round_up_to_page(delta_bytes) / kPageBytes;
   const uint64_t retired_before = slots_.retired_pages();
-  apply_changes(contents_.changes, contents_.held, [this](Slot slot) { slots_.retire(slot); });
+  delta_pages_.apply(contents_.changes, contents_.held, [this](Slot slot) { slots_.retire(slot); });
   const uint64_t freed_pages = slots_.retired_pages() - retired_before;
   contents_.committed = *contents_.prepared;
   forget_attempt();
@@ -404,8 +429,10 @@ void ShadowStore::rollback() {
   EA_CHECK(!recorder_.is_preparing());
   const bool was_prepared = contents_.prepared.has_value();
   finish_or_die("rolling back", [&] {
-    for_each_slot(contents_.changes.staged,
-                  [&](Slot slot) { was_prepared ? slots_.retire(slot) : slots_.free(slot); });
+    const auto unused = [&](Slot slot) { was_prepared ? slots_.retire(slot) : slots_.free(slot); };
+    for_each_slot(contents_.changes.staged, unused);
+    for_each_delta(contents_.changes.staged,
+                   [&](const BlockDelta& delta) { delta_pages_.remove(delta, unused); });
     forget_attempt();
     if (was_prepared) recorder_.record_outcome_soon();
   });
@@ -423,7 +450,11 @@ void ShadowStore::forget_attempt() {
   restored_.clear();
   contents_.changes = {};
   contents_.prepared.reset();
+  unwritten_.clear();
+  pack_ = {};
+  committed_slot_bytes_ = bytes_of_blocks() - delta_pages_.pages() * kPageBytes;
   ++attempt_;
+  epoch_ended_.notify_all();
 }
 
 bool ShadowStore::wants_checkpoint() const {

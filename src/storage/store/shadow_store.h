@@ -38,6 +38,7 @@ class ShadowStore final : public Store {
   bool has_corrupt_block(ExtentId extent) const override { return corrupt_.contains(extent); }
   std::vector<ExtentId> prepared_extents() const override;
   bool is_staged(BlockId block) const override;
+  bool is_staged_whole(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
   uint64_t unused_bytes() const override { return slots_.unused_pages() * kPageBytes; }
   uint64_t bytes_of_blocks() const override { return quota_.slot_bytes - unused_bytes(); }
@@ -48,6 +49,8 @@ class ShadowStore final : public Store {
   std::unique_ptr<Frozen> freeze(std::span<const ExtentId> extents) override;
   Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) override;
   void stage_zeros(BlockId block) override;
+  Task<bool> stage_delta(BlockId block, IntervalSet changed, Buffer contents) override;
+  Task<> write_deltas() override;
   Task<> restore(BlockId block, Buffer encoded, uint32_t checksum) override;
   Task<> heal(BlockId block, Buffer bytes) override;
   Task<bool> mend(BlockId block, Buffer encoded) override;
@@ -73,14 +76,28 @@ class ShadowStore final : public Store {
 
  private:
   class FrozenExtents;
+  /// A staged delta that has no place yet.
+  struct UnwrittenDelta {
+    BlockId block{};
+    BlockDelta delta;
+    std::string parts;
+  };
+  /// Deltas that are written together.
+  struct Pack {
+    std::vector<std::shared_ptr<const UnwrittenDelta>> deltas;
+    uint64_t bytes = 0;
+  };
+  /// All that makes up one version of a block, from the bottom up. Zeros have no `base`.
+  struct Chain {
+    std::optional<Location> base;
+    absl::InlinedVector<BlockDelta, kMaxDeltas> deltas;
+    std::shared_ptr<const UnwrittenDelta> unwritten;
+  };
 
   Task<> test_disk_if_unreadable();
   enum class Form { encoded, expanded };
   Task<Read> read_and_verify(BlockId block, Version version, Buffer into, Form form);
   Task<Read> read_slot(Location location, int tries, Buffer into, Form form);
-  Task<bool> read_bytes_of_slot(Location location, const IntervalSet& bytes, Buffer into);
-  Task<> read_pages(Slot slot, Interval pages, Buffer into, bool& is_intact);
-  Task<bool> read_and_index_slot(Location location, Buffer into);
   void note_corrupt(BlockId block);
   Task<> write_encoded(Slot slot, Buffer encoded);
   Task<> write_block(BlockTable& table, BlockId block, Buffer encoded, uint32_t checksum);
@@ -90,9 +107,34 @@ class ShadowStore final : public Store {
     if (counters_ != nullptr) counters_->add(counter, amount);
   }
 
+  // page_reads.cc
+  Task<bool> read_bytes_of_slot(Location location, const IntervalSet& bytes, Buffer into);
+  Task<> read_pages(Slot slot, Interval pages, Buffer into, bool& is_intact);
+  Task<bool> read_and_index_slot(Location location, Buffer into);
+
+  // delta_chains.cc
+  static Chain chain_in(const BlockTable& table, BlockId block);
+  Chain staged_chain(BlockId block) const;
+  Task<Read> read_chain(Chain chain, int tries, Buffer into, Form form);
+  Task<bool> read_whole_slot(Location location, int tries, Buffer into);
+  Task<bool> read_bytes_of_chain(Chain chain, const IntervalSet& bytes, Buffer into);
+  Task<bool> lay_deltas_over(Task<bool> read_base, Chain chain, Buffer into);
+  Task<> read_parts(BlockDelta delta, Buffer& parts);
+  uint64_t pack_bytes() const;
+  bool has_room_for_deltas() const;
+  size_t longest_chain(BlockId block) const;
+  bool may_have_delta(BlockId block) const;
+  Task<bool> join_deltas(Chain chain, IntervalSet& changed, Buffer contents);
+  Task<> add_to_pack(std::shared_ptr<const UnwrittenDelta> delta);
+  Task<> write_pack(Pack pack);
+  void note_written(const UnwrittenDelta& unwritten, uint64_t offset);
+  void forget_staged_delta(BlockId block);
+  Task<bool> replace_chain(BlockId block, Buffer encoded);
+
   Loop& loop_;
   Counters* counters_;
   Duration watch_period_;
+  uint64_t table_bytes_;
   Contents contents_;
   std::string damage_;
   /// The files that `load` found may have saved data of which the manifest no longer tells.
@@ -104,6 +146,14 @@ class ShadowStore final : public Store {
   BlockTable restored_;  ///< Blocks of extents that are being rebuilt, and have no seal yet.
   uint64_t stages_under_way_ = 0;
   absl::btree_set<ExtentId> corrupt_;  ///< Only extents that are held.
+  /// The blocks with deltas that reads have found corrupt since the last commit.
+  absl::btree_set<BlockId> corrupt_chains_;
+  Signal epoch_ended_;
+
+  absl::btree_map<BlockId, std::shared_ptr<const UnwrittenDelta>> unwritten_;
+  Pack pack_;                          ///< The one that is being filled.
+  uint64_t committed_slot_bytes_ = 0;  ///< As of the epoch's start.
+  DeltaPages delta_pages_;
 
   PageIndex page_index_;
   Quota quota_;

@@ -110,11 +110,14 @@ class Store {
     uint64_t offset = 0;
     uint32_t encoded_bytes = 0;
     uint32_t checksum = 0;
+    bool has_deltas = false;  ///< If so, the range holds an older version.
   };
   virtual FileRange place_of(BlockId block) const = 0;
   /// The extents that the prepared epoch gains, drops or changes, in no order and with repeats.
   virtual std::vector<ExtentId> prepared_extents() const = 0;
   virtual bool is_staged(BlockId block) const = 0;
+  /// Staged, and not as a delta.
+  virtual bool is_staged_whole(BlockId block) const = 0;
   /// In ascending order.
   virtual std::vector<ExtentId> staged_extents() const = 0;
   /// Of the extent's encoded blocks, with the staged ones in place of the committed ones.
@@ -132,7 +135,7 @@ class Store {
   struct Read {
     enum class Status { data, zeros, corrupt };
     Status status = Status::zeros;  ///< Only `data` says anything about the buffer's bytes.
-    uint32_t checksum = 0;          ///< Of the encoded block.
+    uint32_t checksum = 0;          ///< Of the encoded block, after `read_encoded`.
     uint32_t encoded_bytes = 0;
   };
   /// For Version::committed the block's extent must be held, and for Version::staged the block must
@@ -141,6 +144,7 @@ class Store {
   /// the disk in the background, and declares it failed if it can't read back a new write either.
   virtual Task<Read> read(BlockId block, Version version, Buffer into) = 0;
   /// Like `read`, but does not expand the block. The encoded block lies at the start of `into`.
+  /// A block that has deltas is merged and encoded anew, so all replicas give the same bytes.
   virtual Task<Read> read_encoded(BlockId block, Version version, Buffer into) = 0;
   /// Like `read` of the committed version, but only `bytes` of `into` are valid afterwards. As a
   /// rule only their pages are read, and verified.
@@ -161,6 +165,13 @@ class Store {
   /// Stages a block's new bytes, in any extent. Calls for one block must not overlap.
   virtual Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) = 0;
   virtual void stage_zeros(BlockId block) = 0;
+  /// Stages the `changed` bytes of `contents` as a *delta* over the block's present version, which
+  /// is not read. The other bytes of `contents` may be overwritten. Returns false if the caller
+  /// must stage the whole block instead, as when its deltas have grown too large.
+  virtual Task<bool> stage_delta(BlockId block, IntervalSet changed, Buffer contents) = 0;
+  /// Deltas wait in memory until they fill a block. Call this before `prepare`, when all calls of
+  /// `stage_delta` have returned, to write the rest. If either is cancelled or throws, roll back.
+  virtual Task<> write_deltas() = 0;
 
   /// To rebuild an extent that is not held, `restore` each of its stored blocks, and then `seal`
   /// it. Once the seal is durable, the extent is held, and stays so through a rollback. Restored
@@ -173,7 +184,8 @@ class Store {
   virtual void stage_restored(ExtentId extent) = 0;
   /// Replaces a corrupt committed block by a good copy, which is given uncompressed. Does nothing
   /// unless that copy is still the committed version. The disk is declared failed if it can't read
-  /// the good copy back.
+  /// the good copy back. A block that has deltas is replaced only if a read has found it corrupt
+  /// since the last commit, and not between `prepare` and the epoch's end, for which this waits.
   virtual Task<> heal(BlockId block, Buffer bytes) = 0;
   /// Like `heal`, for an encoded block, but without a sync or a read back: the block becomes
   /// durable with the next `prepare`. Returns whether it was written.

@@ -6,7 +6,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Range kFirstBlock{0, kBlockBytes};
+const Range kFirstBlock{0, kBlockBytes};
 
 Task<> read_rewrite_and_prefetch(Client& client) {
   co_await read_all(client);

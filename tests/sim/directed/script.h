@@ -14,7 +14,7 @@ namespace epocharray::sim {
 
 /// The one array of a scripted job. Its records are bytes.
 constexpr ArrayId kArray{1};
-constexpr uint64_t kExtentBytes = uint64_t{kBlockBytes} * kExtentBlocks;
+const uint64_t kExtentBytes = uint64_t{kBlockBytes} * kExtentBlocks;
 
 using Body = std::function<Task<>(Client&)>;
 

@@ -60,7 +60,7 @@ TEST(Scrubbing, GetsThroughAPassInShortEpochs) {
 
 /// Each of two machines has all four extents, so a pass takes 16 s for the blocks at this rate, and
 /// about 2 s for the manifest. It begins after 1 s.
-constexpr uint64_t kSlowRate = 4 * kExtentBytes / 16;
+const uint64_t kSlowRate = 4 * kExtentBytes / 16;
 
 /// A job of 20 s, which writes its array and then runs `body` again and again.
 std::vector<Body> again_and_again(const Body& body) {

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kWorkers = 4;
-constexpr uint64_t kSliceBytes = kBlockBytes / kWorkers;
+const uint64_t kSliceBytes = kBlockBytes / kWorkers;
 constexpr uint64_t kBlocks = 2 * kWorkers * kExtentBlocks;
 
 Range slice(uint64_t block, uint64_t rank) {

@@ -220,7 +220,14 @@ void Faults::reset_connection(Node& node) {
   if (node.process) node.process->network.break_a_connection();
 }
 
+void Faults::misplace_pages(Machine& machine, uint64_t count) {
+  machine.has_rot = true;
+  for (; count > 0; --count)
+    cluster_.world.random().pick(machine.nodes)->disk.misplace_page("blocks");
+}
+
 void Faults::rot_blocks(Machine& machine, uint64_t count) {
+  if (kBlockBytes > kPageBytes) misplace_pages(machine, count);
   machine.has_rot = true;
   for (; count > 0; --count) cluster_.world.random().pick(machine.nodes)->disk.rot("blocks");
 }

@@ -71,6 +71,7 @@ class Faults {
     undo_after(duration, [&field, normal] { field = normal; });
   }
   void rot_blocks(Machine& machine, uint64_t count);
+  void misplace_pages(Machine& machine, uint64_t count);
   void rot_manifest(Node& node);
 
   std::vector<MachineId> all_but(const Machine& machine) const;

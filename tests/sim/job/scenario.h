@@ -8,7 +8,8 @@
 
 namespace epocharray::sim {
 
-constexpr uint32_t kBlockBytes = kMinBlockBytes;
+/// One page, unless the program links a block_bytes.cc of its own.
+extern const uint32_t kBlockBytes;
 
 /// How hard the faults of a run are, and so what the job owes its user.
 enum class Severity {

@@ -32,6 +32,28 @@ std::string numbers(auto draw) {
   return {reinterpret_cast<const char*>(values.data()), kBlockBytes};
 }
 
+/// Expands some bytes, from a buffer that has only what is said to be needed for them.
+void check_part(const Buffer& encoded, const std::string& block, const IntervalSet& wanted) {
+  const Outline outline{block.size(), encoded.size(), tail_of(encoded.span(), block.size())};
+  const Buffer into = Buffer::of(std::string(block.size(), '?'));
+  copy(encoded_bytes_for(wanted, outline), encoded, into);
+  ASSERT_TRUE(expand_part(into.span(), wanted, outline));
+  for (const Interval bytes : wanted) {
+    EXPECT_EQ(into.view().substr(bytes.begin, bytes.size()),
+              block.substr(bytes.begin, bytes.size()));
+  }
+}
+
+void check_parts(const Buffer& encoded, const std::string& block) {
+  const auto size = static_cast<uint32_t>(block.size());
+  IntervalSet all;
+  for (const Interval bytes : {Interval{0, 1}, {size / 3, size / 2 + 9}, {size - 5, size}}) {
+    check_part(encoded, block, IntervalSet(bytes));
+    all.add(bytes);
+  }
+  check_part(encoded, block, all);
+}
+
 /// The encoded block's share of the block, once it has been shown to give the block back.
 double round_trip(const std::string& block) {
   const Buffer in_place = Buffer::of(block);
@@ -39,6 +61,7 @@ double round_trip(const std::string& block) {
   const Buffer encoded = compress(in_place.data(), beside);
   EXPECT_TRUE(compress(in_place.data(), in_place).view() == encoded.view());
   EXPECT_TRUE(is_encoded_block(encoded.span(), block.size()));
+  check_parts(encoded, block);
   std::memset(beside.data() + encoded.size(), '!', block.size() - encoded.size());
   EXPECT_TRUE(expand(encoded.span(), in_place.span()) && in_place.view() == block);
   EXPECT_TRUE(expand(beside.span(), encoded.size()));

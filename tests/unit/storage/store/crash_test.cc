@@ -52,13 +52,13 @@ TEST(StoreCrash, PowerLossAfterEveryRequestOfCompressedBlocks) {
 /// Many short lives on one disk, so that crashes also strike during recovery, and a power loss can
 /// take away what an earlier process had written but not synced.
 Model live_many_lives(sim::SimDisk& disk, uint64_t seed, uint64_t quota_bytes, Model::Coverage sum,
-                      bool compresses = false) {
+                      bool compresses = false, bool is_sparse = false) {
   sim::Random random(seed);
   Model model{.coverage = sum};
   for (int life = 0; life < 25 && !testing::Test::HasFailure(); ++life) {
     SCOPED_TRACE(testing::Message() << "seed " << seed << ", life " << life);
-    const uint64_t requests = random.below(random.pick({10, 60, 300}));
-    simulate_life(disk, model, {random.bits(), 30, requests, quota_bytes, compresses});
+    const uint64_t requests = random.below(random.pick({10, 60, 300})) * (is_sparse ? 4 : 1);
+    simulate_life(disk, model, {random.bits(), 30, requests, quota_bytes, compresses, is_sparse});
     if (random.percent(50)) disk.lose_power();
   }
   return model;
@@ -74,6 +74,20 @@ TEST(StoreCrash, CrashUponCrash) {
   }
   expect_rare_paths_reached(reached);
   EXPECT_GT(torn_writes, 0);
+}
+
+TEST(StoreCrash, WithDeltas) {
+  Model::Coverage reached;
+  for (uint64_t seed = 0; seed < 48; ++seed) {
+    sim::SimDisk disk(seed);
+    if (seed % 3 == 1) disk.faults.capacity_bytes = 560 << 10;
+    if (seed % 3 == 2) disk.faults.write_error_chance = disk.faults.sync_error_chance = 0.005;
+    reached = live_many_lives(disk, seed, 1 << 30, reached, seed % 2 == 0, true).coverage;
+  }
+  expect_rare_paths_reached(reached);
+  EXPECT_GT(reached.deltas, 0);
+  EXPECT_GT(reached.heals, 0);
+  EXPECT_GT(reached.refusals, 0);
 }
 
 TEST(StoreCrash, WithATightQuota) {

@@ -48,10 +48,13 @@ class Workload::UnevenDisk final : public Disk {
                           (request.file == kBlocksFile && request.buffer)) &&
                          owner_.random_.percent(5);
     auto begin = [this, request, done] {
-      disk_->start(request, [this, done](std::error_code error) {
-        if (owner_.plan_.requests_until_crash-- == 0) owner_.status_ = Status::crashed;
-        if (owner_.status_ != Status::crashed) done(error);
-      });
+      disk_->start(request,
+                   [this, done, is_spoiled = request.buffer.data() == owner_.spoiled_.data()](
+                       std::error_code error) {
+                     if (is_spoiled) *owner_.spoiled_.data() ^= std::byte{1};
+                     if (owner_.plan_.requests_until_crash-- == 0) owner_.status_ = Status::crashed;
+                     if (owner_.status_ != Status::crashed) done(error);
+                   });
     };
     if (!is_slow) return begin();
     held_back_.push_back(owner_.loop_.after(owner_.random_.between(1ms, 8ms), begin));
@@ -143,7 +146,7 @@ Task<> Workload::check_read(BlockId block, Version version, Token expected) {
   const Store::Read read = co_await store_->read(block, version, into);
   model_.coverage.reads_across_commits += commit != model_.commit ? 1 : 0;
   EXPECT_EQ(read.status, expected == 0 ? Status::zeros : Status::data) << "block " << raw(block);
-  EXPECT_TRUE(expected == 0 || into.view() == block_of(expected).view()) << "block " << raw(block);
+  EXPECT_TRUE(expected == 0 || into.view() == bytes_of(expected).view()) << "block " << raw(block);
 }
 
 Task<> Workload::run_epoch() {
@@ -157,7 +160,9 @@ Task<> Workload::run_epoch() {
         work.spawn(rebuild(extent));
       }
       co_await work.wait();
+      if (plan_.is_sparse) co_await change_some(staged);
     }
+    co_await store_->write_deltas();
     co_await disturb();
     co_await end_epoch(staged);
   } catch (const OutOfDisk&) {
@@ -183,6 +188,58 @@ Task<> Workload::stage_some(Staged& staged) {
     EXPECT_TRUE(store_->is_staged(block));
     readers_.spawn(check_read(block, Version::staged, token));
   }
+}
+
+Task<> Workload::change_some(Staged& staged) {
+  std::vector<std::pair<BlockId, Token>> stored;
+  for (const auto& [extent, tokens] : model_.held) {
+    for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+      if (tokens[position] != 0) stored.emplace_back(block_at(extent, position), tokens[position]);
+    }
+  }
+  TaskGroup work(loop_);
+  if (!stored.empty() && random_.percent(30)) {
+    const auto [block, committed] = random_.pick(stored);
+    work.spawn(spoil_and_heal(block, committed));
+  }
+  for (const auto& [block, committed] : stored) {
+    readers_.spawn(check_part(block, committed));
+    if (random_.percent(80))
+      work.spawn(change(block, staged.try_emplace(block, committed).first->second));
+  }
+  co_await work.wait();
+  if (random_.percent(50)) co_await store_->write_deltas();
+}
+
+Task<> Workload::change(BlockId block, Token& token) {
+  const IntervalSet bytes(any_bytes());
+  const Buffer whole = bytes_of(token);
+  token = random_.bits();
+  const Buffer contents = block_of(token);
+  copy(bytes, contents, whole);
+  model_.changed[token] = whole.view();
+  const bool is_delta = co_await store_->stage_delta(block, bytes, contents);
+  model_.coverage.deltas += is_delta ? 1 : 0;
+  if (!is_delta) co_await stage(block, token);
+  readers_.spawn(check_read(block, Version::staged, token));
+}
+
+Task<> Workload::check_part(BlockId block, Token expected) {
+  const Interval bytes = any_bytes();
+  const IntervalSet wanted(bytes);
+  const Buffer into = block_of(1);
+  const Store::Read::Status status = co_await store_->read_part(block, wanted, into);
+  EXPECT_EQ(status, Store::Read::Status::data);
+  EXPECT_TRUE(into.view().substr(bytes.begin, bytes.size()) ==
+              bytes_of(expected).view().substr(bytes.begin, bytes.size()));
+}
+
+Task<> Workload::spoil_and_heal(BlockId block, Token token) {
+  if (!store_->place_of(block).has_deltas) co_return;
+  co_await store_->read(block, Version::committed, spoiled_);
+  const Buffer sound = bytes_of(token);
+  co_await store_->heal(block, sound);
+  model_.coverage.heals += store_->place_of(block).has_deltas ? 0 : 1;
 }
 
 Task<> Workload::rebuild(ExtentId extent) {
@@ -289,7 +346,22 @@ Task<> Workload::stage(BlockId block, Token token) {
 }
 
 Buffer Workload::encode(Token token) const {
-  return plan_.compresses ? compressed(token) : block_of(token);
+  const Buffer block = bytes_of(token);
+  return plan_.compresses ? compress(block.data(), block) : block;
+}
+
+Buffer Workload::bytes_of(Token token) const {
+  Buffer block = block_of(token);
+  if (const auto changed = model_.changed.find(token); changed != model_.changed.end()) {
+    changed->second.copy(reinterpret_cast<char*>(block.data()), block.size());
+  }
+  return block;
+}
+
+/// Around the middle of a block, so that they often overlap, and may span its pages.
+Interval Workload::any_bytes() {
+  const auto begin = static_cast<uint32_t>(random_.between(3000, 5000));
+  return {begin, begin + random_.pick<uint32_t>({1, 30, 200, 700})};
 }
 
 Task<> Workload::short_wait() { return sleep(loop_, random_.between(0us, 600us)); }

@@ -17,6 +17,7 @@ struct Model {
     int commits = 0, checkpoints = 0, seals = 0, reads_across_commits = 0;
     int found_prepared_and_committed = 0, found_prepared_and_aborted = 0;
     int seals_under_way_at_prepare = 0, refusals = 0;
+    int deltas = 0, heals = 0;
   };
 
   bool is_adopted = false;
@@ -27,6 +28,8 @@ struct Model {
   Extents maybe_sealed;
   /// Every delta so far, joined. A checkpoint's snapshot is just that.
   std::string metadata;
+  /// The bytes of the tokens that stand for a changed block.
+  std::map<Token, std::string> changed;
   Coverage coverage;
 };
 
@@ -42,6 +45,8 @@ class Workload {
     uint64_t quota_bytes = 1 << 30;
     /// Whether blocks are given as encoded blocks of several lengths, or all as they are.
     bool compresses = false;
+    /// Whether a few bytes of blocks are changed too, and such blocks are read in part and healed.
+    bool is_sparse = false;
   };
   enum class Status { running, finished, crashed, disk_failed };
 
@@ -59,6 +64,10 @@ class Workload {
   Task<> check_read(BlockId block, Store::Version version, Token expected);
   Task<> run_epoch();
   Task<> stage_some(Staged& staged);
+  Task<> change_some(Staged& staged);
+  Task<> change(BlockId block, Token& token);
+  Task<> check_part(BlockId block, Token expected);
+  Task<> spoil_and_heal(BlockId block, Token token);
   Task<> rebuild(ExtentId extent);
   Task<> disturb();
   Task<> end_epoch(const Staged& staged);
@@ -69,6 +78,8 @@ class Workload {
 
   ExtentId any_extent();
   BlockId any_block_of(ExtentId extent);
+  Interval any_bytes();
+  Buffer bytes_of(Token token) const;
   Buffer encode(Token token) const;
   Task<> stage(BlockId block, Token token);
   Task<> short_wait();
@@ -78,6 +89,7 @@ class Workload {
   Plan plan_;
   sim::Random random_;
   Status status_ = Status::running;
+  const Buffer spoiled_ = block_of(0);  ///< What is read into this comes out corrupt.
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Store> store_;
   Scope readers_;

@@ -143,8 +143,7 @@ uint64_t ShadowStore::pack_bytes() const {
 /// each block. They also leave the quota enough room to rewrite every block in one epoch.
 bool ShadowStore::has_room_for_deltas() const {
   const uint64_t disk_bytes = delta_pages_.pages() * kPageBytes;
-  return 
-         disk_bytes < committed_slot_bytes_ / 2 &&
+  return disk_bytes < committed_slot_bytes_ / 2 &&
          2 * committed_slot_bytes_ + disk_bytes + pack_bytes() + quota_.manifest_bytes <=
              quota_.limit_bytes;
 }

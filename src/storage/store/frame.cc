@@ -49,7 +49,8 @@ Zones decode_zones(std::string_view bytes) {
   if (bytes.size() < kZoneBitmapBytes) {
     for (const char zone : bytes) zones.set(static_cast<uint8_t>(zone));
   } else {
-    for (size_t zone = 0; zone < kDeltaZones; ++zone) zones[zone] = (bytes[zone / 8] >> zone % 8 & 1) != 0;
+    for (size_t zone = 0; zone < kDeltaZones; ++zone)
+      zones[zone] = (bytes[zone / 8] >> zone % 8 & 1) != 0;
   }
   return zones;
 }
@@ -60,8 +61,9 @@ bool decode_delta(const record::Delta& delta, ExtentBlocks& into) {
       into.deltas_of(delta.position()).size() == kMaxDeltas) {
     return false;
   }
-  into.add_delta({decode_zones(delta.zones()), static_cast<uint32_t>(delta.offset() / kPageBytes), delta.bytes(),
-                  delta.checksum(), static_cast<uint16_t>(delta.offset() % kPageBytes),
+  into.add_delta({decode_zones(delta.zones()), static_cast<uint32_t>(delta.offset() / kPageBytes),
+                  delta.bytes(), delta.checksum(),
+                  static_cast<uint16_t>(delta.offset() % kPageBytes),
                   static_cast<uint8_t>(delta.position()), static_cast<uint8_t>(delta.kept())});
   return true;
 }

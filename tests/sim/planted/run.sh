@@ -34,8 +34,9 @@ for bug in "$@"; do
     directed=
     echo "  seeds:    ${seeds:-not caught}"
   else
-    build simulate
-    seeds=$("$bin/simulate" --seeds 2000 --processes "$jobs" --max-failures 1 --quiet 2>/dev/null |
+    [[ $(basename "$bug") == page-* ]] && search=simulate_pages || search=simulate
+    build $search
+    seeds=$("$bin/$search" --seeds 2000 --processes "$jobs" --max-failures 1 --quiet 2>/dev/null |
       grep '^seed ' | sort -k2 -n | sed -n '1s/ \[[^[]*$//p' || true)
     directed="not run"
     [[ -n $seeds && -n ${QUICK:-} ]] || { build sim_directed_test; directed=$(failing_directed_tests); }

@@ -141,8 +141,7 @@ Task<> Merger::merge(BlockId block) {
   const Buffer contents = co_await merging_.acquire();
   const IntervalSet gaps = co_await log_.replay(block, contents);
   if (suits_delta(block, gaps)) {
-    Task<bool> staging = store_.stage_delta(block, gaps.gaps(block_bytes_), contents);
-    const bool is_staged = co_await staging;
+    const bool is_staged = co_await stage_delta(block, gaps, contents);
     if (is_staged) co_return;
   }
   if (gaps.empty()) note_written_whole(block);
@@ -152,12 +151,25 @@ Task<> Merger::merge(BlockId block) {
 }
 
 /// A derived extent's checksum must not depend on the epochs in which its bytes were written, so
-/// its blocks are always whole. So is an array's short last block if most of it is written: that
+/// its blocks are always whole. So is an array's short last block if much of it is written: that
 /// may be meant to replace a block that is lost.
 bool Merger::suits_delta(BlockId block, const IntervalSet& gaps) const {
   const uint32_t changed_bytes = block_bytes_ - gaps.bytes();
   return !gaps.empty() && layout_.at(extent_of(block)) && !layout_.is_derived(extent_of(block)) &&
-         changed_bytes < end_of_records(committed_, block_bytes_, block) / 2;
+         changed_bytes < end_of_records(committed_, block_bytes_, block) / 3;
+}
+
+/// A block of an earlier job is read first. If it has been lost since, the store takes no delta,
+/// and the merge reports the loss. Otherwise a sync would confirm bytes that nobody can read.
+Task<bool> Merger::stage_delta(BlockId block, const IntervalSet& gaps, Buffer contents) {
+  if (store_.needs_check_for_delta(block)) {
+    const Buffer base = co_await bases_.acquire();
+    const IntervalSet all({0, block_bytes_});
+    context_.counters.add(Counter::disk_reads);
+    co_await store_.read_part(block, all, base);
+  }
+  Task<bool> staging = store_.stage_delta(block, gaps.gaps(block_bytes_), std::move(contents));
+  co_return co_await staging;
 }
 
 Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {

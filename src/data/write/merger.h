@@ -58,6 +58,7 @@ class Merger {
   Task<> lock_and_merge(BlockId block);
   Task<> merge(BlockId block);
   bool suits_delta(BlockId block, const IntervalSet& gaps) const;
+  Task<bool> stage_delta(BlockId block, const IntervalSet& gaps, Buffer contents);
   Task<> compress_and_stage(BlockId block, const Buffer& bytes);
   Task<> fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into);
   Task<Buffer> present_bytes(BlockId block);

@@ -163,6 +163,10 @@ bool ShadowStore::may_have_delta(BlockId block) const {
          has_room_for_deltas() && longest_chain(block) > 0;
 }
 
+bool ShadowStore::needs_check_for_delta(BlockId block) const {
+  return may_have_delta(block) && !page_index_.find(*locate(contents_.held, block));
+}
+
 Task<bool> ShadowStore::stage_delta(BlockId block, IntervalSet changed, Buffer contents) {
   disk_.throw_if_failed();
   EA_CHECK(!is_epoch_ending());

@@ -60,11 +60,11 @@ Task<bool> ShadowStore::read_and_index_slot(Location location, Buffer into) {
   std::optional<PageSums> sums;
   bool is_intact = false;
   OffLoop expanding(loop_, slot.bytes, [&] {
-    if (slot.run().pages > 1) sums.emplace(into.span().first(slot.bytes), into.size());
+    sums.emplace(into.span().first(slot.bytes), into.size());
     is_intact = expand(into.span(), slot.bytes);
   });
   co_await expanding.done();
-  if (is_intact && sums) page_index_.insert(slot, *sums);
+  if (is_intact) page_index_.insert(slot, *sums);
   co_return is_intact;
 }
 

@@ -69,15 +69,15 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
     : loop_(loop),
       counters_(options.counters),
       watch_period_(options.watch_period),
-      table_bytes_(options.table_bytes),
-      epoch_ended_(loop),
-      delta_pages_(options.counters),
       page_index_(options.table_bytes, std::max(options.table_bytes, kLeastPageIndexBytes)),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout, options.counters),
       slots_(
           loop, disk_, quota_, [this] { recorder_.record_outcome_now(); },
           [this](Slot slot) { page_index_.erase(slot); }),
+      delta_pages_(options.counters),
+      table_bytes_(options.table_bytes),
+      epoch_ended_(loop),
       recorder_(loop, disk_, quota_, slots_, delta_pages_, contents_, options.log_bytes),
       read_back_(loop, disk_, slots_, options.hang_timeout / kPausesPerHang) {
   disk_.on_failure([this, tell = options.on_failure](const std::string& why) {
@@ -269,7 +269,8 @@ Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer encoded
   });
 
   const Slot slot = *unused;
-  const bool is_indexed = slot.run().pages > 1 && page_index_.has_room_for_written();
+  const std::optional<Location> old = locate(contents_.held, block);
+  const bool is_indexed = page_index_.has_room_for_written() || (old && page_index_.find(*old));
   std::optional<PageSums> sums;
   OffLoop summing(loop_, is_indexed ? slot.bytes : 0, [&, block_bytes = contents_.block_bytes] {
     if (is_indexed) sums.emplace(encoded.span(), block_bytes);

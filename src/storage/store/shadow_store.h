@@ -50,6 +50,7 @@ class ShadowStore final : public Store {
   Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) override;
   void stage_zeros(BlockId block) override;
   Task<bool> stage_delta(BlockId block, IntervalSet changed, Buffer contents) override;
+  bool needs_check_for_delta(BlockId block) const override;
   Task<> write_deltas() override;
   Task<> restore(BlockId block, Buffer encoded, uint32_t checksum) override;
   Task<> heal(BlockId block, Buffer bytes) override;
@@ -134,7 +135,6 @@ class ShadowStore final : public Store {
   Loop& loop_;
   Counters* counters_;
   Duration watch_period_;
-  uint64_t table_bytes_;
   Contents contents_;
   std::string damage_;
   /// The files that `load` found may have saved data of which the manifest no longer tells.
@@ -148,17 +148,18 @@ class ShadowStore final : public Store {
   absl::btree_set<ExtentId> corrupt_;  ///< Only extents that are held.
   /// The blocks with deltas that reads have found corrupt since the last commit.
   absl::btree_set<BlockId> corrupt_chains_;
-  Signal epoch_ended_;
 
   absl::btree_map<BlockId, std::shared_ptr<const UnwrittenDelta>> unwritten_;
   Pack pack_;                          ///< The one that is being filled.
   uint64_t committed_slot_bytes_ = 0;  ///< As of the epoch's start.
-  DeltaPages delta_pages_;
 
   PageIndex page_index_;
   Quota quota_;
   WatchedDisk disk_;
   SlotPool slots_;
+  DeltaPages delta_pages_;
+  uint64_t table_bytes_;
+  Signal epoch_ended_;
   ManifestRecorder recorder_;
   ReadBack read_back_;
 };

@@ -4,6 +4,11 @@ ea_library(membership
           membership/registrar.cc membership/timeouts.cc
   DEPENDS ea_ledger_record)
 
+ea_library(health
+  SOURCES health/checkups.cc health/judge.cc health/timed_transfer.cc health/ward.cc
+  DEPENDS ea_ledger_record ea_store)
+ea_protobuf(ea_health health/health.proto)
+
 ea_library(ownership
   SOURCES ownership/derived_extents.cc
           ownership/layout.cc ownership/ownership_map.cc ownership/placer.cc

@@ -1,6 +1,7 @@
 #include "recovery/down_replicas.h"
 
 #include "epocharray/errors.hpp"
+#include "ledger/record/sick_leave.h"
 
 namespace epocharray {
 namespace {
@@ -35,8 +36,10 @@ Task<> DownReplicas::wait_if_curable(std::exception_ptr error, const Peers& peer
     deadline_ = context_.loop.now() + context_.settings.unavailable_timeout;
     context_.log(LogLevel::warning, cause.message + ". Waiting for the workers that are away");
   }
+  const LedgerClient::Change recall = end_all_sick_leaves;
   while (context_.loop.now() < deadline_) {
     co_await ledger_.try_refresh();
+    co_await ledger_.update(recall);
     if (const auto& waiting = ledger_.record().waiting(); !waiting.empty()) {
       throw EpochAborted("worker " + waiting[0] + " is joining");
     }

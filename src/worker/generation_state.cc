@@ -4,6 +4,7 @@
 
 #include "cluster/membership/timeouts.h"
 #include "commit/derived_commit.h"
+#include "ledger/record/sick_leave.h"
 #include "recovery/block_report.h"
 #include "recovery/draining.h"
 
@@ -12,7 +13,7 @@ namespace epocharray {
 GenerationState::GenerationState(Context& context, Network& network, LedgerClient& ledger,
                                  DurableState& durable_state, Memory& memory, Scrubber& scrubber,
                                  DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
-                                 Patience& patience, Observer observer)
+                                 Patience& patience, health::Ward& ward, Observer observer)
     : context_(context),
       ledger_(ledger),
       durable_state_(durable_state),
@@ -41,6 +42,9 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
              observer_.sync_observer),
       confirmation_(context, peers_, durable_state.store(), ledger.record()),
       checkpoint_member_{context, peers_, durable_state, checkpoints},
+      checkups_(context, peers_, durable_state.store(), ward,
+                {.is_syncing = [this] { return is_syncing_; },
+                 .lacks_copies = [this] { return is_repairing() || fewest_copies() < 2; }}),
       scope_([this](const std::exception_ptr& error) { on_error(error); }) {
   steps_.before_end([this] { return checkpointer_.take_last(run_); });
 }
@@ -53,6 +57,7 @@ void GenerationState::start(Time confirmed) {
   if (rounds_.parent()) scope_.spawn(watch(*rounds_.parent()));
   for (const WorkerId child : rounds_.children()) scope_.spawn(watch(child));
   scope_.spawn(assemble(ledger_.record()));
+  scope_.spawn(checkups_.run());
 }
 
 void GenerationState::abort(Cause cause) {
@@ -134,6 +139,7 @@ void GenerationState::handle(Incoming call) try {
   if (request.round().kind() == wire::Round::CHECKPOINT) {
     return checkpoint_member_.rounds.receive(std::move(call));
   }
+  if (request.round().kind() == wire::Round::HEALTH) return checkups_.receive(std::move(call));
   if (request.write().is_restored()) return scope_.spawn(restorer_.stage(std::move(call)));
   if (epoch < stamp().epoch) return context_.counters.add(Counter::requests_late);
 
@@ -244,6 +250,7 @@ void GenerationState::block(std::string obstacle, int fewest_copies) {
   if (!rounds_.parent()) {
     context_.log(LogLevel::warning, obstacle_ + ". Waiting for them to come back");
     scope_.spawn(ledger_.note_blocked(stamp().generation));
+    scope_.spawn(ledger_.update(end_all_sick_leaves));
   }
   observer_.changed();
 }

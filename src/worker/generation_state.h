@@ -3,6 +3,7 @@
 
 #include "checkpoint/checkpointer.h"
 #include "checkpoint/restorer.h"
+#include "cluster/health/checkups.h"
 #include "cluster/membership/lease.h"
 #include "cluster/membership/machine_watch.h"
 #include "commit/commit_confirmation.h"
@@ -29,7 +30,7 @@ class GenerationState {
   GenerationState(Context& context, Network& network, LedgerClient& ledger,
                   DurableState& durable_state, Memory& memory, Scrubber& scrubber,
                   DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
-                  Patience& patience, Observer observer);
+                  Patience& patience, health::Ward& ward, Observer observer);
   /// `confirmed` is the start time of a read of the ledger that showed this generation running.
   void start(Time confirmed);
 
@@ -140,6 +141,7 @@ class GenerationState {
   checkpoint::Member checkpoint_member_;
   checkpoint::Restorer restorer_{checkpoint_member_};
   checkpoint::Checkpointer checkpointer_{checkpoint_member_};
+  health::Checkups checkups_;
   std::unique_ptr<Attempt> attempt_;
   Scope scope_;
 };

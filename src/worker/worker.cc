@@ -48,7 +48,7 @@ Task<> Worker::live() {
   const Finally fall_silent([this] { end_generation(); });
   co_await open();
   while (!admission_.job_is_over() && !job_succeeded() && !abort_state_.is_stopped()) {
-    const bool admitted = co_await admission_.join();
+    const bool admitted = co_await join();
     if (admitted) co_await serve_generation();
   }
   end_generation();
@@ -57,6 +57,12 @@ Task<> Worker::live() {
   if (ends_saved_run_ || has_read_end_of_run()) co_await durable_state_->finish_run();
   co_await durable_state_->store().close();
   throw_end_of_job();
+}
+
+Task<bool> Worker::join() {
+  Scope recovery([this](const std::exception_ptr& error) { stop_for(error); });
+  recovery.spawn(ward_.return_when_well(durable_state_->store()));
+  co_return co_await admission_.join();
 }
 
 /// A worker that has missed the job's last reply learns from the ledger that the run has finished.
@@ -114,7 +120,7 @@ Task<> Worker::serve_generation() {
   patience_.note_members(ledger_.record());
   generation_state_ = std::make_unique<GenerationState>(
       context_, seams_.network, ledger_, *durable_state_, *memory_, *scrubber_, down_replicas_,
-      checkpoints_, patience_, observer);
+      checkpoints_, patience_, ward_, observer);
   served_ = generation_state_->stamp().generation;
   const wire::Run run = run_after_commit(ledger_.record());
   generation_state_->start(admission_.confirmed_at());

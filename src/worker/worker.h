@@ -118,6 +118,7 @@ class Worker {
     Ledger& ledger;
     SharedMemory& shared_memory;
     checkpoint::Seams checkpoints = {};
+    ProcessorGauge* processor = nullptr;
   };
   struct Hooks {
     /// Sets the time, by the loop's clock, until which cache hits may be used without asking the
@@ -228,6 +229,7 @@ class Worker {
   /// As last read. Only the root's tells of the running generation's commits.
   const wire::LedgerRecord& ledger_record() const { return ledger_.record(); }
   checkpoint::Schedule& checkpoints() { return checkpoints_; }
+  const health::Ward& ward() const { return ward_; }
   /// Null between generations.
   const GenerationState* generation_state() const { return generation_state_.get(); }
 
@@ -236,6 +238,7 @@ class Worker {
 
   Task<> live();
   Task<> open();
+  Task<bool> join();
   Task<> serve_generation();
   Task<> flush_replies();
   Task<> roll_back(Cause cause);
@@ -269,6 +272,7 @@ class Worker {
   DownReplicas down_replicas_;
   Patience patience_{context_};
   checkpoint::Schedule checkpoints_{context_, seams_.checkpoints};
+  health::Ward ward_{context_, seams_.network, ledger_, seams_.processor};
   std::optional<DurableState> durable_state_;
   std::optional<Memory> memory_;
   std::optional<Scrubber> scrubber_;

@@ -170,6 +170,26 @@ class Hosts:
                   f"add rule ip ports input tcp dport {port} drop\n"
                   f"add rule ip ports input tcp sport {port} drop\n")
 
+    def lose_packets(self, host, percent):
+        """Each way, until `heal`."""
+        rule = f"numgen random mod 100 < {percent} drop"
+        self._nft(host, "add table inet loss\n"
+                  "add chain inet loss input { type filter hook input priority 0; }\n"
+                  f"add rule inet loss input iif eth0 {rule}\n"
+                  "add chain inet loss output { type filter hook output priority 0; }\n"
+                  f"add rule inet loss output oif eth0 {rule}\n")
+
+    @contextlib.contextmanager
+    def narrow_link(self, host, mbit_s):
+        ends = [(self._switch, f"port{host}"), (self.namespace(host), "eth0")]
+        limit = f"tbf rate {mbit_s}mbit burst 128k latency 100ms".split()
+        for namespace, device in ends:
+            subprocess.run(["tc", "-n", namespace, "qdisc", "add", "dev", device, "root", *limit],
+                           check=True)
+        yield
+        for namespace, device in ends:
+            subprocess.run(["tc", "-n", namespace, "qdisc", "del", "dev", device, "root"], check=True)
+
     def heal(self, *receivers):
         for host in receivers or range(len(self.addresses)):
             self._nft(host, "flush ruleset\n")

@@ -20,6 +20,7 @@ from means import Means
 
 FEWEST_MACHINES = 3
 SHORT_START_TIMEOUT_S = 15
+SICKNESS_S = 5, 15  # It ends before, while or after the host is taken out.
 NOISE = pathlib.Path(__file__).with_name("noise.py")
 KINDS = []
 
@@ -533,3 +534,26 @@ class Faults(Means):
             self._sleep(0, 1)
             self.crash_everything() if pid is None else send(pid, signal.SIGKILL)
         self._drain([self._host()], crash)
+
+    # Sick machines
+
+    @fault
+    def lose_packets(self):
+        with self._sick() as host:
+            self._hosts.lose_packets(host, self._random.randint(10, 25))
+            time.sleep(self._random.uniform(*SICKNESS_S))
+            self._hosts.heal()
+
+    @fault
+    def narrow_link(self):
+        with self._sick() as host, self._hosts.narrow_link(host, self._random.randint(5, 20)):
+            time.sleep(self._random.uniform(*SICKNESS_S))
+
+    @contextlib.contextmanager
+    def _sick(self):
+        """A host that has often been sick stays out for minutes, unless it is started anew."""
+        host = self._random.choice([self._host, self._job.etcd_leader])()
+        yield host
+        self._job.goes_on()
+        self._job.launchers.pop(host).kill()
+        self._job.launch(host)

@@ -32,10 +32,19 @@ class Links {
   };
   Filter& filter(MachineId machine) { return filters_[machine]; }
 
+  /// Faults of a machine's link, both ways, that let everything through in the end.
+  struct Sickness {
+    uint64_t loss_percent = 0;  ///< A lost message is sent again, after ever longer pauses.
+    uint64_t bytes_per_s = 0;   ///< 0 is no limit.
+  };
+  Sickness& sickness(MachineId machine) { return sicknesses_[machine]; }
+
   bool reaches(MachineId from, MachineId to) const;
   bool can_connect(MachineId from, MachineId to) const;
   bool is_too_large(MachineId from, MachineId to, size_t bytes) const;
   Duration latency(MachineId from, MachineId to);
+  /// How long these bytes wait for narrow links, behind those that were sent before.
+  Duration time_in_queues(MachineId from, MachineId to, size_t bytes);
 
  private:
   World& world_;
@@ -44,6 +53,8 @@ class Links {
   std::set<MachineId> without_power_;
   std::map<MachineId, Duration> extra_delay_;
   std::map<MachineId, Filter> filters_;
+  std::map<MachineId, Sickness> sicknesses_;
+  std::map<MachineId, Duration> busy_until_;
 };
 
 }  // namespace epocharray::sim

@@ -129,7 +129,10 @@ void SimSocket::write() {
     world_.trace(checksum(std::as_bytes(std::span(packet.head))));
     const auto& wiretap = network_->fabric_.on_request;
     if (wiretap && message.kind == Message::Kind::request) wiretap(packet.head, machine_);
-    const Duration latency = links_.latency(machine_, remote_machine_);
+    Duration queued = links_.time_in_queues(machine_, remote_machine_, bytes_of(packet));
+    // The bulk waits in its own connections, so the others wait only for a switch's short queue.
+    if (traffic_class_ == TrafficClass::control) queued = std::min<Duration>(queued, 100ms);
+    const Duration latency = links_.latency(machine_, remote_machine_) + queued;
     const bool got_through =
         links_.reaches(machine_, remote_machine_) && world_.random().percent(80);
     peer_->incoming_bytes_ += bytes_of(packet);

@@ -53,6 +53,8 @@ ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_
 ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/runs_test.cc
         ledger/record/quorum_test.cc ledger/record/transitions_test.cc
         DEPENDS ea_membership)
+ea_test(health_test SOURCES cluster/health/judge_test.cc ledger/record/sick_leave_test.cc
+        DEPENDS ea_health)
 ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metadata)
 ea_test(ownership_test SOURCES cluster/ownership/layout_test.cc
         cluster/ownership/ownership_map_test.cc DEPENDS ea_ownership ea_sim ea_ledger_record)

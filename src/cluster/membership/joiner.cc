@@ -5,6 +5,7 @@
 #include "cluster/membership/reach.h"
 #include "cluster/membership/timeouts.h"
 #include "ledger/record/exclusion.h"
+#include "ledger/record/sick_leave.h"
 #include "ledger/record/transitions.h"
 
 namespace epocharray {
@@ -18,7 +19,8 @@ using Record = wire::LedgerRecord;
 Task<> Joiner::ask_to_join() {
   const Generation generation{ledger_.record().generation()};
   back_off_if_excluded();
-  if (is_backing_off()) co_return;
+  if (is_backing_off() || find_sick_leave(ledger_.record(), context_.settings.machine) != nullptr)
+    co_return;
 
   co_await try_links();
   const LedgerClient::Change change = [&](Record& record) {

@@ -219,6 +219,9 @@ class HostLauncher final : LedgerAgent::Workers {
 
   bool are_running() const override { return supervisor_.is_in_working_generation(); }
   bool is_job_over() const override { return supervisor_.job_is_over(); }
+  bool is_host_sick() const override {
+    return supervisor_.monitor().is_sick(first_worker_.machine);
+  }
 
   Task<> stop_for_opening() override {
     if (stage_ != Stage::working) co_return;

@@ -623,10 +623,11 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
   able_since_.reset();
   enter(State::waiting);
   if (options_.at_site) return;
-  member_.emplace(loop_, env_,
-                  Controller::Setup{binding.ledger, 0, options_.failure_timeout, options_.hosts,
-                                    known_hosts_, options_.open_ports_command, self_},
-                  [this] { return reading_.has_value(); });
+  member_.emplace(
+      loop_, env_,
+      Controller::Setup{binding.ledger, 0, options_.failure_timeout, options_.hosts, known_hosts_,
+                        options_.open_ports_command, self_},
+      [this] { return reading_.has_value(); }, [this] { return workers_.is_host_sick(); });
 }
 
 void LedgerAgent::enter(State state) {

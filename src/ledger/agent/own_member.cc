@@ -18,7 +18,7 @@ constexpr Duration kHangTimeout = 20s;
 }  // namespace
 
 OwnMember::OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
-                     std::function<bool()> ledger_answers)
+                     std::function<bool()> ledger_answers, std::function<bool()> is_host_sick)
     : loop_(loop),
       env_(env),
       setup_(setup),
@@ -26,6 +26,7 @@ OwnMember::OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
       ledger_answers_(std::move(ledger_answers)) {
   scope_.spawn(watch_forever());
   scope_.spawn(compare_forever());
+  scope_.spawn(resign_while_sick(std::move(is_host_sick)));
 }
 
 MemberState OwnMember::state() const {
@@ -65,6 +66,23 @@ void OwnMember::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   if (probe || !ledger_answers_() || env_.member_state() != MemberState::started)
     answered_at_ = loop_.now();
   if (loop_.now() - answered_at_ >= kHangTimeout) replace("does not answer");
+}
+
+/// Every read and write of the ledger waits for its leader, but not for any one follower. So the
+/// member of a sick host keeps its vote.
+Task<> OwnMember::resign_while_sick(std::function<bool()> is_host_sick) {
+  while (true) {
+    co_await sleep(loop_, kProbePeriod);
+    if (!controller_ || !is_host_sick()) continue;
+    const std::vector<EtcdMember> others = other_voters(self_.binding.members, self_.host);
+    if (others.empty()) continue;
+    try {
+      const uint64_t successor = others[loop_.random() % others.size()].id;
+      co_await env_.local_etcd(setup_.ledger).hand_leadership_to(successor);
+    } catch (const std::exception&) {
+      // That member is down, or this one no longer leads.
+    }
+  }
 }
 
 Task<> OwnMember::compare_forever() {

@@ -11,7 +11,7 @@ class OwnMember {
  public:
   /// `ledger_answers` says whether the launcher's last call to any member has succeeded.
   OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
-            std::function<bool()> ledger_answers);
+            std::function<bool()> ledger_answers, std::function<bool()> is_host_sick);
 
   MemberState state() const;
 
@@ -19,6 +19,7 @@ class OwnMember {
   Task<> watch_forever();
   void note_probe(const std::optional<EtcdApi::Probe>& probe);
   Task<> compare_forever();
+  Task<> resign_while_sick(std::function<bool()> is_host_sick);
   Task<> compare();
   Task<> check_checksums();
   Task<bool> speaks_for_a_quorum(std::string host, LedgerBinding binding);

@@ -11,6 +11,7 @@
 #include "ledger/record/incarnation.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/retry_limit.h"
+#include "ledger/record/sick_leave.h"
 
 namespace epocharray {
 namespace {
@@ -137,6 +138,7 @@ auto natural_order(const wire::Identity& identity) {
 }  // namespace
 
 void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId reporter) {
+  if (record.state() == wire::LedgerRecord::ENDED) record.clear_sick_leaves();
   if (cause.suspected != WorkerId::none && !cause.was_disconnected) {
     record.set_timeout_aborts(record.timeout_aborts() + 1);
   }
@@ -149,6 +151,9 @@ void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId 
   set_cause(record, keeps_leavers
                         ? Cause{ErrorKind::epoch_aborted, "a drain is refused: " + cause.message}
                         : cause);
+  if (cause.kind == ErrorKind::out_of_disk && recall_sick_for_good(record)) {
+    set_cause(record, {ErrorKind::epoch_aborted, "a sick machine is taken back: " + cause.message});
+  }
   if (cause.origin != Cause::Origin::cluster) {
     add_failed_attempt(record, cause.origin == Cause::Origin::worker ? reporter : WorkerId::none);
   }
@@ -180,6 +185,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
     return is_drained_for_good(record, member_identity(record, member).machine());
   });
   exclude_failing_workers(record, members);
+  leave_out_sick(record, members);
   if (!settings.leaves_two_copies) call_off_drains(record, "this job moves no copies");
   apply_drains(record, members);
 
@@ -197,6 +203,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
 
 bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool is_fit) {
   if (is_drained(record, settings.machine)) return false;
+  if (find_sick_leave(record, settings.machine) != nullptr) return false;
   const bool is_new = !absl::c_linear_search(record.waiting(), settings.name);
   auto& unfit = *record.mutable_unfit();
   const auto entry = std::find(unfit.begin(), unfit.end(), settings.name);

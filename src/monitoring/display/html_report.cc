@@ -213,6 +213,18 @@ std::string core_table(const std::vector<Account>& phases, const Account& total)
           fmt::format("<div class=legend>{}</div>", legend));
 }
 
+std::string sick_machine_table(const std::vector<SickMachine>& machines) {
+  std::string rows;
+  for (const SickMachine& sick : machines) {
+    rows += row(escaped(sick.machine), escaped(sick.part), fmt::format("{:.0f}", sick.slowdown),
+                treatment_of(sick));
+  }
+  if (rows.empty()) return "";
+  return section(
+      "Sick machines", "Have these looked at.",
+      table("plain", {"Machine", "Part", "Times as slow as the others'", "In the end"}, rows));
+}
+
 std::string slow_machine_table(const History& history) {
   std::string rows;
   for (size_t i = 0; i < std::min(history.slow_machines.size(), kMaxStragglerRows); ++i) {
@@ -274,7 +286,9 @@ std::string heading(const Status& status, const Summary& summary, std::string_vi
 
 std::string html_report(const Status& status, std::string_view picture_png) {
   const History& history = status.history;
-  std::string body = heading(status, Summary(status), picture_png);
+  const Summary summary(status);
+  std::string body = heading(status, summary, picture_png);
+  body += sick_machine_table(summary.foremost.sick_machines);
   if (const Account total = history.total(); total.total_s() > 0) {
     const std::vector<Account> phases = phases_to_show(history, total);
     body += advice_table(phases) + timeline(history, total) + phase_table(phases) +

@@ -80,6 +80,20 @@ void add_job(Page& page, const Status& status, const Summary& summary) {
   }
 }
 
+void add_sick_machines(Page& page, const std::vector<SickMachine>& machines) {
+  page.single("sick_machines", "The machines that get less work, or are out, for being slow.",
+              double(std::ranges::count_if(machines, [](const SickMachine& sick) {
+                return sick.state != SickMachine::State::recovered;
+              })));
+  if (machines.empty()) return;
+  page.family("machine_slowdown_ratio",
+              "Of a machine that has been sick. 1 once it has recovered.");
+  for (const SickMachine& sick : machines) {
+    page.sample(label("machine", sick.machine),
+                sick.state == SickMachine::State::recovered ? 1 : sick.slowdown);
+  }
+}
+
 void add_checkpoints(Page& page, const CheckpointStatus& checkpoint) {
   if (checkpoint.folder.empty()) return;
   page.single("checkpoint_epoch", "That of the last checkpoint.", double(checkpoint.epoch));
@@ -122,6 +136,7 @@ std::string metrics_text(const Status& status) {
   const Summary summary(status);
   Page page;
   add_job(page, status, summary);
+  add_sick_machines(page, summary.foremost.sick_machines);
   add_checkpoints(page, status.checkpoint);
   add_workers(page, status, summary);
   return page.text();

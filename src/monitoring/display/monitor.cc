@@ -132,6 +132,13 @@ void Monitor::note_drained() {
   status_.is_drained = true;
 }
 
+bool Monitor::is_sick(const std::string& machine) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(status_.workers.at(0).sick_machines, [&](const SickMachine& sick) {
+    return sick.machine == machine && sick.state != SickMachine::State::recovered;
+  });
+}
+
 void Monitor::finish(int exit_code, std::string outcome) {
   stop_showing();
   {

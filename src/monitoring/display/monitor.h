@@ -41,6 +41,8 @@ class Monitor {
   void note_drained();
 
   Status status() const;
+  /// As far as this host's first worker knows.
+  bool is_sick(const std::string& machine) const;
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -160,6 +160,10 @@ std::string status_text(const Status& status) {
   add("aside", set_aside_text(status.set_aside));
   add("lately", traffic_text(status));
   add("aborts", aborts_text(status.history));
+  for (const SickMachine& sick : job.sick_machines) {
+    add("sick", fmt::format("{}: its {} was {:.0f} times as slow as the others'; {}", sick.machine,
+                            sick.part, sick.slowdown, treatment_of(sick)));
+  }
   add("silent", fmt::format("{}", fmt::join(status.silent_hosts, ", ")));
   return text + "\n" + worker_table(status, summary);
 }

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "ledger/record/sick_leave.h"
 #include "monitoring/recorder/accounts.h"
 #include "monitoring/status/history.h"
 
@@ -19,6 +20,19 @@ constexpr size_t kMaxCauseBytes = 500;
 constexpr uint32_t kLeastHotRequests = 2;
 /// The kernel counts in ticks of 10 ms, so quick syncs leave their usage to a later one.
 constexpr Duration kLeastUsagePeriod = 50ms;
+
+std::vector<monitoring::SickMachine> sick_machines_in(const health::Ward& ward) {
+  using State = monitoring::SickMachine::State;
+  std::vector<monitoring::SickMachine> machines;
+  for (const auto& [name, patient] : ward.patients()) {
+    const State state = patient.state == health::Ward::State::relieved ? State::relieved
+                        : patient.state == health::Ward::State::out    ? State::out
+                                                                       : State::recovered;
+    machines.push_back(
+        {name, name_of(patient.sickness.part()), patient.sickness.slowdown(), state});
+  }
+  return machines;
+}
 
 }  // namespace
 
@@ -348,6 +362,7 @@ monitoring::Update Recorder::take_update() {
   const bool is_blocked = generation_state != nullptr && !generation_state->obstacle().empty();
   state.is_count_stale = state.stage <= Stage::recovering && !is_blocked && !worker_->has_failure();
   state.traffic = traffic();
+  state.sick_machines = sick_machines_in(worker_->ward());
   state.counters = counters();
   state.run.fraction_done = pace_.fraction_done();
   state.run.seconds_left = pace_.seconds_left(context_.loop.now()).value_or(-1);

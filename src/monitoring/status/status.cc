@@ -253,12 +253,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Abort, generation, unix_s, phase, cause, lost
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, slow_machines, hot_blocks,
                                    aborts, earlier_aborts, checkouts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, words, fraction_done, seconds_left)
+NLOHMANN_JSON_SERIALIZE_ENUM(SickMachine::State, {{SickMachine::State::relieved, "relieved"},
+                                                  {SickMachine::State::out, "out"},
+                                                  {SickMachine::State::recovered, "recovered"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SickMachine, machine, part, slowdown, state)
 // A folder may have the status of an earlier version, which lacks some of these.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stale, stage, silent_s,
                                                 rank, members, machines, copies, derived_arrays,
                                                 generation, epoch, phase, phase_s, trouble,
                                                 repairing, awaits_repairs, run, items_done, items,
-                                                disk_quota_bytes, traffic, counters)
+                                                disk_quota_bytes, traffic, counters, sick_machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)
@@ -291,6 +295,11 @@ json waits_around(const Abort& abort, const CheckoutTimes& checkouts) {
 
 std::string name_of(Stage stage) { return json(stage); }
 
+const char* treatment_of(const SickMachine& sick) {
+  constexpr std::array kWords{"gets less data and work", "taken out of the job", "back at work"};
+  return kWords.at(static_cast<size_t>(sick.state));
+}
+
 std::string to_line(const Update& update) { return dump(update); }
 
 std::string to_line(const Status& status) {
@@ -317,6 +326,7 @@ std::string to_line(const Status& status) {
               {"checkpoint", status.checkpoint},
               {"set_aside", status.set_aside},
               {"repairing", summary.repairing},
+              {"sick_machines", job.sick_machines},
               {"trouble", job.trouble},
               {"fraction_done", or_null(summary.fraction_done)},
               {"seconds_left", or_null(summary.seconds_left)},

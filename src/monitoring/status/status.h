@@ -33,6 +33,18 @@ struct RunProgress {
   double seconds_left = -1;  ///< Negative until there is an estimate.
 };
 
+/// A machine that has been much slower than the others (cluster/health/judge.h).
+struct SickMachine {
+  enum class State { relieved, out, recovered };
+
+  std::string machine;
+  std::string part;  ///< "link", "disk" or "processor".
+  double slowdown = 0;
+  State state = State::relieved;
+};
+/// What the job does about it, in words.
+const char* treatment_of(const SickMachine& sick);
+
 struct WorkerState {
   std::string name;
   Stage stage = Stage::starting;
@@ -53,6 +65,7 @@ struct WorkerState {
   bool repairing = false;
   bool awaits_repairs = false;  ///< Of any worker, on whatever host.
   RunProgress run;
+  std::vector<SickMachine> sick_machines;
 
   /// For the present parallel loop: the items that this worker has finished, and its finished and
   /// remaining items together.

@@ -18,6 +18,8 @@ class ReadBack {
   /// Runs `test_disk` in the background, unless a test is running already.
   void start_test();
   void cancel_test() { background_.clear(); }
+  /// Writes to free slots, which are free again afterwards. Throws OutOfDisk.
+  Task<> write_and_sync(uint64_t bytes, uint32_t block_bytes);
 
   /// Whether the disk returns the encoded block that was written to the slot.
   Task<bool> is_readable(Slot slot, uint32_t encoded_checksum);
@@ -25,6 +27,7 @@ class ReadBack {
   Task<> require_readable(Slot slot, uint32_t encoded_checksum);
 
  private:
+  Task<> write(Slot slot, Buffer bytes);
   Task<bool> page_comes_back();
   void fail_disk();
 

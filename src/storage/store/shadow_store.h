@@ -73,6 +73,10 @@ class ShadowStore final : public Store {
   bool wants_checkpoint() const override;
   void checkpoint(std::string snapshot) override;
   Task<> replace_snapshot(std::string snapshot) override;
+  DiskMeter& disk_meter() override { return disk_.meter(); }
+  Task<> write_for_test(uint64_t bytes) override {
+    return read_back_.write_and_sync(bytes, block_bytes());
+  }
   Task<> close() override;
 
  private:

@@ -10,11 +10,10 @@
 #include "base/counters.h"
 #include "base/ids.h"
 #include "base/interval_set.h"
+#include "io/disk_meter.h"
 #include "io/task.h"
 
 namespace epocharray {
-
-class Disk;
 
 /// The disk failed, or hung. The worker must stop; its last commit stands.
 class DiskFailure : public std::runtime_error {
@@ -228,6 +227,10 @@ class Store {
   /// Returns all unused space to the file system. A damaged or suspect store keeps it, because it
   /// may hold the last copy of some data.
   virtual Task<> give_back_space() = 0;
+
+  virtual DiskMeter& disk_meter() = 0;
+  /// For timing the disk: writes at least so many bytes to free space, and syncs them.
+  virtual Task<> write_for_test(uint64_t bytes) = 0;
 
   struct ManifestCheck {
     uint64_t bytes_read = 0;

@@ -67,6 +67,7 @@ Task<std::error_code> WatchedDisk::attempt(DiskRequest request, std::function<vo
   const bool changes_file =
       request.kind != DiskRequest::Kind::read && request.kind != DiskRequest::Kind::sync;
   auto [operation, done] = begin(std::move(ended), changes_file && request.file == kBlocksFile);
+  operation->work = {request.kind, request.buffer.size()};
   done = track_length(request, std::move(done));
   disk_.start(std::move(request), std::move(done));
   return result_of(std::move(operation));
@@ -163,6 +164,7 @@ void WatchedDisk::throw_if_failed() const {
 
 std::pair<std::shared_ptr<WatchedDisk::Operation>, WatchedDisk::Callback> WatchedDisk::begin(
     std::function<void()> ended, bool changes_blocks_file) {
+  if (under_way_.empty()) meter_.set_busy(true);
   const auto place = under_way_.insert(under_way_.end(), make_recycled<Operation>(loop_));
   if (!watchdog_) watch();
   return {*place, [this, alive = std::weak_ptr(alive_), place, changes_blocks_file,
@@ -170,9 +172,11 @@ std::pair<std::shared_ptr<WatchedDisk::Operation>, WatchedDisk::Callback> Watche
             if (alive.expired()) return;
             if (changes_blocks_file) ++changes_of_blocks_file_;
             (*place)->result = error;
+            if ((*place)->work) meter_.count(*(*place)->work);
             (*place)->finished.notify_all();
             if (place == under_way_.begin()) idle_checks_ = 0;
             under_way_.erase(place);
+            if (under_way_.empty()) meter_.set_busy(false);
             if (ended) ended();
           }};
 }

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/counters.h"
-#include "io/disk.h"
+#include "io/disk_meter.h"
 #include "io/task.h"
 #include "storage/store/files.h"
 
@@ -46,6 +46,7 @@ class WatchedDisk {
   Task<std::vector<Disk::Hole>> find_holes(FileId file);
   /// How many requests that may change the blocks file's allocated size have ended.
   uint64_t changes_of_blocks_file() const { return changes_of_blocks_file_; }
+  DiskMeter& meter() { return meter_; }
   /// Fails the disk, and throws.
   void fail_for_damage(FileId file, std::string_view what);
 
@@ -62,6 +63,7 @@ class WatchedDisk {
     explicit Operation(Loop& loop) : finished(loop) {}
     Signal finished;
     std::optional<std::error_code> result;
+    std::optional<DiskMeter::Work> work;
   };
   using Callback = std::function<void(std::error_code)>;
 
@@ -79,6 +81,7 @@ class WatchedDisk {
   std::string worker_name_;
   Duration hang_timeout_;
   Counters* counters_;
+  DiskMeter meter_{loop_};
   std::list<std::shared_ptr<Operation>> under_way_;
   std::shared_ptr<void> alive_ = std::make_shared<char>();
   /// A lower bound on each file's length. `examine` compares `truncations_` before and after, to

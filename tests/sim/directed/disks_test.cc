@@ -13,6 +13,7 @@ using testing::IsEmpty;
 // A hedge lets the reader and the commit go on while the slow disk is still reading the old slot.
 TEST(Disks, ASlotIsReusedUnderARead) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.keeps_sick_machines = true;
     scenario.failure_timeout = 5s;
     const Body body = [](Client& client) -> Task<> {
       co_await rewrite(client);

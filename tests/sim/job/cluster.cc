@@ -84,7 +84,10 @@ void Process::start() {
                                 *disk_,
                                 ledger_,
                                 shared_memory_,
-                                {.folder = checkpoints_.get(), .tell = count_news}},
+                                {.folder = checkpoints_.get(), .tell = count_news},
+                                cluster_.scenario.keeps_sick_machines
+                                    ? nullptr
+                                    : &processor_.emplace(node_.machine.processor_rate)},
                   hooks);
   client_.emplace(context, *worker_, hits_until_, cluster_.oracle, cluster_.report);
   scope_.spawn(run_program());

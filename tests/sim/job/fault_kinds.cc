@@ -154,6 +154,24 @@ void rot_manifest(const Blow& b) {
   if (b.random.percent(70)) crash(b);
 }
 
+// ---- Sick machines
+
+/// Mostly long enough for the machine to be taken out.
+Duration length_of_sickness(const Blow& b) { return std::chrono::seconds(6) + 2 * b.duration; }
+
+void lose_packets(const Blow& b) {
+  b.faults.lose_packets(b.machine, b.random.between(5, 25), length_of_sickness(b));
+}
+
+void narrow_link(const Blow& b) {
+  b.faults.narrow_link(b.machine, b.random.between(100'000, 500'000), length_of_sickness(b));
+}
+
+void sicken_disk(const Blow& b) {
+  b.faults.set(b.node.disk.faults.max_latency, timeout(b) / 3, kSoundDisk.max_latency,
+               length_of_sickness(b));
+}
+
 // ---- Files
 
 std::string any_file(const Blow& b) {
@@ -238,6 +256,9 @@ std::vector<FaultKind> all_fault_kinds() {
       {"hung_disk", outage, hang_disk, kMayStay},
       {"unreadable_disk", outage, fail_block_reads, kMayStay},
       {"frozen_disk", outage, freeze_disk, kMayStay},
+      {"lossy_link", outage, lose_packets},
+      {"narrow_link", outage, narrow_link},
+      {"sick_disk", outage, sicken_disk},
       {"read_errors", rot, fail_reads},
       {"block_rot", rot, rot_blocks},
       {"manifest_rot", rot, rot_manifest},

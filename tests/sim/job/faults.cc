@@ -216,6 +216,14 @@ void Faults::delay(Machine& machine, Duration extra, Duration duration) {
   undo_after(duration, [this, &machine] { cluster_.links.set_extra_delay(machine.id, {}); });
 }
 
+void Faults::lose_packets(const Machine& machine, uint64_t percent, Duration duration) {
+  set<uint64_t>(cluster_.links.sickness(machine.id).loss_percent, percent, 0, duration);
+}
+
+void Faults::narrow_link(const Machine& machine, uint64_t bytes_per_s, Duration duration) {
+  set<uint64_t>(cluster_.links.sickness(machine.id).bytes_per_s, bytes_per_s, 0, duration);
+}
+
 void Faults::reset_connection(Node& node) {
   if (node.process) node.process->network.break_a_connection();
 }

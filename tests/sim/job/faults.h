@@ -63,6 +63,8 @@ class Faults {
   void cut(const std::vector<MachineId>& a, const std::vector<MachineId>& b, Duration duration);
   void delay(Machine& machine, Duration extra, Duration duration);
   void reset_connection(Node& node);
+  void lose_packets(const Machine& machine, uint64_t percent, Duration duration);
+  void narrow_link(const Machine& machine, uint64_t bytes_per_s, Duration duration);
 
   /// Sets one of the fields of a SimDisk::Faults or of the LedgerService.
   template <class T>

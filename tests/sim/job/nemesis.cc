@@ -114,6 +114,7 @@ void Nemesis::inflict(const Kind& kind, Machine& victim) {
                                     std::chrono::duration<double>(blow.duration).count()));
   ++cluster_.report.counts[fmt::format("fault.{}", kind.name)];
   struck_.insert(victim.id);
+  time_struck_[victim.id] += blow.duration;
   has_struck_widely_ |= kind.of == Kind::joint_outage || kind.of == Kind::ledger_loss;
   inflicted_rot_ |= kind.of == Kind::rot;
   note_losses(kind.of == Kind::loss ? 1 : kind.machines_lost);
@@ -190,6 +191,13 @@ Duration Nemesis::draw_duration(const Kind& kind) {
 }
 
 bool Nemesis::explains(const Error& error) const {
+  for (const Machine& machine : cluster_.machines) {
+    const std::string words = fmt::format("machine m{} is sick", static_cast<int>(machine.id));
+    if (std::string_view(error.what()).find(words) == std::string_view::npos) continue;
+    // Slowness may end in an abort only if several faults together outlast the failure timeout.
+    return struck_.contains(machine.id) &&
+           (severity_ > Severity::slowness || time_struck_.at(machine.id) > timeout_);
+  }
   if (severity_ <= Severity::slowness || struck_.empty()) return false;
   switch (error.kind()) {
     case ErrorKind::epoch_aborted:
@@ -209,7 +217,7 @@ bool Nemesis::explains(const Error& error) const {
 bool Nemesis::explains_abort(std::string_view cause) const {
   const auto says = [&](std::string_view words) { return cause.find(words) != cause.npos; };
   if (says("malformed") || says("the job is over")) return false;
-  if (says("answered no request")) return inflicted("slow_disk");
+  if (says("answered no request")) return inflicted("slow_disk") || inflicted("sick_disk");
   if (says("could not read back")) {
     return inflicted_rot_ || inflicted("unreadable_disk") || damaged_live_file();
   }

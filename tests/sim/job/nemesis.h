@@ -50,6 +50,7 @@ class Nemesis {
   std::optional<Generation> last_loss_;
   int recent_losses_ = 0;  // As of `last_loss_`.
   std::set<MachineId> struck_;
+  std::map<MachineId, Duration> time_struck_;
   bool has_struck_widely_ = false;
   bool inflicted_rot_ = false;
   bool recovery_is_due_ = false;

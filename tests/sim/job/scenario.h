@@ -52,6 +52,8 @@ struct Scenario {
   bool machine_sharing = true;
   /// If not, the job commits without repairs that find no room, as `export` does.
   bool leaves_two_copies = true;
+  /// For tests that need a slow machine to open a race.
+  bool keeps_sick_machines = false;
   CheckpointSettings checkpoint;
 
   uint64_t phases = 4;

@@ -1,0 +1,204 @@
+#include "cluster/health/checkups.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "cluster/health/judge.h"
+#include "cluster/health/timed_transfer.h"
+#include "ledger/record/sick_leave.h"
+
+namespace epocharray::health {
+namespace {
+
+constexpr int kSamplesPerPeriod = 8;
+/// A disk may work through a backlog while the others are idle, so each period's work is compared
+/// together with this much of that before.
+constexpr float kDiskMemory = 0.7;
+/// A worker names only the machines that it has waited for longest, to keep its message small.
+constexpr int kMostAwaited = 8;
+
+float seconds_in(Duration time) { return std::chrono::duration<float>(time).count(); }
+
+bool is_relieved(const Verdict& verdict, const std::string& machine) {
+  return std::ranges::any_of(verdict.charts(), [&](const Chart& chart) {
+    return chart.relief() > 0 && chart.sickness().machine() == machine;
+  });
+}
+
+}  // namespace
+
+Task<> Checkups::run() {
+  // The exam is dropped, since it names machines by their numbers in its own generation. A machine
+  // that is out returns with a clean chart.
+  Verdict inherited;
+  for (const Chart& chart : ward_.verdict().charts()) {
+    if (find_sick_leave(ward_.ledger().record(), chart.sickness().machine()) == nullptr)
+      *inherited.add_charts() = chart;
+  }
+  // Machines that one host emulates share all that could be slow.
+  const bool can_judge = peers_.roster().machines() >= kFewestMachines &&
+                         context_.settings.ledger_folder.empty() && ward_.processor() != nullptr;
+  follow(can_judge ? std::move(inherited) : Verdict());
+
+  const std::function<void(Part&, Part)> add = merge;
+  const std::function<Task<>(Part&)> judge_all = [this](Part& all) { return decide(all); };
+  if (!can_judge) co_return;
+  for (;;) {
+    Part mine = co_await measure();
+    const Part all =
+        co_await rounds_.exchange(wire::Round::HEALTH, std::move(mine), add, judge_all);
+    follow(all.verdict());
+    const Chart& removal = all.verdict().removal();
+    if (all.verdict().has_removal() && speaks_against(removal.sickness().machine()))
+      co_await take_out(removal, all.verdict().may_abort());
+  }
+}
+
+Task<Part> Checkups::measure() {
+  const Exam exam = ward_.verdict().exam();
+  const bool is_witness = std::ranges::count(exam.witnesses(), own_machine()) != 0;
+  const bool tests_processor =
+      exam.of_processor() && (is_witness || std::cmp_equal(exam.suspect(), own_machine()));
+  // All machines measure the same span, which leaves out the time that the round takes.
+  const Time began = context_.loop.now();
+  const uint64_t bytes_before = network_bytes();
+  peers_.machine_waits().since(machine_waits_);
+  store_.disk_meter().take();
+
+  Vitals vitals;
+  TaskGroup tests(context_.loop);
+  if (exam.of_link() && is_witness && peers_.roster().place_on_machine(peers_.self()) == 0)
+    tests.spawn(time_links(exam, vitals));
+  if (tests_processor) {
+    context_.counters.add(Counter::processors_timed);
+    ward_.processor()->start(kProcessorTestLength);
+  }
+  co_await sample(vitals);
+  co_await tests.wait();
+
+  const float seconds = seconds_in(context_.loop.now() - began);
+  if (tests_processor) vitals.set_processor_rate(static_cast<float>(ward_.processor()->rate()));
+  vitals.set_machine(own_machine());
+  if (std::exchange(epoch_, peers_.stamp().epoch) != peers_.stamp().epoch) unsaved_periods_ = 0;
+  vitals.set_unsaved_periods(++unsaved_periods_);
+  vitals.set_lacks_copies(questions_.lacks_copies());
+  vitals.set_network_bytes_per_s(static_cast<float>(network_bytes() - bytes_before) / seconds);
+  add_disk(vitals, seconds);
+  co_return with_waits(std::move(vitals), seconds);
+}
+
+/// Takes one period.
+Task<> Checkups::sample(Vitals& vitals) {
+  const Duration period = period_of(context_.settings);
+  const Duration step = period / kSamplesPerPeriod;
+  for (int count = 0; count < kSamplesPerPeriod; ++count) {
+    const Time due = context_.loop.now() + step;
+    co_await sleep(context_.loop, step);
+    const Duration lag = context_.loop.now() - due;
+    vitals.set_lag_s(vitals.lag_s() + seconds_in(lag) / kSamplesPerPeriod);
+    if (lag > period / 3) vitals.set_was_paused(true);
+    if (questions_.is_syncing())
+      vitals.set_sync_share(vitals.sync_share() + 1.0F / kSamplesPerPeriod);
+  }
+}
+
+Task<> Checkups::time_links(Exam exam, Vitals& vitals) {
+  const auto time_link_to = [this](uint32_t machine) {
+    const Roster::Member& first = peers_.roster().members_on(static_cast<int>(machine)).front();
+    return time_transfer(context_, ward_.network(), first.address);
+  };
+  const bool is_first = std::cmp_equal(exam.witnesses(0), own_machine());
+  const float to_suspect = co_await time_link_to(exam.suspect());
+  const float to_witness = co_await time_link_to(exam.witnesses(is_first ? 1 : 0));
+  vitals.set_suspect_bytes_per_s(to_suspect);
+  vitals.set_witness_bytes_per_s(to_witness);
+}
+
+void Checkups::add_disk(Vitals& vitals, float seconds) {
+  const DiskMeter::Reading work = store_.disk_meter().take();
+  disk_.set_busy_s(kDiskMemory * disk_.busy_s() + seconds_in(work.busy));
+  disk_.set_read_bytes(kDiskMemory * disk_.read_bytes() + float(work.read_bytes));
+  disk_.set_written_bytes(kDiskMemory * disk_.written_bytes() + float(work.written_bytes));
+  disk_.set_requests(kDiskMemory * disk_.requests() + float(work.requests));
+  disk_.set_syncs(kDiskMemory * disk_.syncs() + float(work.syncs));
+  *vitals.mutable_disk() = disk_;
+  vitals.set_disk_share(seconds_in(work.busy) / seconds);
+  vitals.set_disk_worker(raw(peers_.self()));
+}
+
+/// A wait may be the fault of either end, so it counts for both.
+Part Checkups::with_waits(Vitals vitals, float seconds) {
+  std::vector<Duration> waits = peers_.machine_waits().since(machine_waits_);
+  Part part;
+  for (int count = 0; count < kMostAwaited; ++count) {
+    const auto longest = std::ranges::max_element(waits);
+    if (*longest == Duration::zero()) break;
+    Vitals& awaited = *part.add_vitals();
+    awaited.set_machine(longest - waits.begin());
+    awaited.set_call_share(seconds_in(std::exchange(*longest, {})) / seconds);
+    vitals.set_call_share(vitals.call_share() + awaited.call_share());
+  }
+  *part.add_vitals() = std::move(vitals);
+  return part;
+}
+
+uint64_t Checkups::network_bytes() const {
+  return context_.counters[Counter::network_bytes_between_machines] +
+         context_.counters[Counter::bytes_served_to_machines];
+}
+
+Task<> Checkups::decide(Part& all) {
+  const std::vector<Vitals> vitals(all.vitals().begin(), all.vitals().end());
+  all.clear_vitals();
+  *all.mutable_verdict() = judge(ward_.verdict(), vitals, peers_.roster());
+  co_return;
+}
+
+void Checkups::follow(Verdict verdict) {
+  for (const Chart& chart : verdict.charts()) {
+    const std::string& name = chart.sickness().machine();
+    if (chart.relief() == 0 || is_relieved(ward_.verdict(), name)) continue;
+    if (!rounds_.parent()) context_.counters.add(Counter::machines_found_slow);
+    if (speaks_against(name) || chart.sickness().worker() == raw(peers_.self()))
+      context_.log(LogLevel::warning, describe(chart.sickness()) + "; it gets less data and work");
+  }
+  const Roster& roster = peers_.roster();
+  for (int machine = 0; machine < roster.machines(); ++machine) {
+    peers_.set_slow(
+        machine, is_relieved(verdict, roster.machine_name(roster.members_on(machine).front().id)));
+  }
+  ward_.note(std::move(verdict));
+  for (const auto& [name, patient] : ward_.patients()) {
+    if (patient.state != Ward::State::recovered && name != context_.settings.machine)
+      ward_.ledger().avoid(name);
+  }
+}
+
+/// The first worker of the first other machine does. The root may itself be too sick to be heard.
+bool Checkups::speaks_against(const std::string& machine) const {
+  const Roster& roster = peers_.roster();
+  const bool is_root_sick = roster.machine_name(roster.members().front().id) == machine;
+  return peers_.self() == roster.members_on(is_root_sick ? 1 : 0).front().id;
+}
+
+Task<> Checkups::take_out(Chart chart, bool may_abort) {
+  LedgerClient& ledger = ward_.ledger();
+  const Generation generation = peers_.stamp().generation;
+  bool has_asked = false;
+  const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
+    if (!is_running(record, generation)) return false;
+    has_asked = begin_sick_leave(record, chart.sickness(),
+                                 may_abort ? Removal::abort : Removal::drain, context_.settings);
+    return has_asked;
+  };
+  co_await ledger.refresh();
+  co_await ledger.update(change);
+  if (!has_asked) co_return;
+  context_.counters.add(Counter::slow_machines_removed);
+  if (may_abort) throw EpochAborted(describe_leave(chart.sickness()));
+  context_.log(LogLevel::warning, describe(chart.sickness()) +
+                                      "; it is drained, and stays out until it is fast again");
+}
+
+}  // namespace epocharray::health

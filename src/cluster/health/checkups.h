@@ -1,0 +1,56 @@
+#pragma once
+
+#include "cluster/health/ward.h"
+#include "rpc/rounds.h"
+
+namespace epocharray::health {
+
+/// One member's part in finding sick machines, for one generation. In each period it measures its
+/// vitals, sends them up the sync tree to the judge, and does what the verdict asks. These rounds
+/// are apart from the syncs, so they go on when nothing commits.
+class Checkups {
+ public:
+  /// What only the generation knows.
+  struct Questions {
+    std::function<bool()> is_syncing;
+    std::function<bool()> lacks_copies;
+  };
+
+  Checkups(Context& context, Peers& peers, Store& store, Ward& ward, Questions questions)
+      : context_(context),
+        peers_(peers),
+        store_(store),
+        ward_(ward),
+        questions_(std::move(questions)) {}
+
+  /// Every member must run it. It throws EpochAborted once it has started a view change.
+  Task<> run();
+  void receive(Incoming call) { rounds_.receive(std::move(call)); }
+
+ private:
+  int own_machine() const { return peers_.roster().member(peers_.self()).machine; }
+  Task<Part> measure();
+  Task<> sample(Vitals& vitals);
+  Task<> time_links(Exam exam, Vitals& vitals);
+  void add_disk(Vitals& vitals, float seconds);
+  Part with_waits(Vitals vitals, float seconds);
+  uint64_t network_bytes() const;
+
+  Task<> decide(Part& all);
+  void follow(Verdict verdict);
+  bool speaks_against(const std::string& machine) const;
+  Task<> take_out(Chart chart, bool may_abort);
+
+  Context& context_;
+  Peers& peers_;
+  Store& store_;
+  Ward& ward_;
+  Questions questions_;
+  Rounds rounds_{context_, peers_};
+  std::vector<Duration> machine_waits_;  // A bookmark in those of `peers_`.
+  DiskWork disk_;
+  Epoch epoch_{};
+  uint32_t unsaved_periods_ = 0;
+};
+
+}  // namespace epocharray::health

@@ -1,0 +1,165 @@
+// Machines that answer, but are far slower than the others.
+#include <gmock/gmock.h>
+
+#include "ledger/record/sick_leave.h"
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+constexpr uint64_t kNarrowBytesPerS = 50'000;
+
+/// A job that rewrites its array again and again. A phase computes for two
+/// seconds, and longer on a slow processor.
+class Sickness : public testing::TestWithParam<uint64_t> {
+ protected:
+  void start(std::vector<int> machines, size_t phases) {
+    std::vector<Body> bodies(phases, [this](Client& client) { return step(client); });
+    bodies.front() = create_and_fill;
+    bodies.back() = read_all;
+    script_.emplace(Scenario{.seed = GetParam(),
+                             .machines = std::move(machines),
+                             .failure_timeout = 5s,
+                             .needs_quorums = true},
+                    std::move(bodies));
+    script_->run_to_epoch(2);
+  }
+
+  Task<> step(Client& client) {
+    const auto node = std::ranges::find(script_->cluster.nodes, client.name(), &Node::name);
+    const double work = &node->machine == overworked_ ? 10 : 1;
+    co_await sleep(client.loop(), 2s * std::lround(work / node->machine.processor_rate));
+    co_await rewrite(client);
+  }
+
+  /// It is the root's in some runs.
+  Machine& victim() { return script_->machine(GetParam() % 3); }
+  static std::string name_of(const Machine& machine) {
+    return "m" + std::to_string(static_cast<int>(machine.id));
+  }
+  const wire::LedgerRecord& record() { return script_->cluster.oracle.ledger(); }
+  bool is_member(const Machine& machine) {
+    return find_member(record(), machine.nodes.front()->name) != nullptr;
+  }
+
+  void expect_taken_out(wire::Sickness::Part part, Duration limit = 20s) {
+    script_->cluster.world.run_until([&] { return !is_member(victim()); }, limit);
+    EXPECT_FALSE(is_member(victim()));
+    const wire::SickLeave* leave = find_sick_leave(record(), name_of(victim()));
+    ASSERT_NE(leave, nullptr);
+    EXPECT_EQ(leave->sickness().part(), part);
+  }
+
+  void expect_return_only_after(const std::function<void()>& cure) {
+    script_->cluster.world.run_until([&] { return is_member(victim()); }, 16s);
+    EXPECT_FALSE(is_member(victim()));
+    cure();
+    script_->cluster.world.run_until([&] { return is_member(victim()); }, 15s);
+    EXPECT_TRUE(is_member(victim()));
+    auto counts = script_->finish();
+    EXPECT_EQ(record().sick_leaves(0).times(), 1);
+    EXPECT_GT(counts["returns_refused"], 0);
+    EXPECT_EQ(counts["generations_blocked"], 0);
+  }
+
+  std::optional<Script> script_;
+  const Machine* overworked_ = nullptr;
+};
+
+constexpr size_t kPhasesToReturn = 22;
+
+TEST_P(Sickness, AMachineThatLosesPacketsIsOutUntilThatEnds) {
+  start({1, 1, 2, 1, 1}, kPhasesToReturn);
+  script_->faults.lose_packets(victim(), 20, kForEver);
+  expect_taken_out(wire::Sickness::LINK);
+  expect_return_only_after([&] { script_->faults.lose_packets(victim(), 0, kForEver); });
+}
+
+TEST_P(Sickness, OneOfThreeMachinesWithANarrowLinkIsOutThoughNothingCommits) {
+  start({1, 1, 1}, kPhasesToReturn);
+  script_->faults.narrow_link(victim(), kNarrowBytesPerS, kForEver);
+  expect_taken_out(wire::Sickness::LINK);
+  EXPECT_EQ(record().commit_epoch(), 2);
+  expect_return_only_after([&] { script_->faults.narrow_link(victim(), 0, kForEver); });
+}
+
+TEST_P(Sickness, AMachineWithASlowDiskIsOutUntilThatEnds) {
+  start({1, 1, 2, 1, 1}, kPhasesToReturn);
+  victim().nodes.back()->disk.faults.max_latency = 300ms;
+  expect_taken_out(wire::Sickness::DISK);
+  expect_return_only_after([&] { victim().nodes.back()->disk.faults = {}; });
+}
+
+TEST_P(Sickness, AMachineWithASlowProcessorIsOutUntilThatEnds) {
+  start({1, 1, 2, 1, 1}, kPhasesToReturn);
+  victim().processor_rate = 0.1;
+  expect_taken_out(wire::Sickness::PROCESSOR);
+  expect_return_only_after([&] { victim().processor_rate = 1; });
+}
+
+TEST_P(Sickness, AMachineWithMoreWorkAndHalfTheSpeedStays) {
+  start({1, 1, 2, 1, 1}, 10);
+  overworked_ = &victim();
+  victim().processor_rate = 0.5;
+  auto counts = script_->finish();
+  EXPECT_GT(counts["processors_timed"], 0);
+  EXPECT_EQ(counts["machines_found_slow"], 0);
+  EXPECT_THAT(script_->errors, IsEmpty());
+}
+
+TEST_P(Sickness, IfAllAreSlowNoneIs) {
+  start({1, 1, 2, 1, 1}, 10);
+  for (Machine& machine : script_->cluster.machines) {
+    script_->faults.narrow_link(machine, 10 * kNarrowBytesPerS, kForEver);
+    for (Node* node : machine.nodes) node->disk.faults.max_latency = 100ms;
+  }
+  EXPECT_EQ(script_->finish()["machines_found_slow"], 0);
+  EXPECT_THAT(script_->errors, IsEmpty());
+}
+
+TEST_P(Sickness, OfTwoAmongFiveOnlyOneGoes) {
+  start({1, 1, 1, 1, 1}, 12);
+  victim().processor_rate = 0.1;
+  expect_taken_out(wire::Sickness::PROCESSOR);
+  script_->machine(3).processor_rate = 0.1;
+  auto counts = script_->finish();
+  EXPECT_EQ(counts["machines_found_slow"], 2);
+  EXPECT_EQ(record().sick_leaves_size(), 1);
+}
+
+TEST_P(Sickness, AMachineStaysWhileOthersAreRebuiltFromItsCopies) {
+  start({1, 1, 1, 3, 1}, 6);
+  script_->faults.narrow_link(victim(), kNarrowBytesPerS / 2, 60s);
+  script_->faults.destroy(script_->machine(3));
+  auto counts = script_->finish();
+  EXPECT_GT(counts["machines_found_slow"], 0);
+  EXPECT_EQ(counts["generations_blocked"], 0);
+}
+
+TEST_P(Sickness, AMachineStaysIfAnotherIsLostAsItGoes) {
+  start({1, 1, 1, 3, 1}, 6);
+  script_->faults.narrow_link(victim(), kNarrowBytesPerS, 15s);
+  script_->moments.at(Moment::view_change_start, 0,
+                      [&](Machine&) { script_->faults.destroy(script_->machine(3)); });
+  auto counts = script_->finish();
+  EXPECT_GT(counts["slow_machines_removed"], 0);
+  EXPECT_EQ(counts["generations_blocked"], 0);
+}
+
+TEST_P(Sickness, AMachineThatIsOutIsTakenBackIfOnlyOneOtherIsLeft) {
+  start({1, 1, 1}, 12);
+  victim().processor_rate = 0.1;
+  expect_taken_out(wire::Sickness::PROCESSOR);
+  script_->run_to_epoch(record().commit_epoch() + 1);
+  script_->faults.destroy(script_->machine((GetParam() + 1) % 3));
+  script_->run_until([&] { return is_member(victim()); });
+  script_->finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(, Sickness, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace epocharray::sim

@@ -75,7 +75,6 @@ class Hasher {
   [[EA_WIDE, gnu::always_inline]] void add(const std::byte* group, size_t zero_bytes = 0) {
     Pair carried = zero_bytes % sizeof(Pair) == 0 ? hash_ : swapped(hash_);
     Sum sum{};
-#pragma GCC unroll 8
     for (size_t pair = zero_bytes / sizeof(Pair); pair < kPairsPerGroup; ++pair) {
       Pair blocks;
       std::memcpy(&blocks, group + pair * sizeof(Pair), sizeof blocks);

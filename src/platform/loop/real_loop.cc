@@ -109,14 +109,19 @@ class SharedWorkQueue {
  public:
   using Work = std::shared_ptr<OffLoopWork>;
 
+  /// A long call may move a whole run of blocks. Where there are threads to spare, each takes one.
+  explicit SharedWorkQueue(size_t io_threads)
+      : long_calls_per_round_(io_threads > 2 ? 1 : kWorkPerRound) {}
+
   bool empty() const { return is_empty_; }
+  size_t long_calls_per_round() const { return long_calls_per_round_; }
 
   /// System calls go ahead of the rest.
   void add(std::span<Work> calls, std::span<Work> long_calls, std::span<Work> bulk_work) {
     if (calls.empty() && long_calls.empty() && bulk_work.empty()) return;
     const std::lock_guard lock(mutex_);
     std::ranges::move(calls, std::back_inserter(calls_));
-    std::ranges::move(long_calls, std::back_inserter(calls_));
+    std::ranges::move(long_calls, std::back_inserter(long_calls_));
     std::ranges::move(bulk_work, std::back_inserter(bulk_work_));
     is_empty_ = false;
   }
@@ -125,25 +130,31 @@ class SharedWorkQueue {
   void take(std::vector<Work>& into) {
     if (empty() || into.size() >= kWorkPerRound) return;
     const std::lock_guard lock(mutex_);
-    for (std::deque<Work>* queue : {&calls_, &bulk_work_}) {
-      for (; into.size() < kWorkPerRound && !queue->empty(); queue->pop_front()) {
-        into.push_back(std::move(queue->front()));
+    const auto take_from = [&into](std::deque<Work>& queue, size_t most) {
+      for (; most > 0 && into.size() < kWorkPerRound && !queue.empty(); --most, queue.pop_front()) {
+        into.push_back(std::move(queue.front()));
       }
-    }
-    is_empty_ = calls_.empty() && bulk_work_.empty();
+    };
+    take_from(calls_, kWorkPerRound);
+    take_from(long_calls_, long_calls_per_round_);
+    take_from(bulk_work_, kWorkPerRound);
+    is_empty_ = calls_.empty() && long_calls_.empty() && bulk_work_.empty();
   }
 
  private:
+  const size_t long_calls_per_round_;
   std::mutex mutex_;
   std::deque<Work> calls_;
+  std::deque<Work> long_calls_;
   std::deque<Work> bulk_work_;
   std::atomic<bool> is_empty_ = true;
 };
 
 /// Moves the first of `work` to `into`, up to one round's worth, and returns the others.
 std::span<SharedWorkQueue::Work> fill_round(std::vector<SharedWorkQueue::Work>& into,
-                                            std::span<SharedWorkQueue::Work> work) {
-  const size_t count = std::min(work.size(), kWorkPerRound - into.size());
+                                            std::span<SharedWorkQueue::Work> work,
+                                            size_t most = kWorkPerRound) {
+  const size_t count = std::min({most, work.size(), kWorkPerRound - into.size()});
   std::ranges::move(work.first(count), std::back_inserter(into));
   return work.subspan(count);
 }
@@ -168,7 +179,8 @@ struct RealLoop::State {
     std::atomic<bool> is_asked_for_help = false;
   };
 
-  State(RealLoop& loop, size_t count) : io_threads(count), timers(loop, io_threads[0].context) {}
+  State(RealLoop& loop, size_t count)
+      : io_threads(count), timers(loop, io_threads[0].context), shared_work(count) {}
 
   std::vector<IoThread> io_threads;
   Timers timers;
@@ -324,7 +336,7 @@ void RealLoop::share_out_work(WorkList* share) {
   std::span<SharedWorkQueue::Work> bulk_work = bulk_work_;
   if (share != nullptr) calls = fill_round(*share, calls);
   if (share != nullptr && t_takes_bulk_work) {
-    long_calls = fill_round(*share, long_calls);
+    long_calls = fill_round(*share, long_calls, state_->shared_work.long_calls_per_round());
     // Bulk work keeps its order, or some of it could wait for ever.
     if (state_->shared_work.empty()) bulk_work = fill_round(*share, bulk_work);
   }

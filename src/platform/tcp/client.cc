@@ -8,8 +8,10 @@ namespace {
 /// a deadlock.
 constexpr Duration kLongestWait = std::chrono::seconds(1);
 
-/// Calls that have yet to be sent share a stripe, and so a run, up to the writes of one extent.
-constexpr size_t kMaxUnsentOnStripe = 32;
+/// Calls that have yet to be sent share a stripe, and so a run: the writes of one extent, but fewer
+/// reads. A long run of replies would leave all of the peer's buffers to one of its threads.
+constexpr size_t kMaxUnsentWrites = 32;
+constexpr size_t kMaxUnsentReads = 8;
 /// This many I/O threads are kept busy by the connections to and from one peer, without stripes.
 constexpr size_t kThreadsWithoutStripes = 2;
 constexpr size_t kMaxFurtherStripesPerThread = 3;
@@ -42,6 +44,8 @@ Outgoing& Client::connection_to(const std::string& address, TrafficClass traffic
 size_t Client::choose_stripe(const std::string& address, TrafficClass traffic_class) {
   if (traffic_class == TrafficClass::control || loop_.io_threads() <= kThreadsWithoutStripes)
     return 0;
+  const size_t max_unsent =
+      traffic_class == TrafficClass::read ? kMaxUnsentReads : kMaxUnsentWrites;
   std::optional<size_t> unopened;
   const Outgoing* least_busy = nullptr;
   for (size_t stripe = 0; stripe < loop_.io_threads(); ++stripe) {
@@ -50,7 +54,7 @@ size_t Client::choose_stripe(const std::string& address, TrafficClass traffic_cl
       if (stripe == 0) return 0;
       if (!unopened) unopened = stripe;
     } else if (const size_t unsent = found->second->unsent_frames();
-               unsent > 0 && unsent < kMaxUnsentOnStripe) {
+               unsent > 0 && unsent < max_unsent) {
       return stripe;
     } else if (!least_busy || found->second->open_calls() < least_busy->open_calls()) {
       least_busy = found->second.get();

@@ -13,17 +13,19 @@ void CombiningLock::leave_action(std::function<void()> action) {
   while (!newest_.compare_exchange_weak(node->next, node)) continue;
 }
 
-void CombiningLock::run_actions(absl::FunctionRef<void()> after_each) {
+size_t CombiningLock::run_actions(absl::FunctionRef<void()> after_each) {
   Node* oldest = nullptr;
   for (Node* node = newest_.exchange(nullptr); node != nullptr;) {
     Node* const older = std::exchange(node->next, oldest);
     oldest = std::exchange(node, older);
   }
-  while (oldest != nullptr) {
+  size_t count = 0;
+  for (; oldest != nullptr; ++count) {
     oldest->action();
     delete std::exchange(oldest, oldest->next);
     after_each();
   }
+  return count;
 }
 
 }  // namespace epocharray

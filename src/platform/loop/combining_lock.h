@@ -30,7 +30,8 @@ class CombiningLock {
   void leave_action(std::function<void()> action);
 
   /// For the holder. Runs and destroys the actions that have been left so far, oldest first.
-  void run_actions(absl::FunctionRef<void()> after_each);
+  /// Returns how many there were.
+  size_t run_actions(absl::FunctionRef<void()> after_each);
 
  private:
   struct Node {
@@ -38,7 +39,7 @@ class CombiningLock {
     Node* next = nullptr;
   };
 
-  std::atomic<bool> is_held_ = false;
+  alignas(64) std::atomic<bool> is_held_ = false;
   std::atomic<Node*> newest_ = nullptr;
 };
 

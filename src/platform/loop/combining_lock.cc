@@ -13,19 +13,17 @@ void CombiningLock::leave_action(std::function<void()> action) {
   while (!newest_.compare_exchange_weak(node->next, node)) continue;
 }
 
-size_t CombiningLock::run_actions(absl::FunctionRef<void()> after_each) {
+void CombiningLock::run_actions(absl::FunctionRef<void()> after_each) {
   Node* oldest = nullptr;
   for (Node* node = newest_.exchange(nullptr); node != nullptr;) {
     Node* const older = std::exchange(node->next, oldest);
     oldest = std::exchange(node, older);
   }
-  size_t count = 0;
-  for (; oldest != nullptr; ++count) {
+  while (oldest != nullptr) {
     oldest->action();
     delete std::exchange(oldest, oldest->next);
     after_each();
   }
-  return count;
 }
 
 }  // namespace epocharray

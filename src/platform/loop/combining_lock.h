@@ -30,8 +30,7 @@ class CombiningLock {
   void leave_action(std::function<void()> action);
 
   /// For the holder. Runs and destroys the actions that have been left so far, oldest first.
-  /// Returns how many there were.
-  size_t run_actions(absl::FunctionRef<void()> after_each);
+  void run_actions(absl::FunctionRef<void()> after_each);
 
  private:
   struct Node {
@@ -39,7 +38,7 @@ class CombiningLock {
     Node* next = nullptr;
   };
 
-  alignas(64) std::atomic<bool> is_held_ = false;
+  std::atomic<bool> is_held_ = false;
   std::atomic<Node*> newest_ = nullptr;
 };
 

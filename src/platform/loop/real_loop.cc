@@ -44,13 +44,6 @@ constexpr int kRoundsOfOtherThread = 3;
 /// turn's system calls can't start until the turn ends.
 constexpr int kPassesOverActions = 3;
 
-constexpr size_t kLeastThreadsForResident = 4;
-/// Waking a helper would take the resident longer than a block's decisions. So during its stay a
-/// few I/O threads spin for work, though only so long at a time, since they also have sockets to
-/// watch.
-constexpr int kMaxSpinningHelpers = 2;
-constexpr Duration kSpinForWork = std::chrono::microseconds(50);
-
 /// Which loop's I/O thread this is.
 thread_local const RealLoop* t_loop = nullptr;
 thread_local size_t t_io_thread = 0;
@@ -190,20 +183,16 @@ struct RealLoop::State {
       : io_threads(count), timers(loop, io_threads[0].context), shared_work(count) {}
 
   std::vector<IoThread> io_threads;
-  alignas(64) Timers timers;
+  Timers timers;
+  SharedWorkQueue shared_work;
   uint64_t random_counter = fresh_seed();
-  alignas(64) SharedWorkQueue shared_work;
-  std::atomic<int> spinning_helpers = 0;
 };
 
 RealLoop::RealLoop(size_t io_threads, uint64_t cache_bytes)
-    : state_(std::make_unique<State>(*this, io_threads)),
-      recycler_(std::max(io_threads, threads_like(cache_bytes))) {
+    : recycler_(std::max(io_threads, threads_like(cache_bytes))),
+      state_(std::make_unique<State>(*this, io_threads)) {
   const NoSignals no_signals;
   try {
-    if (io_threads >= kLeastThreadsForResident) {
-      resident_ = std::make_unique<Resident>(*this, [this] { stay_as_resident(); });
-    }
     for (size_t index = 0; index < io_threads; ++index) {
       state_->io_threads[index].thread = start_thread([this, index] {
         pthread_setname_np(pthread_self(), "ea-loop");
@@ -219,7 +208,6 @@ RealLoop::RealLoop(size_t io_threads, uint64_t cache_bytes)
 RealLoop::~RealLoop() { stop_threads(); }
 
 void RealLoop::stop_threads() {
-  if (resident_) resident_->stop();
   for (State::IoThread& each : state_->io_threads) each.context.stop();
   for (State::IoThread& each : state_->io_threads) each.thread = {};
 }
@@ -230,44 +218,11 @@ void RealLoop::run(size_t io_thread) {
   t_takes_bulk_work = true;
   asio::io_context& own = context(io_thread);
   while (own.run_one() > 0) {
-    for (; spin_for_work(); own.poll()) run_offloaded({});
     Time last_event = now();
     while (now() < last_event + kSpinLimit && is_worth_spinning(last_event, io_thread)) {
       if (own.poll_one() > 0) last_event = now();
     }
   }
-}
-
-/// Returns whether there is work.
-bool RealLoop::spin_for_work() {
-  if (!resident_ || !resident_->is_staying()) return false;
-  if (state_->spinning_helpers++ < kMaxSpinningHelpers) {
-    for (const Time end = now() + kSpinForWork; state_->shared_work.empty() && now() < end;) {
-      relax_cpu();
-    }
-  }
-  --state_->spinning_helpers;
-  return !state_->shared_work.empty();  // The resident may have counted on this thread.
-}
-
-void RealLoop::stay_as_resident() {
-  Time last_action = now();
-  for (; !try_lock(); relax_cpu()) {
-    if (!resident_->may_stay(last_action)) return;
-  }
-  t_takes_bulk_work = true;
-  do {
-    finish_turn();
-    for (std::function<void()>& action : after_unlock_) {
-      calls_.push_back(make_recycled<OffLoopWork>(std::move(action), [] {}));
-    }
-    after_unlock_.clear();
-    const bool has_new_work = share_out_work(nullptr);
-    if (has_new_work && state_->spinning_helpers == 0 && wants_helper()) ask_for_help();
-    last_action = now();
-    while (!lock_.has_actions() && resident_->may_stay(last_action)) relax_cpu();
-  } while (resident_->may_stay(last_action));
-  leave();
 }
 
 /// Only the first I/O thread spins. A worker with many threads has other work to do while one of
@@ -374,9 +329,8 @@ void RealLoop::leave() {
 }
 
 /// Moves up to one round of the turn's offloaded work into `share`, for the caller to run, and the
-/// rest to the shared queue. If `share` is null, all of it goes there. False if there was none.
-bool RealLoop::share_out_work(WorkList* share) {
-  if (calls_.empty() && long_calls_.empty() && bulk_work_.empty()) return false;
+/// rest to the shared queue. If `share` is null, all of it goes there.
+void RealLoop::share_out_work(WorkList* share) {
   std::span<SharedWorkQueue::Work> calls = calls_;
   std::span<SharedWorkQueue::Work> long_calls = long_calls_;
   std::span<SharedWorkQueue::Work> bulk_work = bulk_work_;
@@ -388,16 +342,21 @@ bool RealLoop::share_out_work(WorkList* share) {
   }
   state_->shared_work.add(calls, long_calls, bulk_work);
   for (WorkList* list : {&calls_, &long_calls_, &bulk_work_}) list->clear();
-  return true;
 }
 
 /// Ends a turn. `share` is as for `share_out_work`.
 void RealLoop::unlock(WorkList* share) {
-  const size_t contended_actions = finish_turn();
-  if (contended_actions > 0 && resident_ && resident_->note_contention(contended_actions)) {
-    after_unlock([this] { resident_->invite(); });
+  run_ready();
+  if (t_takes_bulk_work && has_deferred_) {
+    has_deferred_ = false;
+    wake(deferred_);
+    run_ready();
   }
-  share_out_work(share);
+  for (int pass = 0; pass < kPassesOverActions && lock_.has_actions(); ++pass) {
+    lock_.run_actions([this] { run_ready(); });
+  }
+  finish_turn();
+  if (!calls_.empty() || !long_calls_.empty() || !bulk_work_.empty()) share_out_work(share);
   std::vector<std::function<void()>> actions;
   if (!after_unlock_.empty()) actions.swap(after_unlock_);
   Recycler::use(nullptr);
@@ -455,25 +414,14 @@ void RealLoop::ask_for_help() {
   });
 }
 
-/// Returns how many actions of other threads it ran.
-size_t RealLoop::finish_turn() {
+void RealLoop::finish_turn() {
   run_ready();
-  if (t_takes_bulk_work && has_deferred_) {
-    has_deferred_ = false;
-    wake(deferred_);
-    run_ready();
-  }
-  size_t actions = 0;
-  for (int pass = 0; pass < kPassesOverActions && lock_.has_actions(); ++pass) {
-    actions += lock_.run_actions([this] { run_ready(); });
-  }
   while (!end_of_turn_.empty()) {
     EndOfTurn& work = end_of_turn_.front();
     end_of_turn_.pop_front();
     work.action_();
     run_ready();
   }
-  return actions;
 }
 
 }  // namespace epocharray

@@ -12,7 +12,6 @@
 #include "platform/loop/combining_lock.h"
 #include "platform/loop/idle_cores.h"
 #include "platform/loop/latch.h"
-#include "platform/loop/resident.h"
 
 namespace boost::asio {
 class io_context;
@@ -32,8 +31,6 @@ namespace epocharray {
 /// should take. A thread of the program sends its small messages itself. But it works on blocks,
 /// and runs tasks that are `InBackground`, only while it waits: the job waits for its computing,
 /// and an I/O thread may have a core of its own.
-///
-/// While many threads compete for the lock, a Resident takes all turns, and runs none of that work.
 ///
 /// `now` is CLOCK_BOOTTIME, which counts the time for which the host was suspended.
 class RealLoop final : public Loop {
@@ -76,7 +73,8 @@ class RealLoop final : public Loop {
   void offload_call(std::shared_ptr<OffLoopWork> call, size_t bytes = 0) {
     (is_worth_offloading(bytes) ? long_calls_ : calls_).push_back(std::move(call));
   }
-  /// Has `action` run outside the lock, as soon as the turn has ended.
+  /// Has the thread that holds the lock run `action` as soon as it has released it. The action is
+  /// also destroyed outside the lock.
   void after_unlock(std::function<void()> action) { after_unlock_.push_back(std::move(action)); }
 
   /// Runs `action` on the loop, and then whatever it made ready. Returns or throws what the action
@@ -133,8 +131,6 @@ class RealLoop final : public Loop {
   using WorkList = std::vector<std::shared_ptr<OffLoopWork>>;
 
   void run(size_t io_thread);
-  void stay_as_resident();
-  bool spin_for_work();
   void stop_threads();
   bool is_worth_spinning(Time now, size_t io_thread);
   bool try_lock() {
@@ -147,28 +143,26 @@ class RealLoop final : public Loop {
   bool wants_turn() const;
   bool wants_helper() const;
   void leave();
-  bool share_out_work(WorkList* share);
-  size_t finish_turn();
+  void share_out_work(WorkList* share);
+  void finish_turn();
   void unlock(WorkList* share);
   void run_offloaded(WorkList work);
   bool report(WorkList& work, bool wants_more);
   void ask_for_help();
 
-  // What all threads read is kept apart from what the lock's holder writes.
-  std::unique_ptr<State> state_;
-  std::unique_ptr<Resident> resident_;  ///< Null if there are few threads.
   CombiningLock lock_;
+  Recycler recycler_;
   IdleCores idle_cores_;
   /// When a thread of the program last began to wait for the loop.
   std::atomic<Time> last_wait_{};
-  std::atomic<bool> has_deferred_ = false;  ///< For threads that don't hold the lock.
-
-  alignas(64) Recycler recycler_;
   boost::intrusive::list<EndOfTurn, boost::intrusive::constant_time_size<false>> end_of_turn_;
+  std::unique_ptr<State> state_;
+
   WorkList calls_;
   WorkList long_calls_;
   WorkList bulk_work_;
   WaiterList deferred_;
+  std::atomic<bool> has_deferred_ = false;  ///< For threads that don't hold the lock.
   std::vector<std::function<void()>> after_unlock_;
   std::atomic<size_t> io_threads_handed_out_ = 0;
 };

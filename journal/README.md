@@ -30,6 +30,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [reads-before-writes.md](reads-before-writes.md) | What the disk can do, a window for writes, and work that leaves the computing thread |
 | [combining-lock.md](combining-lock.md) | Why those threads still waited, and their memory |
 | [fewer-packets.md](fewer-packets.md) | What a packet costs between hosts, and how bursts, windows and handshakes save them |
+| [runs-of-blocks.md](runs-of-blocks.md) | Reading a burst of blocks at once, quicker tags, and a big worker's connections |
 | [datagrams.md](datagrams.md) | Small reads without connections |
 | [transport.md](transport.md), [wake-ups.md](wake-ups.md) | Sockets, and what moving a block costs in CPU |
 

@@ -43,7 +43,7 @@ class SendQueue {
     size_t end_in_batch = 0;  ///< All of the frame has been sent once this many bytes have.
   };
   struct Batch {
-    std::vector<Frame*, RecyclingAllocator<Frame*>> to_sign;
+    std::vector<Frame*> to_sign;
     std::vector<iovec, RecyclingAllocator<iovec>> parts;
     size_t bytes = 0;
     size_t sent_parts = 0;

@@ -52,7 +52,8 @@ OpenSSL's, and a test compares the two for every length up to 2,100 bytes and fo
 | ... bare acknowledgements | 13.0, 12.8, 12.8 | **15.9, 15.5, 16.0** |
 | The job's seconds | 14.2, 14.0, 13.4 | 14.8, 13.9, 18.9 |
 
-The host's load was rising in the last run, whose computing was slower too.
+The host's load was rising in the last run, whose computing was slower too. On the eight VMs the main job took 103 s at d16ff756 and 111 s at 24c037ee, one run each,
+but other changes lie between those too.
 
 **The price is acknowledgements.** Below its low-water mark, Linux acknowledges every second packet. We tried to win those back, with a job of no steps, one run each:
 

@@ -128,8 +128,7 @@ Task<bool> ShadowStore::lay_deltas_over(Task<bool> read_base, Chain chain, Buffe
 }
 
 Task<> ShadowStore::read_parts(BlockDelta delta, Buffer& parts) {
-  count(Counter::disk_bytes_read, delta.pages() * kPageBytes);
-  parts = co_await read_delta(disk_, slots_, delta);
+  parts = co_await delta_reads_.read(delta);
   if (!parts) read_back_.start_test();
 }
 
@@ -265,6 +264,7 @@ Task<> ShadowStore::write_pack(Pack pack) {
   const bool has_room = co_await write_delta(disk_, slots_, whole, pages);
   if (!has_room) throw quota_.refusal(0);
   recorder_.note_unsynced_blocks();
+  delta_reads_.forget();
   for (uint64_t offset = slot.offset(); const auto& delta : pack.deltas) {
     if (!is_replaced(delta)) note_written(*delta, offset);
     offset += delta->parts.size();

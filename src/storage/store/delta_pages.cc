@@ -8,6 +8,10 @@
 namespace epocharray::store {
 namespace {
 
+constexpr auto kSharedReadLife = std::chrono::milliseconds(50);
+/// A longer delta has most of its pages to itself.
+constexpr uint32_t kMostSharedPages = 2;
+
 /// The space of the blocks that have deltas.
 uint64_t unmerged_bytes_of(const ExtentBlocks& blocks) {
   uint64_t pages = 0;
@@ -36,6 +40,27 @@ std::function<void()> pin_pages(SlotPool& slots, const BlockDelta& delta) {
   return [unpins = std::move(unpins)] {
     for (const auto& unpin : unpins) unpin();
   };
+}
+
+/// Empty if they can't be read.
+Task<Buffer> read_pages(WatchedDisk& disk, SlotPool& slots, BlockDelta delta) {
+  const DiskRequest request{DiskRequest::Kind::read, kBlocksFile, delta.first_page * kPageBytes, 0,
+                            page_buffer(delta.pages() * kPageBytes)};
+  // As in SlotPool::read, each try has pins of its own, which last even if this task is cancelled.
+  const Finally unpin_at_end(pin_pages(slots, delta));
+  for (int tries = 0; tries < SlotPool::kReadTries; ++tries) {
+    auto unpin_try = pin_pages(slots, delta);
+    const std::error_code error = co_await disk.attempt(request, std::move(unpin_try));
+    if (!error) co_return request.buffer;
+  }
+  co_return Buffer();
+}
+
+/// Empty unless `pages` hold the delta intact.
+Buffer verified_parts(const Buffer& pages, const BlockDelta& delta) {
+  if (!pages) return {};
+  const Buffer parts = pages.after(delta.offset_in_page).first(delta.bytes);
+  return checksum(parts.span()) == delta.checksum ? parts : Buffer();
 }
 
 }  // namespace
@@ -84,19 +109,30 @@ void DeltaPages::set_unmerged_bytes(uint64_t bytes) {
 }
 
 Task<Buffer> read_delta(WatchedDisk& disk, SlotPool& slots, BlockDelta delta) {
-  const DiskRequest request{DiskRequest::Kind::read, kBlocksFile, delta.first_page * kPageBytes, 0,
-                            page_buffer(delta.pages() * kPageBytes)};
-  // As in SlotPool::read, each try has pins of its own, which last even if this task is cancelled.
-  const Finally unpin_at_end(pin_pages(slots, delta));
-  for (int tries = 0; tries < SlotPool::kReadTries; ++tries) {
-    auto unpin_try = pin_pages(slots, delta);
-    const std::error_code error = co_await disk.attempt(request, std::move(unpin_try));
-    if (error) continue;
-    const Buffer parts = request.buffer.after(delta.offset_in_page).first(delta.bytes);
-    if (checksum(parts.span()) != delta.checksum) break;
-    co_return parts;
+  const Buffer pages = co_await read_pages(disk, slots, delta);
+  co_return verified_parts(pages, delta);
+}
+
+Task<Buffer> SharedDeltaReads::read(BlockDelta delta) {
+  const Finally unpin(pin_pages(slots_, delta));
+  const PageRun run{delta.first_page, static_cast<uint32_t>(delta.pages())};
+  const size_t place = scramble(uint64_t{run.first} << 32 | run.pages) % recent_.size();
+  const std::shared_ptr<Read> other = recent_[place];
+  if (other && other->run == run && loop_.now() - other->begun < kSharedReadLife) {
+    while (!other->is_over) co_await other->ended.wait();
+    if (Buffer parts = verified_parts(other->pages, delta)) co_return parts;
   }
-  co_return Buffer();
+
+  const auto own = std::make_shared<Read>(loop_);
+  own->run = run;
+  if (run.pages <= kMostSharedPages) recent_[place] = own;
+  const Finally announce([&] {
+    own->is_over = true;
+    own->ended.notify_all();
+  });
+  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, run.pages * kPageBytes);
+  own->pages = co_await read_pages(disk_, slots_, delta);
+  co_return verified_parts(own->pages, delta);
 }
 
 Task<bool> write_delta(WatchedDisk& disk, SlotPool& slots, BlockDelta delta, Buffer pages) {

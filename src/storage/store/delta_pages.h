@@ -47,6 +47,37 @@ class DeltaPages : public PageUsers {
 /// are pinned meanwhile.
 Task<Buffer> read_delta(WatchedDisk& disk, SlotPool& slots, BlockDelta delta);
 
+/// Neighbouring blocks have their small deltas on the same pages. This lets a scan read such a page
+/// once, and not once for each block. Pages are kept only for a moment, so that the scrubber still
+/// sees what is on the disk.
+class SharedDeltaReads {
+ public:
+  /// `counters` may be null.
+  SharedDeltaReads(Loop& loop, WatchedDisk& disk, SlotPool& slots, Counters* counters)
+      : loop_(loop), disk_(disk), slots_(slots), counters_(counters) {}
+
+  /// As `read_delta`.
+  Task<Buffer> read(BlockDelta delta);
+  /// Call it when pages have got new deltas.
+  void forget() { recent_ = {}; }
+
+ private:
+  struct Read {
+    explicit Read(Loop& loop) : begun(loop.now()), ended(loop) {}
+    PageRun run;
+    Time begun;
+    bool is_over = false;
+    Signal ended;
+    Buffer pages;  ///< Empty if the read has failed or was cancelled.
+  };
+
+  Loop& loop_;
+  WatchedDisk& disk_;
+  SlotPool& slots_;
+  Counters* counters_;
+  std::array<std::shared_ptr<Read>, 64> recent_;  ///< Direct-mapped.
+};
+
 /// Writes the delta's pages from the start of `pages`. Returns false if the disk has no room.
 Task<bool> write_delta(WatchedDisk& disk, SlotPool& slots, BlockDelta delta, Buffer pages);
 

@@ -76,6 +76,7 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
           loop, disk_, quota_, [this] { recorder_.record_outcome_now(); },
           [this](Slot slot) { page_index_.erase(slot); }),
       delta_pages_(options.counters),
+      delta_reads_(loop, disk_, slots_, options.counters),
       table_bytes_(options.table_bytes),
       epoch_ended_(loop),
       recorder_(loop, disk_, quota_, slots_, delta_pages_, contents_, options.log_bytes),

@@ -162,6 +162,7 @@ class ShadowStore final : public Store {
   WatchedDisk disk_;
   SlotPool slots_;
   DeltaPages delta_pages_;
+  SharedDeltaReads delta_reads_;
   uint64_t table_bytes_;
   Signal epoch_ended_;
   ManifestRecorder recorder_;

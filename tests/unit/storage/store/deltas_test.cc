@@ -76,6 +76,16 @@ TEST_F(Deltas, ShareTheirPagesAndLeaveTheirBlocksUnread) {
   for (uint64_t block = 0; block < kBlocks; ++block) EXPECT_TRUE(is_intact(block));
 }
 
+TEST_F(Deltas, OnOnePageCostAScanOneReadAndHideNoLaterDamage) {
+  for (uint64_t block = 0; block < kBlocks; ++block) change(block, {100, 160});
+  save();
+  for (uint64_t block = 0; block < kBlocks; ++block) EXPECT_TRUE(is_intact(block));
+  EXPECT_EQ(counters[Counter::disk_bytes_read], kBlocks * kTestBlockBytes + kPageBytes);
+  disk.flip_bit("blocks", offset_of_delta(0), 0);
+  world.run_for(1s);
+  EXPECT_FALSE(is_intact(0));
+}
+
 TEST_F(Deltas, ThatAreOverwrittenAreDroppedUnread) {
   for (int epoch = 0; epoch < 20; ++epoch) {
     EXPECT_TRUE(change(0, {1024, 3072}));
@@ -146,6 +156,15 @@ TEST_F(Deltas, WhoseWriteWasLostAreCorrupt) {
   EXPECT_EQ(wait(store->read_part(BlockId{0}, IntervalSet({10, 20}), block_of(0))),
             Store::Read::Status::corrupt);
   EXPECT_FALSE(change(0, {60, 70}));
+}
+
+TEST_F(Deltas, AreRefusedOverABlockThatWasLostBetweenJobs) {
+  EXPECT_FALSE(store->needs_check_for_delta(BlockId{5}));
+  disk.flip_bit("blocks", store->place_of(BlockId{5}).offset + kPageBytes, 0);
+  restart();
+  EXPECT_TRUE(store->needs_check_for_delta(BlockId{5}));
+  wait(store->read_part(BlockId{5}, IntervalSet({0, kTestBlockBytes}), block_of(0)));
+  EXPECT_FALSE(change(5, {0, 50}));
 }
 
 TEST_F(Deltas, StayFrozenWhileLaterEpochsReplaceThem) {

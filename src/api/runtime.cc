@@ -75,6 +75,13 @@ uint64_t room_for_blocks(const std::string& folder) {
 
 constexpr std::chrono::milliseconds kInterruptionPeriod{100};
 
+/// Only a store on several hosts has marks.
+DurableState::Reached keeper_of_mark(const Settings& settings) {
+  if (settings.etcd_endpoints.empty()) return nullptr;
+  return std::bind_front(&PositionMark::advance,
+                         std::make_shared<PositionMark>(settings.data_folder));
+}
+
 }  // namespace
 
 HitGate::HitGate() : read_clock_(fastest_clock_gettime()) {}
@@ -107,10 +114,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
             return !given.etcd_endpoints.empty() && report_no_ledger(trouble);
           },
       .is_running = [](Epoch job_began_at) { report_running(raw(job_began_at)); },
-      .has_saved =
-          [&given](Epoch epoch) {
-            if (!given.etcd_endpoints.empty()) mark_epoch(given.data_folder, raw(epoch));
-          },
+      .has_reached = keeper_of_mark(given),
       .has_committed = report_commit,
       .free_disk_bytes = [&given] { return room_for_blocks(given.data_folder); },
       .sync_observer = recorder_};

@@ -92,6 +92,10 @@ struct Settings {
   std::string name;
   /// Workers with the same machine name are expected to fail together.
   std::string machine;
+  /// So are machines with the same rack. Empty for a machine that is a rack by itself.
+  std::string rack;
+  /// The rack is from the scheduler's topology, and the user has not asked for it (rpc/racks.h).
+  bool is_rack_a_hint = false;
   /// Shared by all processes that one launcher starts, replacements included. See `launcher_id_of`.
   uint64_t launch = 0;
   Command command;

@@ -83,6 +83,7 @@ Task<> Worker::open() {
                                .hang_timeout = settings.failure_timeout * kTimeoutsForDisk,
                                .log_bytes = settings.manifest_log_bytes,
                                .on_failure = on_failure,
+                               .on_commit_recorded = [this] { durable_state_->tell_position(); },
                                .counters = &context_.counters,
                                .watch_period = watch_period(settings),
                                .table_bytes = store_table_bytes(settings)};
@@ -103,7 +104,7 @@ Task<> Worker::open() {
   memory_.emplace(context_, block_bytes, seams_.shared_memory, admission_.process());
   context_.settings.shared_memory = seams_.shared_memory.handle();
   seams_.network.receive_writes_into(&memory_->incoming);
-  durable_state_.emplace(context_, std::move(store), block_bytes);
+  durable_state_.emplace(context_, std::move(store), block_bytes, hooks_.has_reached);
   scrubber_.emplace(context_, *durable_state_, memory_->bases);
 }
 
@@ -441,8 +442,6 @@ Task<Worker::RankInfo> Worker::recover() {
   abort_state_.recovered();
   on_change();
   const Roster& roster = generation_state_->roster();
-  // First, since the launcher vouches for this disk as soon as the worker runs.
-  hooks_.has_saved(durable_state_->store().committed().epoch);
   if (!has_run_)
     hooks_.is_running(durable_state_->note_job_began_by(generation_state_->stamp().epoch));
   if (!std::exchange(has_run_, true) && roster.rank_of(generation_state_->self()) == 0) {
@@ -494,7 +493,6 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Durati
     co_await changed_.wait();
   }
   co_await wait_for_confirmation();
-  hooks_.has_saved(durable_state_->store().committed().epoch);
   hooks_.has_committed(durable_state_->last_outcome().step().kind() == wire::Step::PHASE);
   co_return durable_state_->last_outcome();
 }

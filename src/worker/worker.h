@@ -133,9 +133,7 @@ class Worker {
     std::function<bool(const std::string&)> defer_to_launcher = [](auto&) { return false; };
     /// This process has first got into a generation that works. See `Settings::job_began_at`.
     std::function<void(Epoch job_began_at)> is_running = [](Epoch) {};
-    /// A sync is about to return, or the worker has caught up. So this machine has recorded the
-    /// commit that began the epoch.
-    std::function<void(Epoch)> has_saved = [](Epoch) {};
+    DurableState::Reached has_reached = nullptr;
     /// A sync is about to return.
     std::function<void(bool is_of_phase)> has_committed = [](bool) {};
     /// How much of the data folder's file system blocks may still take.

@@ -7,7 +7,8 @@ from harness import TEST_PROGRAMS, wait_until
 class Probed:
     """A job of ledger_probe workers, which count upward in the ledger."""
 
-    _ARGUMENTS = "--", TEST_PROGRAMS / "ledger_probe"
+    _OPTIONS, _PROGRAM = (), TEST_PROGRAMS / "ledger_probe"
+    wrapper = ()  # Of the workers that are launched from now on.
 
     def __init__(self, hosts, folder):
         self.hosts, self._stop_file = hosts, folder / "stop"
@@ -16,8 +17,8 @@ class Probed:
     def launch(self, *which, among=None, options=(), failure_timeout_s=1):
         for host in which:
             self.launchers[host] = self.hosts.launch(
-                host, "--failure-timeout", failure_timeout_s, *options, *self._ARGUMENTS,
-                self._stop_file, among=among)
+                host, "--failure-timeout", failure_timeout_s, *options, *self._OPTIONS, "--",
+                *self.wrapper, self._PROGRAM, self._stop_file, among=among)
             self._all_launchers.append(self.launchers[host])
 
     def destroy(self, host):
@@ -64,7 +65,7 @@ class Probed:
 class Committing(Probed):
     """A job of commit_probe workers, whose counts outlive the ledger."""
 
-    _ARGUMENTS = "--resume", "--cache", "8MiB", "--", TEST_PROGRAMS / "commit_probe"
+    _OPTIONS, _PROGRAM = ("--resume", "--cache", "8MiB"), TEST_PROGRAMS / "commit_probe"
 
     def stop(self):
         """Every launcher must succeed, and no phase may have had two outcomes."""

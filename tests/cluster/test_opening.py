@@ -4,9 +4,14 @@ import signal
 import subprocess
 import time
 
+import pytest
 from harness import copy_folder, wait_until
 from probed import Committing
 from test_rebuild_ledger import empty_etcd
+
+# As in a container. Only the marks' folder is hidden, since the stores may be in /dev/shm too.
+WITH_OWN_MEMORY = ("unshare", "--mount", "sh", "-c",
+                   'mount -t tmpfs none /dev/shm/epocharray-$(id -u) && exec "$@"', "sh")
 
 
 def wait_for_refusal(launcher):
@@ -16,8 +21,15 @@ def wait_for_refusal(launcher):
     assert not launcher.workers()
 
 
-def test_a_workers_files_are_put_back_without_the_rest_of_its_host(make_hosts, folder):
+@pytest.mark.parametrize("own_memory", ["never", "always", "from the second job on"])
+def test_a_workers_files_are_put_back_without_the_rest_of_its_host(make_hosts, folder, own_memory):
     job = Committing(make_hosts(3), folder)
+    if own_memory == "from the second job on":
+        job.launch(0, 1, 2)
+        job.goes_on()
+        job.hosts.crash(0, 1, 2)
+    if own_memory != "never":
+        job.wrapper = WITH_OWN_MEMORY
     job.launch(0, 1, 2)
     job.goes_on()
     disk = job.hosts.launcher_folder(0) / "worker-0"

@@ -6,8 +6,12 @@
 
 namespace epocharray {
 
-DurableState::DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes)
-    : context_(context), store_(std::move(store)), metadata_(block_bytes) {
+DurableState::DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes,
+                           Reached reached)
+    : context_(context),
+      store_(std::move(store)),
+      reached_(std::move(reached)),
+      metadata_(block_bytes) {
   if (const std::string damage = store_->damage(); !damage.empty())
     context_.log(LogLevel::warning, damage);
   if (store_->id() == StoreId::none) return;
@@ -117,22 +121,31 @@ Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata
   is_ledger_copy_durable_ = true;
   if (keeps_blocks) {
     co_await store_->skip_to(wire::last_commit(record), std::move(snapshot));
+    tell_position();
     co_return co_await give_back_inherited_space();
   }
   is_inherited_ = false;
   co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),
                                     wire::last_commit(record), std::move(snapshot),
                                     std::move(keep));
+  tell_position();
 }
 
 Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {
   EA_CHECK(has_last_commit(record));
   wire::LedgerCopy copy = copy_for_disk(record, context_.settings.machine);
-  if (is_ledger_copy_durable_ && !differ(copy, metadata_.ledger())) co_return;
+  if (is_ledger_copy_durable_ && !differ(copy, metadata_.ledger())) co_return tell_position();
   is_ledger_copy_durable_ = false;
   metadata_.set_ledger(std::move(copy));
   co_await store_->replace_snapshot(metadata_.snapshot());
   is_ledger_copy_durable_ = true;
+  tell_position();
+}
+
+void DurableState::tell_position() const {
+  if (!reached_) return;
+  reached_({incarnation().number(), metadata_.ledger().generation(), raw(store_->committed().epoch),
+            store_->prepared().has_value()});
 }
 
 Task<> DurableState::give_back_inherited_space() {
@@ -156,6 +169,7 @@ Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<Extent
   Store::Prepare record{commit, std::move(gained), std::move(dropped),
                         prepared_.SerializeAsString()};
   co_await store_->prepare(std::move(record));
+  tell_position();
   // Old and new versions are both on the disk now.
   bytes_at_last_prepare_ = store_->bytes_of_blocks();
   context_.counters.set(Counter::prepared_disk_bytes, store_->allocated_bytes());

@@ -1,6 +1,7 @@
 // This worker's copy of the last commit: its store, and the metadata that the store keeps.
 #pragma once
 
+#include "base/disk_position.h"
 #include "cluster/metadata/metadata.h"
 #include "io/context.h"
 #include "ledger/record/incarnation.h"
@@ -12,8 +13,12 @@ namespace epocharray {
 /// with the ledger.
 class DurableState {
  public:
+  /// Hears of each position that the disk has durably reached, before any other worker can.
+  using Reached = std::function<void(DiskPosition)>;
+
   /// `block_bytes` is the ledger's.
-  DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes);
+  DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes,
+               Reached reached = nullptr);
 
   Store& store() { return *store_; }
   const Metadata& metadata() const { return metadata_; }
@@ -60,6 +65,8 @@ class DurableState {
   void note_confirmed() { is_confirmed_ = true; }
   /// What the old and the new blocks took together, when this process last prepared an epoch.
   uint64_t bytes_at_last_prepare() const { return bytes_at_last_prepare_; }
+  /// Calls `Reached`. For whoever has had the store record its commit.
+  void tell_position() const;
 
  private:
   const wire::Incarnation& incarnation() const { return metadata_.ledger().incarnation(); }
@@ -69,6 +76,7 @@ class DurableState {
 
   Context& context_;
   std::unique_ptr<Store> store_;
+  const Reached reached_;
   Metadata metadata_;
   wire::Delta prepared_;
   uint64_t bytes_at_last_prepare_ = 0;

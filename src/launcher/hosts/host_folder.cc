@@ -90,21 +90,34 @@ wire::Offer HostFolder::examine_disks() {
                            " has data, but no manifest on any host that answers tells of it");
     offer.add_workers(worker.name);
   }
-  // Only a machine's first worker has recorded the last commit for certain.
-  const auto is_damaged = [](const DiskSummary& disk) { return !disk.damage().empty(); };
-  const auto is_behind = [epoch = mark_.marked_epoch()](const DiskSummary& disk) {
-    return disk.committed().commit().epoch() < epoch;
-  };
-  if (offer.disks(0).store() == 0 || std::ranges::any_of(offer.disks(), is_damaged) ||
-      std::ranges::all_of(offer.disks(), is_behind)) {
+  if (!are_as_marked(offer)) {
     marking_.clear();
     mark_.erase();
+  }
+  for (const Settings& worker : workers_) {
+    if (!is_marked() || !PositionMark::read(worker.data_folder))
+      PositionMark::reset(worker.data_folder);
   }
   offer.set_is_marked(is_marked());
   offer.set_folder_place(workers_.front().folder_place);
   offer.set_launch(workers_.front().launch);
   *offer.mutable_command() = purpose_of(workers_.front()).command();
   return offer;
+}
+
+/// The host's word is that of its foremost disk, so only that one must be as far as any has been.
+bool HostFolder::are_as_marked(const wire::Offer& offer) const {
+  DiskPosition found, marked;
+  for (int index = 0; index < offer.disks_size(); ++index) {
+    const DiskSummary& disk = offer.disks(index);
+    const std::optional<DiskPosition> mark = PositionMark::read(workers_[index].data_folder);
+    const bool is_empty = disk.store() == 0;
+    if (!disk.damage().empty() || (is_empty ? index == 0 : !mark)) return false;
+    marked = std::max(marked, mark.value_or(DiskPosition()));
+    found = std::max(found, {disk.ledger().incarnation().number(), disk.ledger().generation(),
+                             disk.committed().commit().epoch(), disk.has_under_way()});
+  }
+  return found >= marked;
 }
 
 void HostFolder::note_caught_up() {

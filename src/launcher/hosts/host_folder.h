@@ -55,6 +55,7 @@ class HostFolder {
   PointInHistory empty_since() const;
 
  private:
+  bool are_as_marked(const wire::Offer& offer) const;
   Task<> keep_marking();
 
   Loop& loop_;

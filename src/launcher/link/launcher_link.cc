@@ -42,17 +42,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, interval, keep, b
 
 // Everything but the secret and the command's words. These have variables of their own, so that the
 // settings' variable is safe to print.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, checkpoint, name, machine, launch, command, inputs,
-                                   listed_hosts, expected_workers, start_order, expected_machines,
-                                   start, spares_saved_run, only_reads, is_search, earlier_launches,
-                                   data_folder, folder_place, shared_disk, ledger_folder,
-                                   etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
-                                   etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls,
-                                   cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
-                                   machine_sharing, scrub_bytes_per_s, failure_timeout,
-                                   save_interval, start_timeout, unavailable_timeout,
-                                   leaves_two_copies, ask_after_epoch, is_marked, has_opening,
-                                   job_began_at, ended_processes, adapts_timeouts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
+    Settings, checkpoint, name, machine, rack, is_rack_a_hint, launch, command, inputs,
+    listed_hosts, expected_workers, start_order, expected_machines, start, spares_saved_run,
+    only_reads, is_search, earlier_launches, data_folder, folder_place, shared_disk, ledger_folder,
+    etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url, etcd_ca_file, etcd_cert_file,
+    etcd_key_file, host, port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
+    machine_sharing, scrub_bytes_per_s, failure_timeout, save_interval, start_timeout,
+    unavailable_timeout, leaves_two_copies, ask_after_epoch, is_marked, has_opening, job_began_at,
+    ended_processes, adapts_timeouts)
 
 namespace {
 

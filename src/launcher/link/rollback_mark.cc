@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kMarkFile = "launcher.mark";
-constexpr const char* kEpochSuffix = ".epoch";
+constexpr const char* kUnmarkedFile = "launcher.unmarked";
 /// A mark whose folder is missing is kept this long, since the folder may only be unmounted, or be
 /// in another launcher's container.
 constexpr auto kOrphanAfter = std::chrono::hours(24);
@@ -45,7 +45,7 @@ bool overwrite(const fs::path& path, std::string_view text) {
 }
 
 /// The path in /dev/shm of a mark of the folder. Empty if there is no safe place.
-fs::path place_in_memory(const fs::path& folder, std::string_view suffix = "") {
+fs::path place_in_memory(const fs::path& folder) {
   // Another user who had made this folder first could forge marks.
   const fs::path marks = fmt::format("/dev/shm/epocharray-{}", geteuid());
   mkdir(marks.c_str(), S_IRWXU);
@@ -54,8 +54,7 @@ fs::path place_in_memory(const fs::path& folder, std::string_view suffix = "") {
       status.st_uid != geteuid()) {
     return {};
   }
-  return marks /
-         fmt::format("{:08x}{}", checksum(std::as_bytes(std::span(folder.native()))), suffix);
+  return marks / fmt::format("{:08x}", checksum(std::as_bytes(std::span(folder.native()))));
 }
 
 void remove_orphans(const fs::path& marks) {
@@ -66,6 +65,12 @@ void remove_orphans(const fs::path& marks) {
     if (is_old && !ignored && !fs::exists(read_mark(mark).folder, ignored))
       fs::remove(mark, ignored);
   }
+}
+
+/// Its length is the same for all positions, so rewriting a mark needs no room.
+std::string text_of(const fs::path& data_folder, DiskPosition at) {
+  return fmt::format("{}\n{:020} {:020} {:020} {:d}\n", data_folder.string(), at.opening,
+                     at.generation, at.epoch, at.has_prepared_next);
 }
 
 }  // namespace
@@ -102,14 +107,36 @@ void RollbackMark::advance() try {
 
 void RollbackMark::erase() const { unlink(in_memory_.c_str()); }
 
-uint64_t RollbackMark::marked_epoch() const {
-  return read_mark(place_in_memory(folder_, kEpochSuffix)).counter;
+std::optional<DiskPosition> PositionMark::read(const fs::path& data_folder) {
+  if (access((data_folder.parent_path() / kUnmarkedFile).c_str(), F_OK) == 0) return std::nullopt;
+  std::ifstream file(place_in_memory(data_folder));
+  std::string folder(data_folder.native().size(), '\0');
+  DiskPosition at;
+  file.read(folder.data(), std::ssize(folder));
+  file >> at.opening >> at.generation >> at.epoch >> at.has_prepared_next;
+  return file && folder == data_folder.native() ? std::optional(at) : std::nullopt;
 }
 
-void mark_epoch(const fs::path& data_folder, uint64_t epoch) {
-  const fs::path folder = data_folder.parent_path();
-  overwrite(place_in_memory(folder, kEpochSuffix),
-            fmt::format("{}\n{:020}\n", folder.string(), epoch));
+void PositionMark::reset(const fs::path& data_folder) {
+  const fs::path mark = place_in_memory(data_folder);
+  if (!overwrite(mark, text_of(data_folder, {}))) unlink(mark.c_str());
+  unlink((data_folder.parent_path() / kUnmarkedFile).c_str());
+}
+
+PositionMark::PositionMark(const fs::path& data_folder)
+    : data_folder_(data_folder),
+      file_(open(place_in_memory(data_folder).c_str(), O_WRONLY | O_CLOEXEC)),
+      position_(read(data_folder).value_or(DiskPosition())) {
+  const fs::path note = data_folder.parent_path() / kUnmarkedFile;
+  if (!file_ && !overwrite(note, "")) throw_errno("create", note);
+}
+
+void PositionMark::advance(DiskPosition position) {
+  if (!file_ || position <= position_) return;
+  const std::string text = text_of(data_folder_, position);
+  if (pwrite(file_.get(), text.data(), text.size(), 0) != std::ssize(text))
+    throw_errno("write the mark of", data_folder_);
+  position_ = position;
 }
 
 }  // namespace epocharray

@@ -3,11 +3,15 @@
 // Nothing on a disk can show that. So while a job runs, its launcher keeps incrementing a counter,
 // both in that folder and in the host's memory, and the next launcher compares the two. After a
 // reboot there is nothing to compare, which is always safe: an opening then needs more witnesses.
-// A worker's folder may be put back by itself, so workers keep their last epoch in memory too.
+// A worker's folder may be put back by itself, so workers keep their disk's position in memory too.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+
+#include "base/disk_position.h"
+#include "base/files.h"
 
 namespace epocharray {
 
@@ -20,8 +24,6 @@ class RollbackMark {
   bool matches() const;
   void advance();
   void erase() const;
-  /// That of the last `mark_epoch` for a worker in the folder, or 0.
-  uint64_t marked_epoch() const;
 
  private:
   const std::filesystem::path folder_;
@@ -30,7 +32,25 @@ class RollbackMark {
   uint64_t counter_;
 };
 
-/// For a worker whose host has recorded the commit of `epoch`. It touches no disk.
-void mark_epoch(const std::filesystem::path& data_folder, uint64_t epoch);
+/// The furthest position of one worker's disk, in the host's memory. Only a launcher creates the
+/// mark, so a worker that has another /dev/shm, as in a container, finds none. That worker leaves a
+/// note in the host's folder instead, after which no mark there counts.
+class PositionMark {
+ public:
+  /// For a launcher whose workers have all ended. `read` gives nothing unless the mark is there,
+  /// and every worker has kept its own since `reset`.
+  static std::optional<DiskPosition> read(const std::filesystem::path& data_folder);
+  static void reset(const std::filesystem::path& data_folder);
+
+  /// For the worker, before it changes its disk. Throws if it has to leave the note, and can't.
+  explicit PositionMark(const std::filesystem::path& data_folder);
+  /// It touches no disk, and never takes the mark back.
+  void advance(DiskPosition position);
+
+ private:
+  const std::filesystem::path data_folder_;
+  const Descriptor file_;
+  DiskPosition position_;
+};
 
 }  // namespace epocharray

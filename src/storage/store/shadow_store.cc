@@ -69,6 +69,7 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
     : loop_(loop),
       counters_(options.counters),
       watch_period_(options.watch_period),
+      on_commit_recorded_(options.on_commit_recorded),
       page_index_(options.table_bytes, std::max(options.table_bytes, kLeastPageIndexBytes)),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout, options.counters),

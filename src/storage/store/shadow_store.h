@@ -66,7 +66,10 @@ class ShadowStore final : public Store {
   Task<> quiesce() override { return recorder_.quiesce(); }
   void commit() override;
   void adopt_commit() override { recorder_.adopt_commit(); }
-  Task<> record_commit() override { return recorder_.record_commit(); }
+  Task<> record_commit() override {
+    co_await recorder_.record_commit();
+    on_commit_recorded_();
+  }
   void rollback() override;
   Task<> give_back_space() override;
   Task<ManifestCheck> check_manifest_record() override { return recorder_.check_next_record(); }
@@ -139,6 +142,7 @@ class ShadowStore final : public Store {
   Loop& loop_;
   Counters* counters_;
   Duration watch_period_;
+  std::function<void()> on_commit_recorded_;
   Contents contents_;
   std::string damage_;
   /// The files that `load` found may have saved data of which the manifest no longer tells.

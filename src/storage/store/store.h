@@ -51,6 +51,8 @@ class Store {
     /// to throw it in: the hung requests of cancelled tasks can hold all the buffers that new tasks
     /// are waiting for.
     std::function<void(const DiskFailure&)> on_failure = nullptr;
+    /// Called just before each `record_commit` returns.
+    std::function<void()> on_commit_recorded = [] {};
     /// If given, the bytes of encoded blocks that are read and written are counted here.
     Counters* counters = nullptr;
     /// How often to look whether the files were removed or truncated. Zero leaves it to `prepare`.

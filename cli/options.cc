@@ -1,5 +1,6 @@
 #include "options.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -31,6 +32,14 @@ CLI::Validator above_zero() {
 
 CLI::Validator not_negative() {
   return refuse_numbers([](double number) { return !(number >= 0); }, "zero or more");
+}
+
+CLI::Validator is_name() {
+  const auto complaint = [](const std::string& name) {
+    const bool is_fit = name.size() <= 100 && std::ranges::all_of(name, absl::ascii_isgraph);
+    return is_fit ? "" : "a name has up to 100 letters, digits and punctuation marks of ASCII";
+  };
+  return not_empty() & CLI::Validator(complaint, "");
 }
 
 CLI::Validator not_empty() {

@@ -32,6 +32,8 @@ CLI::Validator above_zero();
 CLI::Validator not_negative();
 /// For a --dir. An unset variable of a script must not stand for a temporary store.
 CLI::Validator not_empty();
+/// Of a run or a rack.
+CLI::Validator is_name();
 
 /// Takes a number above zero.
 template <class Number>

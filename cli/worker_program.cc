@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -49,14 +48,6 @@ void add_start_options(CLI::App& app, Start& start) {
       ->excludes(resume, changed);
 }
 
-CLI::Validator is_name_of_run() {
-  const auto complaint = [](const std::string& name) {
-    const bool is_fit = name.size() <= 100 && std::ranges::all_of(name, absl::ascii_isgraph);
-    return is_fit ? "" : "a name has up to 100 letters, digits and punctuation marks of ASCII";
-  };
-  return {complaint, ""};
-}
-
 void add_worker_settings(CLI::App& app, Settings& worker) {
   add_size_option(app, "--cache", worker.cache_bytes, "Memory for each worker's cache");
   add_size_option(app, "--disk", worker.disk_bytes, "Each worker's quota on its disk");
@@ -69,7 +60,7 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   app.add_option("--threads", worker.threads, "Compute threads in each worker");
   app.add_option("--run", worker.command.name,
                  "The run's name. Its hosts may then differ in their variables and wrappers")
-      ->check(not_empty() & is_name_of_run())
+      ->check(is_name())
       ->type_name("NAME");
   add_start_options(app, worker.start);
   // This hides the data from whoever sees the packets, and works through a NAT. It is off for its

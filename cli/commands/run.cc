@@ -39,6 +39,11 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
   app.option_defaults()->group(kSeveralHosts);
   app.add_option("--hosts", hosts.hosts, "Such as a,b,node[01-16]; srun and mpirun know them");
   app.add_option("--host", hosts.self, "This host; one that is not listed joins the running job");
+  app.add_option("--rack", worker.rack,
+                 "This host's rack; two copies never share one while there is another. Under srun "
+                 "it comes from Slurm's topology")
+      ->check(is_name())
+      ->type_name("NAME");
   app.add_option("--workers-per-host", hosts.workers_per_host, "1 if not given")
       ->check(CLI::Range(1, kMaxWorkers).description(""));
   app.add_option("--secret-file", hosts.secret_file,
@@ -88,6 +93,10 @@ int run_among_hosts(const HostOptions& given, JobOptions options) {
   }
   for (const std::string& url : options.worker.etcd_endpoints) Url::parse(url);
   options.worker.secret = read_secret(given.secret_file);
+  if (options.worker.rack.empty()) {
+    options.worker.rack = rack_from_scheduler();
+    options.worker.is_rack_a_hint = !options.worker.rack.empty();
+  }
   options.workers = given.workers_per_host;
   return run_on_host(list, std::move(options));
 }

@@ -13,14 +13,13 @@ std::vector<WorkerId> whom_to_ask(const Roster& roster, WorkerId self,
                                   const wire::LedgerRecord& record) {
   const std::optional<WorkerId> parent = roster.parent(self);
   if (!parent && roster.machines() == 1) return {};
-  std::vector asked{parent ? *parent : roster.members_on(1).front().id};
+  std::vector asked{parent ? *parent : roster.members_on(roster.machines_to_ask(0)[0]).front().id};
   if (roster.place_on_machine(self) != 0 || !needs_quorums(record)) return asked;
   // A disk is not put back under a running worker, so every member counts as marked.
   const Quorums quorums(machines_of_members(record));
   MachineNames machines{roster.machine_name(self), roster.machine_name(asked.front())};
-  for (int step = 1; !quorums.is_quorum(machines, machines); ++step) {
-    EA_CHECK(step < roster.machines());
-    const int machine = (roster.member(self).machine + step) % roster.machines();
+  for (const int machine : roster.machines_to_ask(roster.member(self).machine)) {
+    if (quorums.is_quorum(machines, machines)) break;
     const WorkerId worker = roster.members_on(machine).front().id;
     if (machines.insert(roster.machine_name(worker)).second) asked.push_back(worker);
   }

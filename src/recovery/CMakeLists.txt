@@ -1,5 +1,5 @@
 ea_library(recovery
-  SOURCES block_report.cc catch_up.cc down_replicas.cc draining.cc repairer.cc scrubber.cc
+  SOURCES block_report.cc catch_up.cc down_replicas.cc draining.cc margin.cc repairer.cc scrubber.cc
   DEPENDS ea_fetch ea_membership ea_metadata)
 
 ea_library(reopen

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/malformed.h"
+#include "rpc/racks.h"
 
 namespace epocharray {
 namespace {
@@ -59,6 +62,27 @@ Roster::Roster(const wire::LedgerRecord& record)
   }
   machine_starts_.push_back(size());
   fan_out_across_machines_ = fan_out_across(machines());
+  lay_out_racks(record);
+}
+
+void Roster::lay_out_racks(const wire::LedgerRecord& record) {
+  const MachineList staying = machines_of_members(record);
+  racks_ = group_by_rack(staying);
+  if (racks() == 1) racks_.clear();
+  for (int machine = racks_.empty() ? 0 : staying.size(); machine < machines(); ++machine)
+    racks_.push_back({machine});
+  rack_of_machine_.resize(machines());
+  machine_starts_by_rack_.resize(machines());
+  rack_starts_.push_back(0);
+  for (int rack = 0; rack < racks(); ++rack) {
+    for (const int machine : racks_[rack]) {
+      rack_of_machine_[machine] = rack;
+      machine_starts_by_rack_[machine] = static_cast<int>(by_rack_.size());
+      for (const Member& member : members_on(machine)) by_rack_.push_back(member.id);
+    }
+    rack_starts_.push_back(static_cast<int>(by_rack_.size()));
+    if (racks_[rack].size() > 1 && 2 * workers_in_rack(rack) >= stayers_) rack_with_half_ = rack;
+  }
 }
 
 bool Roster::same_host(WorkerId a, WorkerId b) const {
@@ -93,19 +117,37 @@ std::vector<WorkerId> Roster::children(WorkerId id) const {
 
 std::vector<WorkerId> Roster::partners(WorkerId id) const {
   if (is_leaving(id)) return {};
-  const int machine = member(id).machine;
-  const int after = machine_starts_[machine + 1];
-  const int elsewhere = stayers_ - (after - machine_starts_[machine]);
+  const int rack = rack_of(id);
+  // The backups of a rack with half of the workers give the others their share already.
+  const bool is_confined = rack_with_half_.value_or(rack) != rack;
+  const int first = rack_starts_[is_confined ? *rack_with_half_ : rack + 1];
+  const int elsewhere =
+      is_confined ? workers_in_rack(*rack_with_half_) : stayers_ - workers_in_rack(rack);
   const int count = elsewhere <= kMaxPartners ? elsewhere : kPartners;
-  // Take even steps through the other machines' workers, shifted by this worker's index on its own
-  // machine, so that every worker is the partner of about equally many.
-  const int place = rank_of(id) - machine_starts_[machine];
+  // Take even steps through the other racks' workers, shifted by this worker's index in its own
+  // rack, so that every worker is the partner of about equally many.
+  const int place =
+      machine_starts_by_rack_[member(id).machine] - rack_starts_[rack] + place_on_machine(id);
   std::vector<WorkerId> partners;
   for (int step = 0; step < count; ++step) {
     const int offset = (place + step * elsewhere / count) % elsewhere;
-    partners.push_back(members_[(after + offset) % stayers_].id);
+    partners.push_back(by_rack_[(first + offset) % stayers_]);
   }
   return partners;
+}
+
+std::vector<int> Roster::machines_to_ask(int machine) const {
+  const int own = rack_of_machine_[machine];
+  const size_t place = std::ranges::find(racks_[own], machine) - racks_[own].begin();
+  std::vector<int> others;
+  for (size_t round = 0; std::ssize(others) + 1 < machines(); ++round) {
+    for (int step = 1; step <= racks(); ++step) {
+      const std::vector<int>& rack = racks_[(own + step) % racks()];
+      const int other = rack[(place + round) % rack.size()];
+      if (round < rack.size() && other != machine) others.push_back(other);
+    }
+  }
+  return others;
 }
 
 std::vector<bool> Roster::partner_machines(int machine) const {

@@ -45,6 +45,11 @@ class Roster {
   int rank_of(WorkerId id) const { return raw(id) < ranks_.size() ? ranks_[raw(id)] : -1; }
   bool contains(WorkerId id) const { return rank_of(id) >= 0; }
   bool same_machine(WorkerId a, WorkerId b) const { return member(a).machine == member(b).machine; }
+  /// The two copies of a block are in different racks. A machine counts as a rack if it has none,
+  /// if it is leaving, or if all machines share one.
+  int racks() const { return static_cast<int>(racks_.size()); }
+  int rack_of(WorkerId id) const { return rack_of_machine_[member(id).machine]; }
+  bool same_rack(WorkerId a, WorkerId b) const { return rack_of(a) == rack_of(b); }
   /// Also true of workers whose machines are simulated on one host, and so need no network.
   bool same_host(WorkerId a, WorkerId b) const;
   std::span<const Member> members_on(int machine) const {
@@ -71,18 +76,31 @@ class Roster {
   std::optional<WorkerId> parent(WorkerId id) const;
   std::vector<WorkerId> children(WorkerId id) const;
 
-  /// An owner's *partners* are the workers that may get its backups. There are at most 32, all on
-  /// other machines, and none is leaving.
+  /// An owner's *partners* are the workers that may get its backups. There are at most 32, all in
+  /// other racks, and none is leaving.
   std::vector<WorkerId> partners(WorkerId id) const;
   /// For each machine, whether a worker there and one on this machine are partners, either way.
   std::vector<bool> partner_machines(int machine) const;
+  /// All other machines, from one rack after another, so that the first few make a quorum with this
+  /// one. The machines of a rack begin with different ones.
+  std::vector<int> machines_to_ask(int machine) const;
 
  private:
+  void lay_out_racks(const wire::LedgerRecord& record);
+  int workers_in_rack(int rack) const { return rack_starts_[rack + 1] - rack_starts_[rack]; }
+
   std::vector<wire::Identity> identities_;
   std::vector<Member> members_;
   std::vector<int> ranks_;
   std::vector<int> machine_starts_;
   int stayers_ = 0;
+  std::vector<std::vector<int>> racks_;  // The machines of each.
+  std::vector<int> rack_of_machine_;
+  // The members, rack by rack, and where each rack and each machine begin among them.
+  std::vector<WorkerId> by_rack_;
+  std::vector<int> rack_starts_;
+  std::vector<int> machine_starts_by_rack_;
+  std::optional<int> rack_with_half_;  // Of the workers, or more.
   int fan_out_across_machines_ = 1;
 };
 

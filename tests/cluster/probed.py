@@ -14,11 +14,11 @@ class Probed:
         self.hosts, self._stop_file = hosts, folder / "stop"
         self.launchers, self._all_launchers = {}, []
 
-    def launch(self, *which, among=None, options=(), failure_timeout_s=1):
+    def launch(self, *which, among=None, options=(), failure_timeout_s=1, env=None):
         for host in which:
             self.launchers[host] = self.hosts.launch(
                 host, "--failure-timeout", failure_timeout_s, *options, *self._OPTIONS, "--",
-                *self.wrapper, self._PROGRAM, self._stop_file, among=among)
+                *self.wrapper, self._PROGRAM, self._stop_file, among=among, env=env)
             self._all_launchers.append(self.launchers[host])
 
     def destroy(self, host):

@@ -37,8 +37,8 @@ void Lease::choose_other_machines() {
   const Roster& roster = peers_.roster();
   const int own = roster.member(peers_.self()).machine;
   std::vector<WorkerId> next;
-  for (int step = 1; step < roster.machines(); ++step)
-    next.push_back(roster.members_on((own + step) % roster.machines()).front().id);
+  for (const int machine : roster.machines_to_ask(own))
+    next.push_back(roster.members_on(machine).front().id);
   std::ranges::stable_partition(next, [&](WorkerId worker) {
     return !first_quorums_ || first_quorums_->contains(roster.machine_name(worker));
   });

@@ -68,6 +68,8 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.set_generation(ledger_.record().generation());
   registration.mutable_identity()->set_name(settings.name);
   registration.mutable_identity()->set_machine(settings.machine);
+  registration.mutable_identity()->set_rack(settings.rack);
+  registration.mutable_identity()->set_is_rack_a_hint(settings.is_rack_a_hint);
   registration.mutable_identity()->set_folder_place(settings.folder_place);
   registration.mutable_member()->set_address(network_.address());
   registration.mutable_member()->set_process(process_);

@@ -31,15 +31,16 @@ class Layout::Holdings {
   Holdings(const wire::BlockReport& block_report, const Roster& roster, const OwnershipMap& map)
       : roster_(roster),
         missing_(roster.size(), RunReader({})),
-        machine_if_complete_(size_t{UINT16_MAX} + 1, kIncomplete) {
+        rack_if_complete_(size_t{UINT16_MAX} + 1, kIncomplete) {
     for (const Roster::Member& member : roster.members()) {
-      if (!roster.is_leaving(member.id)) machine_if_complete_[raw(member.id)] = member.machine;
+      if (!roster.is_leaving(member.id))
+        rack_if_complete_[raw(member.id)] = roster.rack_of(member.id);
     }
     for (const wire::BlockReport::Holding& holding : block_report.holdings()) {
       const WorkerId worker{static_cast<uint16_t>(holding.worker())};
       if (!roster.contains(worker)) throw Malformed("block report");
       missing_[roster.rank_of(worker)] = RunReader(holding.missing());
-      if (!holding.missing().empty()) machine_if_complete_[raw(worker)] = kIncomplete;
+      if (!holding.missing().empty()) rack_if_complete_[raw(worker)] = kIncomplete;
       for (RunReader runs(holding.extra()); runs.peek(); runs.skip_to(runs.peek()->end)) {
         map.for_each([&](ExtentId extent, Placement) { extra_[extent].push_back(worker); },
                      ExtentId{runs.peek()->begin}, ExtentId{runs.peek()->end});
@@ -47,11 +48,11 @@ class Layout::Holdings {
     }
   }
 
-  /// A quick test that most extents pass: both replicas are members on different machines, their
+  /// A quick test that most extents pass: both replicas are members in different racks, their
   /// disks lack nothing, and nobody else has a copy.
   bool is_plainly_sound(ExtentId extent, Placement placement) const {
-    const int owner = machine_if_complete_[raw(placement.owner)];
-    const int backup = machine_if_complete_[raw(placement.backup)];
+    const int owner = rack_if_complete_[raw(placement.owner)];
+    const int backup = rack_if_complete_[raw(placement.backup)];
     return owner != kIncomplete && backup != kIncomplete && owner != backup &&
            (extra_.empty() || !extra_.contains(extent));
   }
@@ -78,8 +79,8 @@ class Layout::Holdings {
   static constexpr int kIncomplete = -1;
 
   const Roster& roster_;
-  std::vector<RunReader> missing_;        // By rank.
-  std::vector<int> machine_if_complete_;  // By id.
+  std::vector<RunReader> missing_;     // By rank.
+  std::vector<int> rack_if_complete_;  // By id.
   absl::flat_hash_map<ExtentId, Workers> extra_;
 };
 
@@ -113,7 +114,7 @@ std::string Layout::describe_loss(std::string_view records) const {
 bool Layout::is_safe(Placement placement) const {
   if (!roster_.contains(placement.owner)) return false;
   return copies_ == 1 || (roster_.contains(placement.backup) &&
-                          !roster_.same_machine(placement.owner, placement.backup));
+                          !roster_.same_rack(placement.owner, placement.backup));
 }
 
 void Layout::forget_amendments() {
@@ -226,7 +227,7 @@ Placement Layout::restore_copies(ExtentId extent, Placement placement,
   if (copies_ == 1 || roster_.machines() == 1) return {survivor};
   const auto is_elsewhere = [&](WorkerId worker) {
     return roster_.contains(worker) && !roster_.is_leaving(worker) &&
-           !roster_.same_machine(worker, survivor);
+           !roster_.same_rack(worker, survivor);
   };
 
   // The best choice for the second replica is a worker that has a copy already. Next best is the

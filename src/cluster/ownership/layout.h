@@ -73,7 +73,7 @@ class Layout {
   int64_t owned(WorkerId worker) const {
     return committed_.tally().owned(worker) + replaced_.owned(worker);
   }
-  /// Whether the replicas are members, and on as many machines as the store keeps copies.
+  /// Whether the replicas are members, and in as many racks as the store keeps copies.
   bool is_safe(Placement placement) const;
   uint32_t copies() const { return copies_; }
   const Roster& roster() const { return roster_; }

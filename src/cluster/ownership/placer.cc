@@ -62,7 +62,7 @@ Placement Placer::choose(WorkerId preferred, WorkerId reader, ExtentId extent) {
 /// whose simultaneous loss loses data.
 bool Placer::may_back_up(WorkerId owner, bool is_asked) {
   if (layout_.copies() == 1 || !takes_copies()) return false;
-  if (is_asked) return !layout_.roster().same_machine(owner, self_);
+  if (is_asked) return !layout_.roster().same_rack(owner, self_);
   return shares_data_with(layout_.roster().member(owner).machine);
 }
 
@@ -127,7 +127,7 @@ WorkerId Placer::lighter_of_two() {
 /// evenly.
 WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
   const Roster& roster = layout_.roster();
-  if (layout_.copies() == 1 || reader == WorkerId::none || roster.same_machine(owner, reader)) {
+  if (layout_.copies() == 1 || reader == WorkerId::none || roster.same_rack(owner, reader)) {
     return WorkerId::none;
   }
   const std::vector<WorkerId> partners = roster.partners(owner);

@@ -100,6 +100,8 @@ wire::Offer HostFolder::examine_disks() {
   }
   offer.set_is_marked(is_marked());
   offer.set_folder_place(workers_.front().folder_place);
+  offer.set_rack(workers_.front().rack);
+  offer.set_is_rack_a_hint(workers_.front().is_rack_a_hint);
   offer.set_launch(workers_.front().launch);
   *offer.mutable_command() = purpose_of(workers_.front()).command();
   return offer;

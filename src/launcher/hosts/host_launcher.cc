@@ -120,6 +120,7 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
   return {
       .hosts = hosts.hosts,
       .self = hosts.self,
+      .rack = options.worker.rack,
       .job = identify_job(hosts, options),
       .at_site = !options.worker.etcd_endpoints.empty(),
       .may_be_new = options.may_be_new,

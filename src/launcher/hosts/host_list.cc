@@ -130,6 +130,18 @@ std::vector<std::string> hosts_from_scheduler() {
   throw UsageError("--hosts is needed, except under Slurm's srun or Open MPI's mpirun");
 }
 
+std::string rack_from_scheduler() {
+  // Such as "top.leaf3.node17" and "switch.switch.node". A node's name may have dots of its own.
+  const char* address = getenv("SLURM_TOPOLOGY_ADDR");
+  const char* pattern = getenv("SLURM_TOPOLOGY_ADDR_PATTERN");
+  if (address == nullptr || pattern == nullptr) return "";
+  std::vector<std::string> names;
+  boost::split(names, std::string(address), boost::is_any_of("."));
+  const size_t levels = std::ranges::count(std::string_view(pattern), '.');
+  if (levels == 0 || levels >= names.size()) return "";
+  return boost::all(names[levels - 1], boost::is_from_range('!', '~')) ? names[levels - 1] : "";
+}
+
 std::string find_own_host(const std::vector<std::string>& hosts) {
   const std::string full_name = ip::host_name();
   const char* slurm_name = getenv("SLURMD_NODENAME");

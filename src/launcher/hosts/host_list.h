@@ -35,6 +35,9 @@ std::vector<std::string> expand_hosts(std::string_view text);
 /// The hosts of the mpirun or Slurm job that started this process. Throws UsageError if none did.
 std::vector<std::string> hosts_from_scheduler();
 
+/// The switch or block above this node in Slurm's topology. Empty if there is none.
+std::string rack_from_scheduler();
+
 /// The one of `hosts` that is this host, by name or else by address. Throws UsageError.
 std::string find_own_host(const std::vector<std::string>& hosts);
 

@@ -15,7 +15,7 @@ namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
                                    has_compared_folders)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, job, order, state, store,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, rack, launcher, job, order, state, store,
                                    binding, member, offer_id, offer, listed, empty_since, proposal,
                                    promised, obstacle, has_failed, busy, is_at_work, lacks_ledger,
                                    generation, epoch, is_welcome, job_is_over, is_leaving, age_ms,
@@ -289,7 +289,8 @@ Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, wire::Led
       const EtcdApi::Probe probe = co_await local_etcd(0).probe();
       binding.ledger = probe.ledger;
       binding.member_id = probe.member_id;
-      binding.members.push_back({.id = binding.member_id, .host = hosts_.self});
+      binding.members.push_back(
+          {.id = binding.member_id, .host = hosts_.self, .rack = settings_.rack});
       member_->note_healthy();
     } catch (const std::runtime_error&) {
       // It is still starting.

@@ -11,18 +11,27 @@
 
 namespace epocharray {
 
+constexpr int kMostVoters = 5;
+
 /// How many voters the ledger should have: one for each host, up to five. Two hosts get one voter,
 /// since two voters would be less safe than one. Four voters survive no more losses than three, but
 /// a silent one of four can be removed without any risk.
-inline int wanted_voters(int hosts) { return hosts < 3 ? 1 : std::min(hosts, 5); }
+inline int wanted_voters(int hosts) { return hosts < 3 ? 1 : std::min(hosts, kMostVoters); }
 
 struct EtcdMember {
   uint64_t id = 0;
   std::string host;
   /// It is catching up, and has no vote yet.
   bool learner = false;
+  /// As its launcher has told the controller. etcd itself does not know it.
+  std::string rack;
   bool operator==(const EtcdMember&) const = default;
 };
+
+/// Hosts without a rack share none.
+inline int count_in_rack(const std::vector<EtcdMember>& members, const std::string& rack) {
+  return rack.empty() ? 0 : int(std::ranges::count(members, rack, &EtcdMember::rack));
+}
 
 struct ClusterStatus {
   std::vector<EtcdMember> members;
@@ -33,6 +42,8 @@ struct ClusterStatus {
   std::set<std::string> hosts_down;
   /// A voter is down or was removed, and a spare host is to take its place.
   bool replacing = false;
+  /// A voter is being moved out of a rack that has most of them.
+  bool spreading = false;
   /// The controller is changing the members, or is about to, and expects that to succeed.
   bool reconfiguring = false;
   /// The ledger was created with --new while some hosts were silent, and a majority of the hosts
@@ -61,6 +72,7 @@ struct StatusReading {
     // controller could not record. So the tolerance counts as one less for each such term.
     if (status.tolerance <= int64_t(term - status.term))
       return is_current() && !status.reconfiguring ? wants_machine : not_yet;
+    if (status.spreading) return growing;
     // A voter that is being replaced counts as healthy here, so that no commit waits after a first
     // loss.
     return status.healthy_voters + status.replacing < wanted_voters(machines) ? growing : enough;

@@ -19,6 +19,8 @@ constexpr Duration kBusyRoundPeriod = 20ms;
 /// would make commits wait needlessly.
 constexpr Duration kTimeToFollow = 1s;
 constexpr int kSparesWanted = 5;
+/// The search for spares in other racks may have to ask every host.
+constexpr Duration kRackSearchPeriod = 5s;
 constexpr int kHostsAskedAtOnce = 16;
 constexpr uint64_t kRevisionsKept = 100;
 
@@ -53,9 +55,10 @@ Task<bool> Controller::reconcile() {
   // The linearizable read comes first, so the list of members is at least as new as the status.
   const StatusReading last = co_await etcd_.read_status();
   if (last.term != setup_.term) co_return false;
-  const std::vector<EtcdMember> members = co_await etcd_.list_members();
+  std::vector<EtcdMember> members = co_await etcd_.list_members();
   const bool is_early = loop_.now() < began_ + kTimeToFollow;
   co_await refresh(hosts_of(members));
+  fill_in_racks(members, last.status);
   const auto has_yet_to_follow = [this](const EtcdMember& member) {
     return !member.learner && hosts_.contains(member.host) &&
            hosts_.at(member.host).member == MemberState::started;
@@ -77,6 +80,14 @@ Task<bool> Controller::reconcile() {
   co_return status_.tentative || status_.reconfiguring || status_.tolerance < 0;
 }
 
+void Controller::fill_in_racks(std::vector<EtcdMember>& members, const ClusterStatus& last) const {
+  for (EtcdMember& member : members) {
+    const auto known = std::ranges::find(last.members, member.host, &EtcdMember::host);
+    if (known != last.members.end()) member.rack = known->rack;
+    if (hosts_.contains(member.host)) member.rack = hosts_.at(member.host).rack;
+  }
+}
+
 void Controller::note_in_status(const Reconfiguration& change) {
   const bool is_voter_down = change.healthy_voters < change.voters;
   const bool removes_voter = change.step == Step::remove && !change.member.learner;
@@ -92,21 +103,25 @@ void Controller::note_in_status(const Reconfiguration& change) {
   }
   status_.replacing = is_replacing_ || (is_voter_down && !has_polled_hosts_);
   status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_likely_to_succeed);
+  status_.spreading = change.is_lopsided && status_.reconfiguring;
   status_.term = setup_.term;
 }
 
 /// Looking for spares has a task of its own, so hosts that are long gone don't delay the news that
 /// a voter is down.
 Task<> Controller::poll_hosts_forever() {
-  while (true) {
+  for (Time search_at = began_;;) {
+    const bool seeks_racks = !setup_.self.rack.empty() && loop_.now() >= search_at;
     const std::vector<std::string> hosts = setup_.known_hosts;
     for (auto next = hosts.begin(); next != hosts.end();) {
       const auto first = next;
       std::ranges::advance(next, kHostsAskedAtOnce, hosts.end());
       const std::vector<std::string> batch(first, next);
       co_await refresh(batch);
+      if (seeks_racks && !knows_enough_racks()) continue;
       if (!status_.tentative && std::ssize(find_spares()) >= kSparesWanted) break;
     }
+    if (seeks_racks) search_at = loop_.now() + kRackSearchPeriod;
     has_polled_hosts_ = true;
     co_await sleep(loop_, kIdleRoundPeriod);
   }
@@ -135,13 +150,16 @@ Reconfiguration Controller::plan() {
   for (const EtcdMember& member : status_.members) members.push_back(health_of(member));
   warn_of_broken_hosts(members);
   const Duration timeout = std::min(setup_.failure_timeout, kTimeToStart);
-  const Reconfiguration change = plan_reconfiguration(members, find_spares(), timeout);
-  if (change.step == Step::none && change.tolerance() > 0) failed_launchers_.clear();
+  const std::vector<std::string> spares = find_spares();
+  const Reconfiguration change = plan_reconfiguration(
+      members, spares, timeout, spares.empty() ? "" : hosts_.at(spares[0]).rack);
+  if (change.step == Step::none && change.tolerance() > 0 && !change.is_lopsided)
+    failed_launchers_.clear();
   return change;
 }
 
 MemberHealth Controller::health_of(const EtcdMember& member) {
-  MemberHealth health{member};
+  MemberHealth health{.member = member, .leads = member.host == setup_.self.host};
   if (const auto found = hosts_.find(member.host); found != hosts_.end()) {
     const LauncherStatus& host = found->second;
     health.is_leaving = host.is_leaving;
@@ -176,12 +194,26 @@ std::vector<std::string> Controller::find_spares() const {
       continue;
     spares.push_back(name);
   }
+  std::vector<EtcdMember> healthy = status_.members;
+  std::erase_if(healthy, [this](const EtcdMember& each) { return down_since_.contains(each.id); });
+  std::ranges::stable_sort(spares, {}, [&](const std::string& host) {
+    return count_in_rack(healthy, hosts_.at(host).rack);
+  });
   // A host that has yet to join may be unable to reach etcd.
   std::ranges::stable_partition(
       spares, [this](const std::string& host) { return hosts_.at(host).binding.ledger != 0; });
   std::ranges::stable_partition(
       spares, [this](const std::string& host) { return !has_failed_before(host); });
   return spares;
+}
+
+/// Whether the hosts that have answered could hold all voters and a replacement, two to a rack.
+bool Controller::knows_enough_racks() const {
+  std::map<std::string_view, int> in_rack;
+  int places = 0;
+  for (const auto& [name, host] : hosts_)
+    places += host.rack.empty() || 2 * ++in_rack[host.rack] < kMostVoters;
+  return places > kMostVoters;
 }
 
 /// The failure is held against one launcher process, so a restart gives that host another try.
@@ -254,6 +286,7 @@ Task<> Controller::carry_out(Reconfiguration change) {
   // that answered once more, and make the change only if the plan is still the same.
   std::vector<std::string> asked = hosts_of(status_.members);
   std::erase_if(asked, [this](const std::string& host) { return !hosts_.contains(host); });
+  if (change.step == Step::add && !setup_.self.rack.empty()) asked.push_back(change.member.host);
   co_await refresh(asked);
   if (plan() != change) co_return;
 

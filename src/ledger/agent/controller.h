@@ -30,6 +30,7 @@ class Controller {
   Task<> reconcile_forever();
   /// Returns whether a change is under way.
   Task<bool> reconcile();
+  void fill_in_racks(std::vector<EtcdMember>& members, const ClusterStatus& last) const;
   void note_in_status(const Reconfiguration& change);
   Task<> poll_hosts_forever();
   Task<> refresh(std::vector<std::string> hosts);
@@ -38,6 +39,7 @@ class Controller {
   Reconfiguration plan();
   MemberHealth health_of(const EtcdMember& member);
   std::vector<std::string> find_spares() const;
+  bool knows_enough_racks() const;
   bool has_failed_before(const std::string& name) const;
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;

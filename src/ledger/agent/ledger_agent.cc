@@ -59,6 +59,15 @@ const LauncherStatus* with_newest_ledger(const std::vector<LauncherStatus>& answ
   return newest;
 }
 
+/// Whether these are one host, or are all in a rack from which nobody answers.
+bool are_one_failure(const std::vector<EtcdMember>& silent,
+                     const std::vector<LauncherStatus>& answers) {
+  if (silent.size() <= 1) return !silent.empty();
+  const std::string& rack = silent.front().rack;
+  return count_in_rack(silent, rack) == std::ssize(silent) &&
+         std::ranges::count(answers, rack, &LauncherStatus::rack) == 0;
+}
+
 }  // namespace
 
 LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options options)
@@ -67,6 +76,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
       workers_(workers),
       options_(std::move(options)),
       self_{.host = options_.self,
+            .rack = options_.rack,
             .launcher = loop.random() | 1,
             .job = options_.job,
             .order =
@@ -476,15 +486,16 @@ bool LedgerAgent::is_out_of_everybodys_reach(const Answers& answers) const {
 }
 
 /// A member that has ended never comes back. A silent one may, and the store can't always be opened
-/// without its host. So a ledger is given up beside a silent host only if it can't do without it.
+/// without its host. So a ledger is given up beside a silent rack only if it can't do without it.
 bool LedgerAgent::is_beyond_hope(const Answers& answers) {
-  int voters = 0, silent = 0, ended = 0, healthy = 0;
+  int voters = 0, ended = 0, healthy = 0;
+  std::vector<EtcdMember> silent;
   for (const EtcdMember& member : self_.binding.members) {
     if (member.learner) continue;
     ++voters;
     const LauncherStatus* host = find_host(answers, member.host);
     if (host == nullptr) {
-      ++silent;
+      silent.push_back(member);
     } else if (host->binding.member_id != member.id || host->member == MemberState::none) {
       // A leaver's member was removed on purpose, and this list is older than that.
       host->is_leaving ? --voters : ++ended;
@@ -494,11 +505,13 @@ bool LedgerAgent::is_beyond_hope(const Answers& answers) {
   }
   if (ended > 0 && 2 * ended >= voters) return true;
   const Time now = loop_.now();
-  if (silent != 0 || 2 * healthy > voters) had_hope_at_ = now;
+  if (!silent.empty() || 2 * healthy > voters) had_hope_at_ = now;
   if (reading_ || now - read_at_ < options_.failure_timeout) return false;
   // All members are in reach, and still elect no leader.
   if (now - std::max(read_at_, had_hope_at_) >= kGrace + options_.failure_timeout) return true;
-  return silent == 1 && voters > 1 && answers.size() >= 2 && 2 * (ended + silent) >= voters;
+  // One voter is all that two hosts get. With more hosts, the ledger was lost before it had grown.
+  return are_one_failure(silent, answers) && (voters > 1 || options_.hosts.size() > 2) &&
+         answers.size() >= 2 && 2 * (ended + std::ssize(silent)) >= voters;
 }
 
 Task<> LedgerAgent::leave_ledger(std::string why) {

@@ -16,6 +16,7 @@ class LedgerAgent {
     /// The hosts of --hosts. `self` is not among them if it joins a job that is under way.
     std::vector<std::string> hosts;
     std::string self;
+    std::string rack;
     JobIdentity job;
     /// The ledger is in a site's etcd, so there are no members to look after.
     bool at_site = false;

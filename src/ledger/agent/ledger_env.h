@@ -36,7 +36,7 @@ enum class MemberState {
 struct Proposal {
   uint64_t id = 0;  ///< Random, since openings that were abandoned may share a number.
   uint64_t number = 0;
-  std::vector<std::string> witnesses;
+  std::map<std::string, std::string> witnesses;  ///< With their racks.
 };
 
 /// The ledger that a launcher belongs to.
@@ -73,6 +73,7 @@ using PointInHistory = std::pair<uint64_t, uint64_t>;
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
 struct LauncherStatus {
   std::string host;
+  std::string rack;
   /// A random number that names this launcher process.
   uint64_t launcher = 0;
   JobIdentity job;

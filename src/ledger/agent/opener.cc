@@ -50,7 +50,11 @@ wire::Offer Opener::offer(std::optional<size_t> whole_disk) const {
   for (const Proposal& each : record_.promises) {
     wire::Promise& promise = *offer.add_promises();
     promise.set_number(each.number);
-    for (const std::string& host : each.witnesses) promise.add_witnesses()->set_name(host);
+    for (const auto& [host, rack] : each.witnesses) {
+      wire::Machine& witness = *promise.add_witnesses();
+      witness.set_name(host);
+      witness.set_rack(rack);
+    }
   }
   return offer;
 }
@@ -59,7 +63,7 @@ void Opener::promise(const Proposal& proposal) {
   if (self_.offer_id == 0 || proposal.number <= record_.number) return;
   HostRecord promising = record_;
   promising.number = proposal.number;
-  if (std::ranges::count(proposal.witnesses, self_.host) != 0) {
+  if (proposal.witnesses.contains(self_.host)) {
     // A later promise to the same witnesses raises every doubt that an earlier one does.
     std::erase_if(promising.promises,
                   [&](const Proposal& each) { return each.witnesses == proposal.witnesses; });
@@ -130,7 +134,7 @@ Task<std::optional<Proposal>> Opener::propose(wire::LedgerRecord record) {
   EA_CHECK(self_.state == LauncherState::proposing);
   Proposal proposal{.id = loop_.random() | 1, .number = record.incarnation().number()};
   for (const wire::Machine& each : record.commit_machines())
-    proposal.witnesses.push_back(each.name());
+    proposal.witnesses[each.name()] = each.rack();
   promise(proposal);
   self_.proposal = proposal;
   const Finally end([this] { self_.proposal = {}; });

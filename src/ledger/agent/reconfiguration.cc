@@ -18,10 +18,43 @@ Step step_for_learner(const MemberHealth& learner, bool is_a_voter_down) {
   return learner.is_gone || learner.down_for >= limit ? Step::remove : Step::wait;
 }
 
+/// How the healthy voters lie in the racks.
+class Spread {
+ public:
+  explicit Spread(std::span<const MemberHealth> members) {
+    for (const MemberHealth& health : members) {
+      if (!health.member.learner && !health.down_for && !health.is_leaving)
+        voters_.push_back(health.member);
+    }
+    for (const MemberHealth& health : members) {
+      if (health.member.learner || health.down_for || health.leads) continue;
+      if (crowded_.id == 0 || count(health.member.rack) > count(crowded_.rack))
+        crowded_ = health.member;
+    }
+  }
+
+  /// One in the fullest rack, other than the leader.
+  const EtcdMember& crowded() const { return crowded_; }
+  bool has_one_too_many() const { return std::ssize(voters_) > kMostVoters; }
+  bool is_lopsided() const {
+    return std::ssize(voters_) >= kMostVoters && 2 * count(crowded_.rack) > kMostVoters;
+  }
+  bool gains_by(const std::string& rack) const {
+    return is_lopsided() && !has_one_too_many() && 2 * (count(rack) + 1) < kMostVoters;
+  }
+
+ private:
+  int count(const std::string& rack) const { return count_in_rack(voters_, rack); }
+
+  std::vector<EtcdMember> voters_;
+  EtcdMember crowded_;
+};
+
 }  // namespace
 
 Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
-                                     std::span<const std::string> spares, Duration timeout) {
+                                     std::span<const std::string> spares, Duration timeout,
+                                     const std::string& rack_of_spare) {
   int voters = 0, healthy = 0, staying = 0;
   const MemberHealth* leaver = nullptr;
   const MemberHealth* learner = nullptr;
@@ -35,15 +68,19 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
     if (!health.down_for && health.is_leaving) leaver = &health;
     if (health.down_for && (down == nullptr || is_worse(health, *down))) down = &health;
   }
+  const Spread spread(members);
   const auto next = [&](Step step, const EtcdMember& member = {}) {
-    return Reconfiguration{step, member, voters, healthy};
+    return Reconfiguration{step, member, voters, healthy, spread.is_lopsided()};
   };
   const int tolerance = next(Step::none).tolerance();
   // The ledger has a quorum, or there would be no controller. So if fewer voters seem healthy, our
   // information is wrong, and we change nothing.
   if (tolerance < 0) return next(Step::none);
 
-  const bool can_grow = staying < wanted_voters(staying + (learner != nullptr) + spares.size());
+  const bool can_spread = learner != nullptr ? spread.gains_by(learner->member.rack)
+                                             : !spares.empty() && spread.gains_by(rack_of_spare);
+  const bool can_grow =
+      can_spread || staying < wanted_voters(staying + (learner != nullptr) + spares.size());
   const bool may_remove = down != nullptr && (voters > 3 || down->is_gone || down->is_failing);
   const bool must_remove =
       may_remove && (down->is_gone || down->down_for >= timeout * (tolerance > 0 ? 3 : 1));
@@ -56,6 +93,7 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
   if (may_remove) return next(must_remove ? Step::remove : Step::wait, down->member);
   if (leaver != nullptr && down == nullptr && staying > 0 && (voters > 3 || !can_grow))
     return next(Step::remove, leaver->member);
+  if (spread.has_one_too_many()) return next(Step::remove, spread.crowded());
   return can_grow ? next(Step::add, {.host = spares[0]}) : next(Step::none);
 }
 

@@ -20,6 +20,7 @@ struct MemberHealth {
   bool is_failing = false;
   /// Its host is being drained.
   bool is_leaving = false;
+  bool leads = false;
 };
 
 struct Reconfiguration {
@@ -29,6 +30,8 @@ struct Reconfiguration {
   EtcdMember member;
   int voters = 0;
   int healthy_voters = 0;
+  /// The ledger has all of its voters, but one rack has most of them.
+  bool is_lopsided = false;
 
   /// How many more voters could be lost without losing the quorum.
   int tolerance() const { return healthy_voters - (voters / 2 + 1); }
@@ -43,7 +46,11 @@ struct Reconfiguration {
 /// A silent voter may only be paused. If it were removed from three, and another voter were then
 /// lost, the quorum would be gone for good. So it is removed only once a fourth has a vote. So is
 /// a voter that is leaving, unless no other host could take its place.
+///
+/// If a rack has three of five voters, and the first spare's rack has at most one, a sixth is added
+/// there, and then one of the three is removed.
 Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
-                                     std::span<const std::string> spares, Duration timeout);
+                                     std::span<const std::string> spares, Duration timeout,
+                                     const std::string& rack_of_spare = "");
 
 }  // namespace epocharray

@@ -18,25 +18,21 @@ MachineNames in_both(const MachineNames& one, const MachineNames& other) {
 }
 
 /// A machine that is left out looks for later commits only on the hosts that it knows of. Two
-/// members must be among those, since one may lose its disk.
+/// members must be among those, since one may lose its disk. Added hosts may have other lists.
 bool can_be_found(const MachineNames& members, const Quorums& commit,
                   const wire::LedgerRecord& record) {
   const MachineNames listed(record.listed_hosts().begin(), record.listed_hosts().end());
+  const bool has_listed_machine =
+      std::ranges::any_of(listed, [&](const std::string& host) { return commit.contains(host); });
   return std::ranges::count_if(members, [&](const std::string& machine) {
-           return commit.contains(machine) || listed.contains(machine);
+           return commit.contains(machine) || (has_listed_machine && listed.contains(machine));
          }) >= 2;
 }
 
 }  // namespace
 
 Quorums::Quorums(const MachineList& machines) {
-  std::set<std::string_view> racks;
-  size_t lone_machines = 0;
-  for (const wire::Machine& machine : machines) {
-    lone_machines += machine.rack().empty();
-    if (!machine.rack().empty()) racks.insert(machine.rack());
-  }
-  const bool counts_racks = racks.size() + lone_machines >= kFewestRacks;
+  const bool counts_racks = group_by_rack(machines).size() >= kFewestRacks;
   for (const wire::Machine& machine : machines)
     rack_of_[machine.name()] = counts_racks ? machine.rack() : "";
 }
@@ -90,6 +86,18 @@ bool Quorums::may_go_on(const MachineNames& members, const MachineNames& holders
   return is_quorum(holders, marked) || (without(members).empty() && is_all_but_one_rack(holders));
 }
 
+bool Quorums::outlast_any_rack(const MachineList& members) const {
+  MachineNames all;
+  for (const wire::Machine& machine : members) all.insert(machine.name());
+  const size_t spare = count_outside_fullest_rack(among(all));
+  return std::ranges::all_of(group_by_rack(members), [&](const std::vector<int>& rack) {
+    if (spare >= rack.size() + 2) return true;  // Spares hundreds of small racks the work below.
+    MachineNames left = all;
+    for (const int place : rack) left.erase(members[place].name());
+    return left.size() >= 2 && is_quorum(left, left);
+  });
+}
+
 bool Quorums::may_open(const Answers& answers) const {
   const MachineNames absent = without(answers.witnesses);
   if (!is_one_rack(absent)) return false;
@@ -98,16 +106,6 @@ bool Quorums::may_open(const Answers& answers) const {
   return is_sturdy(answers.witnesses) ||
          !is_one_rack(among(are_all_sound ? answers.witnesses : answers.marked)) ||
          (answers.are_complete && (absent.empty() || is_one_rack(answers.empty)));
-}
-
-MachineList machines_of_members(const wire::LedgerRecord& record) {
-  MachineList machines;
-  for (const wire::Member& member : record.members()) {
-    if (member.is_leaving()) continue;
-    const std::string& name = member_identity(record, member).machine();
-    if (machines.empty() || machines.rbegin()->name() != name) machines.Add()->set_name(name);
-  }
-  return machines;
 }
 
 std::string why_no_quorum(const wire::LedgerRecord& record) {

@@ -10,12 +10,11 @@
 #include <set>
 #include <string>
 
-#include "rpc/wire/records.pb.h"
+#include "rpc/racks.h"
 
 namespace epocharray {
 
 using MachineNames = std::set<std::string>;
-using MachineList = google::protobuf::RepeatedPtrField<wire::Machine>;
 
 /// The rules for the machines that made one commit. Other machines count for nothing.
 class Quorums {
@@ -33,6 +32,8 @@ class Quorums {
   /// Whether a generation of `members` may follow the commit.
   bool may_go_on(const MachineNames& members, const MachineNames& holders,
                  const MachineNames& marked) const;
+  /// Whether `members`, who hold the commit and are marked, keep a quorum without any one rack.
+  bool outlast_any_rack(const MachineList& members) const;
 
   struct Answers {
     MachineNames witnesses;     ///< The hosts that answer, and whose disks record some commit.
@@ -52,9 +53,6 @@ class Quorums {
   /// Empty for a machine that is a rack by itself.
   std::map<std::string, std::string> rack_of_;
 };
-
-/// The machines that make the generation's commits: those of its members, less the leavers.
-MachineList machines_of_members(const wire::LedgerRecord& record);
 
 /// Whether the ledger comes from an opening, so that another opening may replace it at any time.
 /// The ledger of a store on one host does not, since its launcher has locked all of that store.

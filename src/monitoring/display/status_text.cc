@@ -108,6 +108,14 @@ std::string set_aside_text(const std::vector<SetAsideFolder>& folders) {
                      more == 0 ? "" : fmt::format(" and {} more (see --json)", more));
 }
 
+std::string margin_text(Margin margin, bool is_disk_shared) {
+  if (margin == Margin::nothing) return "no loss of a machine for certain";
+  if (margin == Margin::pretend_machine)
+    return "the loss of any one pretend machine, but not of this host";
+  return fmt::format("the loss of any one {}, {}", margin == Margin::rack ? "rack" : "machine",
+                     is_disk_shared ? "but not of the shared disk" : "with its disks");
+}
+
 }  // namespace
 
 std::string laggards_text(const Status& status, const Summary& summary, size_t most_names) {
@@ -149,6 +157,8 @@ std::string status_text(const Status& status) {
                       ? "1 of some blocks, until those are rebuilt"
                       : fmt::format("{} of each block{}", job.copies,
                                     status.shared_disk ? ", on a disk that the hosts share" : ""));
+    if (!status.exit_code && summary.are_copies_known)
+      add("survives", margin_text(job.survives, status.shared_disk));
     if (job.derived_arrays > 0) {
       add("derived",
           fmt::format("{} of the arrays, with one copy and a recipe", job.derived_arrays));

@@ -6,6 +6,7 @@
 #include "ledger/record/sick_leave.h"
 #include "monitoring/recorder/accounts.h"
 #include "monitoring/status/history.h"
+#include "recovery/margin.h"
 
 namespace epocharray {
 namespace {
@@ -343,6 +344,12 @@ void Recorder::note_rank_info(const GenerationState& generation_state) {
   state_.rank = generation_state.roster().rank_of(generation_state.self());
   state_.members = generation_state.roster().size();
   state_.machines = generation_state.roster().machines();
+  // Only a generation's first commit changes the machines that its quorums are counted on.
+  const wire::LedgerRecord& record = worker_->ledger_record();
+  const std::pair now(record.generation(), record.commit_generation());
+  if (is_running(record, generation_state.stamp().generation) &&
+      std::exchange(margin_found_at_, now) != now)
+    state_.survives = margin_of(record);
   state_.generation = raw(generation_state.stamp().generation);
   state_.epoch = raw(generation_state.stamp().epoch);
   state_.derived_arrays = static_cast<int>(worker_->metadata().catalogue().derived().size());

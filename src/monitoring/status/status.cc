@@ -9,6 +9,16 @@
 
 namespace epocharray {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetAsideFolder, path, bytes)
+
+constexpr std::array kMarginNames{"nothing", "pretend_machine", "machine", "rack"};
+
+void to_json(nlohmann::json& to, Margin margin) { to = kMarginNames.at(size_t(margin)); }
+
+void from_json(const nlohmann::json& from, Margin& margin) {
+  const auto name = std::ranges::find(kMarginNames, from.get<std::string>());
+  margin = name == kMarginNames.end() ? Margin::nothing : Margin(name - kMarginNames.begin());
+}
+
 namespace monitoring {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointStatus, folder, epoch, saved_unix_s, failures, error,
                                    has_stopped_job)
@@ -178,6 +188,8 @@ Summary::Summary(const Status& status) {
   }
   are_copies_known = does_count_hold(status, foremost, workers_seen);
   if (!are_copies_known) foremost.copies = 0;
+  // Rebuilt copies are durable only with the next commit.
+  if (foremost.copies < 2 || foremost.awaits_repairs) foremost.survives = Margin::nothing;
   if (status.exit_code || foremost.stage < Stage::computing) return;
   waiting_for = laggards(status.workers, foremost);
 
@@ -260,9 +272,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SickMachine, machine, part, slowdown, state)
 // A folder may have the status of an earlier version, which lacks some of these.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stale, stage, silent_s,
                                                 rank, members, machines, copies, derived_arrays,
-                                                generation, epoch, phase, phase_s, trouble,
-                                                repairing, awaits_repairs, run, items_done, items,
-                                                disk_quota_bytes, traffic, counters, sick_machines)
+                                                survives, generation, epoch, phase, phase_s,
+                                                trouble, repairing, awaits_repairs, run, items_done,
+                                                items, disk_quota_bytes, traffic, counters,
+                                                sick_machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)
@@ -321,6 +334,7 @@ std::string to_line(const Status& status) {
               {"machines", job.machines},
               {"copies", job.copies},
               {"derived_arrays", job.derived_arrays},
+              {"survives", job.survives},
               {"copies_known", summary.are_copies_known},
               {"shared_disk", status.shared_disk},
               {"checkpoint", status.checkpoint},

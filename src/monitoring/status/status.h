@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/margin.h"
 #include "base/set_aside.h"
 #include "monitoring/status/history.h"
 
@@ -55,8 +56,9 @@ struct WorkerState {
   int members = 0;
   int machines = 0;
   int copies = 0;
-  int derived_arrays = 0;       ///< Those have one copy, and don't count in `copies`.
-  bool is_count_stale = false;  ///< The generation that counted `copies` is over.
+  int derived_arrays = 0;             ///< Those have one copy, and don't count in `copies`.
+  bool is_count_stale = false;        ///< The generation that counted `copies` is over.
+  Margin survives = Margin::nothing;  ///< Once every block has its copies.
   uint64_t generation = 0;
   uint64_t epoch = 0;
   std::string phase;

@@ -19,6 +19,19 @@ bool is_witness(const wire::Offer& offer) {
   return std::ranges::any_of(offer.disks(), &DiskSummary::store);
 }
 
+MachineList with_racks(const MachineNames& hosts, const Offers& offers) {
+  MachineList machines;
+  for (const wire::Offer* offer : offers) {
+    if (!hosts.contains(offer->host())) continue;
+    wire::Machine& machine = *machines.Add();
+    machine.set_name(offer->host());
+    machine.set_rack(offer->rack());
+    machine.set_is_rack_a_hint(offer->is_rack_a_hint());
+  }
+  drop_uneven_hints(machines);
+  return machines;
+}
+
 uint64_t number_of(const DiskSummary& disk) { return disk.ledger().incarnation().number(); }
 
 uint64_t next_number(std::span<const wire::Offer> offers) {
@@ -80,7 +93,7 @@ class Opening {
     }
     if (terms_.unlisted_are_gone ? !plan.silent.empty() : !follows_rules(base, plan)) return plan;
     wire::LedgerRecord& record = plan.record.emplace(base.record);
-    for (const std::string& host : answers_.witnesses) record.add_commit_machines()->set_name(host);
+    *record.mutable_commit_machines() = with_racks(answers_.witnesses, offers_);
     if (have_all_workers_ended(record, plan)) record.clear_old_lease_ms();
     carry_job_over(disks_[base.latest_ledger].ledger(), record);
     plan.description = base.description;

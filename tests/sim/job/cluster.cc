@@ -6,6 +6,7 @@
 
 #include "cluster/membership/lease.h"
 #include "ledger/record/drains.h"
+#include "recovery/margin.h"
 #include "sim/job/audit.h"
 #include "sim/job/ledger_loss.h"
 #include "storage/store/replay.h"
@@ -138,6 +139,8 @@ Machine& Cluster::add_machine(int workers) {
   Machine& machine = machines.emplace_back(
       Machine{MachineId{static_cast<int>(machines.size())},
               world.random().pick<int64_t>({-limit_ppm, 0, limit_ppm}), world.random().bits()});
+  if (!scenario.racks.empty())
+    machine.rack = scenario.racks[static_cast<size_t>(machine.id) % scenario.racks.size()];
   for (int index = 0; index < workers; ++index) {
     Node& node = nodes.emplace_back(Node{fmt::format("m{}/{}", static_cast<int>(machine.id), index),
                                          machine, static_cast<uint32_t>(nodes.size()),
@@ -153,6 +156,7 @@ Settings Cluster::settings_of(const Node& node) const {
       std::chrono::duration_cast<std::chrono::milliseconds>(scenario.failure_timeout);
   return {.name = node.name,
           .machine = fmt::format("m{}", static_cast<int>(node.machine.home)),
+          .rack = node.machine.rack,
           .launch = node.machine.launch,
           .command = {.digest = node.machine.command,
                       .resume_digest = node.machine.command,
@@ -267,16 +271,23 @@ void Cluster::audit_commit() {
   if (commit.copies < 2 && scenario.machines.size() > 1) {
     report.fail("saved: a job of several machines has committed with one copy");
   }
+  std::set<std::string> racks;
+  for (const wire::Machine& each : machines_of_members(oracle.ledger())) racks.insert(each.rack());
+  has_commit_in_two_racks_ = racks.size() > 1;
   Audit audit(commit, report);
   for (const Node& node : nodes) {
     const Machine& machine = node.machine;
+    // To the audit, a rack is one machine.
+    const MachineId home = has_commit_in_two_racks_
+                               ? std::ranges::find(machines, machine.rack, &Machine::rack)->id
+                               : machine.home;
     const auto corrupt = machine.has_rot          ? Audit::Corrupt::counts
                          : node.has_damaged_files ? Audit::Corrupt::is_lost
                                                   : Audit::Corrupt::is_a_failure;
-    const bool is_at_commit = audit.add(node.disk, machine.home, corrupt);
+    const bool is_at_commit = audit.add(node.disk, home, corrupt);
     if (is_at_commit && !node.has_damaged_files) continue;
-    if (!is_at_commit && machine.has_rotten_manifest) audit.give_credit(machine.home);
-    for (const SimDisk& disk : node.lost_disks) audit.add(disk, machine.home, corrupt);
+    if (!is_at_commit && machine.has_rotten_manifest) audit.give_credit(home);
+    for (const SimDisk& disk : node.lost_disks) audit.add(disk, home, corrupt);
   }
   if (const std::optional<BlockId> block = audit.short_of(commit.copies)) {
     report.fail(fmt::format("saved: at the commit of epoch {}, {} is not durable on {} machines",
@@ -368,6 +379,10 @@ void Cluster::stop_unadmitted_workers() {
 int64_t Cluster::staying_machines() const {
   return std::ranges::count_if(
       machines, [](const Machine& machine) { return !machine.is_gone && !machine.is_leaving; });
+}
+
+bool Cluster::can_lose_a_rack() const {
+  return has_commit_in_two_racks_ && margin_of(oracle.ledger()) == Margin::rack;
 }
 
 bool Cluster::job_has_ended() const {

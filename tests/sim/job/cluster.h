@@ -74,6 +74,7 @@ struct Machine {
   MachineId home = id;
   /// Its launcher's --start-timeout, if that is not the scenario's.
   std::optional<Duration> start_timeout;
+  std::string rack;
   bool has_power = true;
   /// As in Settings.
   bool is_marked = true;
@@ -146,6 +147,8 @@ class Cluster {
 
   /// Those that are neither gone nor leaving.
   int64_t staying_machines() const;
+  /// Whether the last commit's copies are in two racks, and `status` says that one may be lost.
+  bool can_lose_a_rack() const;
   bool job_has_ended() const;
   bool is_finished() const;
   /// Whether the disks that are left lack some of the last commit.
@@ -172,6 +175,7 @@ class Cluster {
   size_t expected_workers_ = scenario.workers();
   uint64_t first_generation_ = 0;  // Of the present ledger.
   uint64_t last_epoch_of_earlier_jobs_ = 0;
+  bool has_commit_in_two_racks_ = false;
   uint64_t next_port_ = 10'000;
 };
 

@@ -54,6 +54,17 @@ void drain(const Blow& b) {
   }
 }
 
+/// Only the machine itself is lost, unless the job claims that it would survive more.
+void lose_rack(const Blow& b) {
+  if (!b.cluster.can_lose_a_rack()) return wipe(b);
+  ++b.cluster.report.counts["sim.racks_lost"];
+  const bool comes_back = b.random.percent(50);
+  for (Machine& machine : b.cluster.machines) {
+    if (machine.rack != b.machine.rack || machine.is_gone) continue;
+    comes_back ? b.faults.wipe(machine, b.duration) : b.faults.destroy(machine);
+  }
+}
+
 // ---- The network
 
 void delay(const Blow& b) {
@@ -226,6 +237,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"empty_disks", loss, wipe},
       {"old_disks", loss, restore_old_disks},
       {"machine_gone", loss, destroy},
+      {"rack_lost", loss, lose_rack},
       {"live_files_removed", loss, remove_live},
       {"live_files_replaced", loss, replace_live},
       {"live_file_truncated", loss, truncate_live},

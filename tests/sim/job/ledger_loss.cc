@@ -34,8 +34,11 @@ ReopenPlan Operator::reopen(const Machine* absent) {
     cluster_.list_hosts(plan.record);
     for (Machine& machine : cluster_.machines) machine.has_opening = false;
     for (size_t index = 0; index < listed.size(); ++index) {
-      if (summaries[index].store() != 0 && !std::exchange(listed[index]->machine.has_opening, true))
-        plan.record.add_commit_machines()->set_name(summaries[index].ledger().own_machine());
+      if (summaries[index].store() == 0 || std::exchange(listed[index]->machine.has_opening, true))
+        continue;
+      wire::Machine& witness = *plan.record.add_commit_machines();
+      witness.set_name(summaries[index].ledger().own_machine());
+      witness.set_rack(listed[index]->machine.rack);
     }
   }
   cluster_.replace_ledger(plan.record, listed.size());

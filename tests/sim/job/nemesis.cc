@@ -8,6 +8,10 @@ namespace epocharray::sim {
 
 using namespace std::chrono_literals;
 
+namespace {
+bool is_rack_loss(const FaultKind& kind) { return std::string_view(kind.name) == "rack_lost"; }
+}  // namespace
+
 Nemesis::Nemesis(Cluster& cluster)
     : cluster_(cluster),
       random_(cluster.world.random()),
@@ -113,8 +117,12 @@ void Nemesis::inflict(const Kind& kind, Machine& victim) {
                                     static_cast<int>(blow.other.id),
                                     std::chrono::duration<double>(blow.duration).count()));
   ++cluster_.report.counts[fmt::format("fault.{}", kind.name)];
-  struck_.insert(victim.id);
-  time_struck_[victim.id] += blow.duration;
+  for (const Machine& machine : cluster_.machines) {
+    const bool shares_rack = !victim.rack.empty() && machine.rack == victim.rack;
+    if (&machine != &victim && !(shares_rack && is_rack_loss(kind))) continue;
+    struck_.insert(machine.id);
+    time_struck_[machine.id] += blow.duration;
+  }
   has_struck_widely_ |= kind.of == Kind::joint_outage || kind.of == Kind::ledger_loss;
   inflicted_rot_ |= kind.of == Kind::rot;
   note_losses(kind.of == Kind::loss ? 1 : kind.machines_lost);

@@ -67,6 +67,10 @@ Scenario Scenario::of_seed(uint64_t seed) {
   scenario.needs_quorums = random.percent(70);
   // Only a failure timeout that the user has chosen promises that a shorter pause aborts nothing.
   scenario.adapts_timeouts = random.percent(50) && scenario.severity != Severity::slowness;
+  if (scenario.needs_quorums && random.percent(35)) {
+    for (size_t machine = 0; machine < scenario.machines.size(); ++machine)
+      scenario.racks += char('a' + (random.percent(70) ? machine % 3 : random.below(4)));
+  }
   return scenario;
 }
 

@@ -33,6 +33,8 @@ struct Scenario {
   uint64_t seed = 1;
   /// How many workers each has.
   std::vector<int> machines = {1, 1, 1};
+  /// Each machine's rack, as a letter. Those that are added later begin again from the first.
+  std::string racks;
   uint64_t cache_blocks = 64;
   uint64_t disk_bytes = 64 << 20;
   uint64_t manifest_log_bytes = Settings().manifest_log_bytes;

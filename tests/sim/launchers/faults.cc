@@ -608,6 +608,54 @@ class Faults {
     world_.run_for(40s);
   }
 
+  /// The hosts get racks, even or not, with a new start. Any one is then lost with its disks: from
+  /// a job at rest, whose ledger must last if it could be spread, or at any moment of a later
+  /// start.
+  void lose_a_rack() {
+    const bool is_uneven = random_.percent(40);
+    for (size_t i = 0; i < machines_.size(); ++i) {
+      const size_t rack = !is_uneven ? 3 * i / machines_.size()
+                          : i < 3    ? i
+                                     : random_.pick({0, 0, 0, 1, 3});
+      hosts_.at(machines_[i]).rack = fmt::format("rack{}", rack);
+    }
+    restart_and_become_whole();
+    const bool can_be_spread = room_for_spread_voters() >= kMostVoters;
+    Names victims = machines_;
+    const std::string rack = hosts_.at(random_.pick(machines_)).rack;
+    const auto is_in_rack = [&](const std::string& host) { return hosts_.at(host).rack == rack; };
+    std::erase_if(victims, std::not_fn(is_in_rack));
+    if (can_be_spread && 2 * std::ranges::count_if(voters(), is_in_rack) > kMostVoters)
+      hosts_.report("one rack has most of the voters");
+
+    const bool is_starting = random_.percent(50);
+    if (is_starting) {
+      for (const std::string& host : machines_) hosts_.stop_launcher(host);
+      launch(machines_, 0s);
+      wait(random_.pick<Duration>({200ms, 2s}));
+    }
+    const size_t ledgers = store().ledgers.size();
+    for (const std::string& host : victims) wipe(host);
+    goes_on();
+    if (can_be_spread && !is_starting && store().ledgers.size() != ledgers)
+      hosts_.report("the ledger was lost with a rack");
+    become_whole();
+    for (const std::string& host : machines_) hosts_.at(host).rack.clear();
+    restart_and_become_whole();
+  }
+
+  int room_for_spread_voters() {
+    std::map<std::string, int> in_rack;
+    int room = 0;
+    for (const std::string& host : machines_) room += ++in_rack[hosts_.at(host).rack] <= 2;
+    return room;
+  }
+
+  void restart_and_become_whole() {
+    for (const std::string& host : machines_) hosts_.stop_launcher(host);
+    become_whole();
+  }
+
   // ---- Faults with the operator's help
 
   /// Up to all but two hosts give up their members, as for a drain, while another may be restarted.
@@ -837,6 +885,7 @@ class Faults {
                                         EA_FAULT(overlap_with_another_job, 4),
                                         EA_FAULT(start_with_most_folders_empty, 3),
                                         EA_FAULT(kill_most_members, 2),
+                                        EA_FAULT(lose_a_rack, 3),
                                         EA_FAULT(interrupt_openings, 2),
                                         EA_FAULT(drain_members, 3),
                                         EA_FAULT(restore_a_disk_beside_a_host_that_was_left_out, 3),

@@ -169,6 +169,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     agent_.emplace(loop_, *this, static_cast<LedgerAgent::Workers&>(*this),
                    LedgerAgent::Options{.hosts = options.listed,
                                         .self = host.name,
+                                        .rack = host.rack,
                                         .job = identify_job(options),
                                         .may_be_new = options.may_be_new,
                                         .rebuild = options.rebuild,
@@ -223,6 +224,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     wire::Offer offer;
     *offer.add_disks() = folder_.disk;
     offer.mutable_disks(0)->set_name(host_.name);
+    offer.set_rack(host_.rack);
     offer.set_is_marked(is_intact_);
     return offer;
   }
@@ -276,6 +278,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     const MemberFiles files = folder_.member;
     hosts_.stores_.at(store_).ledgers.insert(files.cluster);
     status.members = files.applied->members;
+    status.members.front().rack = host_.rack;
     note_healthy();
     const std::function<bool(Entry&)> first_write = [&](Entry& entry) {
       entry.status = status;
@@ -411,7 +414,9 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     record.clear_members();
     for (const Launcher* other : fellows()) {
       const wire::DiskSummary& disk = other->folder_.disk;
-      record.add_identities()->set_machine(other->host_.name);
+      wire::Identity& identity = *record.add_identities();
+      identity.set_machine(other->host_.name);
+      identity.set_rack(other->host_.rack);
       wire::Member& member = *record.add_members();
       member.set_worker(record.identities_size());
       member.set_has_commit(disk.store() != 0 && (decode(disk.committed().commit()) == last ||

@@ -22,6 +22,7 @@ class Launcher;
 
 struct Host {
   std::string name;
+  std::string rack;
   /// By store. A host can take turns between two.
   std::array<Folder, 2> folders;
   std::array<uint64_t, 2> marks_in_memory{};

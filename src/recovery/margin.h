@@ -1,0 +1,12 @@
+// What a running job could lose, with the disks, and still go on by itself.
+#pragma once
+
+#include "base/margin.h"
+#include "rpc/wire/records.pb.h"
+
+namespace epocharray {
+
+/// For the record's members, once all blocks have their copies. A site's etcd is taken to survive.
+Margin margin_of(const wire::LedgerRecord& record);
+
+}  // namespace epocharray

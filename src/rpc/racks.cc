@@ -1,0 +1,54 @@
+#include "rpc/racks.h"
+
+#include <algorithm>
+#include <map>
+
+namespace epocharray {
+namespace {
+
+/// The other racks' machines then hold a quarter more than an even share.
+constexpr double kLargestShareOfAHintedRack = 0.6;
+
+}  // namespace
+
+std::vector<std::vector<int>> group_by_rack(const MachineList& machines) {
+  std::vector<std::vector<int>> racks;
+  std::map<std::string_view, size_t> named;
+  for (int place = 0; place < machines.size(); ++place) {
+    const std::string& name = machines[place].rack();
+    const size_t rack =
+        name.empty() ? racks.size() : named.try_emplace(name, racks.size()).first->second;
+    if (rack == racks.size()) racks.emplace_back();
+    racks[rack].push_back(place);
+  }
+  return racks;
+}
+
+void drop_uneven_hints(MachineList& machines) {
+  const auto is_too_full = [&](const std::vector<int>& rack) {
+    return double(rack.size()) / machines.size() > kLargestShareOfAHintedRack;
+  };
+  if (std::ranges::none_of(machines, &wire::Machine::is_rack_a_hint) ||
+      std::ranges::none_of(group_by_rack(machines), is_too_full))
+    return;
+  for (wire::Machine& machine : machines) {
+    if (machine.is_rack_a_hint()) machine.clear_rack();
+  }
+}
+
+MachineList machines_of_members(const wire::LedgerRecord& record) {
+  MachineList machines;
+  for (const wire::Member& member : record.members()) {
+    if (member.is_leaving()) continue;
+    const wire::Identity& identity = record.identities().at(int(member.worker()) - 1);
+    if (!machines.empty() && machines.rbegin()->name() == identity.machine()) continue;
+    wire::Machine& machine = *machines.Add();
+    machine.set_name(identity.machine());
+    machine.set_rack(identity.rack());
+    machine.set_is_rack_a_hint(identity.is_rack_a_hint());
+  }
+  drop_uneven_hints(machines);
+  return machines;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,68 @@
+// Jobs whose machines lie in racks. The audit wants each commit's blocks in two racks.
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+void destroy_rack_of(Script& script, const Machine& victim) {
+  for (Machine& machine : script.cluster.machines) {
+    if (machine.rack == victim.rack) script.faults.destroy(machine);
+  }
+}
+
+Scenario with_racks(Scenario scenario, std::string racks) {
+  scenario.needs_quorums = true;
+  scenario.racks = std::move(racks);
+  return scenario;
+}
+
+TEST(Racks, OneIsLostAtAnyMoment) {
+  for (const std::string racks : {"aabbcc", "abacaa"}) {
+    auto counts = with_many_seeds({1, 2, 1, 1, 2, 1}, [&](const Scenario& scenario) {
+      using enum Moment;
+      Script script(with_racks(scenario, racks), {create_and_fill, rewrite, rewrite, read_all});
+      script.run_to_epoch(1);
+      script.moments.at(
+          script.cluster.world.random().pick({write, drain, prepare, commit, confirm}), 0,
+          [&](Machine& involved) { destroy_rack_of(script, involved); });
+      return script.finish();
+    });
+    EXPECT_GT(counts["extents_repaired"], 0);
+  }
+}
+
+TEST(Racks, ASyncThatHasReturnedSurvivesTheLedgerAndAnyRack) {
+  with_many_seeds(std::vector(9, 1), [](const Scenario& scenario) {
+    Script script(with_racks(scenario, "aaaaabbcc"), {create_and_fill, rewrite, read_all});
+    script.run_to_epoch(2);
+    for (Node& node : script.cluster.nodes) {
+      if (node.machine.rack != "a") node.disk.faults.max_latency = 60ms;
+    }
+    script.run_until(
+        [&] { return raw(script.cluster.oracle.last_seen_commit().stamp.epoch) == 2; });
+    destroy_rack_of(script, script.machine(0));
+    script.faults.cut_all_power(1ms);
+    script.faults.lose_ledger({});
+    return script.finish();
+  });
+}
+
+TEST(Racks, AStoreThatGetsThemLaterHasItsCopiesMoved) {
+  with_many_seeds(std::vector(6, 1), [](const Scenario& scenario) {
+    Script script(with_racks(scenario, ""),
+                  {create_and_fill, computing_for(1s), computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    EXPECT_FALSE(script.cluster.can_lose_a_rack());
+    script.faults.cut_all_power(1ms);
+    for (size_t index = 0; index < 6; ++index) script.machine(index).rack = "aaabbc"[index];
+    script.run_to_epoch(2);
+    EXPECT_TRUE(script.cluster.can_lose_a_rack());
+    destroy_rack_of(script, script.machine(0));
+    return script.finish();
+  });
+}
+
+}  // namespace
+}  // namespace epocharray::sim

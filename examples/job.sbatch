@@ -29,11 +29,11 @@ logs=epocharray-$allocation
 mkdir "$logs"
 
 # The first three options of srun keep this step running when a node fails, whatever the site's
-# defaults are. The run has a name so that its variables may differ between allocations.
+# defaults are. The run has a name, so the same command begins it and goes on with it.
 status=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --output "$logs/%N.log" \
   epocharray run --workers-per-host "${WORKERS:-8}" --cache "${CACHE:-1GiB}" \
-  --dir "$store" --checkpoint "$checkpoints" --run "${RUN:-batch}" --resume \
+  --dir "$store" --checkpoint "$checkpoints" --run "${RUN:-batch}" \
   --secret-file "$secret" --report "$logs/report.html" -- "$@" || status=$?
 
 # srun exits with its tasks' highest code, which may be that of a node that failed long ago.

@@ -48,6 +48,8 @@ Worker::RankInfo recover_or_retire(Runtime& runtime) try {
   if (!job_succeeded(runtime)) throw;
   report_end_of(runtime);
   retire();
+} catch (const NothingToDo&) {
+  exit_with_nothing_to_do();
 }
 
 /// Unlike `cause_of`, this takes an exception that is not an Error for the program's own failure,

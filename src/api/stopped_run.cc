@@ -9,12 +9,14 @@
 namespace epocharray::detail {
 
 /// A job that is sure to write is refused at once. A user's program that a launcher has started is
-/// only warned, until it calls for one of our tools.
+/// only warned, until it calls for one of our tools, unless the unfinished run has a name.
 void Client::choose_whether_to_commit() {
   const Settings& settings = runtime_.settings();
   if (settings.only_reads) return commit_nothing("this command may only read the store");
-  const bool follows_an_export = runtime_.enter(
-      [](Worker& worker) { return worker.ledger_record().saved_run().has_exported(); });
+  const bool is_guarded = runtime_.enter([](Worker& worker) {
+    const wire::Run& saved = worker.ledger_record().saved_run();
+    return saved.has_exported() || !saved.command().name().empty();
+  });
   // Hosts that come back with another wrapper would repeat the saved phases.
   const bool may_be_coming_back =
       settings.ledger_folder.empty() && runtime_.enter([](Worker& worker) {
@@ -23,7 +25,7 @@ void Client::choose_whether_to_commit() {
   const bool must_write =
       settings.command.is_own || !settings.command.name.empty() || may_be_coming_back;
   const bool has_launcher = !settings.command.words.empty();
-  if (must_write || follows_an_export || !has_launcher) spare_saved_run();
+  if (must_write || is_guarded || !has_launcher) spare_saved_run();
   if (settings.is_search) allow_scratch(true);
   if (!must_write || !is_beside_run_ || settings.is_search) return;
   runtime_.wait([&](Worker& worker) {

@@ -18,10 +18,11 @@ enum class Start : uint32_t {
   resume,          ///< The last one, if it is of the same command.
   resume_changed,  ///< The last one, whatever its command.
   visit,           ///< None: the job looks after the store, and leaves its last run as it is.
+  named,  ///< That of its name, which is begun, taken up, or left alone if it has finished.
 };
 
 constexpr bool asks_to_resume(Start start) {
-  return start == Start::resume || start == Start::resume_changed;
+  return start == Start::resume || start == Start::resume_changed || start == Start::named;
 }
 
 /// What the workers run. It is the same on all hosts of a job.

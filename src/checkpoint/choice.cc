@@ -17,16 +17,14 @@ bool goes_on(const Settings& settings) {
 }
 
 bool resumes(const Settings& settings, const wire::Run& run) {
-  const std::string& name = settings.command.name;
-  return asks_to_resume(settings.start) ||
-         (settings.spares_saved_run && !name.empty() && name == run.command().name());
+  return settings.start == Start::named ? settings.command.name == run.command().name()
+                                        : asks_to_resume(settings.start);
 }
 
 /// Refuses what a store with this run would refuse, before any time is spent on restoring it.
-void check_may_follow(const wire::Run& run, Settings settings) {
+void check_may_follow(const wire::Run& run, const Settings& settings) {
   wire::LedgerRecord record;
   *record.mutable_saved_run() = run;
-  if (resumes(settings, run) && !asks_to_resume(settings.start)) settings.start = Start::resume;
   std::string why = why_refused(record, settings);
   *record.mutable_purpose() = purpose_of(settings);
   if (why.empty() && !resumes(settings, run)) why = why_not_to_commit(record);
@@ -55,6 +53,8 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
   if (is_source && !plan.resumes()) {
     // The run goes on elsewhere, if at all, so it is in nobody's way here.
     snapshot.mutable_whole_run()->set_state(wire::Run::FINISHED);
+    snapshot.mutable_whole_run()->mutable_command()->clear_name();
+    snapshot.mutable_whole_run()->clear_earlier();
   } else {
     check_may_follow(run, settings);
   }

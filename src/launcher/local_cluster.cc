@@ -81,7 +81,7 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   noting_refusal(options, state_->folder.path(), [&] {
     std::vector<Settings> workers = lay_out_workers(state_->folder, options);
     prepare_local_ledger(options, workers);
-    if (!options.folder.empty()) note_start(state_->folder.path(), workers);
+    if (!options.folder.empty()) note_start(state_->folder.path(), options.program, workers);
     if (!options.quiet) announce_shape(workers, state_->folder);
     if (options.announces_resources) announce_resources(workers, state_->folder);
     state_->loop.enter([&] {

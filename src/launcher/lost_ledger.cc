@@ -144,6 +144,7 @@ bool are_of_one_incarnation(const std::vector<Settings>& workers) {
 Words start_to_go_on(const JobOptions& options, uint64_t launch,
                      std::span<const DiskSummary> disks) {
   const Settings& given = options.worker;
+  if (asks_only_by_name(given)) return {};
   if (given.start == Start::resume_changed) return {"--resume-changed"};
   if (given.start == Start::resume || show_a_commit_of(launch, disks)) return {"--resume"};
   const DiskSummary::State last = latest_of(disks).committed();
@@ -171,9 +172,11 @@ bool local_ledger_allows_resume(const Settings& worker) try {
   return false;
 }
 
+bool asks(const Words& start) { return !start.empty() && start.front() == kAskOption; }
+
 /// What comes just before the command, if its start leaves the choice to the ledger.
 std::string explanation_of(const Words& start) {
-  if (start.front() != kAskOption || own_run_command().empty()) return "";
+  if (!asks(start) || own_run_command().empty()) return "";
   return " (this host has not seen the job save anything, so the command asks whether you mean "
          "--resume or --start-over, if that is in doubt)";
 }
@@ -255,12 +258,17 @@ std::string with_advice(std::string cause, const JobOptions& options,
       kPassingTroubles, [&](const auto& each) { return is_named(each.first); });
   if (trouble == std::end(kPassingTroubles)) return cause;
   Words start = start_to_go_on(options, workers.front().launch, readable_disks(workers));
-  if (start.front() == kAskOption && local_ledger_allows_resume(workers.front())) {
+  if (asks(start) && local_ledger_allows_resume(workers.front())) {
     start = {"--resume"};
   }
-  const bool resumes = start.front() != kAskOption;
+  const bool resumes = !asks(start);
   const std::string advice =
       fmt::format("{}, {}run", trouble->second, options.is_on_several_hosts ? "on each host " : "");
+  if (start.empty() && is_named(kSilentMembers))
+    return fmt::format("{}. {} the same command. {}", cause, advice,
+                       rebuild_advice(options, workers));
+  if (start.empty() && own_run_command().empty())
+    return fmt::format("{}. {} the same command again", cause, advice);
   if (is_named(kSilentMembers)) {
     return fmt::format("{}. {} the same command with {}{}. {}", cause, advice,
                        fmt::join(start, " "), resumes ? "" : ", not --resume or --start-over",
@@ -314,12 +322,8 @@ std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers)
 
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings) {
   try {
-    ReopenPlan plan = plan_reopening(disks, random_id(), settings.failure_timeout,
-                                     settings.back_to_epoch, settings.allows_missing_data);
-    // A new ledger closes the store to an older version, so a job that will be refused makes none.
-    const std::string why = why_refused(plan.record, settings);
-    if (!why.empty() && !plan.record.saved_run().has_command()) throw UsageError(why);
-    return plan;
+    return plan_reopening(disks, random_id(), settings.failure_timeout, settings.back_to_epoch,
+                          settings.allows_missing_data);
   } catch (const std::runtime_error& error) {
     throw UsageError(
         fmt::format("the ledger is not rebuilt, and nothing was changed: {}", error.what()));

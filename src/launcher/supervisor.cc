@@ -122,7 +122,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
 }
 
 void Supervisor::note_no_start(const Outcome& outcome) try {
-  show_way_to_checkpoint(options_, {workers_.front().settings});
+  if (outcome.exit_code != 0) show_way_to_checkpoint(options_, {workers_.front().settings});
   monitor_.finish(outcome.exit_code, outcome.cause);
 } catch (const UsageError& unwritten_report) {
   monitoring::announce(LogLevel::warning, unwritten_report.what());
@@ -295,6 +295,9 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       heard.left_as_rank_zero = report->text == "0";
       note_job_left();
       break;
+    case Report::Kind::nothing_to_do:
+      if (!std::exchange(rank_zero_succeeded_, true)) announce_nothing_to_do(options_);
+      [[fallthrough]];
     case Report::Kind::retired:
       heard.retired = true;
       note_job_left();
@@ -626,10 +629,21 @@ void Supervisor::stop_stragglers() {
 
 std::vector<WorkerStatus> Supervisor::status() const { return {workers_.begin(), workers_.end()}; }
 
+void announce_nothing_to_do(const JobOptions& options) {
+  monitoring::announce(
+      LogLevel::warning,
+      fmt::format("the run '{}' has finished already, so nothing is done. To run it again, give "
+                  "another name, or --start-over",
+                  options.worker.command.name));
+}
+
 Outcome stopped_by(int signal, const JobOptions& options) {
   std::string cause = fmt::format("stopped by signal {} ({})", signal, strsignal(signal));
-  if (!options.folder.empty()) cause += "; --resume goes on from the last saved phase";
-  if (!options.folder.empty() && !asks_to_resume(options.worker.start)) {
+  if (options.folder.empty()) return {.exit_code = kExitSignalBase + signal, .cause = cause};
+  const bool is_named = asks_only_by_name(options.worker);
+  cause += fmt::format("; {} goes on from the last saved phase",
+                       is_named ? "the same command" : "--resume");
+  if (!is_named && !asks_to_resume(options.worker.start)) {
     cause += ", which is of the run before if this job has saved none";
   }
   return {.exit_code = kExitSignalBase + signal, .cause = cause};

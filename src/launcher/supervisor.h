@@ -210,6 +210,8 @@ class Supervisor {
 };
 
 Outcome stopped_by(int signal, const JobOptions& options);
+/// For a named run that has finished in an earlier job.
+void announce_nothing_to_do(const JobOptions& options);
 /// What the command makes of an exception.
 Outcome outcome_of(const std::exception_ptr& error);
 

@@ -390,8 +390,8 @@ void Worker::announce_run() {
   const uint64_t phases = metadata().phases_saved_by(saved.id());
   const bool is_unfinished = saved.state() != wire::Run::FINISHED;
   const Command& command = context_.settings.command;
-  const bool commits_only_if_asked =
-      command.is_own || !command.name.empty() || command.words.empty();
+  const bool commits_only_if_asked = command.is_own || !command.name.empty() ||
+                                     command.words.empty() || !saved.command().name().empty();
   if (commits_only_if_asked && !why_not_to_commit(ledger_.record()).empty()) return;
   if (saved.id() != run && is_unfinished && phases != 0) {
     context_.log(
@@ -399,7 +399,11 @@ void Worker::announce_run() {
         fmt::format(
             "starting from the first phase. Unless this job only exports or searches, the "
             "unfinished run of `{}` ({} saved phases) can't be resumed after its first commit",
-            saved.has_command() ? saved.command().words() : "an older version", phases));
+            saved.command().words(), phases));
+  } else if (context_.settings.start == Start::named) {
+    if (saved.id() != run) return;
+    context_.log(LogLevel::info,
+                 fmt::format("the run '{}' goes on after {} saved phases", command.name, phases));
   } else if (asks_to_resume(context_.settings.start)) {
     context_.log(LogLevel::info, fmt::format("--resume has found {} saved phases",
                                              metadata().phases_saved_by(run)));

@@ -904,18 +904,58 @@ def test_a_named_run_takes_in_other_wrappers_and_variables_but_no_other_name(hal
 def test_a_named_run_is_resumed_with_its_arguments_and_files(run, stop_at, start, folder):
     stop_at("hold", "--run", "a", "--", "nice", *steps()[1:])
     for words, cause in [(("--run", "a", "--resume", *steps(2)), "the run 'a' is of"),
-                         (("--run", "a", *steps()), "--resume"),
+                         (steps(), "(--run a)"),
                          (("--run", "b", *steps()), "--start-over"),
                          (("--resume", *steps()), "(--run a)"),
                          (("--run", "a b", *steps()), "a name has")]:
         refused = run(*words)
         assert refused.wait(60) != 0 and cause in refused.stderr
-    resume = "--run", "a", "--resume", "--", *WRAPPER, *steps()[1:]
+    resume = "--run", "a", "--", *WRAPPER, *steps()[1:]
     (folder / "steps.py").write_text(STEPS + "# Changed.")
     refused = run(*resume)
     assert refused.wait(60) != 0 and "--may-differ 'steps.py'" in refused.cause
     (folder / "steps.py").write_text(STEPS)
     assert answers(start("run", "--dir", "store", *resume, env=ENV | {"JOB_ID": "2"})) == {6}
+
+
+def do_nothing(*launchers):
+    return not answers(*launchers) and all("finished already" in each.stderr for each in launchers)
+
+
+def test_a_sweep_of_named_runs_is_safe_to_repeat_also_from_its_checkpoints(run, folder):
+    def named(name, increment=1):
+        return run("--run", name, "--checkpoint", "ckpt", *steps(increment))
+
+    assert answers(named("a")) == {6}
+    assert do_nothing(named("a"))
+    assert answers(named("b")) == {12}
+    assert do_nothing(named("a"))
+    shutil.rmtree(folder / "store")
+    changed = named("a", 2)
+    assert changed.wait(60) != 0 and "the run 'a' is of" in changed.cause
+    assert do_nothing(named("a"))
+    assert answers(named("b")) == {12}
+    assert answers(named("c")) == {18}
+
+
+def test_a_host_that_has_missed_a_named_runs_end_starts_nothing(half_way, folder):
+    hosts, _ = half_way(3, "--run", "a")
+
+    def launch(name, *which):
+        return [hosts.launch(host, *OPTIONS, "--run", name, *steps(), env=ENV) for host in which]
+
+    hosts.crash(0, 1, 2)
+    (folder / "hold").unlink()
+    assert answers(*launch("a", 0, 1)) == {6}
+    assert do_nothing(*launch("a", 0, 1, 2))
+    (folder / "hold").touch()
+    later = launch("b", 0, 1, 2)
+    later[0].wait_for_output("workers 3")
+    hosts.crash(2)
+    assert do_nothing(*launch("a", 2))
+    (folder / "hold").unlink()
+    assert answers(*later[:2]) == {12}
+    assert do_nothing(*launch("b", 0))
 
 
 def test_hosts_that_crash_after_the_last_barrier_are_given_the_choice(make_hosts, folder):
@@ -934,7 +974,7 @@ def test_hosts_that_crash_after_the_last_barrier_are_given_the_choice(make_hosts
     assert answers(*launch()) == {12}
 
 
-def test_so_are_hosts_that_come_back_with_a_wrapper(make_hosts, folder):
+def test_those_of_a_named_run_only_run_its_last_lines_again(make_hosts, folder):
     hosts = make_hosts(2)
     (folder / "afterwards").touch()
     for launcher in hosts.launch_all(*OPTIONS, "--run", "a", *steps(), env=ENV).values():
@@ -942,7 +982,7 @@ def test_so_are_hosts_that_come_back_with_a_wrapper(make_hosts, folder):
     hosts.crash(0, 1)
     (folder / "afterwards").unlink()
     wrapped = hosts.launch_all(*OPTIONS, "--run", "a", "--", "nice", *steps()[1:], env=ENV)
-    assert all("--resume" in printed_by(each) for each in wrapped.values())
+    assert answers(*wrapped.values()) == {6}
 
 
 def test_hosts_that_come_back_with_a_wrapper_do_not_repeat_an_unnamed_run(half_way, folder):
@@ -1093,7 +1133,7 @@ def test_nor_does_it_on_one_host_without_a_ledger(run, stop_at, start, folder):
 
 def test_a_resume_knows_of_a_start_that_had_a_wrapper(run, stop_at):
     assert answers(run("--run", "a", *steps())) == {6}
-    stop_at("import", "--run", "a", "--", "nice", *steps()[1:])
+    stop_at("import", "--run", "a", "--start-over", "--", "nice", *steps()[1:])
     refused = run("--run", "a", "--resume", *steps())
     assert refused.wait(60) != 0 and "nothing to resume" in refused.cause
 

@@ -37,6 +37,7 @@ Task<bool> Admission::join() {
     if (record.generation() != generation) continue;  // Another task has read a newer record.
     if (has_left(record, context_.settings.machine)) throw Drained();
     if (job_is_over()) co_return false;
+    if (has_nothing_to_do(record, context_.settings)) throw NothingToDo();
     if (is_displaced(record, launch)) {
       co_await wait_to_take_back(pause);
       continue;

@@ -6,6 +6,11 @@
 
 namespace epocharray {
 
+/// The worker's named run has finished in an earlier job.
+struct NothingToDo : std::runtime_error {
+  NothingToDo() : std::runtime_error("the run has finished already") {}
+};
+
 /// Hosts that started later have gone on with the job, while this process was silent and nothing
 /// was saved. They may be a second try, and no digest covers all that a program reads. So this
 /// worker's program must start again, and read what theirs did.

@@ -103,6 +103,9 @@ wire::Offer HostFolder::examine_disks() {
   offer.set_rack(workers_.front().rack);
   offer.set_is_rack_a_hint(workers_.front().is_rack_a_hint);
   offer.set_launch(workers_.front().launch);
+  for (const EarlierLaunch& each : workers_.front().earlier_launches) {
+    if (each.fate == Fate::succeeded) offer.add_succeeded_launches(each.launch);
+  }
   *offer.mutable_command() = purpose_of(workers_.front()).command();
   return offer;
 }

@@ -32,6 +32,8 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeToFreePorts = 3s;
+/// Long enough for an opening without one of the hosts.
+constexpr Duration kTimeToTellOfSuccess = 20s;
 constexpr Duration kMemberLimit = 2s;
 constexpr std::ptrdiff_t kLingerBatch = 128;
 constexpr Duration kLingerPoll = 100ms;
@@ -174,6 +176,10 @@ class HostLauncher final : LedgerAgent::Workers {
     scope_.spawn(run());
   }
 
+  /// For a host that knows that its run has succeeded. It only offers its disks for a while, since
+  /// hosts that have missed the run's end learn of it by an opening.
+  void leave_if_alone() { leaving_.spawn(leave_unless_store_is_opened()); }
+
  private:
   enum class Stage { finding_ledger, working, concluding, lingering, done };
 
@@ -211,6 +217,15 @@ class HostLauncher final : LedgerAgent::Workers {
       outcome_ = {.exit_code = 2,
                   .cause = "this host has been drained. To take it back, start it with --rejoin"};
     }
+    finish();
+  }
+
+  Task<> leave_unless_store_is_opened() {
+    co_await sleep(loop_, kTimeToTellOfSuccess);
+    if (stage_ != Stage::finding_ledger) co_return;
+    announce_nothing_to_do(options_);
+    supervisor_.note_no_start(outcome_);
+    scope_.clear();
     finish();
   }
 
@@ -421,6 +436,7 @@ class HostLauncher final : LedgerAgent::Workers {
   HostDrain drain_;
   Scope noting_;
   Scope reopening_;
+  Scope leaving_;
   Scope scope_{[this](std::exception_ptr error) {
     if (stage_ == Stage::finding_ledger) supervisor_.note_no_start(outcome_of(error));
     stage_ = Stage::done;
@@ -431,11 +447,13 @@ class HostLauncher final : LedgerAgent::Workers {
 /// Lays out `workers`, and runs them.
 Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOptions& options,
                std::vector<Settings>& workers) {
+  bool has_run_succeeded = false;
   noting_refusal(options, folder.path(), [&] {
     if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
     if (hosts.hosts != std::vector{hosts.self}) check_is_on_a_volume(folder.path());
     workers = lay_out_host(folder, hosts, options);
-    if (!options.folder.empty()) note_start(folder.path(), workers);
+    if (!options.folder.empty())
+      has_run_succeeded = note_start(folder.path(), options.program, workers);
   });
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
@@ -450,7 +468,10 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
   std::future<Outcome> ended = outcome.get_future();
   noting_refusal(options, folder.path(), [&] {
     wait_for_ports(loop, hosts, workers.back().port);
-    loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
+    loop.enter([&] {
+      launcher.emplace(loop, hosts, options, folder, workers, outcome);
+      if (has_run_succeeded) launcher->leave_if_alone();
+    });
   });
   return ended.get();
 }

@@ -6,7 +6,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/link/secret.h"
 #include "ledger/backends/etcd_ledger.h"
-#include "ledger/record/runs.h"
+#include "ledger/record/ledger_record.h"
 #include "monitoring/display/console.h"
 #include "platform/loop/awaitable.h"
 #include "recovery/reopen/opening.h"
@@ -258,13 +258,7 @@ OpeningPlan RealLedgerEnv::plan_opening(std::span<const wire::Offer> offers,
       .lease = settings_.failure_timeout,
       .back_to_epoch = terms.unlisted_are_gone ? settings_.back_to_epoch : std::nullopt,
       .allows_missing_data = settings_.allows_missing_data};
-  OpeningPlan plan = epocharray::plan_opening(offers, terms, options);
-  // An opening closes the store to an older version, so a job that will be refused makes none.
-  if (plan.record && !plan.record->saved_run().has_command()) {
-    if (const std::string why = why_refused(*plan.record, settings_); !why.empty())
-      throw UsageError(why);
-  }
-  return plan;
+  return epocharray::plan_opening(offers, terms, options);
 }
 
 MemberState RealLedgerEnv::member_state() const {

@@ -73,10 +73,16 @@ void check_options(const JobOptions& options) {
   }
 }
 
+bool asks_only_by_name(const Settings& given) {
+  return !given.command.name.empty() && given.start == Start::plain &&
+         given.ask_after_epoch == UINT64_MAX;
+}
+
 Settings settings_for_launch(const JobOptions& options, int workers_here) {
   Settings settings = options.worker;
   settings.command = describe_command(options);
   settings.spares_saved_run = settings.start != Start::over;
+  if (asks_only_by_name(settings)) settings.start = Start::named;
   if (settings.secret.empty()) settings.secret = generate_secret();
   const HostShare host{usable_cores(), usable_memory_bytes()};
   if (settings.threads == 0) settings.threads = host.threads(workers_here);

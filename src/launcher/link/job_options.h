@@ -65,6 +65,9 @@ void check_options(const JobOptions& options);
 /// Throws UsageError, naming the option, unless least <= value <= most.
 void check_range(const char* option, int value, int least, int most);
 
+/// Whether the user has given --run, and no option that says which run to take up.
+bool asks_only_by_name(const Settings& given);
+
 /// `options.worker`, made ready for one launch of `workers_here` workers on this host.
 Settings settings_for_launch(const JobOptions& options, int workers_here);
 

@@ -59,9 +59,9 @@ constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
 constexpr std::array kReportKinds{
-    "joining", "lease_holder", "running", "saved_phase", "keeps_syncing", "failure",
-    "result",  "no_ledger",    "leaving", "job_end",     "left",          "retired",
-    "drained", "rerun",        "exit",    "checkpoint",  "update"};
+    "joining", "lease_holder",  "running", "saved_phase", "keeps_syncing", "failure",
+    "result",  "no_ledger",     "leaving", "job_end",     "left",          "retired",
+    "drained", "nothing_to_do", "rerun",   "exit",        "checkpoint",    "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 constexpr std::array kPathSettings{
@@ -243,6 +243,8 @@ void retire() {
 }
 
 void exit_as_drained() { exit_after(Report::Kind::drained); }
+
+void exit_with_nothing_to_do() { exit_after(Report::Kind::nothing_to_do); }
 
 void exit_as_unfit(const std::string& cause) {
   std::fflush(nullptr);

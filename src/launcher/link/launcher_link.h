@@ -69,7 +69,7 @@ void report_checkpoint(const std::string& news);
 /// Tells the launcher the code that exit() was given, which a wrapper script may lose.
 void report_exit(int code);
 
-// These four end the process with kExitRestartMe, so that a script around it does not go on as if
+// These end the process with kExitRestartMe, so that a script around it does not go on as if
 // the program had run.
 
 /// The worker's disk has failed. Another process may fare better.
@@ -81,6 +81,8 @@ void report_exit(int code);
 [[noreturn]] void retire();
 /// The worker's host has been drained, and the others go on with the program.
 [[noreturn]] void exit_as_drained();
+/// The worker's named run has finished in an earlier job.
+[[noreturn]] void exit_with_nothing_to_do();
 
 /// This host can't do the job's work. Its launcher fails with `cause`, while the other hosts only
 /// see it go.
@@ -121,6 +123,7 @@ struct Report {
     left,
     retired,
     drained,
+    nothing_to_do,
     rerun,
     exit,
     checkpoint,

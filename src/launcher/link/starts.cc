@@ -31,8 +31,11 @@ struct Line {
   Inputs::Digests inputs;
   Inputs::Values left_behind;
   uint64_t job = 0;
+  /// Of a start: a checksum of the program's words, with any wrapper.
+  uint32_t words = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, command, launch, fate, inputs, left_behind, job)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Line, command, launch, fate, inputs, left_behind,
+                                                job, words)
 
 /// The same for all launches that could resume one run.
 uint64_t key_of(const Command& command) {
@@ -103,6 +106,14 @@ void look_back(const std::vector<Line>& lines, Line& now) {
   all.erase(all.begin(), all.end() - std::ptrdiff_t(std::min(all.size(), kMaxLeftBehind)));
 }
 
+bool repeats_a_success(const std::vector<Line>& earlier, const Line& now) {
+  const auto is_like_now = [&](const Line& start, const Line& end) {
+    return start.words == now.words && start.inputs == now.inputs && end.launch == start.launch &&
+           end.fate == Fate::succeeded;
+  };
+  return std::ranges::adjacent_find(earlier, is_like_now) != earlier.end();
+}
+
 /// Writes as many whole lines as there is room for. The file's own blocks take those that it had,
 /// whose fates may have changed, except on a file system that copies what it overwrites.
 void overwrite(const fs::path& path, std::span<const std::string> lines) {
@@ -117,14 +128,19 @@ void overwrite(const fs::path& path, std::span<const std::string> lines) {
 
 }  // namespace
 
-void note_start(const fs::path& folder, std::vector<Settings>& workers) {
+bool note_start(const fs::path& folder, const std::vector<std::string>& program,
+                std::vector<Settings>& workers) {
   const std::vector<Line> found = read_lines(folder);
   Line now = start_of(workers.front());
+  const std::string words = fmt::to_string(fmt::join(program, std::string_view("\0", 1)));
+  now.words = checksum(std::as_bytes(std::span(words)));
   look_back(found, now);
   std::vector<Line> others, earlier;
   for (const Line& line : found) {
     const bool is_own = line.command == now.command;
-    if (is_own && line.fate == Fate::succeeded) earlier.clear();
+    // A named run's later successes may be launches that had nothing to do.
+    if (is_own && line.fate == Fate::succeeded && workers.front().command.name.empty())
+      earlier.clear();
     (is_own ? earlier : others).push_back(line);
   }
   for (Settings& worker : workers) {
@@ -155,6 +171,7 @@ void note_start(const fs::path& folder, std::vector<Settings>& workers) {
     // A full disk must not keep out the job that would make room.
     overwrite(folder / kStartsFile, kept);
   }
+  return start == Start::named && repeats_a_success(earlier, now);
 }
 
 void recall_starts(const fs::path& folder, Settings& worker) {

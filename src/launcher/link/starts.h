@@ -9,7 +9,9 @@
 namespace epocharray {
 
 /// Notes the launch of `workers`, and gives them what their settings tell of earlier ones.
-void note_start(const std::filesystem::path& folder, std::vector<Settings>& workers);
+/// Returns whether this very command has already run a named run to its end here.
+bool note_start(const std::filesystem::path& folder, const std::vector<std::string>& program,
+                std::vector<Settings>& workers);
 
 /// Adds to `worker` what it has left behind in another launcher's folder on this host, if there is
 /// one. A study's loop may take another --dir in each turn.

@@ -7,6 +7,7 @@
 
 #include "ledger/record/drains.h"
 #include "ledger/record/inputs.h"
+#include "ledger/record/named_runs.h"
 
 namespace epocharray {
 namespace {
@@ -25,17 +26,13 @@ constexpr const char* kNothingToResume =
     "as they are now, or replace it by --resume-changed to go on with the finished run";
 constexpr const char* kArraysAreNotReset =
     "on the arrays as they are now, so that it repeats any change in place";
-constexpr const char* kRunOfOlderVersion =
-    "the store's last run is of an older version of epocharray, which did not record its command. "
-    "Nothing was changed, so finish it with that version. Or start a job with --start-over, or "
-    "with "
-    "--resume-changed to skip the saved phases, which fails if this version's are not the same. "
-    "After either option, the older version can't open the store";
 
 std::string same_inputs_advice(const char* model, const std::string& names) {
   return fmt::format(
-      "the {}'s variables, working folder (PWD) and files (--run NAME compares only files). If "
-      "those that differ have no bearing on the answer, add --may-differ '{}'",
+      "the {}'s variables, working folder (PWD) and files. A run that is begun with --run NAME is "
+      "held "
+      "only to its files. If those that differ have no bearing on the answer, add --may-differ "
+      "'{}'",
       model, names);
 }
 
@@ -68,6 +65,11 @@ void erase_launches(Launches& launches, Predicate is_gone) {
 }
 
 // ---- Which run
+
+bool is_held_to_its_name(const Settings& settings) {
+  return !settings.command.name.empty() && settings.spares_saved_run &&
+         settings.start != Start::visit && settings.start != Start::resume_changed;
+}
 
 /// Whether a job of this purpose goes on with the saved run.
 bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
@@ -327,7 +329,8 @@ bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpos
     return false;
   }
   if (start_of(purpose) == Start::over) return start_of(record.purpose()) == Start::over;
-  return !wants_saved_run(record, purpose) || record.run() == record.saved_run().id();
+  return start_of(purpose) == Start::named || !wants_saved_run(record, purpose) ||
+         record.run() == record.saved_run().id();
 }
 
 Fate fate_in_finished_run(const Record& record, const Settings& settings) {
@@ -372,9 +375,10 @@ std::string why_not_to_commit(const Record& record) {
   if (saved.command().words().empty() || saved.has_exported()) return "";
   if (own.name().empty() && is_same(saved.command(), own)) return "";
   // After a failure the user's next try may have other arguments, and needs no option. But one of
-  // our commands is no such try of the user's own program.
+  // our commands is no such try of the user's own program, and nor is another name.
   const bool may_be_mended =
-      saved.state() == wire::Run::FAILED && own.is_own() && !saved.command().is_own();
+      saved.state() == wire::Run::FAILED &&
+      (!saved.command().name().empty() || (own.is_own() && !saved.command().is_own()));
   if (saved.state() != wire::Run::UNFINISHED && !may_be_mended) return "";
   return fmt::format(
       "this job would replace an unfinished run. Nothing was changed. Finish that run with "
@@ -394,43 +398,46 @@ bool may_differ_by_a_wrapper(const Record& record) {
          (wraps(own, saved) || wraps(saved, own));
 }
 
+bool has_nothing_to_do(const Record& record, const Settings& settings) {
+  if (!is_held_to_its_name(settings)) return false;
+  const wire::Purpose purpose = purpose_of(settings);
+  if (start_of(record.purpose()) == Start::over && may_join(record, settings.launch, purpose))
+    return false;
+  const wire::Run& saved = record.saved_run();
+  if (look_up_run(saved, purpose.command()).standing == NamedRun::has_finished) return true;
+  // A program goes on after its last barrier. Unless that part is known to have run, it runs again.
+  return settings.start == Start::named && saved.state() == wire::Run::FINISHED &&
+         !is_of_job(record, settings.launch) && wants_saved_run(record, purpose) &&
+         is_same(saved.command(), purpose.command()) && agree(saved.inputs(), purpose.inputs()) &&
+         (saved.has_succeeded() || fate_in_finished_run(record, settings) == Fate::succeeded);
+}
+
 std::string why_refused(const Record& record, const Settings& settings) {
   if (!record.has_saved_run() || is_of_job(record, settings.launch)) return "";
   const wire::Purpose purpose = purpose_of(settings);
   const wire::Run& saved = record.saved_run();
   const bool is_finished = saved.state() == wire::Run::FINISHED;
-  const bool goes_on = settings.start == Start::resume && wants_saved_run(record, purpose);
-  if (goes_on && is_finished && fate_in_finished_run(record, settings) == Fate::superseded) {
+  const bool is_resume = settings.start == Start::resume;
+  const bool goes_on =
+      (is_resume || settings.start == Start::named) && wants_saved_run(record, purpose);
+  if (is_resume && goes_on && is_finished &&
+      fate_in_finished_run(record, settings) == Fate::superseded) {
     return kNothingToResume;
   }
   if (may_join(record, settings.launch, purpose)) return "";
-  if (!saved.has_command() && !is_finished) {
-    // Any job closes the store to the older version, so a visit must not be the first.
-    const bool is_untouched = !record.has_purpose() && record.run() == saved.id();
-    if (settings.start == Start::plain || (settings.start == Start::visit && is_untouched)) {
-      return kRunOfOlderVersion;
-    }
+  if (is_held_to_its_name(settings)) {
+    NamedRun run = look_up_run(saved, purpose.command());
+    if (run.standing == NamedRun::is_refused) return std::move(run.refusal);
   }
-  const std::string& name = settings.command.name;
-  if (!name.empty() && name == saved.command().name() && settings.spares_saved_run &&
-      settings.start != Start::visit && settings.start != Start::resume_changed &&
-      !may_resume(saved.command(), purpose.command())) {
-    return fmt::format(
-        "the run '{}' is of `{}`, but this job is `{}`. Nothing was changed. Give it that run's "
-        "arguments, or another name",
-        name, saved.command().words(), purpose.command().words());
-  }
-  if (settings.start != Start::resume) return "";
   if (goes_on) {
     const std::string names = differences(saved.inputs(), purpose.inputs());
     if (names.empty()) return "";
     return "this job is not like the run that it would continue. Nothing was changed. If you have "
-           "mended the program, and the saved phases are still right, replace --resume by "
-           "--resume-changed. Otherwise give it " +
+           "mended the program, and the saved phases are still right, use --resume-changed "
+           "and no --resume. Otherwise give it " +
            same_inputs_advice("run", names);
   }
-  if (has_begun_unsaved(record, purpose.command())) return "";
-  if (!saved.has_command()) return kRunOfOlderVersion;
+  if (!is_resume || has_begun_unsaved(record, purpose.command())) return "";
   return fmt::format(
       "this job is {}, but the run that it continues would be that of {}. Nothing was changed. "
       "In place of --resume, --resume-changed skips the phases that the other command saved. {} to "
@@ -527,6 +534,7 @@ wire::Run run_after_commit(const Record& record) {
   *run.mutable_command() = record.purpose().command();
   *run.mutable_inputs() = record.purpose().inputs();
   run.set_started_over(start_of(record.purpose()) == Start::over);
+  hand_down_runs(record.saved_run(), run);
   return run;
 }
 

@@ -34,6 +34,10 @@ Fate fate_in_finished_run(const wire::LedgerRecord& record, const Settings& sett
 /// For a worker that the running job does not take in.
 std::string why_not_joinable(const wire::LedgerRecord& record, const Settings& settings);
 
+/// Whether this worker's run is a named one that has come to its end, so that nothing is to be
+/// done.
+bool has_nothing_to_do(const wire::LedgerRecord& record, const Settings& settings);
+
 /// Why this worker may do nothing with the store, given its saved run. Empty if it may.
 std::string why_refused(const wire::LedgerRecord& record, const Settings& settings);
 

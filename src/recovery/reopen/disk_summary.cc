@@ -86,6 +86,7 @@ DiskSummary in_brief(DiskSummary summary) {
     if (!state.has_run()) return;
     state.mutable_run()->clear_inputs();
     state.mutable_run()->clear_exported();
+    state.mutable_run()->clear_earlier();
   };
   summary.set_is_brief(true);
   summary.clear_machines();

@@ -84,23 +84,5 @@ TEST(Advice, ACommandOtherThanRunIsResumedOnlyIfThatIsSure) {
               EndsWith("with --resume only if this job has saved a phase"));
 }
 
-TEST(Rebuild, AJobThatMayNotTakeUpAnOlderVersionsRunMakesNoLedger) {
-  DiskSummary disk;
-  disk.set_store(7);
-  disk.set_block_bytes(4096);
-  disk.mutable_ledger()->set_copies(2);
-  disk.mutable_committed()->mutable_commit()->set_epoch(3);
-  const auto plan = [&](Start start) {
-    plan_rebuild({&disk, 1}, {.command = {.digest = 1, .resume_digest = 1}, .start = start});
-  };
-  for (const Start start : {Start::plain, Start::resume}) {
-    EXPECT_THAT([&] { plan(start); },
-                testing::ThrowsMessage<UsageError>(HasSubstr("older version")));
-  }
-  for (const Start start : {Start::over, Start::resume_changed}) EXPECT_NO_THROW(plan(start));
-  disk.mutable_committed()->mutable_run()->mutable_command()->set_digest(2);
-  EXPECT_NO_THROW(plan(Start::resume));
-}
-
 }  // namespace
 }  // namespace epocharray

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "ledger/record/named_runs.h"
 #include "unit/ledger/record/records.h"
 
 namespace epocharray {
@@ -31,6 +32,13 @@ class Runs : public testing::Test {
       hosts.back().set_launch(uint64_t(number) << 32 | ++launches_);
       *hosts.back().mutable_purpose() = purpose_of(settings);
     }
+    return hosts;
+  }
+
+  Hosts named(const char* name, uint64_t command = kOurs, Start how = Start::named) {
+    Hosts hosts = start({4}, command, how);
+    hosts[0].mutable_purpose()->mutable_command()->set_name(name);
+    hosts[0].mutable_purpose()->set_spares_saved_run(how != Start::over);
     return hosts;
   }
 
@@ -186,12 +194,6 @@ TEST_F(Runs, AJobTakesInOnlyItsOwnCommand) {
 }
 
 TEST_F(Runs, ANameStandsForOneCommand) {
-  const auto named = [&](const char* name, uint64_t command, Start how = Start::plain) {
-    Hosts hosts = start({4}, command, how);
-    hosts[0].mutable_purpose()->mutable_command()->set_name(name);
-    hosts[0].mutable_purpose()->set_spares_saved_run(how != Start::over);
-    return hosts;
-  };
   EXPECT_FALSE(may_join_now(named("a", kOurs)));
   admit(named("a", kOurs));
   save();
@@ -306,18 +308,61 @@ TEST_F(Runs, AResumeThatFinishesWithoutACommitOutdatesAnUnsavedStart) {
   EXPECT_EQ(admit(start({1, 2, 3}, kOurs, Start::resume)), run);
 }
 
-TEST_F(Runs, TheUnfinishedRunOfAnOlderVersionIsLeftAloneUnlessAnOptionSaysOtherwise) {
-  const uint64_t run = save();
+TEST_F(Runs, ARunWithoutACommandIsNotResumed) {
+  save();
   forget_commands();
-  const wire::LedgerRecord old = record_;
-  for (const Start how : {Start::plain, Start::resume, Start::visit}) {
-    EXPECT_THAT(refusal(start({1}, kOurs, how)), HasSubstr("an older version"));
+  EXPECT_THAT(refusal(start({1}, kOurs, Start::resume)), HasSubstr("--start-over"));
+}
+
+TEST_F(Runs, ANameBeginsGoesOnAndIsRemembered) {
+  const auto is_done = [&](const Hosts& hosts) {
+    return has_nothing_to_do(record_, settings_of(hosts[0]));
+  };
+  admit(named("a"));
+  const uint64_t run = save();
+  end_job(record_, Cause{ErrorKind::job_failed, "a bug"});
+  admit(named("b"));
+  EXPECT_THAT(why_not_to_commit(record_), HasSubstr("--start-over"));
+  EXPECT_EQ(admit(named("a")), run);
+  end_job(record_, std::nullopt);
+  EXPECT_FALSE(is_done(named("a"))) << "the program's last lines may not have run";
+  record_.mutable_saved_run()->set_has_succeeded(true);
+  EXPECT_TRUE(is_done(named("a")));
+
+  EXPECT_NE(admit(named("b")), run);
+  save();
+  admit(named("c", kOurs, Start::over));
+  save();
+  EXPECT_TRUE(is_done(named("a")));
+  EXPECT_FALSE(is_done(named("a", kOther)) || is_done(named("b")) || is_done(named("c")));
+  EXPECT_THAT(refusal(named("a", kOther)), HasSubstr("the run 'a' is of `command 7`"));
+  EXPECT_THAT(refusal(named("b")), HasSubstr("was given up"));
+
+  admit(named("a", kOurs, Start::over));
+  EXPECT_TRUE(may_join_now(named("a")) && !is_done(named("a")));
+  save();
+  end_job(record_, Cause{ErrorKind::data_unavailable, "no machines"});
+  EXPECT_FALSE(is_done(named("a")));
+}
+
+TEST(NamedRuns, TheLatestAreRememberedInLittleRoom) {
+  const auto command = [](int number) {
+    return purpose_of({.command = {.digest = 1,
+                                   .name = std::to_string(number),
+                                   .words = std::string(300, 'w')}})
+        .command();
+  };
+  wire::Run last;
+  for (int number = 0; number <= kMaxEarlierRuns + 1; ++number) {
+    wire::Run next;
+    *next.mutable_command() = command(number);
+    next.set_state(wire::Run::FINISHED);
+    hand_down_runs(last, next);
+    last = std::move(next);
   }
-  for (const Start how : {Start::over, Start::resume_changed}) {
-    record_ = old;
-    EXPECT_EQ(admit(start({1, 2, 3}, kOurs, how)) == run, how == Start::resume_changed);
-    EXPECT_EQ(refusal(start({3}, kOurs)), "") << "a host that comes back";
-  }
+  EXPECT_EQ(look_up_run(last, command(0)).standing, NamedRun::is_new);
+  EXPECT_EQ(look_up_run(last, command(1)).standing, NamedRun::has_finished);
+  EXPECT_LT(last.ByteSizeLong(), 32 << 10);
 }
 
 TEST_F(Runs, TheFinishedRunOfAnOlderVersionIsStartedAnew) {

@@ -99,7 +99,7 @@ everyday cases would have needed an operator. Both rules are in the model now, a
 
 The model also has only one failure of disks, whereas the promise allows one for each commit. The outside check removed A's worker folder, let B and C commit,
 and then cut the power of A and B, and wiped B. That looks just like case 5. So a launcher that finds its workers' folders empty now reads the ledger, and notes the
-epoch durably. A host that has been empty since before the base does not count among the empty ones. **This rule is not in the model.**
+epoch durably. A host that has been empty since before the base does not count among the empty ones. That rule was [modelled later](#what-the-mends-rest-on).
 
 **What I got wrong in the code.**
 
@@ -119,3 +119,18 @@ restarts all workers. The search for a second folder of the store is deleted, so
 
 **Kept.** The comparison of members, and reads confirmed by two, since a running member's database can still be damaged.
 The run is still chosen by the workers, from the job that the opening carries over from the disks.
+
+## What the mends rest on
+
+Five losses of saved commits came from what the model had left out. It now has an added host that nobody lists, the rule that two members must be known to a machine that is left out,
+`launcher.empty` with a second failure on three hosts, and a worker's folder that is put back beside its mark. The search of `make test` holds in 972,522 states, and finds 25 planted bugs. The table above is of the older model.
+
+The search found three more things:
+
+11. [A note of emptiness could come from a ledger that was cut off](bugs/emptiness-noted-from-a-ledger-that-was-cut-off.md) (`NOTE_FROM_ANY_LEDGER_COUNTS`). Mended.
+12. **A shorter `--hosts` must name the added hosts** (`SHORTER_LIST_OMITS_ADDED_HOSTS`). B is out, the job moves through C to A and the added D, and C is struck off the list. If A is then wiped, nobody
+    who answers has heard of D. A list is the operator's word, and the manual now says so.
+13. **A disk that is put back beside one that is still empty** may leave nobody who has heard of an added host. That is two bad disks at once, and looks just like one wiped disk. The model exempts it.
+
+Reading found one more: both machines of a commit may be added hosts, whose own lists no opening has seen. A listed host now replaces one of two machines only if one of those is listed too.
+The model gives all hosts the same list, so it does not cover that.

@@ -20,11 +20,11 @@ constexpr const char* kExamples = R"(Examples:
     epocharray run --workers 8 --machines 4 --cache 128MiB --dir store -- ./simulate in.h5
   After it was stopped, or the power failed:
     epocharray run --dir store --resume -- ./simulate in.h5
-  On each of three hosts, with the same secret:
-    epocharray run --hosts a,b,c --workers-per-host 10 --secret-file ~/secret \
+  On each of three hosts, with the same secret. With a name, it is safe to repeat:
+    epocharray run --run first --hosts a,b,c --workers-per-host 10 --secret-file ~/secret \
         --dir /scratch/store -- ./simulate in.h5
   Under Slurm (docs/operations.md has the options that mpirun needs):
-    srun --ntasks-per-node 1 --no-kill epocharray run --workers-per-host 10 \
+    srun --ntasks-per-node 1 --no-kill epocharray run --run first --workers-per-host 10 \
         --secret-file ~/secret --dir /scratch/store -- ./simulate in.h5)";
 
 struct HostOptions {

@@ -345,7 +345,7 @@ void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>
     if (disk.store() == 0) continue;
     // The resume that follows the rebuild must know of this start.
     std::vector<Settings> refused = workers;
-    note_start(folder.parent_path(), refused);
+    note_start(folder.parent_path(), options.program, refused);
     throw UsageError(
         fmt::format("{} belongs to a store, but the ledger is empty; nothing was erased. {}",
                     disk.name(), rebuild_advice(options, workers)));

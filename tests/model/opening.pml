@@ -3,7 +3,8 @@
  *
  * Any hosts may be silent at an opening, and an opening may be abandoned half way. An older job never
  * ends and never loses its ledger, so only the rules keep it from going on. Once in a search, the disks
- * of a rack are wiped, or one disk is put back to an earlier commit. Any set of hosts is taken to have
+ * of a rack are wiped, or one disk is put back to an earlier commit. A small store may fail once more, after
+ * a sync has returned. One host may have been added, and be in nobody's --hosts. Any set of hosts is taken to have
  * all blocks, so missing data never saves a rule. commit.pml has the steps within a commit.
  *
  * Each name that is tested with #ifdef, and not defined here, plants a bug that the search must find. */
@@ -16,6 +17,9 @@
 #endif
 #ifndef STEPS
 #define STEPS 2 /* Commits and openings together */
+#endif
+#ifndef SMALL
+#define SMALL 3 /* A store with at most this many hosts may fail twice. */
 #endif
 
 #define BIT(n) (1 << (n))
@@ -59,6 +63,13 @@ hidden byte count[256], racks[256], in_fullest_rack[256];
 #define KEEPS(set, of) (IS_QUORUM(set, of) || ((of) & ~members) == 0 && ALL_BUT_ONE_RACK(set, of))
 #endif
 
+/* A machine that is left out looks only on the hosts that it knows of, and one of those may be wiped. */
+#ifdef ADDED_HOST_REPLACES_ONE_OF_TWO
+#define CAN_BE_FOUND(of) true
+#else
+#define CAN_BE_FOUND(of) (((of) & ~members) == 0 || count[members & ((of) | ~added)] >= 2)
+#endif
+
 #ifdef LEASE_FROM_ANY_OTHER_MACHINE
 #define RENEWS(set, of) ((set) != 0)
 #else
@@ -81,9 +92,9 @@ hidden byte count[256], racks[256], in_fullest_rack[256];
 #define MARKED (witnesses & ~unmarked)
 #endif
 #ifdef OTHER_EMPTY_HOSTS_IGNORED
-#define ALL_ANSWER(of) (unheard == 0)
+#define ALL_ANSWER(of) (missed == 0)
 #else
-#define ALL_ANSWER(of) (unheard == 0 && (((of) & ~witnesses) == 0 || IS_ONE_RACK(listed & ~witnesses, of)))
+#define ALL_ANSWER(of) (missed == 0 && (((of) & ~witnesses) == 0 || IS_ONE_RACK(emptied, of)))
 #endif
 /* If the absent machines answer with empty disks, the witnesses' disks have not been put back. */
 #define SOUND(of) (((of) & ~witnesses) != 0 && ((of) & ~(listed & ~unheard)) == 0 -> witnesses : MARKED)
@@ -96,7 +107,9 @@ hidden byte count[256], racks[256], in_fullest_rack[256];
 byte recorded[HOSTS], prepared[HOSTS], joined[HOSTS]; /* On disk: two commits, and a job. */
 byte doubts[HOSTS]; /* On disk: all that it has prepared since it last heard from a live job. */
 byte unmarked; /* Disks whose RollbackMark shows that they may have been put back. */
-byte listed;   /* The hosts that launchers know of, less those that were drained. */
+byte listed;   /* The hosts that there are, less those that were drained. */
+byte added;    /* Those of them that an opening misses only if a disk names them. */
+byte empty_since[HOSTS]; /* launcher.empty: a commit that the launcher has read since its disk is empty. */
 
 byte commits = 1;
 byte machines[NONE + 1], parent[NONE + 1], job_of[NONE + 1];
@@ -110,10 +123,11 @@ byte history[NONE + 1]; /* Each commit with all those before it. */
 byte returned = 1;       /* The commits whose sync has returned on some worker. */
 byte newest_job;
 bool old_lease, has_failed;
+byte mended_from; /* The first commit whose sync, if it returns, allows a second failure. */
 bool drained_in_doubt; /* A host was drained after an abandoned opening, which may count on it. */
 bool is_complete = true; /* Complete: no commit has left a host out. */
 
-hidden byte h, other, witnesses, unheard, in_doubt, base, top, serving, holding, may_open;
+hidden byte h, other, witnesses, unheard, missed, named, emptied, in_doubt, base, top, serving, holding, may_open;
 
 #ifdef JOINED_NOT_RECORDED
 #define MAY_SERVE(host, job) (listed & BIT(host))
@@ -123,6 +137,25 @@ hidden byte h, other, witnesses, unheard, in_doubt, base, top, serving, holding,
 #endif
 #define IS_LIVE(job) (job < commits && job_of[job] == job && last[job] != NONE)
 #define HAS_RETURNED(commit) (returned & BIT(commit))
+
+#define MAY_FAIL (!has_failed || mended_from != 0 && (returned >> mended_from) != 0)
+
+#ifdef NOTE_OF_EMPTINESS_STAYS
+#define FORGET_EMPTINESS(host) skip
+#else
+#define FORGET_EMPTINESS(host) empty_since[host] = NONE
+#endif
+
+/* Whether a worker's folder that is put back by itself is not behind its PositionMark. */
+#ifdef MARK_WRITTEN_AFTER_THE_SYNC
+#define PASSES_FOR_SOUND(host, commit) (prepared[host] == NONE && commit == parent[recorded[host]])
+#else
+#ifdef MARK_LEAVES_OUT_PREPARES
+#define PASSES_FOR_SOUND(host, commit) (commit == recorded[host])
+#else
+#define PASSES_FOR_SOUND(host, commit) (prepared[host] == NONE && commit == recorded[host])
+#endif
+#endif
 
 inline find_serving(job) {
   serving = 0;
@@ -151,6 +184,7 @@ inline prepare(job, before, members, hosts) {
     if
     :: hosts & BIT(h) ->
        recorded[h] = before;
+       FORGET_EMPTINESS(h);
        prepared[h] = commits;
 #ifdef OPENING_ERASES_PREPARES
        doubts[h] = BIT(commits);
@@ -168,7 +202,8 @@ inline prepare(job, before, members, hosts) {
 inline commit(job, members) {
   find_serving(job);
   if
-  :: (members & ~serving) == 0 && count[members] >= 2 && KEEPS(holding & members, machines[last[job]]) ->
+  :: (members & ~serving) == 0 && count[members] >= 2 && KEEPS(holding & members, machines[last[job]]) &&
+     CAN_BE_FOUND(machines[last[job]]) ->
      assert(job == newest_job && !old_lease);
      return_from_sync(last[job]);
      prepare(job, last[job], members, members);
@@ -203,6 +238,13 @@ inline record(host) {
 #define MAY_FOLLOW(commit) (RANK(commit) > RANK(base))
 #endif
 
+/* The ledger of a job that is cut off may be read at any time. */
+#ifdef NOTE_FROM_ANY_LEDGER_COUNTS
+#define WAS_READ_BEFORE_BASE(commit) (RANK(commit) < RANK(base))
+#else
+#define WAS_READ_BEFORE_BASE(commit) (job_of[commit] == job_of[base] && RANK(commit) < RANK(base))
+#endif
+
 inline plan(answering) {
   unheard = listed & ~answering;
   witnesses = 0;
@@ -218,6 +260,15 @@ inline plan(answering) {
     :: else
     fi;
     top = ((answering & BIT(h)) && number[joined[h]] > top -> number[joined[h]] : top)
+  };
+  named = machines[base];
+  for (other : 1 .. commits - 1) {
+    named = ((in_doubt & BIT(other)) && MAY_FOLLOW(other) -> named | machines[other] : named)
+  };
+  missed = (named | listed & ~added) & ~(answering);
+  emptied = answering & ~witnesses;
+  EACH(h) {
+    emptied = (empty_since[h] != NONE && WAS_READ_BEFORE_BASE(empty_since[h]) -> emptied & (named | ~BIT(h)) : emptied)
   };
   may_open = base != NONE && count[answering] >= 2 && MAY_OPEN(machines[base]);
 #ifndef PREPARED_IGNORED
@@ -269,7 +320,7 @@ inline wipe(hosts) {
   printf("%x empty, %x listed\n", hosts & listed, listed);
   EACH(h) {
     if
-    :: hosts & BIT(h) -> recorded[h] = NONE; prepared[h] = NONE; joined[h] = NONE; doubts[h] = 0
+    :: hosts & BIT(h) -> recorded[h] = NONE; prepared[h] = NONE; joined[h] = NONE; doubts[h] = 0; FORGET_EMPTINESS(h)
     :: else
     fi
   }
@@ -299,13 +350,14 @@ active proctype Store() {
   atomic {
     select(set : 2 .. HOSTS); /* How many hosts there are, and how many the store begins on. */
     select(part : 2 .. set);
+    if :: part < set -> added = BIT(set - 1) :: skip fi;
     d_step {
       fill_tables();
       listed = BIT(set) - 1;
       machines[0] = BIT(part) - 1;
       is_complete = part == set;
       history[0] = 1;
-      EACH(h) { prepared[h] = NONE };
+      EACH(h) { prepared[h] = NONE; empty_since[h] = NONE };
       wipe(~machines[0]);
       set = 0; part = 0
     }
@@ -340,11 +392,14 @@ end:
                        :: else
                        fi;
                        host = 0 } }
-  /* A drained host is wiped, which is no failure. */
+  /* A drained host is wiped, which is no failure. Whoever takes it out of --hosts puts the added ones in. */
   :: atomic { select(host : 0 .. HOSTS - 1);
               d_step { if
                        :: joined[host] != NONE && IS_LIVE(joined[host]) && MAY_LEAVE(host, joined[host]) ->
                           listed = listed & ~BIT(host);
+#ifndef SHORTER_LIST_OMITS_ADDED_HOSTS
+                          added = 0;
+#endif
                           for (which : 1 .. commits - 1) {
                             drained_in_doubt = drained_in_doubt || job_of[which] == which && last[which] == NONE
                           };
@@ -352,17 +407,28 @@ end:
                        :: else
                        fi;
                        host = 0; which = 0 } }
-  :: atomic { !has_failed -> select(host : 0 .. HOSTS - 1);
+  :: atomic { MAY_FAIL -> select(host : 0 .. HOSTS - 1);
               if :: set = BIT(host) :: set = RACK(host) fi;
-              d_step { wipe(set); has_failed = true; host = 0; set = 0 } }
-  :: atomic { !has_failed -> select(host : 0 .. HOSTS - 1); select(which : 0 .. STEPS);
+              d_step { wipe(set);
+                       mended_from = (has_failed || count[listed] > SMALL -> 0 : commits);
+                       has_failed = true; host = 0; set = 0 } }
+  :: atomic { count[listed] <= SMALL -> select(host : 0 .. HOSTS - 1); select(which : 0 .. STEPS);
+              d_step { if
+                       :: (listed & BIT(host)) && recorded[host] == NONE && empty_since[host] == NONE && IS_LIVE(which) ->
+                          empty_since[host] = last[which]
+                       :: else
+                       fi;
+                       host = 0; which = 0 } }
+  /* Beside a wiped disk, this one may be the last that knows of an added host. No rule can help then. */
+  :: atomic { MAY_FAIL && (!has_failed || added == 0) -> select(host : 0 .. HOSTS - 1); select(which : 0 .. STEPS);
               d_step { if
                        :: recorded[host] != NONE && (history[recorded[host]] & BIT(which)) &&
                           (machines[which] & BIT(host)) ->
                           printf("%x put back to %d\n", BIT(host), which);
+                          unmarked = (PASSES_FOR_SOUND(host, which) && joined[host] == job_of[which] -> 0 : BIT(host));
                           recorded[host] = which; prepared[host] = NONE; joined[host] = job_of[which];
                           doubts[host] = 0;
-                          unmarked = BIT(host);
+                          mended_from = 0;
                           has_failed = true
                        :: else
                        fi;

@@ -53,6 +53,7 @@ def run_job(arguments, seed):
     """Returns what went wrong, or None, and the counts."""
     folder = arguments.folder / f"seed-{seed}"
     shape = Shape(style=["loop", "phases"][seed % 2], failure_timeout_s=arguments.failure_timeout,
+                  racks=arguments.racks,
                   machines=arguments.machines, own_disks=arguments.own_disks, tls=arguments.tls,
                   workers_per_host=arguments.workers_per_host, has_defaults=arguments.defaults)
     counts, trouble = collections.Counter(jobs=1), ""
@@ -80,6 +81,7 @@ def main():
     parser.add_argument("--parallel", type=int, default=1)
     parser.add_argument("--seed", type=int, default=0, help="of the first job; odd ones use phases")
     parser.add_argument("--machines", type=int, default=Shape.machines, help="at the start")
+    parser.add_argument("--racks", default="", help="a letter for each machine, and for two spares")
     parser.add_argument("--workers-per-host", type=int, default=Shape.workers_per_host,
                         help="a stampede takes more than 16 workers in all")
     parser.add_argument("--failure-timeout", type=float, default=Shape.failure_timeout_s)

@@ -35,6 +35,9 @@ class Faults(Means):
         if kind in ("lose_machine", "lose_etcd_leader", "wipe_two_a_commit_apart",
                     "crash_during_drain"):
             return len(self._job.machines) > FEWEST_MACHINES
+        if kind == "wipe_rack":
+            racks = self._job.shape.racks
+            return bool(racks) and len({racks[host] for host in self._job.machines}) >= 3
         if kind in ("power_loss", "power_loss_everywhere", "hang_disk", "fail_disk", "fill_disk"):
             return bool(self._job.disks)
         return bool(self._job.spares) or kind not in ("add_machine", "stranger")
@@ -254,6 +257,15 @@ class Faults(Means):
         with self._down(host):
             self._job.wipe(host)
             self._perhaps_go_on()
+
+    @fault
+    def wipe_rack(self):
+        racks, first = self._job.shape.racks, self._host()
+        rack = [host for host in self._job.machines if racks[host] == racks[first]]
+        with self._down(*rack):
+            for host in rack:
+                self._job.wipe(host)
+            self._job.goes_on()
 
     @fault
     def wipe_two_a_commit_apart(self):

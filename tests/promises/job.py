@@ -21,6 +21,7 @@ THROUGH_WRAPPER = '[ ! -e "$0-$EPOCHARRAY_MACHINE" ] || . "$0-$EPOCHARRAY_MACHIN
 class Shape:
     machines: int = 5
     spares: int = 2
+    racks: str = ""  # A letter for each host, the spares too.
     workers_per_host: int = 2
     threads: int = 2
     cache_mib: int = 8
@@ -85,6 +86,7 @@ class Job:
             "--unavailable-timeout", shape.unavailable_timeout_s, "--max-restarts", 1000]
         return ["--host", self.hosts.addresses[host], "--workers-per-host", shape.workers_per_host,
                 "--threads", shape.threads, "--cache", f"{shape.cache_mib}MiB", *tuning,
+                *(["--rack", shape.racks[host]] if shape.racks else []),
                 *["--tls"] * shape.tls, "--", "sh", "-c", THROUGH_WRAPPER, self.folder / "wrapper",
                 CLIENT, "--records", records, "--style", shape.style, "--seconds", 10**6,
                 "--stop-file", self.folder / "stop", "--array-mib", shape.array_mib,

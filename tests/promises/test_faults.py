@@ -97,6 +97,14 @@ def test_machines_are_lost_one_after_another_from_eight_down_to_three(folder):
     assert not verdict.breaches, verdict
 
 
+def test_racks_are_wiped_one_after_another(folder):
+    shape = Shape(machines=6, spares=0, racks="aabbcc", workers_per_host=1, cache_mib=4)
+    with Job(folder, shape) as job:
+        torment(job, 0, ["wipe_rack"], 2, collections.Counter())
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+
+
 def test_an_old_copy_of_a_member_of_etcd_does_not_vote_but_a_store_can_be_moved(folder):
     with Job(folder, Shape(machines=3, spares=0, workers_per_host=1)) as job:
         torment(job, 0, ["restore_a_witness", "move_every_disk"], 2, collections.Counter())

@@ -131,11 +131,12 @@ void HostFolder::note_caught_up() {
   if (!is_marked()) marking_.spawn(keep_marking());
 }
 
-std::optional<std::string> HostFolder::find_new_emptiness() const {
+std::optional<std::string> HostFolder::find_new_emptiness(uint64_t opening) const {
   const auto has_data = [](const Settings& worker) {
     return has_written_files(worker.data_folder);
   };
-  if (std::ranges::any_of(workers_, has_data) || empty_since().first != 0) return std::nullopt;
+  if (std::ranges::any_of(workers_, has_data) || empty_since().first >= opening)
+    return std::nullopt;
   make_private_folder(workers_.front().data_folder);
   return identity_of(workers_.front().data_folder);
 }

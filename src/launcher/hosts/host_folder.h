@@ -46,9 +46,9 @@ class HostFolder {
   /// Whatever the folder was before, a worker has now brought it up to date.
   void note_caught_up();
 
-  /// If the workers' folders are empty, and that is not noted yet: what identifies the first of
-  /// them.
-  std::optional<std::string> find_new_emptiness() const;
+  /// If the workers' folders are empty, and that is not noted yet for the ledger of that opening:
+  /// what identifies the first of them.
+  std::optional<std::string> find_new_emptiness(uint64_t opening) const;
   /// Keeps, durably, that they were empty no later than `now`. It holds until a worker catches up,
   /// or that folder is replaced.
   void note_emptiness(const std::string& identity, PointInHistory now);

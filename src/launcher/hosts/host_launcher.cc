@@ -259,10 +259,11 @@ class HostLauncher final : LedgerAgent::Workers {
   /// together.
   Task<> note_emptiness() {
     try {
-      const std::optional<std::string> identity = folder_.find_new_emptiness();
+      const std::optional<std::string> identity =
+          folder_.find_new_emptiness(agent_.binding().number);
       if (!identity) co_return;
       const wire::LedgerRecord record = co_await env_.read_record(agent_.binding());
-      if (folder_.find_new_emptiness() == identity)
+      if (folder_.find_new_emptiness(agent_.binding().number) == identity)
         folder_.note_emptiness(*identity, {record.incarnation().number(), record.commit_epoch()});
     } catch (const std::exception&) {
       // The next look at the folder tries again.

@@ -7,7 +7,6 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <span>
-#include <sstream>
 #include <utility>
 
 #include "base/files.h"
@@ -52,12 +51,7 @@ std::vector<Line> read_lines(const fs::path& folder) {
     try {
       lines.push_back(nlohmann::json::parse(text).get<Line>());
     } catch (const nlohmann::json::exception&) {
-      // An earlier version has written it as plain numbers, or a crash or a full disk has torn it.
-      Line line;
-      if (uint32_t fate = 0; std::istringstream(text) >> line.command >> line.launch >> fate) {
-        line.fate = Fate{fate};
-        lines.push_back(line);
-      }
+      // A crash or a full disk has torn it.
     }
   }
   return lines;

@@ -197,9 +197,10 @@ class Opening {
     if (answers_.marked != answers_.witnesses)
       plan.misplaced = hosts_in_the_wrong_place(base.record);
     for (const std::string& host : plan.misplaced) answers_.empty.erase(host);
-    // The job can't have moved on to a host that was empty before the base was committed.
+    // The job can't have moved on to a host that was empty before the base was committed. An older
+    // ledger can't show that, since it may have been cut off.
     for (const auto& [host, since] : terms_.empty_since) {
-      if (since < PointInHistory(number_of(leader), base.record.commit_epoch()) &&
+      if (since.first == number_of(leader) && since.second < base.record.commit_epoch() &&
           !plan.empty.contains(host))
         answers_.empty.erase(host);
     }

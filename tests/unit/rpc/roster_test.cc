@@ -51,6 +51,50 @@ INSTANTIATE_TEST_SUITE_P(, RosterShape,
                                          std::pair(4, 4), std::pair(2, 500), std::pair(40, 25),
                                          std::pair(100, 10), std::pair(400, 1)));
 
+/// Machines of two workers, with a letter for the rack of each.
+Roster in_racks(const std::string& racks, bool are_hints = false) {
+  std::vector<wire::Registration> all = registrations_of(int(racks.size()), 2);
+  for (size_t index = 0; index < all.size(); ++index) {
+    all[index].mutable_identity()->set_rack({racks[index / 2]});
+    all[index].mutable_identity()->set_is_rack_a_hint(are_hints);
+  }
+  return Roster(running_record(all));
+}
+
+TEST(Roster, BackupsGoToOtherRacksAsEvenlyAsTheirSizesAllow) {
+  const std::pair<std::string, double> fullest_disks[] = {
+      {"abcabcabcabc", 1},
+      {"aaaaaabbbbcc", 1},
+      {"aaaaabbbbccc", 1.1},
+      {"aaaaaaaabbcc", 1.5},
+      {std::string(40, 'a') + std::string(40, 'b') + std::string(40, 'c'), 1}};
+  for (const auto& [racks, fullest] : fullest_disks) {
+    const Roster roster = in_racks(racks);
+    std::map<WorkerId, double> backups;
+    for (const Roster::Member& owner : roster.members()) {
+      const std::vector<WorkerId> partners = roster.partners(owner.id);
+      for (const WorkerId partner : partners) {
+        EXPECT_NE(racks[owner.machine], racks[roster.member(partner).machine]);
+        backups[partner] += 1.0 / double(partners.size());
+      }
+    }
+    for (const auto& [worker, share] : backups) EXPECT_LE((1 + share) / 2, fullest + 0.01) << racks;
+  }
+}
+
+TEST(Roster, AMachineAsksTwoOtherRacksFirst) {
+  const Roster roster = in_racks("aaabbc");
+  EXPECT_EQ(roster.machines_to_ask(0), (std::vector{3, 5, 4, 1, 2}));
+  EXPECT_EQ(roster.machines_to_ask(1), (std::vector{4, 5, 3, 2, 0}));
+  EXPECT_EQ(in_racks("aaaa").machines_to_ask(2), (std::vector{3, 0, 1}));
+}
+
+TEST(Roster, TheSchedulersRacksCountOnlyIfTheyAreEvenEnough) {
+  EXPECT_EQ(in_racks("aaaaab").racks(), 2);
+  EXPECT_EQ(in_racks("aaaaab", true).racks(), 6);
+  EXPECT_EQ(in_racks("aaabbc", true).racks(), 3);
+}
+
 TEST(Roster, PretendMachinesShareAHost) {
   auto registrations = registrations_of(3, 1);
   registrations[0].mutable_member()->set_address("10.0.0.1:7000");

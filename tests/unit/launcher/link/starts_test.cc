@@ -21,7 +21,7 @@ class Starts : public testing::Test {
   void launch(int host, uint32_t value, Inputs::Digests Inputs::*kind = &Inputs::variables) {
     std::vector<Settings> workers{{.inputs = {.variables = {{"OWN", 2 * host + 1}}}}};
     if (value != kNone) (workers[0].inputs.*kind)["N"] = 2 * value + 1;
-    note_start(folders_[host].path(), workers);
+    note_start(folders_[host].path(), {}, workers);
     last_[host] = workers[0];
   }
 
@@ -104,17 +104,6 @@ TEST_F(Starts, EachHostGetsANewValueAtEachLaunch) {
   EXPECT_EQ(obstacles({kNone, kNone}), "");
   EXPECT_EQ(obstacles({1, 2}), "");
   EXPECT_EQ(obstacles({3, 4}), "");
-}
-
-TEST_F(Starts, TheLinesOfAnEarlierVersionAreRead) {
-  std::ofstream(folders_[0].path() + "/launcher.starts")
-      << "0 77 " << static_cast<uint32_t>(Fate::cut_short) << " 123\n{\"command\":0,\"fa\n";
-  for (const size_t known : {1, 2}) {
-    launch(0, 1);
-    ASSERT_EQ(last_[0].earlier_launches.size(), known);
-    EXPECT_EQ(last_[0].earlier_launches[0].launch, 77);
-    EXPECT_EQ(last_[0].earlier_launches[0].fate, Fate::cut_short);
-  }
 }
 
 }  // namespace

@@ -103,6 +103,13 @@ TEST_F(Opening, TwoDisksMayBeLostOnlyIfACommitLiesBetweenThem) {
   EXPECT_TRUE(plan("abc", "abc").record);
 }
 
+TEST_F(Opening, AnEmptyHostIsExcusedOnlyByTheBasesOwnLedger) {
+  record("c", 5, "bc");
+  offers_['c'].mutable_disks(0)->mutable_ledger()->mutable_incarnation()->set_number(2);
+  terms_.empty_since["a"] = {1, 4};
+  EXPECT_FALSE(plan("abc", "abc").record);
+}
+
 TEST_F(Opening, RenamedHostsStandForTheirDisks) {
   record("abc", 5, "abc");
   offers_ = {{'x', offers_['a']}, {'y', offers_['b']}, {'z', offers_['c']}};

@@ -106,6 +106,7 @@ TEST(Quorums, AMachineIsLeftOutOnlyIfItKnowsOfTwoThatGoOn) {
   EXPECT_FALSE(goes_on("ab", "ax"));
   EXPECT_FALSE(goes_on("ab", "axy"));
   EXPECT_TRUE(goes_on("ab", "ac"));
+  EXPECT_FALSE(goes_on("xy", "xc")) << "x and y need not list c";
   EXPECT_TRUE(goes_on("ab", "abx"));
   EXPECT_TRUE(goes_on("abx", "ax"));
   EXPECT_TRUE(goes_on("a", "ax"));

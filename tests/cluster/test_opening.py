@@ -25,6 +25,7 @@ def wait_for_refusal(launcher):
 def test_a_workers_files_are_put_back_without_the_rest_of_its_host(make_hosts, folder, own_memory):
     job = Committing(make_hosts(3), folder)
     if own_memory == "from the second job on":
+        job._OPTIONS += "--run", "with-and-without-a-wrapper"
         job.launch(0, 1, 2)
         job.goes_on()
         job.hosts.crash(0, 1, 2)

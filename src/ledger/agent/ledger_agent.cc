@@ -123,7 +123,7 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
 }
 
 LauncherStatus LedgerAgent::answer(const LedgerEnv::PollOptions& poll) {
-  if (!poll.proposer.empty() && self_.state == State::searching) {
+  if (!poll.proposer.empty() && self_.state == State::searching && !awaits_promised_ledger()) {
     if (std::exchange(proposer_, poll.proposer) != poll.proposer) taking_part_.clear();
     if (taking_part_.empty()) taking_part_.spawn(take_part_in_opening());
   }
@@ -273,8 +273,10 @@ Task<> LedgerAgent::take_part_in_opening() try {
     if (answers.empty() || self_.state != State::searching) co_return;
     const LauncherStatus& coordinator = answers.front();
     opener_.promise(coordinator.proposal);
-    if (coordinator.binding.ledger != 0 && coordinator.binding.opening == self_.promised.first)
-      aim_at(coordinator.binding);
+    const bool is_made =
+        coordinator.binding.ledger != 0 && coordinator.binding.opening == self_.promised.first;
+    if (is_made) aim_at(coordinator.binding);
+    ledger_promised_until_ = loop_.now() + (is_made || is_opening(coordinator) ? kTurnToOpen : 0s);
     if (!is_opening(coordinator)) co_return;
     co_await sleep(loop_, poll_period());
   }
@@ -362,7 +364,8 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   const size_t missed = missed_hosts_.size();
   missed_hosts_.insert(plan->silent.begin(), plan->silent.end());
   if (!plan->record && !hears_of_ledger) self_.obstacle = describe(*plan);
-  if (is_due(*plan, offering) && missed_hosts_.size() == missed) co_await open(*plan);
+  if (is_due(*plan, offering) && missed_hosts_.size() == missed && !awaits_promised_ledger())
+    co_await open(*plan);
 }
 
 /// A host that is merely late would cost the job a wait for its leases, or all of its ledger.

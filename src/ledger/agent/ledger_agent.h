@@ -92,6 +92,9 @@ class LedgerAgent {
   // Without a ledger.
   Task<> search();
   Task<> take_part_in_opening();
+  /// A second promise, to an opening that is then abandoned, would keep the host out of that
+  /// ledger.
+  bool awaits_promised_ledger() const { return loop_.now() < ledger_promised_until_; }
   void look_for_ledger(const Answers& answers, uint64_t store);
   bool should_coordinate(const Answers& answers) const;
   Task<> coordinate(uint64_t store);
@@ -144,6 +147,7 @@ class LedgerAgent {
   Time searching_since_ = started_;
   /// The host that has last asked for a promise, or told of a ledger.
   std::string proposer_;
+  Time ledger_promised_until_{};
   /// While it coordinates: the unlisted hosts that the disks name, since when the offers have been
   /// enough, and when it may try again after a failure.
   std::set<std::string> missed_hosts_;

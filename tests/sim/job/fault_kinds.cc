@@ -58,7 +58,10 @@ void drain(const Blow& b) {
 void lose_rack(const Blow& b) {
   if (!b.cluster.can_lose_a_rack()) return wipe(b);
   ++b.cluster.report.counts["sim.racks_lost"];
-  const bool comes_back = b.random.percent(50);
+  const auto left = std::ranges::count_if(b.cluster.machines, [&](const Machine& machine) {
+    return machine.rack != b.machine.rack && !machine.is_gone && !machine.is_leaving;
+  });
+  const bool comes_back = left < 2 || b.random.percent(50);
   for (Machine& machine : b.cluster.machines) {
     if (machine.rack != b.machine.rack || machine.is_gone) continue;
     comes_back ? b.faults.wipe(machine, b.duration) : b.faults.destroy(machine);

@@ -47,10 +47,9 @@ void commit_in_ledger(wire::LedgerRecord& record, const Part& plan, uint64_t map
   record.clear_has_job_committed();
   record.set_commit_epoch(plan.manifest().commit().epoch());
   *record.mutable_saved_run() = run_of(plan.manifest());
-  if (plan.resumes()) {
-    record.set_run(record.saved_run().id());
-    record.clear_unsaved_commands();
-  }
+  if (plan.resumes()) record.set_run(record.saved_run().id());
+  // They were begun before this run was known, and so are no new starts of it.
+  record.clear_unsaved_commands();
   if (record.state() != wire::LedgerRecord::RUNNING) return;
   start_view_change(record, {ErrorKind::epoch_aborted, "a checkpoint was restored"});
 }

@@ -931,6 +931,7 @@ def test_a_sweep_of_named_runs_is_safe_to_repeat_also_from_its_checkpoints(run, 
     assert answers(named("b")) == {12}
     assert do_nothing(named("a"))
     shutil.rmtree(folder / "store")
+    assert run("--run", "b", "--from", "ckpt@999", *steps()).wait(60) != 0
     changed = named("a", 2)
     assert changed.wait(60) != 0 and "the run 'a' is of" in changed.cause
     assert do_nothing(named("a"))
@@ -942,7 +943,8 @@ def test_a_host_that_has_missed_a_named_runs_end_starts_nothing(half_way, folder
     hosts, _ = half_way(3, "--run", "a")
 
     def launch(name, *which):
-        return [hosts.launch(host, *OPTIONS, "--run", name, *steps(), env=ENV) for host in which]
+        options = *OPTIONS, "--start-timeout", 5 if len(which) == 2 else 60, "--run", name
+        return [hosts.launch(host, *options, *steps(), env=ENV) for host in which]
 
     hosts.crash(0, 1, 2)
     (folder / "hold").unlink()

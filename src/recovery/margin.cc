@@ -14,15 +14,15 @@ bool can_spread_ledger(const std::vector<std::vector<int>>& racks, size_t machin
 
 }  // namespace
 
-Margin margin_of(const wire::LedgerRecord& record) {
+Margin margin_of(const wire::LedgerRecord& record, uint64_t epoch) {
   MachineList members = machines_of_members(record);
   if (members.size() < 3) return Margin::nothing;
   if (!needs_quorums(record)) return Margin::pretend_machine;
-  const Quorums quorums(record.commit_machines().empty() ? members : record.commit_machines());
+  const bool is_by_members = epoch > record.commit_epoch() || record.commit_machines().empty();
+  const Quorums quorums(is_by_members ? members : record.commit_machines());
   const std::vector<std::vector<int>> racks = group_by_rack(members);
   // A ledger that is lost is made again from the disks, but only once they have a commit.
-  const bool keeps_a_ledger =
-      record.commit_epoch() != 0 || can_spread_ledger(racks, members.size());
+  const bool keeps_a_ledger = epoch != 0 || can_spread_ledger(racks, members.size());
   if (racks.size() >= 3 && keeps_a_ledger && quorums.outlast_any_rack(members) &&
       std::ranges::any_of(members, [](const wire::Machine& each) { return !each.rack().empty(); }))
     return Margin::rack;

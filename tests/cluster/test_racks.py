@@ -51,7 +51,8 @@ def test_a_rack_takes_the_ledger_with_it(make_hosts, folder):
     for host, rack in enumerate("aaabc"):
         job.launch(host, options=("--rack", rack))
     job.goes_on()
-    wait_for_margin(job, 4, "rack")
+    for host in range(5):
+        wait_for_margin(job, host, "rack")
     destroy(job, 0, 1, 2)
     job.goes_on()
     job.goes_on()

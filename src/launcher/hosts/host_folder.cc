@@ -54,6 +54,7 @@ bool has_blocks(const fs::path& data_folder) {
 
 HostFolder::HostFolder(Loop& loop, fs::path path, const std::vector<Settings>& workers)
     : loop_(loop), path_(std::move(path)), workers_(workers), mark_(path_) {
+  for (const Settings& worker : workers) position_marks_.emplace_back(worker.data_folder);
   const std::optional<HostRecord> found = read_record(path_ / kRecordFile);
   record_ = found.value_or(HostRecord());
   // A host that has lost its promises is no better than one that was put back.
@@ -94,10 +95,8 @@ wire::Offer HostFolder::examine_disks() {
     marking_.clear();
     mark_.erase();
   }
-  for (const Settings& worker : workers_) {
-    if (!is_marked() || !PositionMark::read(worker.data_folder))
-      PositionMark::reset(worker.data_folder);
-  }
+  for (HeldMark& mark : position_marks_)
+    mark.set(is_marked() ? mark.read().value_or(DiskPosition()) : DiskPosition());
   offer.set_is_marked(is_marked());
   offer.set_folder_place(workers_.front().folder_place);
   offer.set_rack(workers_.front().rack);
@@ -115,7 +114,7 @@ bool HostFolder::are_as_marked(const wire::Offer& offer) const {
   DiskPosition found, marked;
   for (int index = 0; index < offer.disks_size(); ++index) {
     const DiskSummary& disk = offer.disks(index);
-    const std::optional<DiskPosition> mark = PositionMark::read(workers_[index].data_folder);
+    const std::optional<DiskPosition> mark = position_marks_[index].read();
     const bool is_empty = disk.store() == 0;
     if (!disk.damage().empty() || (is_empty ? index == 0 : !mark)) return false;
     marked = std::max(marked, mark.value_or(DiskPosition()));

@@ -63,6 +63,7 @@ class HostFolder {
   const std::vector<Settings>& workers_;
   HostRecord record_;
   RollbackMark mark_;
+  std::vector<HeldMark> position_marks_;  ///< By worker.
   Scope marking_;
 };
 

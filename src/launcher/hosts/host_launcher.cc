@@ -98,7 +98,8 @@ uint64_t descriptors_needed(const HostList& hosts, const JobOptions& options) {
   const uint64_t count = hosts.hosts.size();
   const uint64_t workers = count * options.workers.value_or(1);
   const bool may_run_member = options.worker.etcd_endpoints.empty();
-  return 2 * count + (may_run_member ? 4 * workers / wanted_voters(int(count)) : 0);
+  const uint64_t marks = options.workers.value_or(1);
+  return 2 * count + marks + (may_run_member ? 4 * workers / wanted_voters(int(count)) : 0);
 }
 
 /// Checks etcd's ports too, because any host may be given a member later, in the middle of a

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/files.h"
 #include "base/hash.h"
@@ -73,6 +74,27 @@ std::string text_of(const fs::path& data_folder, DiskPosition at) {
                      at.generation, at.epoch, at.has_prepared_next);
 }
 
+Descriptor open_position(const fs::path& data_folder, int flags = 0) {
+  return Descriptor(
+      open(place_in_memory(data_folder).c_str(), O_RDWR | O_CLOEXEC | flags, S_IRUSR | S_IWUSR));
+}
+
+std::optional<DiskPosition> read_position(const Descriptor& file, const fs::path& data_folder) {
+  DiskPosition at;
+  std::string text = text_of(data_folder, at);
+  if (pread(file.get(), text.data(), text.size(), 0) != std::ssize(text) ||
+      !text.starts_with(data_folder.native()))
+    return std::nullopt;
+  std::istringstream numbers(text.substr(data_folder.native().size()));
+  numbers >> at.opening >> at.generation >> at.epoch >> at.has_prepared_next;
+  return numbers ? std::optional(at) : std::nullopt;
+}
+
+bool write_position(const Descriptor& file, const fs::path& data_folder, DiskPosition at) {
+  const std::string text = text_of(data_folder, at);
+  return pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text);
+}
+
 }  // namespace
 
 RollbackMark::RollbackMark(const fs::path& folder)
@@ -107,36 +129,33 @@ void RollbackMark::advance() try {
 
 void RollbackMark::erase() const { unlink(in_memory_.c_str()); }
 
-std::optional<DiskPosition> PositionMark::read(const fs::path& data_folder) {
-  if (access((data_folder.parent_path() / kUnmarkedFile).c_str(), F_OK) == 0) return std::nullopt;
-  std::ifstream file(place_in_memory(data_folder));
-  std::string folder(data_folder.native().size(), '\0');
-  DiskPosition at;
-  file.read(folder.data(), std::ssize(folder));
-  file >> at.opening >> at.generation >> at.epoch >> at.has_prepared_next;
-  return file && folder == data_folder.native() ? std::optional(at) : std::nullopt;
-}
-
-void PositionMark::reset(const fs::path& data_folder) {
-  const fs::path mark = place_in_memory(data_folder);
-  if (!overwrite(mark, text_of(data_folder, {}))) unlink(mark.c_str());
-  unlink((data_folder.parent_path() / kUnmarkedFile).c_str());
-}
-
 PositionMark::PositionMark(const fs::path& data_folder)
     : data_folder_(data_folder),
-      file_(open(place_in_memory(data_folder).c_str(), O_WRONLY | O_CLOEXEC)),
-      position_(read(data_folder).value_or(DiskPosition())) {
+      file_(open_position(data_folder)),
+      position_(read_position(file_, data_folder).value_or(DiskPosition())) {
   const fs::path note = data_folder.parent_path() / kUnmarkedFile;
   if (!file_ && !overwrite(note, "")) throw_errno("create", note);
 }
 
 void PositionMark::advance(DiskPosition position) {
   if (!file_ || position <= position_) return;
-  const std::string text = text_of(data_folder_, position);
-  if (pwrite(file_.get(), text.data(), text.size(), 0) != std::ssize(text))
+  if (!write_position(file_, data_folder_, position))
     throw_errno("write the mark of", data_folder_);
   position_ = position;
+}
+
+HeldMark::HeldMark(fs::path data_folder)
+    : data_folder_(std::move(data_folder)), file_(open_position(data_folder_)) {}
+
+std::optional<DiskPosition> HeldMark::read() const {
+  if (access((data_folder_.parent_path() / kUnmarkedFile).c_str(), F_OK) == 0) return std::nullopt;
+  return read_position(file_, data_folder_);
+}
+
+void HeldMark::set(DiskPosition position) {
+  file_ = open_position(data_folder_, O_CREAT);
+  if (!write_position(file_, data_folder_, position)) unlink(place_in_memory(data_folder_).c_str());
+  unlink((data_folder_.parent_path() / kUnmarkedFile).c_str());
 }
 
 }  // namespace epocharray

@@ -37,11 +37,6 @@ class RollbackMark {
 /// note in the host's folder instead, after which no mark there counts.
 class PositionMark {
  public:
-  /// For a launcher whose workers have all ended. `read` gives nothing unless the mark is there,
-  /// and every worker has kept its own since `reset`.
-  static std::optional<DiskPosition> read(const std::filesystem::path& data_folder);
-  static void reset(const std::filesystem::path& data_folder);
-
   /// For the worker, before it changes its disk. Throws if it has to leave the note, and can't.
   explicit PositionMark(const std::filesystem::path& data_folder);
   /// It touches no disk, and never takes the mark back.
@@ -51,6 +46,20 @@ class PositionMark {
   const std::filesystem::path data_folder_;
   const Descriptor file_;
   DiskPosition position_;
+};
+
+/// A launcher's hold on a PositionMark. It keeps the file open, as the worker does, in case
+/// somebody sweeps /dev/shm. Use it only while none of the host's workers runs.
+class HeldMark {
+ public:
+  explicit HeldMark(std::filesystem::path data_folder);
+  /// Nothing unless the mark is there, and every worker has kept its own since `set`.
+  std::optional<DiskPosition> read() const;
+  void set(DiskPosition position);
+
+ private:
+  std::filesystem::path data_folder_;
+  Descriptor file_;
 };
 
 }  // namespace epocharray

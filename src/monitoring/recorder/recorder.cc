@@ -346,10 +346,12 @@ void Recorder::note_rank_info(const GenerationState& generation_state) {
   state_.machines = generation_state.roster().machines();
   // Only a generation's first commit changes the machines that its quorums are counted on.
   const wire::LedgerRecord& record = worker_->ledger_record();
-  const std::pair now(record.generation(), record.commit_generation());
+  const uint64_t epoch = raw(generation_state.stamp().epoch);
+  const std::pair now(record.generation(), epoch > record.commit_epoch() ||
+                                               record.commit_generation() == record.generation());
   if (is_running(record, generation_state.stamp().generation) &&
       std::exchange(margin_found_at_, now) != now)
-    state_.survives = margin_of(record);
+    state_.survives = margin_of(record, epoch);
   state_.generation = raw(generation_state.stamp().generation);
   state_.epoch = raw(generation_state.stamp().epoch);
   state_.derived_arrays = static_cast<int>(worker_->metadata().catalogue().derived().size());

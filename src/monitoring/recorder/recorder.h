@@ -178,8 +178,8 @@ class Recorder final : public SyncObserver {
   Time usage_sampled_at_;
 
   monitoring::WorkerState state_;
-  std::pair<uint64_t, uint64_t> margin_found_at_;  ///< The generation, and that of the last commit.
-  monitoring::History news_;                       // What the launcher has not been told yet.
+  std::pair<uint64_t, bool> margin_found_at_;  ///< The generation, and whether it had committed.
+  monitoring::History news_;                   // What the launcher has not been told yet.
   bool has_begun_ = false;
   bool is_continued_ = false;
   std::optional<Time> ran_out_at_;

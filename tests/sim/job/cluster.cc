@@ -382,7 +382,8 @@ int64_t Cluster::staying_machines() const {
 }
 
 bool Cluster::can_lose_a_rack() const {
-  return has_commit_in_two_racks_ && margin_of(oracle.ledger()) == Margin::rack;
+  return has_commit_in_two_racks_ &&
+         margin_of(oracle.ledger(), oracle.ledger().commit_epoch()) == Margin::rack;
 }
 
 bool Cluster::job_has_ended() const {

@@ -32,6 +32,10 @@ Nemesis::Nemesis(Cluster& cluster)
       kinds_.push_back(kind);
     }
   }
+  // Among so many kinds, a job that has racks would seldom lose one.
+  const auto rack_lost = std::ranges::find_if(kinds_, is_rack_loss);
+  if (!cluster.scenario.racks.empty() && rack_lost != kinds_.end())
+    kinds_.resize(kinds_.size() * 4 / 3, Kind(*rack_lost));
   // This fault matters most before the first generation, where `aim` would seldom put it.
   const auto late_starters = std::ranges::find_if(
       kinds_, [](const Kind& kind) { return std::string_view(kind.name) == "late_starters"; });

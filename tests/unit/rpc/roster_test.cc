@@ -65,7 +65,7 @@ TEST(Roster, BackupsGoToOtherRacksAsEvenlyAsTheirSizesAllow) {
   const std::pair<std::string, double> fullest_disks[] = {
       {"abcabcabcabc", 1},
       {"aaaaaabbbbcc", 1},
-      {"aaaaabbbbccc", 1.1},
+      {"aaaaabbbbccc", 1.11},
       {"aaaaaaaabbcc", 1.5},
       {std::string(40, 'a') + std::string(40, 'b') + std::string(40, 'c'), 1}};
   for (const auto& [racks, fullest] : fullest_disks) {

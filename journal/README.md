@@ -46,6 +46,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
 | [racks.md](racks.md) | Where copies, confirmations and etcd's members go, so that a rack may be lost |
 | [named-runs.md](named-runs.md) | What a finished run does when it is repeated, and how many a store remembers |
+| [sick-machines.md](sick-machines.md) | Telling a sick machine from a busy one, and taking it out |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
 | [reach-of-the-ledger.md](reach-of-the-ledger.md) | Finding a host that is cut off from the ledger, without a read by every host in every sync |
 | [scrubbing.md](scrubbing.md) | Finding damage before the other copy is needed |

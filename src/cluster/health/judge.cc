@@ -20,6 +20,9 @@ constexpr float kSlowdownOfDisk = 2.5;
 /// work it gets. It *stalls* if its timers are this late, and far later than the others'.
 constexpr float kStallSeconds = 0.015;
 constexpr float kSlowdownOfStalling = 2;
+/// A link that loses packets stalls too: many connections together may still carry much, but each
+/// round trip takes as long as so many sound ones.
+constexpr float kTripsPerStall = 12;
 /// A drain gets this long before the epoch is aborted instead.
 constexpr uint32_t kPeriodsToDrain = 4;
 /// A sickness may pass. So it must first have lasted for a part of the time that the abort would
@@ -32,9 +35,9 @@ constexpr uint32_t kPeriodsOfRelief = 60;
 constexpr uint32_t kRestOfLink = 3;
 constexpr uint32_t kRestOfProcessor = 16;
 
-/// A suspect has at least this, and half as much again as the usual machine.
+/// A suspect has at least this, and clearly more than the usual machine.
 constexpr float kLeastCallShare = 0.2;
-constexpr float kSuspectOverUsual = 1.5;
+constexpr float kSuspectOverUsual = 1.3;
 /// A machine is late if the usual one spends this much more of its time in syncs.
 constexpr float kLeastLateShare = 0.3;
 /// A disk that is idle half of the time does not set the pace.
@@ -178,11 +181,14 @@ class Evidence {
       usual_capacity =
           std::min(usual_capacity, witness.witness_bytes_per_s() + witness.network_bytes_per_s());
     }
-    const float trip_s = std::max(kLongestSoundTripSeconds, kLagsPerTrip * suspected.lag_s());
+    // A lag that all machines have slows the witnesses as well.
+    const float trip_s =
+        std::max(kLongestSoundTripSeconds, kLagsPerTrip * (suspected.lag_s() - usual_lag_s_));
     const float least_rate = 2 * kTransferBytes / trip_s;
     if (rate == 0 || rate >= least_rate) return {};
     const float slowdown = usual_capacity / (rate + suspected.network_bytes_per_s());
-    if (slowdown < kSlowdownForRemoval) return {};
+    const bool stalls = usual_rate >= kTripsPerStall * rate;
+    if (slowdown < (stalls ? kSlowdownOfStalling : kSlowdownForRemoval)) return {};
     return sickness(Sickness::LINK, slowdown, std::min(2 * least_rate, usual_rate / 2));
   }
 

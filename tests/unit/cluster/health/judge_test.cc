@@ -92,6 +92,13 @@ TEST_F(Judge, ASlowLinkIsRelievedBeforeItIsTakenOut) {
               testing::AllOf(testing::Gt(4e6), testing::Le(100e6)));
 }
 
+TEST_F(Judge, ALossyLinkIsFoundAlthoughTheWitnessesAreBusy) {
+  links_.assign(5, 40e6);
+  links_[kOdd] = 1e6;
+  for (Vitals& vitals : vitals_) vitals.set_network_bytes_per_s(20e6);
+  expect_removal(Sickness::LINK);
+}
+
 TEST_F(Judge, ALinkThatIsFullOfAHotBlockIsSound) {
   links_[kOdd] = 1e6;
   vitals_[kOdd].set_network_bytes_per_s(120e6);

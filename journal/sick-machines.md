@@ -22,9 +22,11 @@ A disk needs no test: it is allowed the usual disk's busy time, scaled by the ki
 ## What went wrong on the way
 
 - **The better of two transfers, 16 round trips, at least 20 ms each.** That missed 10% loss for 39 s, since one lucky transfer cleared the host. With the worse one, 32 trips and 8 ms, the job had its pace back after 8 s.
-- **A ratio of four for every link.** With the test machine loaded to six times its cores, the witnesses were slow too, and a lossy host went only after 29 s. So a link whose round trips take twelve times as long needs only a ratio of two.
+- **A ratio of four for every link.** With the test machine loaded to six times its cores, the witnesses were slow too, and a lossy host went only after 29 s. So a link whose round trips take twelve times as long needs only a ratio of two,
+  and a suspect needs 1.3 times the usual waits, not 1.5. At that load it then went after 8 to 16 s.
 - **Counting a disk's requests as they start.** A disk that worked off a backlog then seemed to do nothing, and in the simulator one of three equally slow disks was taken out. They count as they end, and fewer than eight prove nothing.
 - **A process that is stopped for 45 ms at a time looked like a slow disk.** It was taken out, passed the disk's test, and came back. Its processor was only three times as slow, yet the job had 0.4 of its pace, because every answer waits. Late timers now point to the processor.
+- **Requests that trickle in over a slow network don't overlap,** and in the simulator two of five equal disks seemed three times as slow. A disk's strike now needs a sound link.
 - **Five strikes.** They can be had in just over four seconds, and the simulator aborted a job for faults that were each shorter than the timeout. It takes six.
 
 ## Drain or abort
@@ -45,6 +47,15 @@ Single runs on pretend hosts, on a machine that other work loaded to four times 
 | has a disk of 10 MB/s | 1.6; 1.9 | 8 s |
 
 The last two were back in the job within 5 s of their cure.
+
+Against the pace with the host off, measured 45 s later in the same job while that load changed: 0.71 and 0.98 with 10% loss (0.53 before the last mend), 0.71 with 10 Mbit/s, and 0.82 with the slow disk.
+A worker that was stopped for 90 ms in every 100 was out after 16 s.
+
+The main job, 2 million points and three steps on five hosts, of which one falls sick after 4 s. The digests were the same in all. The last three ran later, at a higher load.
+
+| Well | Off | Loses 20% | 20 Mbit/s | Disk of 3 MB/s | Stopped 90% of the time |
+|---|---|---|---|---|---|
+| 32 s | 46 | 49 | 68 | 62 | 67: only relieved, and blamed on its disk |
 
 ## Left open
 

@@ -82,8 +82,9 @@ class Evidence {
 
   /// Its `part` is NONE if nothing is wrong.
   Sickness finding(int machine) const {
-    // Stalls lengthen the disk's requests too.
-    Sickness found = stalls(machine) ? Sickness() : of_disk(machine);
+    // Stalls lengthen the disk's requests too. And a slow link lets them trickle in, so that they
+    // don't overlap.
+    Sickness found = stalls(machine) || has_slow_transfers(machine) ? Sickness() : of_disk(machine);
     if (found.part() == Sickness::NONE && has_timed_processor(machine)) found = of_processor();
     if (found.part() == Sickness::NONE && has_timed_link(machine)) found = of_link();
     const WorkerId first = roster_.members_on(machine).front().id;
@@ -112,6 +113,14 @@ class Evidence {
   int suspect() const { return static_cast<int>(exam_.suspect()); }
   float workers(int machine) const { return float(roster_.members_on(machine).size()); }
   float sync_share(int machine) const { return vitals_[machine].sync_share() / workers(machine); }
+
+  bool has_slow_transfers(int machine) const {
+    return has_timed_link(machine) &&
+           std::ranges::all_of(exam_.witnesses(), [this](uint32_t witness) {
+             return vitals_[witness].suspect_bytes_per_s() <
+                    2 * kTransferBytes / kLongestSoundTripSeconds;
+           });
+  }
 
   /// The upper median, so a figure is unusual only if fewer than half of the machines have it.
   float usual(const auto& figure_of) const {
@@ -260,12 +269,12 @@ bool update(Chart& chart, int machine, const Evidence& evidence, uint32_t most_s
   return is_strike;
 }
 
-/// An exam is repeated while the machine has strikes from it.
+/// An exam is repeated while the machine has strikes from it. A disk's strikes need a sound link.
 Exam tests_for(int machine, const Chart& chart, const Evidence& evidence) {
   const Sickness::Part part = chart.strikes() > 0 ? chart.sickness().part() : Sickness::NONE;
   Exam exam;
   exam.set_suspect(machine);
-  exam.set_of_link(part == Sickness::LINK ||
+  exam.set_of_link(part == Sickness::LINK || part == Sickness::DISK ||
                    (chart.link_rest() == 0 && evidence.is_awaited(machine)));
   exam.set_of_processor(
       part == Sickness::PROCESSOR ||

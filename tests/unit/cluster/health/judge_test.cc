@@ -137,6 +137,12 @@ TEST_F(Judge, ADiskWithMoreWorkOfAnyKindIsSound) {
   expect_sound();
 }
 
+TEST_F(Judge, ADiskIsNotBlamedForRequestsThatTrickleInOverASlowNetwork) {
+  links_.assign(5, 1e6);
+  set_disk(kOdd, 1, 10e6);
+  expect_sound();
+}
+
 TEST_F(Judge, ASlowDiskThatIsMostlyIdleIsLeftAlone) {
   set_disk(kOdd, 0.4, 1e6);
   expect_sound();

@@ -188,7 +188,8 @@ class Hosts:
                            check=True)
         yield
         for namespace, device in ends:
-            subprocess.run(["tc", "-n", namespace, "qdisc", "del", "dev", device, "root"], check=True)
+            subprocess.run(["tc", "-n", namespace, "qdisc", "del", "dev", device, "root"],
+                           check=True)
 
     def heal(self, *receivers):
         for host in receivers or range(len(self.addresses)):

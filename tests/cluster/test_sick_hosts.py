@@ -19,12 +19,13 @@ def rewrite(phase):
         values[rows] = random.integers(0, 2**63, rows.stop - rows.start, dtype="u8")
     phase.max("stop", int(os.path.exists(sys.argv[1])))
 
-job.loop("steps", [0], lambda state: not state[0], lambda _: [int(job.phase("rewrite", rewrite)["stop"])])
+job.loop("steps", [0], lambda state: not state[0],
+         lambda _: [int(job.phase("rewrite", rewrite)["stop"])])
 """
 
 
 @pytest.mark.skipif(not shutil.which("tc"), reason="needs tc")
-def test_the_host_of_the_root_and_of_etcds_leader_is_out_while_its_link_is_narrow(make_hosts, start, folder):
+def test_a_root_and_etcd_leader_is_out_while_its_link_is_narrow(make_hosts, start, folder):
     pytest.importorskip("epocharray")
     hosts = make_hosts(3)
     sick = hosts.addresses[0]

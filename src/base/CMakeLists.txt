@@ -1,3 +1,3 @@
 ea_library(base
-  SOURCES counters.cc errors.cc files.cc free_space.cc hash.cc interval_set.cc log.cc run_list.cc set_aside.cc
+  SOURCES counters.cc deflate.cc errors.cc files.cc free_space.cc hash.cc interval_set.cc log.cc run_list.cc set_aside.cc
   DEPENDS absl::inlined_vector fmt::fmt ${ISAL_LIBRARY})

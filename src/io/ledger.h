@@ -25,6 +25,7 @@ class Ledger {
     /// Not empty if the outcome is unknown. The swap may then still take effect, even much later.
     std::string error;
     /// It may be false for a swap that won, if a later swap has already replaced the record.
+    /// And a swap may lose to one that is under way, even if that fails.
     bool won = false;
     Version version = 0;        ///< The new version, if it won.
     bool is_too_large = false;  ///< The ledger can't hold this record, and has not changed.

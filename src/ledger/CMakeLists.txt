@@ -1,5 +1,6 @@
 ea_library(ledger_record
   SOURCES record/exclusion.cc record/incarnation.cc record/inputs.cc record/ledger_client.cc
+          record/ledger_pool.cc
           record/ledger_record.cc record/quorum.cc record/retry_limit.cc record/runs.cc
           record/drains.cc record/named_runs.cc record/sick_leave.cc record/transitions.cc
   DEPENDS ea_rpc absl::algorithm_container)
@@ -12,5 +13,7 @@ ea_library(ledger_agent
 
 ea_library(ledger
   SOURCES backends/confirmed_reads.cc backends/etcd_client.cc backends/etcd_ledger.cc
-          backends/ledger_folder.cc backends/open_ledger.cc backends/record_split.cc
-  DEPENDS ea_https ea_ledger_agent nlohmann_json::nlohmann_json)
+          backends/ledger_folder.cc backends/open_ledger.cc backends/patches.cc
+          backends/record_split.cc backends/relay.cc backends/relayed_ledger.cc
+  DEPENDS ea_https ea_ledger_agent ea_ledger_record absl::flat_hash_map nlohmann_json::nlohmann_json)
+ea_protobuf(ea_ledger backends/relay.proto)

@@ -4,17 +4,21 @@
 //
 // Each stand-in has a real client of the ledger, and gets into generations as a real worker does.
 // It has no disk, and talks to no peer. The job's real workers share the pretend hosts among them.
+// Each pretend host has a real relay, and those of one process form a tree.
 // Each prints how long the start and each view change have taken, and how many members came of it.
 // A file named "go.GENERATION" lets the stand-ins leave that generation.
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <deque>
 #include <filesystem>
 #include <list>
 
 #include "cluster/membership/admission.h"
 #include "launcher/link/launcher_link.h"
 #include "ledger/backends/open_ledger.h"
+#include "ledger/backends/relay.h"
+#include "platform/https/http_server.h"
 
 namespace epocharray {
 namespace {
@@ -68,6 +72,22 @@ struct StandIn {
   std::optional<Generation> served;
 };
 
+/// The part of a launcher that stand-ins use.
+struct PretendLauncher {
+  PretendLauncher(RealLoop& loop, const Settings& settings, const std::string& parent_url)
+      : url(settings.launcher_url),
+        relay(loop, settings, parent_url),
+        server(loop, Url::parse(url), tls_from_secret(settings.secret),
+               [endpoints = Json(settings.etcd_endpoints).dump()](std::string_view) {
+                 return HttpServer::Page{endpoints};
+               },
+               {kRelayPath, std::bind_front(&Relay::answer, &relay)}) {}
+
+  const std::string url;
+  Relay relay;
+  HttpServer server;
+};
+
 /// What the stand-ins have last seen of the ledger, and how many have seen each thing.
 std::string describe(const std::list<StandIn>& stand_ins) {
   std::map<std::string, int> counts;
@@ -84,11 +104,18 @@ std::string describe(const std::list<StandIn>& stand_ins) {
 }
 
 Task<> run(RealLoop& loop, Settings real, int hosts, int each, int view_changes) {
+  constexpr int kFirstRelayPort = 20'000;
+  std::deque<PretendLauncher> launchers;
   std::list<StandIn> stand_ins;
   Settings settings = real;
+  settings.expected_machines = hosts;
   settings.expected_workers = hosts * each;
   for (int host = int(real.start_order); host < hosts; host += int(real.expected_workers)) {
     settings.machine = fmt::format("node{:04}.astro.brackenridge.example.edu", host);
+    settings.launcher_url = Url{true, real.host, uint16_t(kFirstRelayPort + host)}.text();
+    settings.start_order = host * each;
+    const std::optional<size_t> parent = relay_parent(launchers.size());
+    launchers.emplace_back(loop, settings, parent ? launchers[*parent].url : "");
     for (int index = 0; index < each; ++index) {
       settings.name = fmt::format("{}/{}", settings.machine, index);
       settings.port = 14703 + index;

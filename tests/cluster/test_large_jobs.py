@@ -3,8 +3,10 @@
 EPOCHARRAY_STAND_INS=400 gives the first test so many hosts of ten workers. That takes some 15 GB, and a quiet machine."""
 import base64
 import os
+import signal
 
-from harness import TEST_PROGRAMS
+from harness import TEST_PROGRAMS, send
+from probed import Committing
 
 HOSTS, EACH = int(os.environ.get("EPOCHARRAY_STAND_INS", 10)), 10
 
@@ -16,13 +18,27 @@ def test_many_hosts_with_long_names_start_and_change_their_view(make_hosts, fold
     for generation in 1, 2:
         for launcher in job.values():
             launcher.wait_for_output(f"generation {generation} has {HOSTS * EACH} members", 1 + HOSTS // 100, 300)
-        base, = (entry["value"] for entry in hosts.etcdctl(0, "get", "--prefix", "epocharray/")["kvs"]
+        entries = hosts.etcdctl(0, "get", "--prefix", "epocharray/")["kvs"]
+        assert sum(b"/notices/" in base64.b64decode(entry["key"]) for entry in entries) == HOSTS
+        base, = (entry["value"] for entry in entries
                  if base64.b64decode(entry["key"]).endswith(b"/base"))
         # At that rate etcd takes the list of the most workers that a job may have.
         assert len(base64.b64decode(base)) < 60 * HOSTS * EACH
         (folder / f"go.{generation}").touch()
     for launcher in job.values():
         launcher.succeeds()
+
+
+def test_workers_that_share_their_calls_to_the_ledger_outlive_one_of_them_and_a_host(make_hosts, folder):
+    hosts = make_hosts(4)
+    job = Committing(hosts, folder)
+    job.launch(0, 1, 2, 3, options=("--workers-per-host", 4, "--threads", 1), failure_timeout_s=3)
+    job.goes_on()
+    send(hosts.pids(1, "commit_probe")[-1], signal.SIGKILL)
+    job.goes_on()
+    job.destroy(0)
+    job.goes_on()
+    job.stop()
 
 
 def test_too_many_workers_are_refused_at_once_and_the_folder_forgets_them(make_hosts):

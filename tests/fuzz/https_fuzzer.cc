@@ -35,7 +35,7 @@ Task<> parse(RealLoop& loop, const Tls& tls, Parser parser, int descriptor,
   tcp::UnprovenSockets unproven(loop, 1);
   tcp::UnprovenSockets::Entry entry(unproven, *socket, {});
   try {
-    if (parser == Parser::request) co_await read_request_path(*socket);
+    if (parser == Parser::request) co_await read_request(*socket);
     if (parser == Parser::response) co_await read_response(*socket);
     if (parser == Parser::tls_listener)
       co_await tcp::TlsSession::answer(*socket, *tls.context, entry);

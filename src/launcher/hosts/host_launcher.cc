@@ -19,7 +19,7 @@
 #include "launcher/process.h"
 #include "launcher/supervisor.h"
 #include "ledger/agent/ledger_agent.h"
-#include "ledger/backends/etcd_ledger.h"
+#include "ledger/backends/relay.h"
 #include "monitoring/display/console.h"
 #include "platform/https/http_server.h"
 #include "platform/loop/awaitable.h"
@@ -151,6 +151,7 @@ class HostLauncher final : LedgerAgent::Workers {
                const StoreFolder& folder, const std::vector<Settings>& workers,
                std::promise<Outcome>& outcome)
       : loop_(loop),
+        hosts_(hosts),
         options_(options),
         promise_(outcome),
         first_worker_(workers.front()),
@@ -160,7 +161,8 @@ class HostLauncher final : LedgerAgent::Workers {
                     [this](Settings& settings) { refresh(settings); }),
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
-                [this](std::string_view path) { return answer(path); }),
+                [this](std::string_view path) { return answer(path); },
+                {kRelayPath, [this](std::string request) { return relay(std::move(request)); }}),
         agent_(loop, env_, *this, agent_options(hosts, options, folder, workers)),
         other_hosts_(loop, env_, agent_, workers.front()),
         drain_(loop, agent_, supervisor_, folder.path(), [this] {
@@ -283,11 +285,29 @@ class HostLauncher final : LedgerAgent::Workers {
     }
   }
 
-  void refresh(Settings& worker) const {
+  void refresh(Settings& worker) {
     worker.is_marked = folder_.is_marked() || agent_.remembers_opening();
     worker.has_opening = agent_.has_opening();
     env_.point_at(agent_.binding(), worker);
     worker.inputs.left_behind = first_worker_.inputs.left_behind;
+    if (!relay_ || !relay_->serves(worker.etcd_cluster_id, worker.etcd_prefix)) open_relay();
+  }
+
+  void open_relay() {
+    Settings settings = first_worker_;
+    env_.point_at(agent_.binding(), settings);
+    const std::optional<size_t> parent = relay_parent(hosts_.order());
+    relay_ = std::make_shared<Relay>(
+        loop_, settings, parent ? hosts_.launcher_url(hosts_.hosts[*parent]).text() : "");
+  }
+
+  /// Another host's workers may start a moment before this host's.
+  Task<std::string> relay(std::string request) {
+    const Time deadline = loop_.now() + kMemberLimit;
+    while (!relay_ && loop_.now() < deadline) co_await sleep(loop_, kLingerPoll);
+    const std::shared_ptr<Relay> relay = relay_;  // An opening may replace it meanwhile.
+    if (!relay) throw std::runtime_error("this host has no ledger yet");
+    co_return co_await relay->answer(std::move(request));
   }
 
   /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.
@@ -420,6 +440,7 @@ class HostLauncher final : LedgerAgent::Workers {
   }
 
   RealLoop& loop_;
+  const HostList& hosts_;
   const JobOptions& options_;
   std::promise<Outcome>& promise_;
   Settings first_worker_;
@@ -430,6 +451,7 @@ class HostLauncher final : LedgerAgent::Workers {
 
   HostFolder folder_;
   RealLedgerEnv env_;
+  std::shared_ptr<Relay> relay_;
   Supervisor supervisor_;
   StopSignals signals_;
   HttpServer server_;

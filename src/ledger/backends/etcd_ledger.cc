@@ -90,8 +90,9 @@ ClusterStatus status_in(const Json& entry, uint64_t latest_revision) {
 
 class EtcdLedger final : public Ledger {
  public:
-  EtcdLedger(RealLoop& loop, const Settings& settings)
+  EtcdLedger(RealLoop& loop, const Settings& settings, BaseRoute route)
       : loop_(loop),
+        route_(std::move(route)),
         prefix_(settings.etcd_prefix),
         registration_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
@@ -151,10 +152,15 @@ class EtcdLedger final : public Ledger {
   bool is_ours() const { return !launcher_url_.empty(); }
 
   Task<Reading> read(Version known) {
-    for (const bool with_base : {known == 0, true}) {
+    for (const bool with_base : {known == 0 && !route_.fetch, true}) {
       const ConfirmedReads::Found found =
           co_await confirmed_.read(record_ranges(prefix_, with_base));
       std::optional<Reading> reading = reading_from(found, known);
+      if (!reading && !with_base && route_.fetch) {
+        const uint64_t id = RecordSplit::base_id(parts_in(found).delta);
+        const std::string base = co_await route_.fetch(id, split_.base());
+        reading = reading_from(found, known, base);
+      }
       if (reading) co_return std::move(*reading);
     }
     confirmed_.change_members();
@@ -162,12 +168,17 @@ class EtcdLedger final : public Ledger {
   }
 
   /// Returns nothing if the record needs a base that was neither found nor known.
-  std::optional<Reading> reading_from(const ConfirmedReads::Found& found, Version known) {
+  std::optional<Reading> reading_from(const ConfirmedReads::Found& found, Version known,
+                                      std::string_view fetched_base = {}) {
     const Version version = version_in(found);
     if (version == known || version == 0) return Reading{.version = version};
     try {
-      std::optional<std::string> record = split_.join(version, parts_in(found));
+      const RecordSplit::Parts parts = parts_in(found);
+      std::optional<std::string> record = fetched_base.empty()
+                                              ? split_.join(version, parts)
+                                              : split_.join(version, parts.delta, fetched_base);
       if (!record) return std::nullopt;
+      if (route_.note) route_.note(split_.base());
       return Reading{.version = version, .record = std::move(*record)};
     } catch (const std::runtime_error&) {
       confirmed_.change_members();
@@ -287,6 +298,7 @@ class EtcdLedger final : public Ledger {
   }
 
   RealLoop& loop_;
+  const BaseRoute route_;
   const std::string prefix_;
   const std::string registration_prefix_;
   const std::string launcher_url_;
@@ -312,8 +324,9 @@ class EtcdLedger final : public Ledger {
 
 }  // namespace
 
-std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings) {
-  return std::make_unique<EtcdLedger>(loop, settings);
+std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings,
+                                         BaseRoute route) {
+  return std::make_unique<EtcdLedger>(loop, settings, std::move(route));
 }
 
 Task<> write_cluster_status(EtcdClient& client, std::string prefix, uint64_t revision,

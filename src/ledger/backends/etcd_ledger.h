@@ -7,10 +7,19 @@
 
 namespace epocharray {
 
+/// Another way than etcd by which bases come and go, in the form of `RecordSplit::base`.
+struct BaseRoute {
+  /// Returns the base with this id, or else an empty string. The caller has `held`.
+  std::function<Task<std::string>(uint64_t id, const std::string& held)> fetch;
+  /// Gets the base in force, after each read that finds a new record.
+  std::function<void(std::string_view base)> note;
+};
+
 /// The ledger of a job on several hosts. The record is in two keys (record_split.h), and its
 /// version is the revision of the delta's last change. As `open_ledger`; throws UsageError for a
 /// bad URL or certificate file.
-std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings);
+std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings,
+                                         BaseRoute route = {});
 
 // For the launchers. `prefix` is that of one ledger's keys.
 

@@ -33,6 +33,12 @@ class RecordSplit {
   /// Takes note of what was written or read at `version`, and returns the record. Nothing if that
   /// needs a base which is neither given nor known. Throws std::runtime_error for garbage.
   std::optional<std::string> join(uint64_t version, const Parts& parts);
+  /// The same with a base in the form of `base()`.
+  std::optional<std::string> join(uint64_t version, std::string_view delta, std::string_view base);
+
+  const std::string& base() const { return base_; }
+  /// Of a base, or of the one that a delta needs. 0 for none.
+  static uint64_t base_id(std::string_view delta_or_base);
 
  private:
   /// Not compressed, and with its id in front; empty if there is none.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/record/ledger_pool.h"
 #include "ledger/record/retry_limit.h"
 #include "ledger/record/transitions.h"
 
@@ -176,12 +177,18 @@ Task<std::vector<wire::Registration>> LedgerClient::registrations(uint64_t gener
   const Ledger::Registrations registry = co_await future.get();
   write_trouble_ = registry.error;
   std::vector<wire::Registration> registrations;
+  // A worker may have registered both through its host's pool and by itself. If the one that is
+  // taken is of an earlier process, the present one starts another view change.
+  std::set<std::string> names;
   for (const std::string& value : registry.values) {
-    wire::Registration registration;
-    if (registration.ParseFromString(value) && registration.store() == record_.store() &&
-        registration.incarnation() == record_.incarnation().id() &&
-        registration.generation() == generation) {
-      registrations.push_back(std::move(registration));
+    for (const std::string& bytes : registrations_in(value)) {
+      wire::Registration registration;
+      if (registration.ParseFromString(bytes) && registration.store() == record_.store() &&
+          registration.incarnation() == record_.incarnation().id() &&
+          registration.generation() == generation &&
+          names.insert(registration.identity().name()).second) {
+        registrations.push_back(std::move(registration));
+      }
     }
   }
   co_return registrations;

@@ -88,10 +88,11 @@ Task<HttpResponse> read_response(tcp::Socket& socket) {
   co_return response;
 }
 
-Task<std::string> read_request_path(tcp::Socket& socket) {
+Task<HttpRequest> read_request(tcp::Socket& socket, bool is_large) {
   http::request_parser<http::string_body> parser;
-  co_await parse_from(socket, parser, kMaxRequestBytes);
-  co_return std::string(parser.get().target());
+  co_await parse_from(socket, parser, is_large ? kMaxResponseBytes : kMaxRequestBytes);
+  HttpRequest request{std::string(parser.get().target()), std::move(parser.get().body())};
+  co_return request;
 }
 
 Task<> write_response(tcp::Socket& socket, std::string_view body, std::string_view type) {

@@ -29,8 +29,13 @@ Task<> write_request(tcp::Socket& socket, const Url& url, std::string_view path,
                      std::string_view json);
 Task<HttpResponse> read_response(tcp::Socket& socket);
 
-/// Reads a small request, and forgets all of it but its path.
-Task<std::string> read_request_path(tcp::Socket& socket);
+struct HttpRequest {
+  std::string path;
+  std::string body;
+};
+
+/// Only a client that has proven itself may send a request that `is_large`.
+Task<HttpRequest> read_request(tcp::Socket& socket, bool is_large = false);
 Task<> write_response(tcp::Socket& socket, std::string_view body, std::string_view type);
 
 }  // namespace epocharray

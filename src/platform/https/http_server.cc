@@ -99,7 +99,8 @@ Task<> forward(RealLoop& loop, Socket& client, fs::path unix_socket) {
 }
 
 Task<> tunnel(RealLoop& loop, std::shared_ptr<Socket> client, GuardingProxy::Locate locate) {
-  const std::string target = co_await read_request_path(*client);
+  const HttpRequest request = co_await read_request(*client);
+  const std::string& target = request.path;
   const Url url = locate(target);
   const std::vector<tcp::Address> addresses =
       co_await within(loop, kTunnelIdleLimit, tcp::resolve(loop, url.host));
@@ -219,15 +220,26 @@ namespace {
 constexpr Duration kIdleLimit = std::chrono::seconds(10);
 }
 
-HttpServer::HttpServer(RealLoop& loop, const Url& url, Tls tls, Answer answer)
+HttpServer::HttpServer(RealLoop& loop, const Url& url, Tls tls, Answer answer, Service service)
     : answer_(std::move(answer)),
-      port_(loop, url, std::move(tls), [this](tcp::Socket& socket) { return serve(socket); }) {}
+      service_(std::move(service)),
+      port_(loop, url, std::move(tls), [this](tcp::Socket& socket) { return serve(socket); }) {
+  EA_CHECK(url.secure || !service_.answer);
+}
 
 Task<> HttpServer::serve(tcp::Socket& socket) {
   while (true) {
-    const auto deadline = socket.loop().after(kIdleLimit, [&socket] { socket.close(); });
-    const std::string path = co_await read_request_path(socket);
-    const Page page = answer_(path);
+    const auto close = [&socket] { socket.close(); };
+    auto deadline = socket.loop().after(kIdleLimit, close);
+    HttpRequest request = co_await read_request(socket, service_.answer != nullptr);
+    Page page{.type = "application/octet-stream"};
+    if (service_.answer && request.path == service_.path) {
+      deadline.reset();
+      page.body = co_await service_.answer(std::move(request.body));
+      deadline = socket.loop().after(kIdleLimit, close);
+    } else {
+      page = answer_(request.path);
+    }
     co_await write_response(socket, page.body, page.type);
   }
 }

@@ -75,7 +75,7 @@ class GuardingProxy {
 };
 
 /// Serves pages to the clients that TLS admits, or to all if the URL is not secure. A request can
-/// only choose its page: no request changes anything. Use it on the loop.
+/// only choose its page, and changes nothing, unless it is for the Service. Use it on the loop.
 class HttpServer {
  public:
   struct Page {
@@ -85,13 +85,21 @@ class HttpServer {
   /// Called on the loop if the URL is secure, and otherwise on another thread.
   using Answer = std::function<Page(std::string_view path)>;
 
+  /// Takes the bodies of the requests for one path. Only a secure URL may have one. If it throws,
+  /// the connection is closed.
+  struct Service {
+    std::string path;
+    std::function<Task<std::string>(std::string body)> answer;
+  };
+
   /// Throws UsageError if the port is in use.
-  HttpServer(RealLoop& loop, const Url& url, Tls tls, Answer answer);
+  HttpServer(RealLoop& loop, const Url& url, Tls tls, Answer answer, Service service = {});
 
  private:
   Task<> serve(tcp::Socket& socket);
 
   const Answer answer_;
+  const Service service_;
   GuardedPort port_;
 };
 

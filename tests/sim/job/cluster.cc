@@ -49,7 +49,22 @@ Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
     ++cluster.report.counts["sim.disks_set_aside"];
     *epoch_on_disk = 0;
   };
+  if (cluster.scenario.pools_ledger_calls) join_pool();
   loop.post({}, [this] { start(); });
+}
+
+void Process::join_pool() {
+  Machine& machine = node_.machine;
+  std::shared_ptr<SimPool> pool = machine.pool.lock();
+  if (!pool || pool->ledger.place() != ledger_.place()) {
+    const LedgerPool::Options options{fmt::format("pool {}", static_cast<int>(machine.id)),
+                                      machine.nodes.size(),
+                                      Duration(cluster_.scenario.failure_timeout) / 100,
+                                      Duration(cluster_.scenario.failure_timeout) / 6};
+    machine.pool = pool = std::make_shared<SimPool>(cluster_.world, cluster_.links, cluster_.ledger,
+                                                    machine.id, options);
+  }
+  pooled_ledger_.emplace(loop, ledger_, std::move(pool));
 }
 
 Process::~Process() {
@@ -83,7 +98,7 @@ void Process::start() {
   worker_.emplace(context,
                   Worker::Seams{network,
                                 *disk_,
-                                ledger_,
+                                pooled_ledger_ ? static_cast<Ledger&>(*pooled_ledger_) : ledger_,
                                 shared_memory_,
                                 {.folder = checkpoints_.get(), .tell = count_news},
                                 cluster_.scenario.keeps_sick_machines

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "sim/job/client.h"
+#include "sim/job/pooled_ledger.h"
 #include "sim/job/scenario.h"
 #include "sim/sim_disk.h"
 #include "sim/sim_folder.h"
@@ -46,12 +47,14 @@ class Process {
   void spawn(Task<> task) { scope_.spawn(std::move(task)); }
 
  private:
+  void join_pool();
   void start();
   Task<> run_program();
 
   Cluster& cluster_;
   Node& node_;
   SimLedger ledger_;
+  std::optional<PooledLedger> pooled_ledger_;
   std::unique_ptr<Disk> disk_;
   SimSharedMemory shared_memory_;
   std::unique_ptr<SharedFolder> checkpoints_;
@@ -89,6 +92,7 @@ struct Machine {
   /// What a test of its processor shows. A program must take longer by itself.
   double processor_rate = 1;
   std::vector<Node*> nodes;
+  std::weak_ptr<SimPool> pool;
 };
 
 /// A worker's place on a machine.

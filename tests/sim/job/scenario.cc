@@ -71,6 +71,7 @@ Scenario Scenario::of_seed(uint64_t seed) {
     for (size_t machine = 0; machine < scenario.machines.size(); ++machine)
       scenario.racks += char('a' + (random.percent(70) ? machine % 3 : random.below(4)));
   }
+  scenario.pools_ledger_calls = scenario.needs_quorums && scenario.seed % 3 == 0;
   return scenario;
 }
 

@@ -49,6 +49,8 @@ struct Scenario {
   Fabric::Options fabric;
   /// Whether a restarted worker listens where its predecessor did.
   bool fixed_ports = false;
+  /// Each machine's workers share a LedgerPool.
+  bool pools_ledger_calls = false;
   /// The store is one on several hosts (ledger/record/quorum.h).
   bool needs_quorums = false;
   bool machine_sharing = true;

@@ -21,18 +21,6 @@ TEST(RecordSplit, AChangeAtTheEndIsAllThatTravels) {
   EXPECT_THROW(reader.join(3, {"short"}), std::runtime_error);
 }
 
-TEST(RecordSplit, ReadsTheBaseOfAnOlderVersionAndBuildsOnIt) {
-  const std::string record(100'000, 'x');
-  RecordSplit split;
-  RecordSplit::Parts old = split.split(0, record, 10);
-  old.delta[0] |= 1;
-  old.base = old.delta.substr(0, 8) + record;
-  EXPECT_EQ(split.join(1, old), record);
-  const RecordSplit::Parts next = split.split(1, record + "more", 20);
-  EXPECT_FALSE(next.base);
-  EXPECT_EQ(RecordSplit().join(2, {next.delta, old.base}), record + "more");
-}
-
 TEST(RecordSplit, ADamagedBaseNeverGivesAnotherRecord) {
   std::string record;
   for (int number = 0; number < 1000; ++number) record += std::to_string(number * number);

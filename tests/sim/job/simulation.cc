@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ledger/record/quorum.h"
 #include "sim/job/nemesis.h"
 #include "sim/job/program.h"
 
@@ -57,9 +58,20 @@ class Simulation {
     }
   }
 
+  /// Whether several machines have lost disks, and all workers that are left are no quorum.
+  bool has_lost_quorum() const {
+    const wire::LedgerRecord& record = cluster_.oracle.ledger();
+    std::set<MachineId> lost;
+    for (const Node& node : cluster_.nodes) {
+      if (node.machine.is_gone || !node.lost_disks.empty()) lost.insert(node.machine.id);
+      if (!node.machine.is_gone && find_member(record, node.name) == nullptr) return false;
+    }
+    return lost.size() > 1 && !why_no_quorum(record).empty();
+  }
+
   void judge_standstill() {
     Report& report = cluster_.report;
-    if (!cluster_.has_lost_data()) {
+    if (!cluster_.has_lost_data() && !has_lost_quorum()) {
       report.fail("the job does not finish, though the faults are over and its data is there");
     } else if (cluster_.scenario.severity != Severity::disaster) {
       report.fail("saved: data was lost to faults that it should have survived");

@@ -229,7 +229,8 @@ bool Nemesis::explains(const Error& error) const {
 bool Nemesis::explains_abort(std::string_view cause) const {
   const auto says = [&](std::string_view words) { return cause.find(words) != cause.npos; };
   if (says("malformed") || says("the job is over")) return false;
-  if (says("answered no request")) return inflicted("slow_disk") || inflicted("sick_disk");
+  if (says("answered no request"))
+    return inflicted("slow_disk") || inflicted("sick_disk") || inflicted("narrow_link");
   if (says("could not read back")) {
     return inflicted_rot_ || inflicted("unreadable_disk") || damaged_live_file();
   }

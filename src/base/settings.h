@@ -167,6 +167,8 @@ struct Settings {
   /// The name under which peers reach this worker, and its port (0 picks a free one).
   std::string host = "127.0.0.1";
   uint16_t port = 0;
+  /// The port of every host's launcher. It is 0 in a job on one host.
+  uint16_t launcher_port = 0;
   std::string secret;
   bool tls = false;
 

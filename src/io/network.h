@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "io/buffer_pool.h"
 #include "io/loop.h"
+#include "io/task.h"
 
 namespace epocharray {
 
@@ -74,6 +75,9 @@ class Network {
                                                       TrafficClass traffic_class, Packet request,
                                                       Buffer reply_space,
                                                       std::function<void(Outcome)> done) = 0;
+
+  /// Whether the host of the worker at `address` says that nothing listens on this port of its.
+  virtual Task<bool> is_port_closed(std::string /*address*/, uint16_t /*port*/) { co_return false; }
 
   /// Breaks all connections, in both directions, and lets go of their buffers. Open calls fail at
   /// both ends. It goes on listening.

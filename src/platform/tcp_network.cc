@@ -106,6 +106,10 @@ class TcpNetwork final : public Network {
         .call(std::move(request), std::move(reply_space), std::move(done));
   }
 
+  Task<bool> is_port_closed(std::string address, uint16_t port) override {
+    return client_.dialer().is_port_closed(std::move(address), port);
+  }
+
   void reset() override {
     if (small_reads_) small_reads_->use_connections();
     client_.reset();

@@ -31,6 +31,7 @@ class Fabric {
   SimNetwork* listener_at(const std::string& address) const;
 
   uint64_t connections_made = 0;
+  std::set<MachineId> machines_without_launcher;
   /// A wiretap. It is called inside the sender's process, as a request leaves.
   std::function<void(const std::string& head, MachineId sender)> on_request;
 
@@ -58,6 +59,9 @@ class SimNetwork final : public Network {
   std::unique_ptr<Pending> call(const std::string& address, TrafficClass traffic_class,
                                 Packet request, Buffer reply_space,
                                 std::function<void(Outcome)> done) override;
+  Task<bool> is_port_closed(std::string address, uint16_t /*port*/) override {
+    co_return fabric_.machines_without_launcher.contains(fabric_.machine_of_.at(address));
+  }
   void reset() override;
   void reset_busy() override;
   void keep_only(const std::set<std::string>& addresses) override;

@@ -19,6 +19,7 @@ namespace {
 using Record = wire::LedgerRecord;
 
 constexpr int kSlotsPerWindow = 30;
+constexpr size_t kWatchersOfLauncher = 2;
 
 /// Empty if all run the same build.
 std::string describe_odd_builds(std::span<const wire::Registration> registrations) {
@@ -54,6 +55,10 @@ Task<> Registrar::advance(bool has_commit) {
     const bool posted = co_await ledger_.try_post(registration);
     if (!posted) co_return;
     view_change_ = {generation, now, now + time_to_first_look(), now};
+    watching_.clear();
+    const wire::Member* crashed = crashed_member(ledger_.record());
+    if (crashed != nullptr && finishing_order() < kWatchersOfLauncher)
+      watching_.spawn(watch_launcher_of(crashed->address()));
   }
   // It registers only to give up its lease.
   if (is_drained_for_good(ledger_.record(), context_.settings.machine)) co_return;
@@ -98,6 +103,27 @@ Duration Registrar::time_to_first_look() const {
   return std::chrono::duration_cast<Duration>(window() * windows);
 }
 
+/// A worker that has crashed is waited for only because its launcher will restart it. When a host
+/// shuts down, the launcher may outlive the worker by a moment.
+Task<> Registrar::watch_launcher_of(std::string address) {
+  const Settings& settings = context_.settings;
+  if (!settings.adapts_timeouts || settings.launcher_port == 0) co_return;
+  for (int slot = 0; slot < kSlotsPerWindow && ledger_.record().state() == Record::OPEN; ++slot) {
+    view_change_.is_launcher_gone =
+        co_await network_.is_port_closed(address, settings.launcher_port);
+    if (view_change_.is_launcher_gone) co_return;
+    co_await sleep(context_.loop, window() / kSlotsPerWindow);
+  }
+}
+
+/// The member that is no longer waited for, or null.
+const wire::Member* Registrar::given_up_member() const {
+  const Record& record = ledger_.record();
+  if (context_.loop.now() - view_change_.since < grace_for_silent(record, context_.settings))
+    return nullptr;
+  return view_change_.is_launcher_gone ? crashed_member(record) : silent_member(record);
+}
+
 Task<> Registrar::try_finishing() {
   const uint64_t generation = view_change_.generation;
   std::vector<wire::Registration> registrations = co_await ledger_.registrations(generation);
@@ -127,8 +153,7 @@ Task<> Registrar::try_finishing() {
       now - view_change_.since >= limit && now - view_change_.last_arrival >= window() / 3;
   const bool is_complete =
       all_registered(ledger_.record(), registrations, settings) ||
-      (now - view_change_.since >= grace_for_silent(ledger_.record(), settings) &&
-       all_but_silent_registered(ledger_.record(), registrations, settings));
+      all_registered_but(given_up_member(), ledger_.record(), registrations, settings);
   if (!waited && !is_complete) co_return;
 
   if (std::string why = why_wait(ledger_.record(), joining, settings); !why.empty()) {

@@ -35,10 +35,13 @@ class Registrar {
     Time last_arrival{};
     size_t arrivals = 0;
     std::string obstacle;
+    bool is_launcher_gone = false;  ///< That of the member whose crash has started it.
   };
 
   wire::Registration own_registration(bool has_commit) const;
   Duration time_to_first_look() const;
+  Task<> watch_launcher_of(std::string address);
+  const wire::Member* given_up_member() const;
   Task<> try_finishing();
   /// Returns why the ledger has refused that list, if it has.
   Task<std::string> finish(std::vector<wire::Registration> registrations,
@@ -54,6 +57,7 @@ class Registrar {
   const uint64_t process_;
   Generation registered_for_{};
   ViewChange view_change_;
+  Scope watching_;
 };
 
 }  // namespace epocharray

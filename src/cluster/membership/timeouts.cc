@@ -87,6 +87,11 @@ const wire::Member* silent_member(const wire::LedgerRecord& record) {
   return is_one_silence ? suspected_member(record) : nullptr;
 }
 
+const wire::Member* crashed_member(const wire::LedgerRecord& record) {
+  const bool is_one_crash = record.suspicions_size() == 1 && !record.suspicions(0).was_silent();
+  return is_one_crash ? suspected_member(record) : nullptr;
+}
+
 const wire::Member* suspected_member(const wire::LedgerRecord& record) {
   if (record.suspicions().empty()) return nullptr;
   const wire::Suspicion& suspicion = *record.suspicions().rbegin();
@@ -102,13 +107,12 @@ const wire::Suspicion* early_suspicion(const wire::LedgerRecord& record) {
   return last.was_early() && last.generation() == record.generation() ? &last : nullptr;
 }
 
-bool all_but_silent_registered(const wire::LedgerRecord& record,
-                               std::span<const wire::Registration> registrations,
-                               const Settings& settings) {
-  const wire::Member* silent = silent_member(record);
-  if (silent == nullptr || !continues_job(record, registrations, settings)) return false;
+bool all_registered_but(const wire::Member* absent, const wire::LedgerRecord& record,
+                        std::span<const wire::Registration> registrations,
+                        const Settings& settings) {
+  if (absent == nullptr || !continues_job(record, registrations, settings)) return false;
   const std::set<std::string_view> present = names_in(registrations);
-  const std::string& machine = member_identity(record, *silent).machine();
+  const std::string& machine = member_identity(record, *absent).machine();
   // If one of that machine's workers is here, the others are only slow.
   const bool machine_is_up =
       std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
@@ -116,7 +120,7 @@ bool all_but_silent_registered(const wire::LedgerRecord& record,
       });
   for (const wire::Member& member : record.members()) {
     const wire::Identity& identity = member_identity(record, member);
-    const bool is_excused = &member == silent || (!machine_is_up && identity.machine() == machine);
+    const bool is_excused = &member == absent || (!machine_is_up && identity.machine() == machine);
     if (!is_excused && !present.contains(identity.name())) return false;
   }
   return joiners_are_in(record, present);

@@ -19,17 +19,20 @@ bool all_registered(const wire::LedgerRecord& record,
 /// have been other suspicions since the last commit, because the suspect may then be busy testing
 /// its links.
 const wire::Member* silent_member(const wire::LedgerRecord& record);
+/// The same for a member whose connections have failed.
+const wire::Member* crashed_member(const wire::LedgerRecord& record);
 /// The member whose silence or crash has started this view change, or null.
 const wire::Member* suspected_member(const wire::LedgerRecord& record);
 /// The suspicion that began the record's generation, if it came before the failure timeout. Else
 /// null.
 const wire::Suspicion* early_suspicion(const wire::LedgerRecord& record);
 /// Whether the view change lacks only that member, or only the whole of that member's machine.
-/// Those workers have had the failure timeout already, so they get only `grace_for_silent` more.
-/// That is enough for a worker to register if it was merely cut off from some of its peers.
-bool all_but_silent_registered(const wire::LedgerRecord& record,
-                               std::span<const wire::Registration> registrations,
-                               const Settings& settings);
+/// False for null.
+bool all_registered_but(const wire::Member* absent, const wire::LedgerRecord& record,
+                        std::span<const wire::Registration> registrations,
+                        const Settings& settings);
+/// A silent member has had its time already, so it gets only this much more. That is enough for a
+/// worker to register if it was merely cut off from some of its peers.
 Duration grace_for_silent(const wire::LedgerRecord& record, const Settings& settings);
 /// How long the view change waits in any other case, given the workers that have registered.
 Duration registration_window(const wire::LedgerRecord& record,

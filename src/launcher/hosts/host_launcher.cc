@@ -86,6 +86,7 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
     worker.name = fmt::format("{}/{}", hosts.self, index);
     worker.start_order = hosts.order() * count + index;
     worker.port = hosts.first_worker_port() + index;
+    worker.launcher_port = hosts.port;
     worker.data_folder = folder.path() / fmt::format("worker-{}", index);
   }
   workers.front().folder_place = folder.place();
@@ -129,6 +130,7 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .may_be_new = options.may_be_new,
       .rebuild = options.rebuild_ledger,
       .failure_timeout = options.worker.failure_timeout,
+      .adapts_timeouts = options.worker.adapts_timeouts,
       .start_timeout = options.worker.start_timeout,
       .unavailable_timeout = options.worker.unavailable_timeout,
       .new_advice = new_store_advice(options),

@@ -18,6 +18,8 @@ constexpr Duration kBusyRoundPeriod = 20ms;
 /// How long after an election the voters get to find the new leader. Reporting them down any sooner
 /// would make commits wait needlessly.
 constexpr Duration kTimeToFollow = 1s;
+/// It counts from the end of the first poll that a voter has missed, so it takes a second miss.
+constexpr Duration kUrgentTimeout = 700ms;
 constexpr int kSparesWanted = 5;
 /// The search for spares in other racks may have to ask every host.
 constexpr Duration kRackSearchPeriod = 5s;
@@ -145,11 +147,17 @@ Task<> Controller::refresh(std::vector<std::string> hosts) {
   }
 }
 
+/// While the ledger would survive no further loss, commits wait for the silent voter's removal.
+Duration Controller::timeout_for_voter() const {
+  if (setup_.adapts_timeouts && status_.tolerance == 0) return kUrgentTimeout;
+  return std::min(setup_.failure_timeout, kTimeToStart);
+}
+
 Reconfiguration Controller::plan() {
   std::vector<MemberHealth> members;
   for (const EtcdMember& member : status_.members) members.push_back(health_of(member));
   warn_of_broken_hosts(members);
-  const Duration timeout = std::min(setup_.failure_timeout, kTimeToStart);
+  const Duration timeout = timeout_for_voter();
   const std::vector<std::string> spares = find_spares();
   const Reconfiguration change = plan_reconfiguration(
       members, spares, timeout, spares.empty() ? "" : hosts_.at(spares[0]).rack);

@@ -21,6 +21,7 @@ class Controller {
     std::string open_ports_command;
     /// The launcher that this controller runs in.
     const LauncherStatus& self;
+    bool adapts_timeouts = false;  ///< As in Settings.
   };
   Controller(Loop& loop, LedgerEnv& env, const Setup& setup);
 
@@ -35,6 +36,7 @@ class Controller {
   Task<> poll_hosts_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
+  Duration timeout_for_voter() const;
   /// The next change to the members in `status_`, given the hosts' latest answers.
   Reconfiguration plan();
   MemberHealth health_of(const EtcdMember& member);

@@ -642,7 +642,7 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
   member_.emplace(
       loop_, env_,
       Controller::Setup{binding.ledger, 0, options_.failure_timeout, options_.hosts, known_hosts_,
-                        options_.open_ports_command, self_},
+                        options_.open_ports_command, self_, options_.adapts_timeouts},
       [this] { return reading_.has_value(); }, [this] { return workers_.is_host_sick(); });
 }
 

@@ -25,6 +25,7 @@ class LedgerAgent {
     /// --rebuild-ledger: the operator vouches that the hosts which are not listed are gone.
     bool rebuild = false;
     Duration failure_timeout{};
+    bool adapts_timeouts = false;
     Duration start_timeout{};
     Duration unavailable_timeout{};
     /// Sentences that end in the command with --new, and with --rebuild-ledger.

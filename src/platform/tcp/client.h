@@ -21,6 +21,7 @@ class Client final : Outgoing::Owner {
 
   /// The result is valid until the caller returns to the loop. The caller must make a call on it.
   Outgoing& connection_to(const std::string& address, TrafficClass traffic_class);
+  Dialer& dialer() { return dialer_; }
   void reset();
   void close_if(const std::function<bool(const Outgoing&)>& condition);
 

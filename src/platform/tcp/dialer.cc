@@ -28,6 +28,20 @@ Task<ProvenSocket> Dialer::dial(std::string address, TrafficClass traffic_class)
   }
 }
 
+Task<bool> Dialer::is_port_closed(std::string address, uint16_t port) {
+  const std::optional<HostAndPort> peer = split_address(address);
+  if (!peer) co_return false;
+  try {
+    const Addresses addresses = co_await resolve(peer->host);
+    co_await connect_to_any(loop_, addresses, port);
+    co_return false;
+  } catch (const std::system_error& error) {
+    co_return error.code() == std::errc::connection_refused;
+  } catch (const DialError&) {
+    co_return false;
+  }
+}
+
 Task<Dialer::Addresses> Dialer::resolve(std::string host) {
   if (const auto literal = literal_address(host)) co_return Addresses(1, *literal);
   if (const auto known = resolved_.find(host); known != resolved_.end()) co_return known->second;

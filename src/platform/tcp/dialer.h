@@ -26,6 +26,8 @@ class Dialer {
   /// Throws DialError if nothing listens there, or nothing that belongs to this job. Other errors
   /// may be transient, and no request has been sent yet, so it retries until it is cancelled.
   Task<ProvenSocket> dial(std::string address, TrafficClass traffic_class);
+  /// As in Network.
+  Task<bool> is_port_closed(std::string address, uint16_t port);
 
  private:
   using Addresses = std::vector<Address>;

@@ -24,7 +24,7 @@ Counts with_defaults(std::vector<int> machines, const Body& body,
   return with_many_seeds(std::move(machines), [&](Scenario scenario) {
     scenario.failure_timeout = Settings().failure_timeout;
     scenario.adapts_timeouts = true;
-    Script script(scenario, {create_and_fill, body, computing_for(10s), read_all});
+    Script script(scenario, {create_and_fill, body, computing_for(3s), read_all});
     script.run_to_epoch(1);
     script.cluster.world.run_for(1s);
     play(script);
@@ -55,8 +55,18 @@ TEST(EarlySuspicion, TheJobCommitsAboutTwoSecondsAfterAMachineFellSilent) {
   });
 }
 
+TEST(EarlySuspicion, ACrashedWorkerIsWaitedForOnlyWhileItsLauncherIsThere) {
+  with_defaults({1, 1, 1, 1}, computing_for(2s), [](Script& script) {
+    Machine& machine = any_machine(script);
+    script.faults.crash(*machine.nodes[0], 2s);
+    EXPECT_EQ(ledger_after(script, 1s).state(), wire::LedgerRecord::OPEN);
+    script.cluster.fabric.machines_without_launcher.insert(machine.id);
+    EXPECT_EQ(ledger_after(script, 300ms).members_size(), 3);
+  });
+}
+
 TEST(EarlySuspicion, StalledLinksAndOneStalledWorkerOfAMachineAbortNothing) {
-  Counts counts = with_defaults({2, 2, 2, 2}, computing_for(20s), [](Script& script) {
+  Counts counts = with_defaults({2, 2, 2, 2}, computing_for(8s), [](Script& script) {
     script.faults.cut({MachineId{0}}, {MachineId{1}, MachineId{2}}, 3s);
     script.faults.pause(std::span(script.machine(3).nodes).first(1), 3s);
   });
@@ -75,7 +85,7 @@ TEST(EarlySuspicion, AMachineThatHearsNobodyAccusesNobody) {
 }
 
 TEST(EarlySuspicion, StallsThatGrowSlowlyAreNoAlarm) {
-  Counts counts = with_defaults({1, 1, 1, 1}, computing_for(30s), [](Script& script) {
+  Counts counts = with_defaults({1, 1, 1, 1}, computing_for(18s), [](Script& script) {
     for (const Duration stall : {500ms, 1200ms, 3000ms, 4000ms}) {
       script.faults.pause(any_machine(script).nodes, stall);
       script.cluster.world.run_for(stall + 2s);
@@ -85,7 +95,7 @@ TEST(EarlySuspicion, StallsThatGrowSlowlyAreNoAlarm) {
 }
 
 TEST(EarlySuspicion, AMachineThatWakesBeforeTheNextCommitKeepsItsCopies) {
-  Counts counts = with_defaults({2, 2, 2, 2}, computing_for(20s), [](Script& script) {
+  Counts counts = with_defaults({2, 2, 2, 2}, computing_for(8s), [](Script& script) {
     script.faults.pause(any_machine(script).nodes, 3s);
     EXPECT_EQ(ledger_after(script, 2s).members_size(), 6);
     EXPECT_EQ(ledger_after(script, 4s).members_size(), 8);
@@ -95,7 +105,7 @@ TEST(EarlySuspicion, AMachineThatWakesBeforeTheNextCommitKeepsItsCopies) {
 }
 
 TEST(EarlySuspicion, OnlyOneMachineIsGivenUpEarlyBetweenTwoCommits) {
-  with_defaults({1, 1, 1, 1, 1}, computing_for(20s), [](Script& script) {
+  with_defaults({1, 1, 1, 1, 1}, computing_for(8s), [](Script& script) {
     script.faults.destroy(script.machine(4));
     const uint64_t generation = ledger_after(script, 3s).generation();
     script.faults.pause(script.machine(1).nodes, 3s);

@@ -187,6 +187,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .has_opening = node.machine.has_opening,
           .ended_processes = node.ended_processes,
           .data_folder = node.name,
+          .launcher_port = 1,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
           .disk_bytes = scenario.disk_bytes,
           .block_bytes = kBlockBytes,

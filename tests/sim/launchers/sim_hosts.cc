@@ -174,6 +174,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
                                         .may_be_new = options.may_be_new,
                                         .rebuild = options.rebuild,
                                         .failure_timeout = Hosts::kFailureTimeout,
+                                        .adapts_timeouts = loop_.random() % 2 == 0,
                                         .start_timeout = 60s,
                                         .unavailable_timeout = 120s,
                                         .new_advice = "--new",

@@ -132,6 +132,7 @@ void LongLoop::run_attempt(const Phase& phase) try {
   } while (save());
   unfinished_.note_ran_out(client_.rank_info().stamp.generation);
 } catch (...) {
+  ++aborts_;
   gate_.stop(std::current_exception());
   throw;
 }
@@ -216,6 +217,7 @@ wire::SavePoll LongLoop::poll(bool has_work) {
   mine.set_cores(client_.loop_threads() * cores_per_thread());
   mine.set_phase_s(times.phase_s);
   if (settings_.save_interval.count() == 0) {
+    mine.set_aborts_per_s(aborts_ / std::chrono::duration<double>(now() - began_).count());
     mine.set_held_s(times.held_s);
     mine.set_held_squared_s(times.held_squared_s);
     mine.set_last_wait_s(times.last_wait_s);

@@ -61,6 +61,8 @@ class LongLoop {
   const std::function<Items()>& describe_;
   const Body& body_;
   const std::function<void(Phase&)>& before_sync_;
+  const Time began_ = std::chrono::steady_clock::now();
+  int aborts_ = 0;
   std::vector<Results> results_;
   UnfinishedItems unfinished_;
   uint64_t saved_count_ = 0;  // Of all items, as the first save has it. 0 before that.

@@ -67,6 +67,7 @@ class Load {
     for (std::uint64_t done = 0; done < rows.size(); done += kPointsPerCall) {
       const auto some =
           run.records_as<Point>().subspan(done, std::min(kPointsPerCall, rows.size() - done));
+      Phase::safepoint();
       source(rows.begin + done, some);
       if (report_unusable(phase, rows.begin + done, some)) return false;
       route(buckets, grid, some, run.buckets.subspan(done, some.size()));

@@ -7,6 +7,13 @@ namespace {
 
 constexpr double kMostIdleShare = 0.02;
 
+/// What a save may cost. Where aborts are frequent, that is the work that they can be expected to
+/// undo, as in Young's formula. A loop that saved less often than it is aborted would never end.
+double worth_of_save_s(const wire::SavePoll& all) {
+  const double unsaved_s = all.phase_s() / all.threads();
+  return unsaved_s * std::max(kMostIdleShare, all.aborts_per_s() * unsaved_s / 2);
+}
+
 }  // namespace
 
 void combine(wire::SavePoll& into, const wire::SavePoll& other) {
@@ -14,6 +21,7 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other) {
   into.set_is_recovering(into.is_recovering() || other.is_recovering());
   into.set_needs_room(into.needs_room() || other.needs_room());
   into.set_is_awaited(into.is_awaited() || other.is_awaited());
+  into.set_aborts_per_s(std::max(into.aborts_per_s(), other.aborts_per_s()));
   into.set_threads(into.threads() + other.threads());
   into.set_cores(into.cores() + other.cores());
   into.set_phase_s(into.phase_s() + other.phase_s());
@@ -41,8 +49,7 @@ double idle_seconds_of_save(const wire::SavePoll& all) {
 bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
   if (all.is_recovering()) return false;
-  return all.needs_room() || all.is_awaited() ||
-         idle_seconds_of_save(all) <= kMostIdleShare * all.phase_s() / all.threads();
+  return all.needs_room() || all.is_awaited() || idle_seconds_of_save(all) <= worth_of_save_s(all);
 }
 
 }  // namespace epocharray

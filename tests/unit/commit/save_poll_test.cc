@@ -33,6 +33,15 @@ TEST(SavePoll, ItemsThatOverlapSaveOftenUnlessTheLastSaveWasCostly) {
   EXPECT_FALSE(is_save_due(all));
 }
 
+TEST(SavePoll, ALoopThatIsAbortedOnceAMinuteSavesSeveralTimesInOne) {
+  for (const double phase_s : {15, 16}) {
+    wire::SavePoll all = poll_after(phase_s, 4, 4), aborted;
+    aborted.set_aborts_per_s(1.0 / 60);
+    combine(all, aborted);
+    EXPECT_EQ(is_save_due(all), phase_s == 16);
+  }
+}
+
 TEST(SavePoll, ARecoveryPutsOffEverySaveButTheLast) {
   wire::SavePoll all = poll_after(100, 0, 1), recovering;
   recovering.set_is_recovering(true);

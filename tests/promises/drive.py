@@ -86,7 +86,7 @@ def main():
                         help="a stampede takes more than 16 workers in all")
     parser.add_argument("--failure-timeout", type=float, default=Shape.failure_timeout_s)
     parser.add_argument("--defaults", action="store_true",
-                        help="leave the job's timeouts, restarts and block size at their defaults;\n"
+                        help="leave the timeouts, restarts and block size at their defaults;\n"
                         "--failure-timeout then only scales the faults' lengths")
     parser.add_argument("--own-disks", action="store_true",
                         help="give each host a loop device, for power losses and failing disks")

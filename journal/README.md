@@ -55,6 +55,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [launcher.md](launcher.md) | Starting, restarting and ending workers |
 | [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |
 | [cheap-failures.md](cheap-failures.md) | What a lost machine costs, and what a recovery keeps |
+| [early-suspicion.md](early-suspicion.md) | Giving a silent machine up in under a second, without thrashing on busy networks |
 | [saving-by-time.md](saving-by-time.md) | Keeping little work at stake, without paying for barriers |
 | [overlapping-saves.md](overlapping-saves.md) | Computing on through saves and failures, and one rule for when to save |
 | [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |

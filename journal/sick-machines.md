@@ -48,7 +48,7 @@ Single runs on pretend hosts, on a machine that other work loaded to four times 
 
 The last two were back in the job within 5 s of their cure.
 
-Against the pace with the host off, measured 45 s later in the same job while that load changed: 0.71 and 0.98 with 10% loss (0.53 before the last mend), 0.71 with 10 Mbit/s, and 0.82 with the slow disk.
+Against the pace with the host off, measured 45 s later in the same job while that load changed: 0.71 and 0.98 with 10% loss (0.53 before the last mend), 0.71 and 1.00 with 10 Mbit/s, and 0.82 and 1.01 with the slow disk.
 A worker that was stopped for 90 ms in every 100 was out after 16 s.
 
 The main job, 2 million points and three steps on five hosts, of which one falls sick after 4 s. The digests were the same in all. The last three ran later, at a higher load.

@@ -28,3 +28,18 @@ The mark of 0.65 par needs 240 fewer. Half of the idle time is spent waiting for
 ## The next question
 
 4. Why do all machines wait for writes while none is saturated? The suspects are I/O threads that queue behind computing ones, too few blocks under way, and BBR's pacing.
+
+On eight other VMs, at 4b206f9e, with one step and no checks, in turns:
+
+| | Seconds |
+|---|---|
+| Unchanged | 52.0, 52.3, 52.4, 52.5, 54.3, 55.4 |
+| The computing threads at `nice 10` | 52.0, 54.0 |
+| Four times as many blocks under way, for writes and reads | 51.1, 51.9, 52.3, 53.5, 54.2 |
+| 2.5 times as many unsent blocks; twice as many buckets | 53.8; 53.5 |
+| **CUBIC for BBR,** by `sysctl` | **49.1, 50.4** |
+
+The first two suspects were wrong. More blocks under way halve the sort's waits for writes, but it then waits for reads. BBR costs about 6%, as CPU time and not as waits.
+A site that has chosen it may have its reasons, and we have tried only these tunnels. So the workers leave the choice alone.
+
+5. What do the shorter sync and the quicker detection of silence give on saturated machines? Are there false alarms?

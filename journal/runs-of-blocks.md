@@ -40,8 +40,9 @@ A run of writes waits in the kernel until 640 KiB of it are there (`SO_RCVLOWAT`
 | GHASH with 256-bit multiplications: seconds for tags | 0.9 | about 0.6 |
 | Free lists that grow with the cache: libc's seconds over the codec's | 0.80 | 0.64 |
 
-[huge-pages.md](huge-pages.md) had declined a GHASH of our own. It is now written because it can be checked entirely: the tags are the same AES-GMAC, AES and the pad stay
-OpenSSL's, and a test compares the two for every length up to 2,100 bytes and for some longer ones. It makes 12 GB/s on this busy host.
+[huge-pages.md](huge-pages.md) had declined a GHASH of our own. It was written in 891215fd because it can be checked entirely: the tags are the same AES-GMAC, AES and the pad stay
+OpenSSL's, and a test compares the two for every length up to 2,100 bytes and for some longer ones. It made 12 GB/s on this busy host.
+**It was removed again.** It saved under 1% of the job's CPU, which does not pay for keeping cryptography of our own. The figures below include it.
 
 | All three, in alternating runs with three seeds | Before | After |
 |---|---|---|

@@ -5,7 +5,7 @@ ea_library(platform
           loop/idle_cores.cc loop/latch.cc loop/real_loop.cc tcp/address.cc tcp/client.cc
           tcp/connection.cc tcp/dialer.cc tcp/frame_signer.cc tcp/framing.cc tcp/handshake.cc
           tcp/incoming.cc tcp/outgoing.cc tcp/round_trip.cc tcp/send_queue.cc tcp/server.cc
-          tcp/socket.cc tcp/ghash.cc
+          tcp/socket.cc
           tcp/tls_session.cc tcp/unproven_sockets.cc tcp_network.cc udp/datagram.cc udp/paths.cc
           udp/port.cc udp/small_reads.cc
   DEPENDS ea_io absl::flat_hash_map absl::flat_hash_set absl::function_ref OpenSSL::SSL

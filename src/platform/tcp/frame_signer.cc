@@ -4,21 +4,14 @@
 #include <openssl/evp.h>
 #include <openssl/modes.h>
 
-#include <algorithm>
 #include <atomic>
-#include <bit>
 #include <boost/endian/arithmetic.hpp>
-#include <functional>
 #include <mutex>
 
 #include "base/check.h"
-#include "platform/tcp/ghash.h"
 
 namespace epocharray::tcp {
 namespace {
-
-/// Below this, setting up the wide hash costs more than it saves.
-constexpr size_t kLeastWideBytes = 1 << 10;
 
 enum class Part : uint32_t { head, payload };
 
@@ -36,7 +29,6 @@ struct Cipher {
   EVP_CIPHER_CTX* aes = nullptr;
   GCM128_CONTEXT* gcm = nullptr;
   Digest key{};  ///< The one that the contexts have expanded.
-  GcmBlock hash_key{};
 };
 
 /// The ciphers are never freed, since a thread may sign while the process exits.
@@ -53,27 +45,18 @@ void encrypt_block(const unsigned char* plain, unsigned char* encrypted, const v
   EA_CHECK(EVP_Cipher(context, encrypted, plain, kAesBlockBytes) > 0);
 }
 
-void set_key(Cipher& cipher, const Digest& key) {
+void restart(Cipher& cipher, const Digest& key, const Nonce& nonce) {
   if (cipher.aes == nullptr) {
     cipher.aes = EVP_CIPHER_CTX_new();
     EA_CHECK(cipher.aes != nullptr &&
              EVP_EncryptInit_ex2(cipher.aes, EVP_aes_256_ecb(), key.data(), nullptr, nullptr) == 1);
     cipher.gcm = CRYPTO_gcm128_new(cipher.aes, encrypt_block);
     EA_CHECK(cipher.gcm != nullptr);
-  } else {
+  } else if (CRYPTO_memcmp(cipher.key.data(), key.data(), key.size()) != 0) {
     EA_CHECK(EVP_EncryptInit_ex2(cipher.aes, nullptr, key.data(), nullptr, nullptr) == 1);
     CRYPTO_gcm128_init(cipher.gcm, cipher.aes, encrypt_block);
   }
   cipher.key = key;
-  std::array<unsigned char, sizeof(GcmBlock)> block{};
-  encrypt_block(block.data(), block.data(), cipher.aes);
-  cipher.hash_key = std::bit_cast<GcmBlock>(block);
-}
-
-void restart(Cipher& cipher, const Digest& key, const Nonce& nonce) {
-  if (cipher.aes == nullptr || CRYPTO_memcmp(cipher.key.data(), key.data(), key.size()) != 0) {
-    set_key(cipher, key);
-  }
   CRYPTO_gcm128_setiv(cipher.gcm, reinterpret_cast<const unsigned char*>(&nonce), sizeof nonce);
 }
 
@@ -82,18 +65,12 @@ Tag gmac(const Digest& key, uint64_t position, Part part,
   Cipher& cipher = own_cipher();
   const std::lock_guard lock(cipher.mutex);
   restart(cipher, key, {position, static_cast<uint32_t>(part)});
-  std::optional<GcmBlock> hash;
-  if (pieces.size() == 1 && pieces.begin()->size() >= kLeastWideBytes) {
-    hash = try_wide_ghash(cipher.hash_key, *pieces.begin());
-  }
   for (const auto piece : pieces) {
     const auto* const data = reinterpret_cast<const unsigned char*>(piece.data());
-    if (!hash && !piece.empty()) EA_CHECK(CRYPTO_gcm128_aad(cipher.gcm, data, piece.size()) == 0);
+    EA_CHECK(piece.empty() || CRYPTO_gcm128_aad(cipher.gcm, data, piece.size()) == 0);
   }
   Tag tag{};
   CRYPTO_gcm128_tag(cipher.gcm, reinterpret_cast<unsigned char*>(tag.data()), tag.size());
-  // A tag is the hash plus a pad, and the tag of no bytes is that pad.
-  if (hash) std::ranges::transform(tag, *hash, tag.begin(), std::bit_xor());
   return tag;
 }
 

@@ -1,9 +1,6 @@
 #include "platform/tcp/framing.h"
 
 #include <gmock/gmock.h>
-#include <openssl/evp.h>
-
-#include <random>
 
 #include "platform/tcp/send_queue.h"
 #include "unit/platform/tcp/read_frames.h"
@@ -122,33 +119,6 @@ TEST(FramingTest, ATagIsAesGmacWhateverWasSignedBefore) {
     EXPECT_EQ(zeros.head_tag(0, {}, {}), expected);
   }
   EXPECT_NE(other.head_tag(0, {}, {}), expected);
-}
-
-Tag openssl_gmac(const Digest& key, const unsigned char* nonce, std::span<unsigned char> bytes) {
-  EVP_CIPHER_CTX* const context = EVP_CIPHER_CTX_new();
-  int length = 0;
-  Tag tag{};
-  EVP_EncryptInit_ex2(context, EVP_aes_256_gcm(), key.data(), nonce, nullptr);
-  EVP_EncryptUpdate(context, nullptr, &length, bytes.data(), static_cast<int>(bytes.size()));
-  EVP_EncryptFinal_ex(context, nullptr, &length);
-  EXPECT_EQ(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, tag.size(), tag.data()), 1);
-  EVP_CIPHER_CTX_free(context);
-  return tag;
-}
-
-TEST(FramingTest, APayloadOfAnyLengthAndAlignmentHasTheTagThatOpenSslGives) {
-  std::mt19937 random(1);
-  std::vector<unsigned char> memory(300'000);
-  std::ranges::generate(memory, std::ref(random));
-  for (size_t bytes = 1; bytes < 290'000; bytes += bytes < 2100 ? 1 : bytes / 7) {
-    FrameSigner signer;
-    std::ranges::generate(signer.key, std::ref(random));
-    const auto payload = std::span(memory).subspan(random() % 64, bytes);
-    const unsigned char nonce[12] = {5, 0, 0, 0, 0, 0, 0, 0, 1};  // Frame 5, and its payload.
-    ASSERT_EQ(signer.payload_tag(5, std::as_bytes(payload)),
-              openssl_gmac(signer.key, nonce, payload))
-        << bytes;
-  }
 }
 
 TEST(FramingTest, OnlyAFrameThatHasNotBegunCanBeWithdrawn) {

@@ -29,7 +29,7 @@ def test_many_hosts_with_long_names_start_and_change_their_view(make_hosts, fold
         launcher.succeeds()
 
 
-def test_workers_that_share_their_calls_to_the_ledger_outlive_one_of_them_and_a_host(make_hosts, folder):
+def test_workers_that_share_a_relay_outlive_one_of_them_and_a_host(make_hosts, folder):
     hosts = make_hosts(4)
     job = Committing(hosts, folder)
     job.launch(0, 1, 2, 3, options=("--workers-per-host", 4, "--threads", 1), failure_timeout_s=3)

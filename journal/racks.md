@@ -52,5 +52,6 @@ Twelve pretend hosts ran the main job on 400,000 points with default timeouts, o
 | 4, 4, 4 | a check | 15 | the same |
 | 4, 4, 4, interleaved | the tree's build | 12 | the same |
 | 6, 4, 2, of which the 6 | the search for neighbours | 18 | the same |
+| 10, 1, 1, of which the 10, and so the ledger | the search for neighbours | 34 | the same |
 
 The first version of `status` took the machines of the last commit from the worker's copy of the ledger's record. Only the root's copy is renewed at a commit, so the other hosts claimed too little.

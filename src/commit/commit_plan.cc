@@ -41,6 +41,12 @@ std::vector<BlockId> cached_among(Cache& cache, std::string_view blocks) {
   return found;
 }
 
+void add_if_held(std::vector<ExtentId>& extents, PlacedRange range, WorkerId holder) {
+  if (!range.placement.includes(holder)) return;
+  for (ExtentId extent = range.begin; extent < range.end; extent = next(extent))
+    extents.push_back(extent);
+}
+
 }  // namespace
 
 CommitPlan::CommitPlan(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
@@ -49,21 +55,31 @@ CommitPlan::CommitPlan(const Metadata& metadata, const Layout& layout, const wir
   const std::map<ExtentId, Cut> all_cuts = cuts_of(delta.outcome().step(), metadata.block_bytes());
   std::map<ExtentId, Placement> cut_placements;
   for (const auto& [extent, cut] : all_cuts) cut_placements[extent] = layout.at(extent);
-  std::set<ExtentId> unmoved_strays(strays.begin(), strays.end());
 
-  metadata.for_each_move(delta, [&](ExtentId extent, Placement from, Placement to) {
-    map_digest += OwnershipMap::digest_of(extent, to) - OwnershipMap::digest_of(extent, from);
-    const bool was_stray = unmoved_strays.erase(extent) > 0;
-    if (to.includes(self)) {
-      arriving.push_back(extent);
-    } else if (was_stray || layout.at(extent).includes(self)) {
-      leaving.push_back(extent);
+  metadata.for_each_move(delta, [&](PlacedRange move) {
+    const auto replace = [&](PlacedRange old) {
+      map_digest -= OwnershipMap::digest_of(old);
+      if (!move.placement.includes(self)) add_if_held(leaving, old, self);
+    };
+    metadata.map().scan_ranges(replace, move.begin, move.end);
+    map_digest += OwnershipMap::digest_of(move);
+    add_if_held(arriving, move, self);
+    if (!move.placement.includes(self)) {
+      layout.amendments().scan_ranges([&](PlacedRange old) { add_if_held(leaving, old, self); },
+                                      move.begin, move.end);
     }
-    if (const auto cut = cut_placements.find(extent); cut != cut_placements.end()) cut->second = to;
+    for (auto cut = cut_placements.lower_bound(move.begin);
+         cut != cut_placements.end() && cut->first < move.end; ++cut) {
+      cut->second = move.placement;
+    }
   });
 
-  leaving.insert(leaving.end(), unmoved_strays.begin(), unmoved_strays.end());
-  std::sort(leaving.begin(), leaving.end());
+  std::erase_if(leaving, [&](ExtentId extent) { return !layout.at(extent).includes(self); });
+  std::ranges::copy_if(strays, std::back_inserter(leaving), [&](ExtentId stray) {
+    return !std::ranges::binary_search(arriving, stray);
+  });
+  std::ranges::sort(leaving);
+  leaving.erase(std::unique(leaving.begin(), leaving.end()), leaving.end());
   for (const auto& [extent, cut] : all_cuts) {
     if (cut_placements[extent].includes(self)) cuts.push_back(cut);
   }

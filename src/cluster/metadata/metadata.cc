@@ -40,8 +40,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
     for (const wire::Array& array : each->arrays()) end_of(array, block_bytes);
   }
   catalogue_ = Catalogue(parsed.catalogue());
-  for_each_placement(parsed.map(), {},
-                     [this](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
+  for_each_placement(parsed.map(), {}, [this](PlacedRange range) { map_.set(range); });
   take_in(parsed.derived());
   run_ = parsed.whole_run();
   run_.set_id(parsed.run());
@@ -133,9 +132,7 @@ void Metadata::for_each_placement(std::string_view list, const Ends& new_ends,
     const bool is_placement = placement ? placement.owner != placement.backup : run.value == 0;
     if (end <= run.begin || !is_in_array || !is_placement) throw Malformed("map");
     const uint64_t kept = edited != new_ends.end() ? std::min(end, raw(edited->second)) : end;
-    for (ExtentId extent{run.begin}; raw(extent) < kept; extent = next(extent)) {
-      visit(extent, map_.at(extent), placement);
-    }
+    if (run.begin < kept) visit({ExtentId{run.begin}, ExtentId{kept}, placement});
     runs.skip_to(end);
   }
 }
@@ -152,10 +149,7 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
   }
   for (const ArrayId array : scratch_dropped_by(delta)) new_ends[array] = first_of(array);
   for_each_placement(delta.moves(), new_ends, visit);
-  for (const auto& [array, end] : new_ends) {
-    map_.for_each([&](ExtentId extent, Placement placement) { visit(extent, placement, {}); }, end,
-                  first_of(next(array)));
-  }
+  for (const auto& [array, end] : new_ends) visit({end, first_of(next(array)), {}});
 }
 
 void Metadata::apply(const wire::Delta& delta) {
@@ -170,7 +164,7 @@ void Metadata::apply(const wire::Delta& delta) {
   } else {
     same_blocks_as_.clear();
   }
-  for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
+  for_each_move(delta, [this](PlacedRange range) { map_.set(range); });
   drop_scratch(scratch_dropped_by(delta));
   delta.outcome().step().is_of_guest() ? apply_for_guest(delta) : apply_for_run(delta);
   take_in(delta.derived());

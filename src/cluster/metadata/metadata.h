@@ -73,7 +73,7 @@ class Metadata {
   /// Visits the changes that `delta` would make to the map. Those are its moves, except any beyond
   /// the end of an array, and the release of all extents that it removes by shrinking or dropping
   /// an array, or an earlier guest's scratch. An extent is visited at most once.
-  using Visit = std::function<void(ExtentId extent, Placement from, Placement to)>;
+  using Visit = std::function<void(PlacedRange)>;
   void for_each_move(const wire::Delta& delta, const Visit& visit) const;
 
   void apply(const wire::Delta& delta);

@@ -9,19 +9,10 @@
 #include "base/run_list.h"
 
 namespace epocharray {
-namespace {
 
-/// The first of a page's ranges that begins after `index`.
-auto range_after(auto& page, uint64_t index) {
-  return std::ranges::partition_point(page,
-                                      [&](const auto& range) { return range.begin <= index; });
-}
-
-}  // namespace
-
-void Tally::move(Placement from, Placement to) {
-  add(from, -1);
-  add(to, 1);
+void Tally::move(Placement from, Placement to, int64_t extents) {
+  add(from, -extents);
+  add(to, extents);
 }
 
 void Tally::add(Placement placement, int64_t amount) {
@@ -43,38 +34,48 @@ Placement OwnershipMap::at(ExtentId extent) const {
   return after == page->second.begin() ? Placement{} : after[-1].placement;
 }
 
-void OwnershipMap::set(ExtentId extent, Placement placement) {
+void OwnershipMap::set(PlacedRange range) {
+  const auto [begin, end, placement] = range;
   EA_CHECK(!placement || placement.owner != placement.backup);
-  const auto entry = pages_.try_emplace(raw(extent) / kPageExtents).first;
-  Page& page = entry->second;
-  room_for_ranges_ -= page.capacity();
-  const Placement old = set_in(page, raw(extent) % kPageExtents, placement);
-  tally_.move(old, placement);
-  digest_ += digest_of(extent, placement) - digest_of(extent, old);
-  if (page.empty()) {
-    pages_.erase(entry);
-  } else {
-    room_for_ranges_ += page.capacity();
+  if (begin >= end) return;
+  const auto forget = [this](PlacedRange old) {
+    tally_.move(old.placement, {}, static_cast<int64_t>(raw(old.end) - raw(old.begin)));
+    digest_ -= digest_of(old);
+  };
+  scan_ranges(forget, begin, end);
+  tally_.move({}, placement, static_cast<int64_t>(raw(end) - raw(begin)));
+  digest_ += digest_of(range);
+
+  const uint64_t last = (raw(end) - 1) / kPageExtents;
+  for (uint64_t number = raw(begin) / kPageExtents; number <= last; ++number) {
+    // A release may cover a whole array's ids, nearly all of which have no page.
+    const auto entry = placement ? pages_.try_emplace(number).first : pages_.lower_bound(number);
+    if (entry == pages_.end() || entry->first > last) return;
+    number = entry->first;
+    const uint64_t first = number * kPageExtents;
+    Page& page = entry->second;
+    room_for_ranges_ -= page.capacity();
+    set_in(page, std::max(raw(begin), first) - first, std::min(raw(end) - first, kPageExtents),
+           placement);
+    room_for_ranges_ += page.empty() ? 0 : page.capacity();
+    if (page.empty()) pages_.erase(entry);
   }
 }
 
-/// Returns the old placement.
-Placement OwnershipMap::set_in(Page& page, uint16_t index, Placement placement) {
-  const auto placement_before = [&](Page::iterator range) {
+OwnershipMap::Page::const_iterator OwnershipMap::range_after(const Page& page, uint64_t index) {
+  return std::ranges::upper_bound(page, index, {}, &RangeStart::begin);
+}
+
+void OwnershipMap::set_in(Page& page, uint16_t begin, uint16_t end, Placement placement) {
+  const auto placement_before = [&](Page::const_iterator range) {
     return range == page.begin() ? Placement{} : range[-1].placement;
   };
-  const auto after = range_after(page, index);
-  const Placement old = placement_before(after);
-  if (old == placement) return old;
-
-  // Only whether ranges begin at this extent, and at the next, can change.
-  const auto next = static_cast<uint16_t>(index + 1);
-  const auto first = after != page.begin() && after[-1].begin == index ? after - 1 : after;
-  const auto last = after != page.end() && after->begin == next ? after + 1 : after;
+  const auto first = begin == 0 ? page.cbegin() : range_after(page, begin - 1);
+  const auto last = range_after(page, end);
   absl::InlinedVector<RangeStart, 2> starts;
-  if (placement != placement_before(first)) starts.push_back({index, placement});
-  if (placement != placement_before(last) && next < kPageExtents)
-    starts.push_back({next, placement_before(last)});
+  if (placement != placement_before(first)) starts.push_back({begin, placement});
+  if (placement != placement_before(last) && end < kPageExtents)
+    starts.push_back({end, placement_before(last)});
   const auto place = first - page.begin();
   page.erase(first, last);
   // A vector that doubles would waste a third of the map's memory.
@@ -82,7 +83,6 @@ Placement OwnershipMap::set_in(Page& page, uint16_t index, Placement placement) 
   if (size > page.capacity()) page.reserve(size + size / 8);
   page.insert(page.begin() + place, starts.begin(), starts.end());
   if (size < page.capacity() / 2) page.shrink_to_fit();
-  return old;
 }
 
 ExtentId OwnershipMap::next_owned(ExtentId extent) const {
@@ -103,14 +103,18 @@ uint64_t OwnershipMap::bytes() const {
   return room_for_ranges_ * sizeof(RangeStart) + pages_.size() * kBytesPerPage;
 }
 
-uint64_t OwnershipMap::digest_of(ExtentId extent, Placement placement) {
-  return placement ? scramble(scramble(raw(extent)) + placement.packed()) : 0;
+uint64_t OwnershipMap::digest_of(PlacedRange range) {
+  if (!range.placement) return 0;
+  uint64_t digest = 0;
+  for (uint64_t extent = raw(range.begin); extent < raw(range.end); ++extent)
+    digest += scramble(scramble(extent) + range.placement.packed());
+  return digest;
 }
 
 std::string OwnershipMap::encode() const {
   RunWriter runs;
-  scan_ranges([&](ExtentId begin, ExtentId end, Placement placement) {
-    runs.add(Run{raw(begin), raw(end), placement.packed()});
+  scan_ranges([&](PlacedRange range) {
+    runs.add(Run{raw(range.begin), raw(range.end), range.placement.packed()});
   });
   return runs.finish();
 }

@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,7 @@ struct Placement {
 /// How many extents each worker holds, as owner or backup, and how many of those it owns.
 class Tally {
  public:
-  void move(Placement from, Placement to);
+  void move(Placement from, Placement to, int64_t extents = 1);
   int64_t held(WorkerId worker) const {
     return raw(worker) < held_.size() ? held_[raw(worker)] : 0;
   }
@@ -45,10 +46,18 @@ class Tally {
   std::vector<int64_t> owned_;
 };
 
+/// Consecutive extents with one placement.
+struct PlacedRange {
+  ExtentId begin{};
+  ExtentId end{};
+  Placement placement;
+};
+
 class OwnershipMap {
  public:
   Placement at(ExtentId extent) const;
-  void set(ExtentId extent, Placement placement);
+  void set(ExtentId extent, Placement placement) { set({extent, next(extent), placement}); }
+  void set(PlacedRange range);
 
   /// The first owned extent from `extent` on, or `kNoExtent`.
   ExtentId next_owned(ExtentId extent) const;
@@ -65,20 +74,26 @@ class OwnershipMap {
   /// The same for all of them, and many times faster, but `visit` must not change the map.
   template <class Visit>
   void scan(Visit visit) const {
-    scan_ranges([&](ExtentId begin, ExtentId end, Placement placement) {
-      for (ExtentId extent = begin; extent < end; extent = next(extent)) visit(extent, placement);
+    scan_ranges([&](PlacedRange range) {
+      for (ExtentId extent = range.begin; extent < range.end; extent = next(extent))
+        visit(extent, range.placement);
     });
   }
 
-  /// Calls `visit(begin, end, placement)` for the owned ranges. A long one comes in parts.
+  /// Calls `visit(PlacedRange)` for what is owned in [begin, end). A long range comes in parts.
   template <class Visit>
-  void scan_ranges(Visit visit) const {
-    for (const auto& [number, page] : pages_) {
-      const uint64_t first = number * kPageExtents;
-      for (auto range = page.begin(); range != page.end(); ++range) {
-        if (!range->placement) continue;
-        const uint64_t end = range + 1 == page.end() ? kPageExtents : range[1].begin;
-        visit(ExtentId{first + range->begin}, ExtentId{first + end}, range->placement);
+  void scan_ranges(Visit visit, ExtentId begin = {}, ExtentId end = kNoExtent) const {
+    for (auto entry = pages_.lower_bound(raw(begin) / kPageExtents); entry != pages_.end();
+         ++entry) {
+      const uint64_t first = entry->first * kPageExtents;
+      const Page& page = entry->second;
+      auto range = range_after(page, std::max(first, raw(begin)) - first);
+      for (range -= range == page.begin() ? 0 : 1; range != page.end(); ++range) {
+        const ExtentId from{first + range->begin};
+        const ExtentId to{first + (range + 1 == page.end() ? kPageExtents : range[1].begin)};
+        if (from >= end) return;
+        if (range->placement)
+          visit(PlacedRange{std::max(from, begin), std::min(to, end), range->placement});
       }
     }
   }
@@ -90,7 +105,7 @@ class OwnershipMap {
 
   /// A sum of one hash for each extent, so that a change updates it without a walk over the map.
   uint64_t digest() const { return digest_; }
-  static uint64_t digest_of(ExtentId extent, Placement placement);
+  static uint64_t digest_of(PlacedRange range);
 
   /// As a run list.
   std::string encode() const;
@@ -105,7 +120,9 @@ class OwnershipMap {
   /// Neighbours differ. No extent is owned before the first.
   using Page = std::vector<RangeStart>;
 
-  static Placement set_in(Page& page, uint16_t index, Placement placement);
+  /// The first of the page's ranges that begins after `index`.
+  static Page::const_iterator range_after(const Page& page, uint64_t index);
+  static void set_in(Page& page, uint16_t begin, uint16_t end, Placement placement);
 
   absl::btree_map<uint64_t, Page> pages_;
   uint64_t room_for_ranges_ = 0;  // In all pages.

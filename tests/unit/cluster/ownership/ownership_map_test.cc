@@ -19,8 +19,9 @@ TEST(OwnershipMap, AgreesWithAPlainMapAndItsDigestIgnoresHistory) {
     const int owner = random() % 4;
     const Placement placement =
         owner == 0 ? Placement{} : Placement{worker(owner), worker(owner + 1)};
-    map.set(extent, placement);
-    plain[extent] = placement;
+    const ExtentId end{raw(extent) + (change % 10 == 0 ? random() % 20 : 1)};
+    map.set({extent, end, placement});
+    for (ExtentId each = extent; each < end; each = next(each)) plain[each] = placement;
   }
   std::erase_if(plain, [](const auto& entry) { return !entry.second; });
 

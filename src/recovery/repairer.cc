@@ -10,18 +10,16 @@ namespace {
 /// Enough to keep several sources busy, and to keep the buffers in use while some extents wait to
 /// be sealed.
 constexpr size_t kParallelExtents = 6;
-constexpr size_t kCacheOverDrainBuffers = 16;
 
 }  // namespace
 
 Repairer::Repairer(Context& context, Peers& peers, const Layout& layout, Store& store,
-                   BufferPool& buffers, Cache& cache, Fetcher::Describe describe)
+                   BufferPool& buffers, Fetcher::Describe describe)
     : context_(context),
       peers_(peers),
       layout_(layout),
       store_(store),
       buffers_(buffers),
-      cache_(cache),
       describe_(std::move(describe)),
       finished_(context.loop) {}
 
@@ -65,16 +63,6 @@ Task<BlockMask> Repairer::list_blocks(ExtentId extent, std::vector<WorkerId>& so
   throw Malformed("block report: a source lacks its extent");
 }
 
-/// Somebody waits for a drain, so its copies may also use frames of the cache. With the reserve
-/// alone they would get only a small share of busy disks.
-Task<Buffer> Repairer::buffer_for_copy() {
-  if (peers_.roster().has_leavers() &&
-      copies_under_way_ < cache_.frames() / kCacheOverDrainBuffers) {
-    if (Buffer frame = cache_.try_allocate(/*keep_reused=*/true)) co_return frame;
-  }
-  co_return co_await buffers_.acquire();
-}
-
 Task<> Repairer::rebuild(ExtentId extent) {
   std::vector<WorkerId> sources = sources_of(extent);
   const BlockMask stored = co_await list_blocks(extent, sources);
@@ -83,7 +71,7 @@ Task<> Repairer::rebuild(ExtentId extent) {
   for (uint32_t position = 0; position < kExtentBlocks; ++position) {
     const BlockId block = block_at(extent, position);
     if ((stored & mask_of(block)) == 0) continue;
-    Buffer buffer = co_await buffer_for_copy();
+    Buffer buffer = co_await buffers_.acquire();
     copies.spawn(copy_block(sources, block, std::move(buffer)));
   }
   co_await copies.wait();
@@ -98,7 +86,6 @@ Task<> Repairer::rebuild(ExtentId extent) {
 }
 
 Task<> Repairer::copy_block(std::span<const WorkerId> sources, BlockId block, Buffer buffer) {
-  ++copies_under_way_;
   try {
     const Payload encoded = co_await fetch_copy(sources, block, buffer);
     // The leaver has noted the damage, and will leave the extent out of its next block report.
@@ -116,7 +103,6 @@ Task<> Repairer::copy_block(std::span<const WorkerId> sources, BlockId block, Bu
   } catch (const Error&) {
     failures_[extent_of(block)] = std::current_exception();
   }
-  --copies_under_way_;
 }
 
 /// The result is empty if none of them has the block intact.

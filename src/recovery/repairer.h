@@ -14,7 +14,7 @@ namespace epocharray {
 class Repairer {
  public:
   Repairer(Context& context, Peers& peers, const Layout& layout, Store& store, BufferPool& buffers,
-           Cache& cache, Fetcher::Describe describe);
+           Fetcher::Describe describe);
 
   /// Returns when every extent is sealed or checked, has failed, or is no longer wanted.
   Task<> run(std::vector<ExtentId> extents);
@@ -40,7 +40,6 @@ class Repairer {
  private:
   std::vector<WorkerId> sources_of(ExtentId extent) const;
   Task<BlockMask> list_blocks(ExtentId extent, std::vector<WorkerId>& sources);
-  Task<Buffer> buffer_for_copy();
   Task<> rebuild(ExtentId extent);
   Task<> copy_block(std::span<const WorkerId> sources, BlockId block, Buffer buffer);
   Task<Payload> fetch_copy(std::span<const WorkerId> sources, BlockId block, Buffer buffer);
@@ -55,8 +54,6 @@ class Repairer {
   const Layout& layout_;
   Store& store_;
   BufferPool& buffers_;
-  Cache& cache_;
-  size_t copies_under_way_ = 0;
   Fetcher::Describe describe_;
   std::vector<ExtentId> unwanted_;
   std::vector<ExtentId> gained_;

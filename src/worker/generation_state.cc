@@ -236,11 +236,10 @@ Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
 void GenerationState::start_repairs(std::vector<ExtentId> to_rebuild) {
   if (to_rebuild.empty() && !durable_state_.store().is_suspect()) return;
   const Metadata& metadata = durable_state_.metadata();
-  repairs_.repairer.emplace(context_, peers_, *layout_, durable_state_.store(), memory_.bases,
-                            memory_.cache, [&](BlockId block) {
-                              return describe_blocks(metadata.catalogue(), metadata.block_bytes(),
-                                                     block, next(block));
-                            });
+  repairs_.repairer.emplace(
+      context_, peers_, *layout_, durable_state_.store(), memory_.bases, [&](BlockId block) {
+        return describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block));
+      });
   scope_.spawn(repairs_.repairer->run(std::move(to_rebuild)));
 }
 

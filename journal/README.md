@@ -41,6 +41,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [launchers-state-machine.md](launchers-state-machine.md) | The launchers' care of etcd, rewritten as one simulated state machine |
 | [old-disks.md](old-disks.md) | A member of etcd whose disk was put back |
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
+| [draining.md](draining.md) | Taking hosts out of a job with no abort |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
 | [main-job-0.2.md](main-job-0.2.md) | What the new kernels gained in the whole job |
 | [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
@@ -67,6 +68,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [baseline.md](baseline.md) | What the main job took at first, and where the time went |
 | [trees-shape.md](trees-shape.md), [trees-layout.md](trees-layout.md) | How space is cut, and where the nodes lie |
 | [first-sort.md](first-sort.md), [delivered-runs.md](delivered-runs.md), [load-at-scale.md](load-at-scale.md), [trees-passes.md](trees-passes.md) | Sorting out of core in the fewest passes |
+| [large-stores.md](large-stores.md) | The map and the sort's directory from 3 to 96 TB |
 | [step-waits.md](step-waits.md) | What a step does besides forces: its waits, its arrivals and its bytes |
 | [main-job-check.md](main-job-check.md) | An independent check of derived arrays and of the faster main job, under faults |
 | [one-pass.md](one-pass.md) | Kicking, sorting and writing a bucket in one go, and the two arrays of the points |

@@ -86,7 +86,8 @@ class Hosts:
                            wrapper=[*limits, *self.wrapper(host)], env=env)
 
     def drain(self, host):
-        return self._start("drain", "--dir", self.folder(host), wrapper=self.wrapper(host), env=None)
+        return self._start("drain", "--dir", self.folder(host),
+                           wrapper=self.wrapper(host), env=None)
 
     def launch_all(self, *arguments, among=None, env=None):
         """{host: its launcher}"""

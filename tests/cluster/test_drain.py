@@ -45,6 +45,45 @@ def test_most_hosts_leave_and_the_store_opens_without_them(make_hosts, folder):
     assert late.wait() == 1 and "no job is running" in late.stderr
 
 
+def test_a_host_rejoins_although_the_ledger_is_lost_before_it_is_admitted(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2, failure_timeout_s=5)
+    job.goes_on()
+    job.hosts.drain(2).succeeds(90)
+    (folder / "stop.hold").touch()
+    wait_until(lambda: "holding" in job.launchers[0].stdout + job.launchers[1].stdout, "a phase")
+    job.launch(2, options=["--rejoin"], failure_timeout_s=5)
+    wait_until(job.launchers[2].workers, "its worker", timeout_s=90)
+    job.hosts.crash(0, 1)
+    (folder / "stop.hold").unlink()
+    job.launch(0, 1, failure_timeout_s=5)
+    job.goes_on()
+    job.stop()
+
+
+class SlowToStart(Committing):
+    _ARGUMENTS = (*Committing._ARGUMENTS[:-1], "sh", "-c",
+                  'while [ -e "$1.late" ]; do sleep 0.1; done; exec "$0" "$1"',
+                  Committing._ARGUMENTS[-1])
+
+
+def test_a_job_outlives_drained_hosts_that_got_half_of_its_ledger(make_hosts, folder):
+    job = SlowToStart(make_hosts(4), folder)
+    job.launch(0, 1, 2, 3, failure_timeout_s=2)
+    job.goes_on()
+    for drain in [job.hosts.drain(host) for host in (0, 1)]:
+        drain.succeeds(90)
+    job.hosts.crash(2, 3)
+    (folder / "stop.late").touch()
+    job.launch(0, 1, 2, 3, failure_timeout_s=2)
+    job.wait_for_voters([2, 3, 0, 1])
+    for host in 0, 1:
+        job.destroy(host)
+    (folder / "stop.late").unlink()
+    job.goes_on()
+    job.stop()
+
+
 def test_a_long_loop_saves_early_for_a_drain(make_hosts, folder):
     hosts, drained = make_hosts(4), folder / "drained.flag"
     launchers = hosts.launch_all(

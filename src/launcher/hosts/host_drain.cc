@@ -63,7 +63,7 @@ Task<bool> HostDrain::while_ledger_lasts(Task<> task) {
 }
 
 Task<> HostDrain::rejoin() {
-  for (bool is_done = false; !is_done;) {
+  for (bool is_done = false; !is_done && !request_.is_open();) {
     co_await agent_.wait_until_ready();
     Link link(loop_, settings_());
     is_done = co_await while_ledger_lasts(end_own_drain(link.ledger(), link.host()));

@@ -16,6 +16,7 @@ class HostDrain {
             const std::filesystem::path& folder, std::function<Settings()> settings);
 
   /// For --rejoin, before the workers start: lets this host into the job, if it was drained.
+  /// Call it for each new ledger, since the disks may not know yet. A later request overrides it.
   Task<> rejoin();
   /// From now on, acts on the requests of `epocharray drain`.
   void serve_requests() { scope_.spawn(serve_forever()); }

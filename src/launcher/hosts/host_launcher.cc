@@ -254,6 +254,7 @@ class HostLauncher final : LedgerAgent::Workers {
   Task<> resume_with_new_ledger() {
     try {
       co_await wait_for_ledger();
+      if (options_.rejoins) co_await drain_.rejoin();
       supervisor_.resume();
     } catch (const std::exception& error) {
       supervisor_.give_up(error.what());

@@ -512,9 +512,13 @@ bool LedgerAgent::is_beyond_hope(const Answers& answers) {
   if (reading_ || now - read_at_ < options_.failure_timeout) return false;
   // All members are in reach, and still elect no leader.
   if (now - std::max(read_at_, had_hope_at_) >= kGrace + options_.failure_timeout) return true;
+  if (silent.empty() || answers.size() < 2 || 2 * (ended + std::ssize(silent)) < voters)
+    return false;
+  // No opening needs a drained host, which has a member only until it learns that it is drained.
+  std::erase_if(silent, [this](const EtcdMember& each) { return opener_.is_drained(each.host); });
   // One voter is all that two hosts get. With more hosts, the ledger was lost before it had grown.
-  return are_one_failure(silent, answers) && (voters > 1 || options_.hosts.size() > 2) &&
-         answers.size() >= 2 && 2 * (ended + std::ssize(silent)) >= voters;
+  return silent.empty() ||
+         (are_one_failure(silent, answers) && (voters > 1 || options_.hosts.size() > 2));
 }
 
 Task<> LedgerAgent::leave_ledger(std::string why) {

@@ -22,7 +22,9 @@ void Opener::make_offer() {
   self_.offer_id = loop_.random() | 1;
   self_.store = 0;
   uint64_t recorded = 0;
+  drained_.clear();
   for (const wire::DiskSummary& disk : disks_.disks()) {
+    drained_.insert(disk.ledger().drained().begin(), disk.ledger().drained().end());
     if (self_.store == 0) self_.store = disk.store();
     recorded = std::max(recorded, disk.ledger().incarnation().number());
   }

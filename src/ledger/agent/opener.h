@@ -22,6 +22,8 @@ class Opener {
   void make_offer();
   void withdraw_offer();
   wire::Offer offer(std::optional<size_t> whole_disk) const;
+  /// As this host's disks had it at the last offer.
+  bool is_drained(const std::string& host) const { return drained_.contains(host); }
   /// Does nothing unless an offer stands, and this host has promised no such number before.
   void promise(const Proposal& proposal);
 
@@ -41,6 +43,7 @@ class Opener {
   LauncherStatus& self_;
   HostRecord& record_;
   wire::Offer disks_;
+  std::set<std::string> drained_;
   /// While it coordinates: the answers that have the offers, by host.
   std::map<std::string, LauncherStatus> offers_;
 };

@@ -9,7 +9,7 @@ each. After eight such kills on two hosts of three, the job stood still.
 
 **Fix.** Both start again once the worker has made progress. A saved phase always is progress. A sync of the program's own need
 not be: a script that syncs and then crashes commits at every restart. So those count from the third on, and not before a crash.
-Such a script that the kernel kills for its memory, each time after three syncs or more, is restarted without end, with a warning each time.
+That was [not enough](script-killed-for-its-memory-was-restarted-for-ever.md) for a script that the kernel kills.
 
 **Test.** `test_restarts_with_progress_between_them_do_not_add_up` and the test after it in tests/python/test_exit_codes.py;
 `test_promises_hold_with_every_option_at_its_default` in tests/promises/test_faults.py.

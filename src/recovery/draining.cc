@@ -5,6 +5,29 @@
 #include "ledger/record/drains.h"
 
 namespace epocharray {
+namespace {
+
+uint64_t room_of(const Store& store, const Roster& roster, WorkerId self, uint64_t quota_bytes,
+                 uint64_t free_bytes) {
+  const uint64_t workers_here = roster.members_on(roster.member(self).machine).size();
+  const uint64_t more_bytes = std::min(quota_bytes, free_bytes / workers_here);
+  return std::min(quota_bytes, store.allocated_bytes() + more_bytes);
+}
+
+uint64_t bytes_for_an_epoch(DurableState& durable_state) {
+  return std::max(durable_state.store().bytes_of_blocks(), durable_state.bytes_at_last_prepare());
+}
+
+}  // namespace
+
+bool has_room_without_a_machine(const Roster& roster, DurableState& durable_state, WorkerId self,
+                                uint64_t quota_bytes, uint64_t free_bytes) {
+  const uint64_t bytes = bytes_for_an_epoch(durable_state);
+  const uint64_t share_bytes = bytes / (roster.machines() - 1);
+  const uint64_t slack_bytes = share_bytes / 2;  // Shares are uneven, and manifests grow too.
+  return bytes + share_bytes + slack_bytes <=
+         room_of(durable_state.store(), roster, self, quota_bytes, free_bytes);
+}
 
 void check_room_for_drain(const Layout& layout, DurableState& durable_state, WorkerId self,
                           uint64_t quota_bytes, uint64_t free_bytes) {
@@ -13,13 +36,10 @@ void check_room_for_drain(const Layout& layout, DurableState& durable_state, Wor
   const auto due = static_cast<uint64_t>(layout.held(self));
   if (due <= held) return;
   // The extents to come are taken to compress, and to be rewritten, like those that are here.
-  const uint64_t extent_bytes =
-      held == 0 ? uint64_t{kExtentBlocks} * store.block_bytes()
-                : std::max(store.bytes_of_blocks(), durable_state.bytes_at_last_prepare()) / held;
+  const uint64_t extent_bytes = held == 0 ? uint64_t{kExtentBlocks} * store.block_bytes()
+                                          : bytes_for_an_epoch(durable_state) / held;
   const Roster& roster = layout.roster();
-  const uint64_t workers_here = roster.members_on(roster.member(self).machine).size();
-  const uint64_t more_bytes = std::min(quota_bytes, free_bytes / workers_here);
-  const uint64_t room_bytes = std::min(quota_bytes, store.allocated_bytes() + more_bytes);
+  const uint64_t room_bytes = room_of(store, roster, self, quota_bytes, free_bytes);
   if (due * extent_bytes <= room_bytes) return;
   throw OutOfDisk(fmt::format(
       "{} would need {} bytes, but {} {} bytes", roster.describe(self), due * extent_bytes,

@@ -14,6 +14,11 @@ namespace epocharray {
 void check_room_for_drain(const Layout& layout, DurableState& durable_state, WorkerId self,
                           uint64_t quota_bytes, uint64_t free_bytes);
 
+/// The same question before there is a layout: whether this worker could take an even share of some
+/// other machine's copies.
+bool has_room_without_a_machine(const Roster& roster, DurableState& durable_state, WorkerId self,
+                                uint64_t quota_bytes, uint64_t free_bytes);
+
 /// For the root, once all members of `generation` have caught up.
 Task<> confirm_drains(LedgerClient& ledger, Generation generation);
 

@@ -264,9 +264,11 @@ std::optional<int> GenerationState::fewest_copies() const {
 }
 
 /// Between two commits at most one machine is given up early. So false alarms can't keep a job from
-/// committing, or take a second machine from it.
+/// committing, or take a second machine from it. Nor may their repairs fill the disks.
 bool GenerationState::can_spare_machine() const {
-  return attempt_ && !abort_cause_ && !awaits_repairs() && stamp().epoch != epoch_of_silence_;
+  return attempt_ && !abort_cause_ && !awaits_repairs() && stamp().epoch != epoch_of_silence_ &&
+         has_room_without_a_machine(roster_, durable_state_, self(), context_.settings.disk_bytes,
+                                    observer_.free_disk_bytes());
 }
 
 /// Whether the machine that was given up early is back, before a commit has outdated its disks.

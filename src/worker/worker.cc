@@ -20,6 +20,12 @@ Duration watch_period(const Settings& settings) {
   return settings.expected_workers > 1 ? Duration(settings.failure_timeout) / 2 : Duration::zero();
 }
 
+std::set<uint64_t> processes_of(const wire::LedgerRecord& record) {
+  std::set<uint64_t> processes;
+  for (const wire::Member& member : record.members()) processes.insert(member.process());
+  return processes;
+}
+
 }  // namespace
 
 Worker::Worker(Context& context, Seams seams, Hooks hooks)
@@ -95,6 +101,7 @@ Task<> Worker::open() {
                      "`epocharray run --rebuild-ledger` makes a new one");
   }
   co_await ledger_.create(settings.block_bytes != 0 ? settings.block_bytes : kDefaultBlockBytes);
+  peer_processes_ = processes_of(ledger_.record());
 
   const uint32_t block_bytes = ledger_.record().block_bytes();
   if (settings.block_bytes != 0 && settings.block_bytes != block_bytes) {
@@ -145,19 +152,23 @@ Task<> Worker::serve_generation() {
 
 /// A new process may listen at an old address, on a machine that never closed our connections.
 void Worker::drop_connections_to_former_members() {
-  std::set<uint64_t> processes;
   std::set<std::string> staying;
   for (const wire::Member& member : ledger_.record().members()) {
-    processes.insert(member.process());
     if (peer_processes_.contains(member.process())) staying.insert(member.address());
   }
   seams_.network.keep_only(staying);
-  peer_processes_ = std::move(processes);
+  peer_processes_ = processes_of(ledger_.record());
+  if (served_ == Generation{}) joined_older_workers_ = !staying.empty();
 }
 
 /// Ends the generation, learns from the ledger whether its last epoch committed, and sets the cause
 /// that the program will get.
 Task<> Worker::roll_back(Cause cause) {
+  const bool is_disk_full = cause.kind == ErrorKind::out_of_disk;
+  if (is_disk_full) {
+    const bool may_have_room_again = co_await wait_for_suspect();
+    if (may_have_room_again) cause.kind = ErrorKind::epoch_aborted;
+  }
   // The view change is started before the connections are broken. Otherwise the peers would race to
   // record a cause of their own, namely that this worker is lost.
   TaskGroup view_change(context_.loop);
@@ -178,14 +189,26 @@ Task<> Worker::roll_back(Cause cause) {
   }
   co_await durable_state_->store().quiesce();
   const bool has_commit = durable_state_->reconcile(ledger_.record());
-  if (has_commit && !last_cause(ledger_.record()).value_or(Cause()).worth_retrying()) {
-    // No retry will reuse the epoch's space, and the program may exit once it has the cause. The
-    // wait is bounded, because the program may also go on, and the view change would not wait.
+  const bool is_retried = last_cause(ledger_.record()).value_or(Cause()).worth_retrying();
+  if (has_commit && (!is_retried || is_disk_full)) {
+    // No retry will reuse the epoch's space: the Placer shuns a disk that looks full. And the
+    // program may exit once it has the cause. The wait is bounded, because the program may also go
+    // on, and the view change would not wait.
     TaskGroup releasing(context_.loop);
     releasing.spawn(durable_state_->store().give_back_space());
     co_await releasing.wait_for(Duration(context_.settings.failure_timeout) / 4);
   }
   set_abort_cause(has_commit);
+}
+
+/// A machine that was given up early gets the rest of the failure timeout to come back.
+Task<bool> Worker::wait_for_suspect() {
+  while (patience_.awaits_suspect() && epocharray::is_running(ledger_.record(), served_)) {
+    if (!ledger_.record().waiting().empty()) co_return true;
+    co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / 20);
+    co_await ledger_.try_refresh();
+  }
+  co_return false;
 }
 
 /// The wait is bounded, since a machine that has just died accepts no bytes. A worker that misses
@@ -497,7 +520,8 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Durati
     co_await changed_.wait();
   }
   co_await wait_for_confirmation();
-  hooks_.has_committed(durable_state_->last_outcome().step().kind() == wire::Step::PHASE);
+  const bool is_of_phase = durable_state_->last_outcome().step().kind() == wire::Step::PHASE;
+  if (is_of_phase || joined_older_workers_) hooks_.has_committed(is_of_phase);
   co_return durable_state_->last_outcome();
 }
 

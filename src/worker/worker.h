@@ -134,7 +134,8 @@ class Worker {
     /// This process has first got into a generation that works. See `Settings::job_began_at`.
     std::function<void(Epoch job_began_at)> is_running = [](Epoch) {};
     DurableState::Reached has_reached = nullptr;
-    /// A sync is about to return.
+    /// A sync is about to return that takes the job forward. If all workers have started together,
+    /// only a phase is known to: the program's own syncs may be those that it made before a crash.
     std::function<void(bool is_of_phase)> has_committed = [](bool) {};
     /// How much of the data folder's file system blocks may still take.
     std::function<uint64_t()> free_disk_bytes = [] { return UINT64_MAX; };
@@ -240,6 +241,7 @@ class Worker {
   Task<> serve_generation();
   Task<> flush_replies();
   Task<> roll_back(Cause cause);
+  Task<bool> wait_for_suspect();
   Task<> start_view_change(Cause cause, WorkerId self);
   Task<bool> check_disk(const wire::LedgerRecord& record);
   void drop_connections_to_former_members();
@@ -283,6 +285,7 @@ class Worker {
   AbortState abort_state_;
   std::optional<Ending> ending_;
   bool ends_saved_run_ = false;  // The job has run the last commit's program to its end.
+  bool joined_older_workers_ = false;
   bool has_run_ = false;
   Scope scope_;
 };

@@ -61,14 +61,9 @@ def test_a_host_rejoins_although_the_ledger_is_lost_before_it_is_admitted(make_h
     job.stop()
 
 
-class SlowToStart(Committing):
-    _ARGUMENTS = (*Committing._ARGUMENTS[:-1], "sh", "-c",
-                  'while [ -e "$1.late" ]; do sleep 0.1; done; exec "$0" "$1"',
-                  Committing._ARGUMENTS[-1])
-
-
 def test_a_job_outlives_drained_hosts_that_got_half_of_its_ledger(make_hosts, folder):
-    job = SlowToStart(make_hosts(4), folder)
+    job = Committing(make_hosts(4), folder)
+    job.wrapper = "sh", "-c", 'while [ -e "$1.late" ]; do sleep 0.1; done; exec "$0" "$1"'
     job.launch(0, 1, 2, 3, failure_timeout_s=2)
     job.goes_on()
     for drain in [job.hosts.drain(host) for host in (0, 1)]:

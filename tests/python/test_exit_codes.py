@@ -289,6 +289,24 @@ for step in range(4):
     assert job.stderr.count("restarting it") == 4 and "going on without it" not in job.stderr
 
 
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_program_that_repeats_its_syncs_and_is_then_killed_for_its_memory_ends(
+        start, folder, workers):
+    (folder / "program.py").write_text(PREAMBLE + f"""
+import pathlib
+for _ in range(5):
+    job.sync()
+pattern = f"synced-{{job.epoch}}-*"
+pathlib.Path(pattern.replace("*", str(job.rank))).touch()
+while len(list(pathlib.Path().glob(pattern))) < {workers}:
+    time.sleep(0.01)
+die(signal.SIGKILL)
+""")
+    job = start("run", "--workers", workers, "--max-restarts", 1, "--", sys.executable,
+                "program.py", env=ENVIRONMENT)
+    assert job.wait(60) == 128 + signal.SIGKILL and job.stderr.count("restarting it") == workers
+
+
 def test_a_program_that_repeats_its_syncs_and_then_crashes_is_not_restarted_for_ever(start, folder):
     (folder / "program.py").write_text(
         PREAMBLE + "for _ in range(5):\n    job.sync()\ndie(signal.SIGSEGV)")

@@ -46,8 +46,10 @@ void Patience::note_delay(Duration delay) {
 }
 
 void Patience::note_members(const wire::LedgerRecord& record) {
-  if (const wire::Suspicion* suspicion = early_suspicion(record))
+  if (const wire::Suspicion* suspicion = early_suspicion(record)) {
     suspected_process_ = suspicion->suspected_process();
+    awaited_until_ = context_.loop.now() + context_.settings.failure_timeout;
+  }
   if (!suspected_process_ ||
       std::ranges::count(record.members(), *suspected_process_, &wire::Member::process) == 0) {
     return;

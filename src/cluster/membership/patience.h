@@ -19,6 +19,8 @@ class Patience {
   /// Call it with the record of each generation that this worker joins. A process that was given
   /// up early, and is a member now, shows a false alarm.
   void note_members(const wire::LedgerRecord& record);
+  /// Whether a machine that was given up early is away, and has not had the whole timeout yet.
+  bool awaits_suspect() const { return suspected_process_ && context_.loop.now() < awaited_until_; }
 
  private:
   /// A value that halves in a given time.
@@ -34,6 +36,7 @@ class Patience {
   Fading for_delays_s_;
   Fading for_alarms_s_;
   std::optional<uint64_t> suspected_process_;
+  Time awaited_until_{};
 };
 
 }  // namespace epocharray

@@ -113,6 +113,39 @@ TEST(EarlySuspicion, OnlyOneMachineIsGivenUpEarlyBetweenTwoCommits) {
   });
 }
 
+/// The machines have room for the job only if all three take part.
+Counts pause_in_a_full_store(const std::vector<Body>& bodies) {
+  return with_many_seeds({1, 1, 1}, [&](Scenario scenario) {
+    scenario.failure_timeout = Settings().failure_timeout;
+    scenario.adapts_timeouts = true;
+    scenario.disk_bytes = 11 * kExtentBytes;
+    Script script(scenario, bodies);
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(1s);
+    script.faults.pause(any_machine(script).nodes, 4s);
+    Counts counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::out_of_disk));
+    return counts;
+  });
+}
+
+Task<> fill_the_disks(Client& client) {
+  co_await create(client, 12 * kExtentBytes);
+  co_await rewrite(client);
+}
+
+TEST(EarlySuspicion, NoMachineIsGivenUpEarlyIfTheOthersLackRoomForItsCopies) {
+  EXPECT_EQ(pause_in_a_full_store({fill_the_disks, computing_for(1500ms), read_all})["aborts"], 0);
+}
+
+TEST(EarlySuspicion, DisksThatFillUpDuringAFalseAlarmEndNoJob) {
+  const Body fill_soon = [](Client& client) -> Task<> {
+    co_await sleep(client.loop(), 1100ms);
+    co_await fill_the_disks(client);
+  };
+  EXPECT_GT(pause_in_a_full_store({do_nothing, fill_soon, read_all})["false_alarms"], 0);
+}
+
 TEST(ShortLeases, NoCommitWaitsForTheLeaseOfAProcessThatIsKnownToHaveEnded) {
   Counts killed = with_defaults({1, 1, 1, 1}, computing_for(2s), [](Script& script) {
     script.faults.crash(*any_machine(script).nodes[0], 100ms);

@@ -1,0 +1,13 @@
+# A script that was killed for its memory was restarted for ever
+
+**How it showed.** A program made five syncs of its own, and then got SIGKILL, as from the kernel when memory runs out. The launcher restarted it without end. At cf3b00f3 the job failed after three restarts.
+
+**Found by** [an independent check](../check-of-syncs-and-drains.md), before any release had it.
+
+**Cause.** Three syncs counted as progress, and [started the count of restarts again](restarts-were-never-forgiven.md). But each restart made the same syncs.
+
+**Fix.** A program's own syncs count only in a process that has joined workers older than itself. Those kept their place in the program, so the job has really gone on.
+
+**Test.** `test_a_program_that_repeats_its_syncs_and_is_then_killed_for_its_memory_ends` in tests/python/test_exit_codes.py.
+
+**Cost.** A lone worker that calls `sync` itself gets `--max-restarts` in all, as at cf3b00f3. Nothing outside the program can tell whether it resumes. Phases are not affected.

@@ -97,7 +97,7 @@ and then climb out in fine steps. So we tried to make a body fast only if it was
 | Of 2.8 | | 4.4e-4 | 2.2e-4 |
 | Individual, a quarter of `--step-accuracy` | 396 | | 2.7e-4 |
 
-Only a margin that breaks the criterion threefold helps, and it beats the equal steps that it tends to. So two errors probably just cancel there, and the margin was not kept. The manual tells of the effect.
+Only a margin that breaks the criterion threefold helps, and it beats the equal steps that it tends to. So two errors probably just cancel there, and the margin was not kept. [A later change](bugs/individual-steps-lose-energy-in-chance-encounters.md) mended it. The figures here are from before that.
 
 ## Left open
 

@@ -101,6 +101,15 @@ def test_a_halo_around_a_black_hole_stays_in_equilibrium(nbody, folder):
     assert_allclose(*radii, rtol=0.05)
 
 
+def test_chance_encounters_cost_little_more_energy_than_with_global_steps(nbody, folder):
+    bodies = plummer(6000)
+    bodies[0] = ((0, 0, 0), (0, 0, 0), 0.005)
+    np.save(folder / "in.npy", bodies)
+    figures = nbody("in.npy", "--until", 3, "--softening", 0.003).succeeds().result()
+    # Global steps give 1e-4 to 4e-4, and steps that heed only the present accelerations 3e-3.
+    assert figures["worst_energy_change"] < 1.2e-3
+
+
 @pytest.fixture
 def galaxy(folder):
     """A halo, a nucleus of 3,000 stars and a black hole, each with its own length of spline."""

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 #include "base/check.h"
@@ -77,6 +78,48 @@ void find_nearest(TreeReader& tree, const Node& node, std::span<Probe> probes) {
   }
 }
 
+/// So many consecutive points of a tree share one estimate of their spacing and their mass.
+constexpr std::size_t kCrowdPoints = 128;
+/// Among N random points, the closest pair is about this times N^(-1/3) times as far apart as two
+/// that follow each other in the tree.
+constexpr double kClosestOverSpacing = 0.43;
+
+double median(std::span<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+/// The closest pair that chance makes at any one time. Its mass is 0 if there is none.
+struct Encounter {
+  double mass = 0;
+  double distance = 0;
+
+  double pull(double softening) const {
+    const double r = std::max(distance, softening / std::numbers::sqrt2);  // The peak lies there.
+    const double squared = r * r + softening * softening;
+    return mass * r / (squared * std::sqrt(squared));
+  }
+};
+
+/// Medians, because a hard binary or a black hole says nothing of the crowd around it.
+Encounter closest_encounter(std::span<const Point> crowd, std::uint64_t all_bodies) {
+  std::array<double, kCrowdPoints> masses{}, squared_spacings{};
+  std::size_t count = 0;
+  for (const Point* last = nullptr; const Point& point : crowd) {
+    if (point.mass == 0) continue;
+    if (last != nullptr) {
+      masses[count] = point.mass;
+      squared_spacings[count++] = squared_distance(point.position, last->position);
+    }
+    last = &point;
+  }
+  if (count < kGroupPoints) return {};
+  const double spacing = std::sqrt(median({squared_spacings.data(), count}));
+  return {median({masses.data(), count}),
+          kClosestOverSpacing * spacing / std::cbrt(static_cast<double>(all_bodies))};
+}
+
 /// Estimates what steps of each length would cost a set of bodies, with all their substeps. A
 /// step's *depth* is the number of rungs that are too fast for it.
 class Costs {
@@ -101,8 +144,15 @@ class Costs {
 
   /// The longest step that all bodies may take.
   double shortest() const { return shortest_; }
-  int deepest() const { return deepest_; }
-  double length_at(int depth) const { return leapfrog_.length_for(steepest_on(top_ - depth)); }
+
+  double cheapest_length(double at_most) const {
+    double best = std::min(shortest_, at_most);
+    for (int depth = 1; depth <= deepest_; ++depth) {
+      const double length = std::min(leapfrog_.length_for(steepest_on(top_ - depth)), at_most);
+      if (per_time(length) < per_time(best)) best = length;
+    }
+    return best;
+  }
 
   std::optional<Rung> last_slow_rung(double length) const {
     if (length <= shortest_) return std::nullopt;
@@ -175,6 +225,10 @@ Rungs::Rungs(const Leapfrog& leapfrog, float lightest)
 
 /// A pair interacts only at the steps of its slower body. A black hole hardly feels the stars that
 /// it whirls around, so a heavy body also counts its pull on its nearest neighbour.
+///
+/// No acceleration foretells a chance encounter. Two bodies that a long drift brings close would
+/// miss the pull on their way in, and lose energy on their way out. So every body also counts the
+/// pull of the closest encounter that is to be expected, which is what sets a global step.
 std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force> forces,
                             TreeReader& tree) const {
   std::vector<Rung> rungs(points.size());
@@ -182,10 +236,19 @@ std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force
   const auto extra_mass = [&](const Point& point) {
     return kMarginOfPull * (point.mass - light_mass_);
   };
+  Node root;
+  read_root(tree, root);
+  Encounter encounter;
   for (std::size_t i = 0; i < points.size(); ++i) {
-    const double inverse = 1 / softening_of(settings_, points[i].id);
+    if (i % kCrowdPoints == 0) {
+      const std::span<const Point> so_far = points.first(std::min(i + kCrowdPoints, points.size()));
+      encounter =
+          closest_encounter(so_far.last(std::min(kCrowdPoints, so_far.size())), root.points.size());
+    }
+    const double softening = softening_of(settings_, points[i].id), inverse = 1 / softening;
     const auto [x, y, z] = forces[i].acceleration;
-    const double felt = std::sqrt(squared_distance({x, y, z}, {}));
+    const double felt =
+        std::max(std::sqrt(squared_distance({x, y, z}, {})), encounter.pull(softening));
     const double peak = kPeakPull * extra_mass(points[i]) * inverse * inverse;
     const double steepness = std::abs(constant_) * std::max(felt, peak) * inverse;
     rungs[i] = rung_of(steepness);
@@ -193,8 +256,6 @@ std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force
       probes.push_back({&points[i], extra_mass(points[i]) / felt});
   }
   if (probes.empty()) return rungs;
-  Node root;
-  read_root(tree, root);
   find_nearest(tree, root, probes);
   for (const auto& [point, squared] : probes) {
     const double pull = constant_ * extra_mass(*point) / squared;  // Without a neighbour, `felt`.
@@ -207,15 +268,16 @@ std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force
 StepPlan plan_step(const Leapfrog& leapfrog, const Survey& survey, const Space& space,
                    const Goal& goal) {
   const Costs costs(leapfrog, survey, space);
-  const double left = goal.time ? leapfrog.length_until(*goal.time) : kInfinity;
-  double best = std::min(costs.shortest(), left);
-  for (int depth = 1; depth <= costs.deepest(); ++depth) {
-    const double length = std::min(costs.length_at(depth), left);
-    if (costs.per_time(length) < costs.per_time(best)) best = length;
-  }
+  const double best =
+      costs.cheapest_length(goal.time ? leapfrog.length_until(*goal.time) : kInfinity);
   const std::optional<Rung> last_slow = costs.last_slow_rung(best);
-  return {leapfrog.step_of(last_slow ? best : leapfrog.global_length(survey.sums), goal),
-          last_slow};
+  return {last_slow ? leapfrog.step_of(best, goal) : leapfrog.next_step(goal), last_slow};
+}
+
+bool would_split(const Leapfrog& leapfrog, const Survey& survey, const Space& space) {
+  if (survey.sums.steepest == 0) return false;
+  const Costs costs(leapfrog, survey, space);
+  return costs.last_slow_rung(costs.cheapest_length(kInfinity)).has_value();
 }
 
 /// The fast bodies' pulls on each other are in the outer kicks too. A negative closing kick takes

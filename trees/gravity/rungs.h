@@ -60,6 +60,8 @@ using Slot = std::uint32_t;
 /// survey's sums. The choice does not depend on the cluster.
 StepPlan plan_step(const Leapfrog& leapfrog, const Survey& survey, const Space& space,
                    const Goal& goal);
+/// Whether that step would be split, if no goal cut it short.
+bool would_split(const Leapfrog& leapfrog, const Survey& survey, const Space& space);
 
 /// Where a fast body is at the end of a split step. Like that of a slow body, its velocity lacks
 /// the step's closing kick.

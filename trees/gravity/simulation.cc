@@ -27,11 +27,6 @@ float least_mass(Job& job, const Tree& tree) {
   return static_cast<float>(results.real("mass", Reduce::min));
 }
 
-/// Whether a step would be split, if no goal cut it short.
-bool would_split(const Leapfrog& leapfrog, const Survey& survey, const Space& space) {
-  return survey.sums.steepest > 0 && plan_step(leapfrog, survey, space, {}).last_slow_rung;
-}
-
 /// Gathers each step and its Sums, from which every worker can follow the `leapfrog`.
 void steps_in_memory(Phase& phase, MemorySteps& steps, const Tree& tree, Leapfrog leapfrog,
                      const Goal& goal, Stepping stepping, const Array<Point>& moved) {

@@ -16,8 +16,7 @@ uint32_t small(FuzzedDataProvider& input, uint32_t most) {
   return input.ConsumeIntegralInRange<uint32_t>(0, most);
 }
 
-void draw_extents(FuzzedDataProvider& input,
-                  google::protobuf::RepeatedPtrField<record::Extent>& to) {
+void draw_extents(FuzzedDataProvider& input, google::protobuf::RepeatedPtrField<std::string>& to) {
   while (input.ConsumeBool()) {
     ExtentBlocks blocks;
     while (input.ConsumeBool()) {
@@ -25,7 +24,7 @@ void draw_extents(FuzzedDataProvider& input,
       blocks.put(small(input, kExtentBlocks - 1), {slot, 0});
     }
     if (input.ConsumeBool()) blocks.put_zeros(small(input, kExtentBlocks - 1));
-    encode_extent(ExtentId{small(input, 3)}, blocks, *to.Add());
+    to.Add(encode_extent(ExtentId{small(input, 3)}, blocks));
   }
 }
 

@@ -141,7 +141,8 @@ std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset) 
                .end_offset = offset + round_up_to_page(sizeof header + header.body_bytes)};
 }
 
-void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& into) {
+std::string encode_extent(ExtentId extent, const ExtentBlocks& blocks) {
+  record::Extent into;
   into.set_id(raw(extent));
   into.set_stored(blocks.stored());
   into.set_zeroed(blocks.zeroed());
@@ -154,11 +155,14 @@ void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& 
     into.add_checksums(location.checksum);
   }
   for (const BlockDelta& delta : blocks.deltas()) encode_delta(delta, *into.add_deltas());
+  return into.SerializeAsString();
 }
 
-bool decode_extents(const google::protobuf::RepeatedPtrField<record::Extent>& extents,
+bool decode_extents(const google::protobuf::RepeatedPtrField<std::string>& extents,
                     BlockTable& into) {
-  for (const record::Extent& extent : extents) {
+  record::Extent extent;
+  for (const std::string& serialized : extents) {
+    if (!extent.ParseFromString(serialized)) return false;
     const auto [place, is_new] = into.try_emplace(ExtentId{extent.id()});
     if (!is_new || !decode_extent(extent, place->second)) return false;
   }

@@ -52,9 +52,10 @@ std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset);
 /// A frame's length according to its header, which has not been verified yet.
 uint64_t stated_frame_bytes(std::string_view first_page);
 
-void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& into);
+/// A serialized record::Extent.
+std::string encode_extent(ExtentId extent, const ExtentBlocks& blocks);
 /// Adds the extents to `into`. Returns false if one of them is malformed or is there already.
-bool decode_extents(const google::protobuf::RepeatedPtrField<record::Extent>& extents,
+bool decode_extents(const google::protobuf::RepeatedPtrField<std::string>& extents,
                     BlockTable& into);
 
 /// Zeros, aligned for the disk.

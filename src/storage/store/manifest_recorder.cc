@@ -14,15 +14,20 @@ constexpr uint64_t kLongestLabel = UINT64_MAX;
 record::Record seals_record(const BlockTable& extents) {
   record::Record record;
   record::Seals& seals = *record.mutable_seals();
-  for (const auto& [extent, blocks] : extents) encode_extent(extent, blocks, *seals.add_extents());
+  for (const auto& [extent, blocks] : extents) seals.add_extents(encode_extent(extent, blocks));
   return record;
 }
 
 record::Record heals_record(const BlockTable& blocks) {
   record::Record record;
   for (const auto& [extent, some] : blocks)
-    encode_extent(extent, some, *record.mutable_heals()->add_extents());
+    record.mutable_heals()->add_extents(encode_extent(extent, some));
   return record;
+}
+
+bool is_held_afterwards(ExtentId extent, const Changes& changes, const BlockTable& held) {
+  const bool stays = held.contains(extent) && !std::ranges::binary_search(changes.dropped, extent);
+  return stays || std::ranges::binary_search(changes.gained, extent);
 }
 
 record::Record prepare_record(Stamp commit, const Changes& changes, const BlockTable& held,
@@ -37,18 +42,17 @@ record::Record prepare_record(Stamp commit, const Changes& changes, const BlockT
   }
   for (const ExtentId extent : changes.gained) prepare.add_gained(raw(extent));
   for (const auto& [extent, blocks] : changes.staged) {
-    const bool stays =
-        held.contains(extent) && !std::ranges::binary_search(changes.dropped, extent);
-    if (stays || std::ranges::binary_search(changes.gained, extent)) {
-      encode_extent(extent, blocks, *prepare.add_staged());
-    }
+    if (is_held_afterwards(extent, changes, held))
+      prepare.add_staged(encode_extent(extent, blocks));
   }
   return record;
 }
 
-bool stores_blocks(const record::Prepare& prepare) {
-  return std::ranges::any_of(prepare.staged(), [](const auto& staged) {
-    return staged.stored() != 0 || staged.deltas_size() > 0;
+bool stores_blocks(const Changes& changes, const BlockTable& held) {
+  return std::ranges::any_of(changes.staged, [&](const auto& staged) {
+    const auto& [extent, blocks] = staged;
+    return (blocks.stored() != 0 || !blocks.deltas().empty()) &&
+           is_held_afterwards(extent, changes, held);
   });
 }
 
@@ -322,7 +326,7 @@ Task<> ManifestRecorder::record_prepare(PrepareJob& job) {
   record::Record record =
       prepare_record(job.commit, contents_.changes, contents_.held, std::move(job.delta));
   record.set_blocks_label(kLongestLabel);
-  const bool has_blocks = stores_blocks(record.prepare());
+  const bool has_blocks = stores_blocks(contents_.changes, contents_.held);
   const uint64_t reserve =
       ManifestWriter::drop_reserve_bytes(contents_.held.size() + contents_.changes.gained.size());
   // One page more, for the outcome.

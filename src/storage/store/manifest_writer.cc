@@ -29,7 +29,7 @@ record::Record next_part(BlockTable::const_iterator& extent, BlockTable::const_i
   record::Record record;
   record::CheckpointPart& part = *record.mutable_checkpoint_part();
   for (; extent != end && part.extents_size() < kPartExtents; ++extent) {
-    encode_extent(extent->first, extent->second, *part.add_extents());
+    part.add_extents(encode_extent(extent->first, extent->second));
   }
   part.set_snapshot_chunk(std::string(snapshot.substr(0, kPartSnapshotBytes)));
   snapshot.remove_prefix(part.snapshot_chunk().size());

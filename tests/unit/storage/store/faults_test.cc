@@ -139,8 +139,10 @@ TEST_F(StoreFaults, ARecordThatMakesNoSenseHasNoEffectAtAll) {
   prepare();
   const ManifestPosition end = position();
   record::Record seals;
-  seals.mutable_seals()->add_extents()->set_id(1);
-  seals.mutable_seals()->add_extents()->set_stored(1);  // But it names no slot.
+  record::Extent malformed;
+  malformed.set_stored(1);  // But it names no slot.
+  seals.mutable_seals()->add_extents(encode_extent(ExtentId{1}, {}));
+  seals.mutable_seals()->add_extents(malformed.SerializeAsString());
   const FrameLabel label{kFormatVersion, kTestStore, end.salt, *store->prepared(), end.end_offset};
   overwrite(end.file, end.end_offset, encode_frame(label, seals));
   restart();

@@ -54,7 +54,7 @@ Each delta has its place and its checksum in the manifest, so it is as durable a
 
 Three things are bounded. A block's deltas take at most a third of its slot. All pages with deltas take at most half as much as the slots, since one
 live delta keeps a whole page. And their places take a bounded memory, of which the second half goes only to blocks' first deltas.
-Beyond any bound, a block is written whole. Nothing merges the deltas of a block that is never written again.
+Beyond any bound, a block is written whole. The deltas of a block that is never written again are merged only [when the quota gets short](bugs/deltas-fill-a-quota-that-was-enough.md).
 
 **Wrong guess: 64 zones would do.** A delta lists the zones of its block that it touches, so that a small read can pass over it.
 With 64 zones, the gather after ten epochs read 23.8 times its bytes, since a joined delta touches a third of them. It now has 256.

@@ -291,25 +291,4 @@ void ShadowStore::forget_staged_delta(BlockId block) {
   });
 }
 
-// ---- Healing
-
-/// The other replica may have merged the block at other times, so its copy can't give back the
-/// bytes of this chain. The copy therefore goes to a new slot, which takes a record.
-Task<bool> ShadowStore::replace_chain(BlockId block, Buffer encoded) {
-  if (!corrupt_chains_.contains(block)) co_return false;
-  const uint64_t attempt = attempt_;
-  BlockTable fresh;
-  const Finally free_unused(
-      [&] { for_each_slot(fresh, [this](Slot slot) { slots_.free(slot); }); });
-  co_await write_block(fresh, block, encoded, checksum(encoded.span()));
-  // A record after the prepare would count as its rollback. The epoch's end cancels a caller that
-  // waits here, and the scrubber then tries again.
-  while (is_epoch_ending() && attempt == attempt_) co_await epoch_ended_.wait();
-  if (attempt != attempt_) co_return false;
-  Task<> recording = recorder_.heal(std::exchange(fresh, {}));
-  co_await recording;
-  corrupt_chains_.erase(block);
-  co_return true;
-}
-
 }  // namespace epocharray::store

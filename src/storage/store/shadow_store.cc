@@ -80,6 +80,7 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
       delta_reads_(loop, disk_, slots_, options.counters),
       table_bytes_(options.table_bytes),
       epoch_ended_(loop),
+      merge_ended_(loop),
       recorder_(loop, disk_, quota_, slots_, delta_pages_, contents_, options.log_bytes),
       read_back_(loop, disk_, slots_, options.hang_timeout / kPausesPerHang) {
   disk_.on_failure([this, tell = options.on_failure](const std::string& why) {
@@ -290,6 +291,9 @@ Task<> ShadowStore::stage(BlockId block, Buffer encoded, uint32_t checksum) {
   EA_CHECK(!is_epoch_ending());
   ++stages_under_way_;
   const Finally count_out([this] { --stages_under_way_; });
+  const uint64_t attempt = attempt_;
+  co_await merge_chains_if_short_of_room();
+  if (attempt != attempt_) co_return;
   co_await write_block(contents_.changes.staged, block, std::move(encoded), checksum);
 }
 
@@ -302,7 +306,10 @@ void ShadowStore::stage_zeros(BlockId block) {
 }
 
 Task<> ShadowStore::restore(BlockId block, Buffer encoded, uint32_t checksum) {
-  return write_block(restored_, block, std::move(encoded), checksum);
+  const uint64_t attempt = attempt_;
+  co_await merge_chains_if_short_of_room();
+  if (attempt != attempt_) co_return;
+  co_await write_block(restored_, block, std::move(encoded), checksum);
 }
 
 Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
@@ -455,6 +462,7 @@ void ShadowStore::forget_attempt() {
   contents_.prepared.reset();
   unwritten_.clear();
   pack_ = {};
+  next_to_merge_ = ExtentId{};
   committed_slot_bytes_ = bytes_of_blocks() - delta_pages_.pages() * kPageBytes;
   ++attempt_;
   epoch_ended_.notify_all();

@@ -137,7 +137,13 @@ class ShadowStore final : public Store {
   Task<> write_pack(Pack pack);
   void note_written(const UnwrittenDelta& unwritten, uint64_t offset);
   void forget_staged_delta(BlockId block);
+
+  // chain_merging.cc
   Task<bool> replace_chain(BlockId block, Buffer encoded);
+  Task<bool> record_replacements(BlockTable& fresh, uint64_t attempt);
+  bool has_deltas_in_the_way(uint64_t wanted_bytes) const;
+  Task<> merge_chains_if_short_of_room();
+  Task<> merge_chains_of_next_extent();
 
   Loop& loop_;
   Counters* counters_;
@@ -160,6 +166,9 @@ class ShadowStore final : public Store {
   absl::btree_map<BlockId, std::shared_ptr<const UnwrittenDelta>> unwritten_;
   Pack pack_;                          ///< The one that is being filled.
   uint64_t committed_slot_bytes_ = 0;  ///< As of the epoch's start.
+  /// In one epoch, each extent's chains are merged at most once. Empty after the last extent.
+  std::optional<ExtentId> next_to_merge_ = ExtentId{};
+  bool is_merging_ = false;
 
   PageIndex page_index_;
   Quota quota_;
@@ -169,6 +178,7 @@ class ShadowStore final : public Store {
   SharedDeltaReads delta_reads_;
   uint64_t table_bytes_;
   Signal epoch_ended_;
+  Signal merge_ended_;
   ManifestRecorder recorder_;
   ReadBack read_back_;
 };

@@ -115,6 +115,8 @@ class SlotPool {
   void retire(Slot slot);
   size_t retired_count() const { return retired_.size(); }
   uint64_t retired_pages() const { return retired_pages_; }
+  /// What the calls of `take` that are still waiting have asked for.
+  uint64_t wanted_pages() const { return wanted_pages_; }
   /// Call it once the durable manifest no longer names any retired slot.
   void free_retired();
 

@@ -90,6 +90,16 @@ TEST(StoreCrash, WithDeltas) {
   EXPECT_GT(reached.refusals, 0);
 }
 
+TEST(StoreCrash, WithDeltasThatAreMergedToMakeRoom) {
+  Model::Coverage reached;
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    sim::SimDisk disk(seed);
+    reached = live_many_lives(disk, seed, 560 << 10, reached, seed % 2 == 0, true).coverage;
+  }
+  EXPECT_GT(reached.deltas, 0);
+  EXPECT_GT(reached.refusals, 0);
+}
+
 TEST(StoreCrash, WithATightQuota) {
   constexpr uint64_t kQuotaBytes = 560 << 10;
   Model::Coverage reached;

@@ -1,4 +1,6 @@
 // Blocks with few changed bytes are saved as deltas. crash_test.cc has them under power losses.
+#include <malloc.h>
+
 #include <cstring>
 #include <map>
 
@@ -165,6 +167,41 @@ TEST_F(Deltas, AreRefusedOverABlockThatWasLostBetweenJobs) {
   EXPECT_TRUE(store->needs_check_for_delta(BlockId{5}));
   wait(store->read_part(BlockId{5}, IntervalSet({0, kTestBlockBytes}), block_of(0)));
   EXPECT_FALSE(change(5, {0, 50}));
+}
+
+TEST_F(Deltas, GiveWayToNewBlocksThatFitTheQuotaWithoutThem) {
+  constexpr uint64_t kNewExtents = 3;
+  options.quota_bytes = settled_bytes() + (kNewExtents * kExtentBlocks + 4) * kTestBlockBytes;
+  restart();
+  for (uint64_t block = 0; block < kBlocks; ++block) {
+    EXPECT_TRUE(change(block, {0, kTestBlockBytes / 4}));
+  }
+  save();
+  EXPECT_TRUE(change(0, {10, 20}));  // This one is still staged when its chain is merged.
+  stage(kBlocks, kNewExtents * kExtentBlocks, 7);
+  wait(store->write_deltas());
+  commit({.gained = extents(2, kNewExtents)});
+  wait(store->record_commit());
+  restart();
+  for (uint64_t block = 0; block < kBlocks; ++block) EXPECT_TRUE(is_intact(block));
+  EXPECT_EQ(read(kBlocks), 7);
+}
+
+TEST_F(Deltas, TakeLittleMemoryInTheRecordOfTheirPrepare) {
+  constexpr uint64_t kExtents = 64, kCount = kExtents * kExtentBlocks;
+  write_extents(0, kExtents, 4);
+  wait(store->record_commit());
+  for (uint64_t block = 0; block < kCount; ++block) {
+    ASSERT_TRUE(wait(store->stage_delta(BlockId{block}, IntervalSet({0, 8}), expected[0])));
+  }
+  wait(store->write_deltas());
+  const size_t heap_bytes = mallinfo2().uordblks;
+  if (heap_bytes == 0) GTEST_SKIP() << "a sanitizer has replaced the heap";
+  TaskGroup preparing(loop);
+  preparing.spawn(store->prepare({.commit = {Generation{1}, next(store->committed().epoch)}}));
+  loop.run_ready();
+  EXPECT_LT(mallinfo2().uordblks - heap_bytes, 64 * kCount);
+  wait(preparing.wait());
 }
 
 TEST_F(Deltas, StayFrozenWhileLaterEpochsReplaceThem) {

@@ -1,6 +1,7 @@
 #include "trees/gravity/mesh/mesh.h"
 
 #include <cmath>
+#include <utility>
 
 #include "trees/gravity/mesh/choice.h"
 #include "trees/gravity/multipole.h"
@@ -8,6 +9,10 @@
 
 namespace epocharray::trees::gravity {
 namespace {
+
+/// Kept waves double a mesh's memory, which lies beside the worker's cache. Larger ones are made
+/// again for each mesh.
+constexpr std::size_t kMostKeptWaveBytes = 5 << 20;
 
 class MemoryStore : public MeshStore {
  public:
@@ -51,7 +56,8 @@ std::shared_ptr<const Mesh> MemoryMeshes::get(TreeReader& tree, const MeshShape&
     waves_ = masses.take_cells();
     bricks_of_waves_ = shape.bricks;
   }
-  auto store = std::make_unique<MemoryStore>(waves_);
+  const bool keeps_waves = waves_.size() * sizeof(float) <= kMostKeptWaveBytes;
+  auto store = std::make_unique<MemoryStore>(keeps_waves ? waves_ : std::exchange(waves_, {}));
   run(MeshStages::kStagesOfMasses, MeshStages::kStages, *store);
   last_ = std::make_shared<Mesh>(stages, std::move(store));
   return last_;

@@ -48,10 +48,12 @@ def test_a_hot_block_spreads_through_the_caches(start):
     assert 16 < most_copies("--no-hot-relief", "--no-machine-sharing")
 
 
-def test_the_main_job_gives_the_same_answer_without_one_of_its_machines(start):
+@pytest.mark.parametrize("timeout", [(), ("--failure-timeout", 5)], ids=["default", "explicit"])
+def test_the_main_job_gives_the_same_answer_without_one_of_its_machines(start, timeout):
     figures = start("bench", "failover", "--workers", 3, "--machines", 3, "--cache", "32MiB",
-                    "--json").succeeds().result()
+                    *timeout, "--json").succeeds().result()
     assert figures["ok"] and figures["same_motion"]
-    assert figures["resume_seconds"] >= figures["failure_timeout_seconds"]
+    # Without an explicit timeout, watchers that agree give the machine up sooner.
+    assert figures["resume_seconds"] >= (figures["failure_timeout_seconds"] if timeout else 0.5)
     assert figures["repair_seconds"] > 0
     assert {"clean_seconds", "remaining_seconds", "extra_seconds", "redone_seconds"} <= set(figures)

@@ -85,6 +85,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [gravity-periodic.md](gravity-periodic.md), [gravity-softening.md](gravity-softening.md) | Multipoles or a mesh in a periodic box; the spline, and a length for each kind |
 | [searches.md](searches.md) | Periodic searches, pair counts, matches, groups and saved trees |
 | [scaling.md](scaling.md) | What broke between 8 machines and 400 |
+| [scaling-0.2.md](scaling-0.2.md) | Where the main job's time goes on separate machines now |
 | [small-workers.md](small-workers.md) | The solver's bound on memory, what small buckets cost, and the end of a pass |
 
 | For users | The question |

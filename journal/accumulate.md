@@ -37,3 +37,20 @@ A second barrier at the sync tells an owner that all updates have arrived. Only 
 - The first version wrote a run to the disk one block after another, while the sender waited. With the workers all
   adding to the same few extents at the same time, one owner's disk latency then set everybody's pace. Runs are now
   written in the background with several blocks under way, and read one block ahead.
+
+## Sorting only by block
+
+Random 8-byte sums took 25 to 48 times as long as atomic adds in memory. Each passed through a hash table and a comparison sort at its sender, again at its owner, and then through
+a heap in every merge. But the owner needs only the order of the blocks.
+
+So a buffer is now a plain list, sorted by radix on the number of the *strip*: a block, or 8,192 of its records. A table of 8,192 positions, by the last bits of the index, combines equal
+indices. It catches busy keys as they come, and all others after the sort. A list that shrinks to half stays where it is. A merge takes all of a strip from a run at once. Runs go through the blocks' codec.
+
+| `bench sparse --only sums` | Before | After | Mark |
+|---|---|---|---|
+| CPU seconds of the whole command, 3 workers on a crowded host, once | 47 | 20 | |
+| Over memory, 8 workers on a quiet EPYC, three runs | 25, in another program | 7.9, 8.4, 8.6 | 5 |
+| ... 2 workers of 4 threads | 48, likewise | 15, 22, 23 | 5 |
+
+These changes were timed only together. A worker takes in 3.3 million sums a second in the first shape and 5.2 in the second. So the likely limit is that an owner sorts, merges and applies on its loop,
+one thread at a time. That work would have to move off the loop, in shards. Dense tables of partial sums at the owner were not built: to matter, they need more than the eighth of the cache that an accumulating array is documented to take.

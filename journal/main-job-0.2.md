@@ -107,3 +107,20 @@ The unchanged code took 19.0 to 22.3 s in six runs between them, so only a chang
 
 So there are two floors, and each lies above the mark of 14.5 s. The disk alone needs 16.5 s for these bytes, and with no disk at all the job needs 16.
 The disk costs the load and the sort 2.9 s, and the three steps only 1.5.
+
+## After the work on syncs, failures and small accesses
+
+| Three runs each, in turn | Old | New |
+|---|---|---|
+| The job, cf3b00f3 and 35c522ff, s | 33.0, 32.9, 33.7 | 23.5, 24.8, 27.1 |
+| The job on another EPYC, 24c037ee and 7be41e2d, s | 18.2, 18.8, 19.8 | 18.7, 19.1, 19.6 |
+| `bench sync`, cf3b00f3 and 35c522ff, median ms | 11.2, 11.7, 12.3 | 8.5, 9.0, 9.5 |
+| `bench mixed --seconds 10`, likewise, million checkouts a second | 0.81, 0.73, 0.73 | 1.19, 1.30, 1.37 |
+| ... its slowest 1%, us | 176, 176, 176 | 168, 176, 176 |
+| Scans; `bench write`, likewise, median MB/s | 3,216; 1,144 | 3,285; 1,141 |
+
+The first row's ratio of 0.75 looked like a regression, with single stages 2 to 3 s too long and no more CPU time. The second row shows none. The old code's stages
+varied on that first machine too, so we suspect its disk, but did not find the cause.
+
+At 7be41e2d, `bench failover` took 3.4 and 2.6 s longer than its clean run, which is 1.5 and 0.8 s beyond the lost machine's share. With `--at sort`, once, it took 6.6 s longer, or 1.4 beyond the share.
+Work resumed after 0.9 s in all three.

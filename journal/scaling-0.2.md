@@ -43,3 +43,24 @@ The first two suspects were wrong. More blocks under way halve the sort's waits 
 A site that has chosen it may have its reasons, and we have tried only these tunnels. So the workers leave the choice alone.
 
 5. What do the shorter sync and the quicker detection of silence give on saturated machines? Are there false alarms?
+
+The same VMs, at d16ff756, with a round trip of 2 ms:
+
+| | cf3b00f3 | New |
+|---|---|---|
+| `sync` of one block, 80 workers, two runs in turn: median; slowest 1%, ms | 53, 60; 79, 94 | 27, 26; 44, 44 |
+| ... 8 workers, once | 40; 55 | 22; 43 |
+| The main job, once, s | | 103, with no abort |
+| ... with one machine cut off for good after the first step | | 112, with the same digests |
+
+That machine was given up after 0.7 s. But the cut fell into an untimed check, which took 5.6 s longer than the next one. So the 112 s leave out the recovery and most of the repair.
+The motion's digest differed between the two sets of VMs, whose processors differ. On one host both commits give the same digest.
+
+The mark is missed on 8 machines. For the full size, the untimed checks add 130 s, and a VM's disk has about 4 GB to spare.
+
+## A hundred machines
+
+Eight have stopped gaining, and the full size should run only once. These need more machines first:
+
+6. With default options, do quick detection and the judging of sick hosts leave a saturated job of 100 machines alone?
+7. What do a sync, the job of 1,000 small workers, and a lost machine cost there?

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws docs/scaling/stages.svg from results.jsonl: the main job's stages at each size."""
+"""Draws stages.svg from results.jsonl: the main job's stages at each size."""
 import json
 import pathlib
 
@@ -31,4 +31,4 @@ axes.invert_yaxis()
 axes.set_xlabel("seconds, with the same points on each machine")
 axes.legend(fontsize="small", frameon=False)
 axes.spines[["top", "right"]].set_visible(False)
-figure.savefig(HERE.parents[1] / "docs" / "scaling" / "stages.svg", metadata={"Date": None})
+figure.savefig(HERE / "stages.svg", metadata={"Date": None})

@@ -9,6 +9,15 @@ namespace {
 /// The other racks' machines then hold a quarter more than an even share.
 constexpr double kLargestShareOfAHintedRack = 0.6;
 
+bool are_too_uneven(const MachineList& machines) {
+  const std::vector<std::vector<int>> racks = group_by_rack(machines);
+  const size_t fullest = std::ranges::max(racks, {}, [](auto& rack) { return rack.size(); }).size();
+  // Two machines that are racks by themselves are then a quorum, so after a reboot the store would
+  // not open without either of them.
+  const bool hangs_on_two = racks.size() == 3 && fullest > 1 && machines.size() - fullest == 2;
+  return hangs_on_two || double(fullest) / machines.size() > kLargestShareOfAHintedRack;
+}
+
 }  // namespace
 
 std::vector<std::vector<int>> group_by_rack(const MachineList& machines) {
@@ -25,11 +34,7 @@ std::vector<std::vector<int>> group_by_rack(const MachineList& machines) {
 }
 
 void drop_uneven_hints(MachineList& machines) {
-  const auto is_too_full = [&](const std::vector<int>& rack) {
-    return double(rack.size()) / machines.size() > kLargestShareOfAHintedRack;
-  };
-  if (std::ranges::none_of(machines, &wire::Machine::is_rack_a_hint) ||
-      std::ranges::none_of(group_by_rack(machines), is_too_full))
+  if (std::ranges::none_of(machines, &wire::Machine::is_rack_a_hint) || !are_too_uneven(machines))
     return;
   for (wire::Machine& machine : machines) {
     if (machine.is_rack_a_hint()) machine.clear_rack();

@@ -95,6 +95,13 @@ TEST(Roster, TheSchedulersRacksCountOnlyIfTheyAreEvenEnough) {
   EXPECT_EQ(in_racks("aaabbc", true).racks(), 3);
 }
 
+TEST(Roster, NorIfAStoreWouldThenNotOpenWithoutOneMachine) {
+  EXPECT_EQ(in_racks("aabc", true).racks(), 4);
+  EXPECT_EQ(in_racks("aaabc", true).racks(), 5);
+  EXPECT_EQ(in_racks("aabbc", true).racks(), 3);
+  EXPECT_EQ(in_racks("aabb", true).racks(), 2);
+}
+
 TEST(Roster, PretendMachinesShareAHost) {
   auto registrations = registrations_of(3, 1);
   registrations[0].mutable_member()->set_address("10.0.0.1:7000");

@@ -23,10 +23,19 @@ Members without(Members members, const wire::LedgerRecord& record, std::string_v
   return members;
 }
 
-/// Whether they can keep two copies, and are a quorum.
-bool can_go_on(const Members& members, wire::LedgerRecord record) {
-  record.mutable_members()->Assign(members.begin(), members.end());
-  return machines_of_members(record).size() >= 2 && why_no_quorum(record).empty();
+/// Two racks keep a block's copies apart, and three keep a quorum without one of them.
+bool have_enough_racks(const MachineList& staying, const MachineList& all) {
+  const int racks = static_cast<int>(group_by_rack(all).size());
+  return racks == all.size() || std::ssize(group_by_rack(staying)) >= std::min(racks, 3);
+}
+
+/// Whether `staying` can keep two copies as far apart as `all` can, and are a quorum.
+bool can_go_on(const Members& staying, const Members& all, wire::LedgerRecord record) {
+  record.mutable_members()->Assign(all.begin(), all.end());
+  const MachineList before = machines_of_members(record);
+  record.mutable_members()->Assign(staying.begin(), staying.end());
+  const MachineList after = machines_of_members(record);
+  return after.size() >= 2 && have_enough_racks(after, before) && why_no_quorum(record).empty();
 }
 
 /// Whether `members` have all the copies that the record's members on other machines have.
@@ -104,14 +113,15 @@ const wire::SickLeave* find_sick_leave(const wire::LedgerRecord& record, std::st
 bool begin_sick_leave(wire::LedgerRecord& record, const wire::Sickness& sickness, Removal removal,
                       const Settings& settings) {
   const std::string& machine = sickness.machine();
-  Members others = without({record.members().begin(), record.members().end()}, record, machine);
+  const Members all(record.members().begin(), record.members().end());
+  Members others = without(all, record, machine);
   // As they will register, now that they have caught up.
   for (wire::Member& member : others) {
     member.set_has_commit(true);
     member.set_has_opening(true);
     member.set_is_marked(true);
   }
-  if (!can_go_on(others, record)) return false;
+  if (!can_go_on(others, all, record)) return false;
 
   wire::SickLeave* leave = find_any(record, machine);
   if (leave == nullptr || !leave->is_draining()) {
@@ -148,7 +158,7 @@ void leave_out_sick(wire::LedgerRecord& record, Members& members) {
     // Until the next commit the machine may have the only other copy of what a lost worker had.
     const bool needs_copies =
         leave.epoch() == record.commit_epoch() && !keep_their_copies(others, record, machine);
-    if (needs_copies || !can_go_on(others, record)) {
+    if (needs_copies || !can_go_on(others, members, record)) {
       end_sick_leave(record, machine);
     } else {
       members = std::move(others);

@@ -10,8 +10,11 @@ namespace {
 
 class SickLeave : public testing::Test {
  protected:
-  void start(int machines) {
+  /// `racks` has a letter for each machine, or none.
+  void start(int machines, std::string_view racks = "") {
     registrations_ = registrations_of(machines, 1);
+    for (size_t index = 0; index < racks.size(); ++index)
+      registrations_[index].mutable_identity()->set_rack({racks[index]});
     record_ = running_record(registrations_);
     settings_.expected_machines = machines;
     commit(record_, 1);
@@ -35,6 +38,32 @@ class SickLeave : public testing::Test {
 TEST_F(SickLeave, NeitherOfTwoMachinesGoes) {
   start(2);
   EXPECT_FALSE(begin("m1"));
+}
+
+TEST_F(SickLeave, TheLastMachineOfARackGoesOnlyIfThreeRacksStay) {
+  for (const Removal removal : {Removal::abort, Removal::drain}) {
+    for (const char* racks : {"aaaab", "aabbc"}) {
+      start(5, racks);
+      EXPECT_FALSE(begin("m4", removal)) << racks;
+      EXPECT_TRUE(begin("m0", removal)) << racks;
+    }
+    for (const char* racks : {"aabcd", "aaaaa"}) {
+      start(5, racks);
+      EXPECT_TRUE(begin("m4", removal)) << racks;
+    }
+    start(3, "abc");
+    EXPECT_TRUE(begin("m2", removal));
+  }
+}
+
+TEST_F(SickLeave, AMachineIsTakenBackOnceItIsTheLastOfItsRack) {
+  start(5, "aaabb");
+  ASSERT_TRUE(begin("m3"));
+  EXPECT_EQ(finish(), 4);
+  commit(record_, 2);
+  registrations_.pop_back();
+  reassemble(record_, registrations_);
+  EXPECT_NE(find_member(record_, "w4"), nullptr);
 }
 
 TEST_F(SickLeave, MachinesGoACommitApartAndThreeQuartersStay) {

@@ -25,6 +25,7 @@ bool resumes(const Settings& settings, const wire::Run& run) {
 void check_may_follow(const wire::Run& run, const Settings& settings) {
   wire::LedgerRecord record;
   *record.mutable_saved_run() = run;
+  if (has_nothing_to_do(record, settings)) return;
   std::string why = why_refused(record, settings);
   *record.mutable_purpose() = purpose_of(settings);
   if (why.empty() && !resumes(settings, run)) why = why_not_to_commit(record);

@@ -50,6 +50,7 @@ void commit_in_ledger(wire::LedgerRecord& record, const Part& plan, uint64_t map
   if (plan.resumes()) record.set_run(record.saved_run().id());
   // They were begun before this run was known, and so are no new starts of it.
   record.clear_unsaved_commands();
+  record.clear_finished_launches();
   if (record.state() != wire::LedgerRecord::RUNNING) return;
   start_view_change(record, {ErrorKind::epoch_aborted, "a checkpoint was restored"});
 }
@@ -80,7 +81,7 @@ Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Commi
   co_await unavailable_on_error(copy_owned(plan));
   Task<Part> staged = member_.exchange({}, [](Part&) -> Task<> { co_return; });
   co_await staged;
-  co_await prepare(plan.manifest());
+  co_await prepare(plan);
   Task<Part> committing = member_.exchange({}, [&](Part&) {
     return commit([&](wire::LedgerRecord& next) { commit_in_ledger(next, plan, map_.digest()); });
   });
@@ -175,7 +176,8 @@ Task<> Restorer::stage(Incoming call) {
   call.reply();
 }
 
-Task<> Restorer::prepare(const Manifest& manifest) {
+Task<> Restorer::prepare(const Part& plan) {
+  const Manifest& manifest = plan.manifest();
   Store& store = member_.state.store();
   const WorkerId self = member_.peers.self();
   std::vector<ExtentId> gained;
@@ -191,6 +193,7 @@ Task<> Restorer::prepare(const Manifest& manifest) {
   std::erase_if(dropped, [&](ExtentId extent) { return map_.at(extent).includes(self); });
   auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
   snapshot.set_map(map_.encode());
+  snapshot.mutable_ledger()->set_run(plan.resumes() ? snapshot.run() : 0);
   wire::Delta delta;
   delta.set_restored(snapshot.SerializeAsString());
   const Stamp commit{member_.peers.stamp().generation, Epoch{manifest.commit().epoch()}};

@@ -28,7 +28,7 @@ class Restorer {
   Task<> copy_owned(const Part& plan);
   Task<> copy_extent(const DataFileReader& file, ExtentId extent);
   Task<> copy_block(BlockId block, Payload encoded);
-  Task<> prepare(const Manifest& manifest);
+  Task<> prepare(const Part& plan);
 
   Member& member_;
   OwnershipMap map_;

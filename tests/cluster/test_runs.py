@@ -939,6 +939,52 @@ def test_a_sweep_of_named_runs_is_safe_to_repeat_also_from_its_checkpoints(run, 
     assert answers(named("c")) == {18}
 
 
+def test_a_sweep_that_was_stopped_goes_on_from_its_checkpoint(run, folder):
+    def named(name):
+        return run("--run", name, "--checkpoint", "ckpt", *steps())
+
+    assert answers(named("a")) == {6}
+    (folder / "hold").touch()
+    stopped = named("b")
+    stopped.wait_for_output("workers 2")
+    stopped.process.send_signal(signal.SIGUSR1)
+    assert stopped.wait(60) == 75
+    (folder / "hold").unlink()
+    shutil.rmtree(folder / "store")
+    assert do_nothing(named("a"))
+    assert answers(named("b")) == {12}
+
+
+def test_a_start_before_a_restore_does_not_make_a_finished_run_begin_again(make_hosts, folder):
+    hosts = make_hosts(2)
+
+    def named(name):
+        words = "--run", name, "--checkpoint", folder / "ckpt", *steps()
+        return hosts.launch_all(*OPTIONS, *words, env=ENV).values()
+
+    assert answers(*named("a")) == {6}
+    assert answers(*named("b")) == {12}
+    for host in range(2):
+        hosts.destroy(host)
+    (folder / "steps.py").write_text(STEPS + "# Changed.")
+    assert all(refused.wait(60) != 0 for refused in named("b"))
+    (folder / "steps.py").write_text(STEPS)
+    assert do_nothing(*named("a"))
+    assert answers(*named("b")) == {12}
+
+
+def test_a_named_run_whose_last_lines_were_cut_short_never_passes_for_done(run, stop_at):
+    stop_at("afterwards", "--run", "a", *steps())
+    refused = run("--run", "b", *steps())
+    assert refused.wait(60) != 0 and "(--run a)" in refused.cause
+    assert answers(run("--run", "a", *steps())) == {6}
+    stop_at("afterwards", "--run", "b", *steps())
+    assert answers(run("--run", "c", "--start-over", *steps())) == {18}
+    assert do_nothing(run("--run", "a", *steps()))
+    refused = run("--run", "b", *steps())
+    assert refused.wait(60) != 0 and "was given up" in refused.cause
+
+
 def test_a_host_that_has_missed_a_named_runs_end_starts_nothing(half_way, folder):
     hosts, _ = half_way(3, "--run", "a")
 

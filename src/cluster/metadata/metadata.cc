@@ -155,6 +155,11 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
 void Metadata::apply(const wire::Delta& delta) {
   if (!delta.restored().empty()) {
     Metadata restored(block_bytes_, delta.restored());
+    // The store may be opened before the ledger is copied again, so the copy changes as the ledger
+    // does in this commit. Otherwise the restored run would seem to have been begun anew.
+    if (const uint64_t resumed = restored.ledger_.run(); resumed != 0) ledger_.set_run(resumed);
+    ledger_.clear_unsaved_commands();
+    ledger_.clear_finished_launches();
     restored.ledger_ = std::move(ledger_);
     *this = std::move(restored);
     return;

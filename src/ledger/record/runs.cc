@@ -234,6 +234,14 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   *unsaved.Add() = purpose.command();
 }
 
+/// A named run is remembered by its outcome, and has failed if its program did not get to its end.
+void note_if_cut_short(wire::Run& saved, Registrations registrations) {
+  if (saved.state() == wire::Run::FINISHED && !saved.has_succeeded() &&
+      !know_its_end(saved.state(), registrations)) {
+    saved.set_state(wire::Run::FAILED);
+  }
+}
+
 /// Hosts that start a job together, with one command line, show which of its inputs are each
 /// host's own.
 void learn_what_differs(Record& record, Registrations registrations, const wire::Purpose& purpose) {
@@ -266,6 +274,9 @@ void make_present(Record& record, Registrations registrations, const Settings& f
   if (!is_of_job(record, finisher.launch) && !continues_job(record, registrations, finisher)) {
     forget_faults(record);
   }
+  const std::string& last_name = record.saved_run().command().name();
+  if (choice == Choice::begin && !last_name.empty() && last_name != purpose.command().name())
+    note_if_cut_short(*record.mutable_saved_run(), registrations);
   if (choice == Choice::take_up) take_up_saved_run(record, purpose);
   if (choice == Choice::begin || choice == Choice::wait) begin_run(record, purpose, random);
   if (choice == Choice::relieve) record.set_late_generation(record.generation());

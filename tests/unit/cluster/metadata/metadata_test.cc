@@ -219,5 +219,28 @@ TEST(SavedPhases, ACutListIsMalformed) {
   }
 }
 
+TEST(Metadata, ARestoreChangesTheCopyOfTheLedgerAsItDoesTheLedger) {
+  wire::LedgerCopy copy;
+  copy.set_run(3);
+  copy.set_generation(4);
+  copy.add_unsaved_commands()->set_name("b");
+  copy.add_finished_launches(6);
+  for (const uint64_t resumed : {0, 5}) {
+    Metadata metadata(kBlockBytes);
+    metadata.set_ledger(copy);
+    wire::Snapshot snapshot;
+    ASSERT_TRUE(snapshot.ParseFromString(Metadata(kBlockBytes).snapshot()));
+    snapshot.set_run(5);
+    snapshot.mutable_ledger()->set_run(resumed);
+    wire::Delta delta;
+    delta.set_restored(snapshot.SerializeAsString());
+    metadata.apply(delta);
+    EXPECT_EQ(metadata.ledger().run(), resumed == 0 ? 3 : 5);
+    EXPECT_EQ(metadata.ledger().generation(), 4);
+    EXPECT_EQ(metadata.ledger().unsaved_commands_size(), 0);
+    EXPECT_EQ(metadata.ledger().finished_launches_size(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace epocharray

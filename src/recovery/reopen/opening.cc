@@ -100,9 +100,11 @@ class Opening {
                        options_.allows_missing_data || !terms_.unlisted_are_gone);
     OpeningPlan plan{.silent = silent_hosts(offers_, terms_)};
     // A drained host counts for nothing, whether it is silent, wiped or still has its folder.
+    const bool must_answer = may_have_rejoined(disks_[base.latest_ledger]);
     for (const std::string& host : drained_for_good(base.record)) {
-      for (auto* hosts : {&plan.silent, &answers_.witnesses, &answers_.marked, &answers_.empty})
+      for (auto* hosts : {&answers_.witnesses, &answers_.marked, &answers_.empty})
         hosts->erase(host);
+      if (!must_answer) plan.silent.erase(host);
     }
     if (terms_.unlisted_are_gone ? !plan.silent.empty() : !follows_rules(base, plan)) return plan;
     wire::LedgerRecord& record = plan.record.emplace(base.record);
@@ -126,6 +128,19 @@ class Opening {
   Quorums quorums_of(MachineList machines) const {
     for (wire::Machine& machine : machines) machine.set_name(present_name(machine.name()));
     return Quorums(machines);
+  }
+
+  /// Whether a later opening may have listed a host that `latest` has as drained, so that the job
+  /// could move there. Two hosts that remember that opening would have shown it.
+  bool may_have_rejoined(const DiskSummary& latest) const {
+    std::map<uint64_t, int> hosts_by_opening;
+    for (const wire::Offer* offer : offers_) {
+      for (const wire::Promise& promise : offer->promises()) {
+        if (promise.number() > number_of(latest) && promise.witnesses_size() > 1)
+          ++hosts_by_opening[promise.number()];
+      }
+    }
+    return !hosts_by_opening.empty() && hosts_by_opening.rbegin()->second == 1;
   }
 
   /// The commits and openings that some witness has prepared, and that would come after the base.

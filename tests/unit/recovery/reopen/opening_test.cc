@@ -110,6 +110,26 @@ TEST_F(Opening, AnEmptyHostIsExcusedOnlyByTheBasesOwnLedger) {
   EXPECT_FALSE(plan("abc", "abc").record);
 }
 
+// Host a alone had heard that c rejoins. After the opening, those two may have gone on without b.
+TEST_F(Opening, ADrainedHostIsHeardIfAnOpeningMayHaveTakenItBack) {
+  record("b", 5, "ab");
+  offers_['b'].mutable_disks(0)->mutable_ledger()->add_drained("c");
+  EXPECT_TRUE(plan("ab", "abc").record);
+  const wire::Offer before_the_opening = offers_['b'];
+  wire::Promise& promise = *offers_['b'].add_promises();
+  promise.set_number(2);
+  for (const char host : {'a', 'b'}) promise.add_witnesses()->set_name({host});
+  EXPECT_FALSE(plan("ab", "abc").record) << "a is wiped";
+  EXPECT_THAT(plan("ab", "abc").silent, ElementsAre("c"));
+
+  offers_['a'] = before_the_opening;
+  offers_['a'].mutable_disks(0)->set_name("a");
+  offers_['a'].mutable_disks(0)->mutable_ledger()->set_own_machine("a");
+  EXPECT_FALSE(plan("ab", "abc").record) << "a is put back";
+  *offers_['a'].add_promises() = promise;
+  EXPECT_TRUE(plan("ab", "abc").record) << "the opening was only interrupted";
+}
+
 TEST_F(Opening, RenamedHostsStandForTheirDisks) {
   record("abc", 5, "abc");
   offers_ = {{'x', offers_['a']}, {'y', offers_['b']}, {'z', offers_['c']}};

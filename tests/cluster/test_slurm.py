@@ -66,7 +66,7 @@ def test_a_cancelled_job_resumes_and_needs_neither_root_nor_io_uring(cluster, ri
     assert not any("io_uring" in str(file.resolve()) for file in (worker / "fd").iterdir())
     cluster.run("scancel", first)
     assert cluster.wait_for_end(first) == "CANCELLED"
-    assert cluster.output(first).count("(Terminated); --resume goes on") == 4
+    assert cluster.output(first).count("(Terminated); the same command goes on") == 4
 
     second = submit(cluster)
     assert cluster.wait_for_end(second) == "COMPLETED"

@@ -22,10 +22,11 @@ The machine had a load of 70 to 250 on 32 cores, so the limits had often grown b
 | 62 recorded jobs, from d16ff756 to 21225926: 861 faults, 11,999 commits, 2.1 million reads, up to 260 workers | No wrong byte. Five jobs did not finish: see below. |
 | Of those faults: 78 power losses as a sync returned, mostly with a disk wiped; hosts that woke amid cache hits; wrappers killed above a paused program; 11 sick hosts taken out, each with a second fault | No breach |
 | 209 hosts drained, up to all but two at once, and switched off as soon as `drain` had ended. Crashes, wipes and power losses came during the drain and right after it. | The second bug |
+| 6 more jobs after the last mend, at b089c1b2: 69 faults and 61 drains. All five voters left at once, and a rack was wiped during nine drains. | No breach |
 | `nbody` with a snapshot at each step, in three formats and once with checkpoints, under 41 drains | Every snapshot equals that of a run without drains |
 | tests/outside: 8 aimed jobs for live folders, missing blocks and the ledger | No breach |
 | tests/promises/power_losses.py: 60 losses on one host | No breach |
-| `simulate`, 1,500 seeds from 91,000,000 and 3,000 from 92,000,000 | Two failures, both of the judge: see below |
+| `simulate`, 1,500 seeds from 91,000,000, 3,000 from 92,000,000 and 2,000 from 94,000,000 | Two failures, both of the judge: see below |
 | `simulate_launchers`, 1,000 seeds from 93,000,000 | One failure, not mended: see below |
 
 - Of the five jobs, one met the second bug. In two the driver had wiped two disks with no commit between them. One met the known issue

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from harness import wait_until
+from harness import BUILD, wait_until
 
 PROGRAM = """
 import os, sys
@@ -26,11 +26,11 @@ job.loop("steps", [0], lambda state: not state[0],
 
 @pytest.mark.skipif(not shutil.which("tc"), reason="needs tc")
 def test_a_root_and_etcd_leader_is_out_while_its_link_is_narrow(make_hosts, start, folder):
-    pytest.importorskip("epocharray")
     hosts = make_hosts(3)
     sick = hosts.addresses[0]
     launchers = hosts.launch_all("--cache", "16MiB", "--threads", 1, "--workers-per-host", 1,
-                                 "--", sys.executable, "-c", PROGRAM, folder / "stop")
+                                 "--", sys.executable, "-c", PROGRAM, folder / "stop",
+                                 env={"PYTHONPATH": str(BUILD / "python")})
 
     def status():
         path = hosts.launcher_folder(1) / "status.json"

@@ -66,7 +66,14 @@ class Simulation {
       if (node.machine.is_gone || !node.lost_disks.empty()) lost.insert(node.machine.id);
       if (!node.machine.is_gone && find_member(record, node.name) == nullptr) return false;
     }
-    return lost.size() > 1 && !why_no_quorum(record).empty();
+    // The workers' own word is not enough: they may have forgotten what their disks have.
+    MachineNames sound;
+    for (const Machine& machine : cluster_.machines) {
+      if (!lost.contains(machine.id))
+        sound.insert(fmt::format("m{}", static_cast<int>(machine.id)));
+    }
+    return lost.size() > 1 && !why_no_quorum(record).empty() &&
+           !Quorums(record.commit_machines()).is_quorum(sound, {});
   }
 
   void judge_standstill() {

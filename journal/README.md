@@ -115,6 +115,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [bugs/](bugs) | One file for each bug that was found by reading and by users' accidents: how it showed, its cause, its fix, its test and its cost |
 | [leads/](leads) | What was seen once, or only read, and turned out to be no bug |
 | [bugs-check.md](bugs-check.md), [bugs-cost.md](bugs-cost.md) | The check of the promises before and after those fixes, and what they cost together |
+| [racks-check.md](racks-check.md) | An independent check of racks, named runs, relays and sick machines |
 | [checks-0.2.md](checks-0.2.md) | The same check of version 0.2, with the old stores and the changed fault tests |
 | [check-of-syncs-and-drains.md](check-of-syncs-and-drains.md) | A check of the shorter sync, early suspicion and drains, and of the fault tests that changed with them |
 | [check-of-deltas-and-steps.md](check-of-deltas-and-steps.md) | An independent check of deltas, accumulating and individual steps |

@@ -53,3 +53,9 @@ Only the last was seen in a run. The others follow from the code.
 - A host that rejoins counts as an added host until the next opening, so it can't replace one of only two machines.
 - If leavers with half of etcd's voters die before `drain` has ended, the job waits for them, and then needs `--resume`.
 - While drained hosts of `--hosts` are off, a job's start and end wait for them briefly. A small `verify` took 17 s.
+
+## Later: the simulated operator
+
+Seed 365 of the launchers' simulator failed as 93000746 did, and so did 19 of 2,400 seeds of that fault alone. Our first guess was that a returning host waits too long for silent ones. Ending that wait made seed 365 pass,
+but only by changing its faults: 19 seeds still failed, so that change was dropped. In those that we read, a launcher with the store's first list of two hosts had witnessed the opening, so all other hosts counted as added.
+Those replace one of a commit's two machines only with `--rebuild-ledger`, as the job says. The simulated operator now gives it in that case, and the same seeds pass. 0.1.0 needed no operator there.

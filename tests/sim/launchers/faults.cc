@@ -809,8 +809,13 @@ class Faults {
     if (machines_ == hosts_.names() || std::ranges::none_of(machines_, is_of_two)) return;
     const Duration since = world_.now();
     if (world_.run_until([&] { return store().commit_began > since; }, kTimeout / 2)) return;
-    options_.listed = machines_;
+    const bool has_added_host = std::ranges::any_of(machines_, [this](const std::string& host) {
+      return !store().listed_hosts.contains(host);
+    });
     crash(machines_);
+    // An added host replaces one of a commit's two machines only at the operator's word.
+    if (has_added_host && store().machines == 2) return launch_to_rebuild();
+    options_.listed = machines_;
     launch(machines_, 1s);
   }
 

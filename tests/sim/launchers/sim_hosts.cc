@@ -508,6 +508,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     store.epoch = std::max(store.epoch, epoch);
     store.commit_began = began;
     store.machines = machines;
+    store.listed_hosts = {record->listed_hosts().begin(), record->listed_hosts().end()};
   }
 
   Hosts& hosts_;

@@ -86,6 +86,8 @@ class Hosts {
     uint64_t waits = 0;
     /// How many took part in the latest commit.
     size_t machines = 0;
+    /// The hosts that all launchers had listed when that commit's ledger was opened.
+    std::set<std::string> listed_hosts;
     std::set<uint64_t> ledgers;
   };
   const Store& store(int number) const { return stores_.at(number); }

@@ -64,3 +64,17 @@ Eight have stopped gaining, and the full size should run only once. These need m
 
 6. With default options, do quick detection and the judging of sick hosts leave a saturated job of 100 machines alone?
 7. What do a sync, the job of 1,000 small workers, and a lost machine cost there?
+
+At 0884bb09, each once. docs/scaling.md has the table, and [scaling/0.2.jsonl](scaling/0.2.jsonl) the records.
+
+No run had a false abort or a sick machine. A machine that was destroyed in the second step was given up after 0.7 s. That step took 33.2 s for 30.8, and the whole job 133 s for 136, with the same digests.
+So a loss now costs less than two runs differ by.
+
+| What is still slow | Evidence |
+|---|---|
+| The sync grows with the hosts: 77 ms, against 22 on eight | Its calls to the ledger don't, and a tenth of the workers are no faster. Not traced |
+| The sort of one worker a machine idles for half of its time | 25 s against 13 on eight. It waits for reads, writes and the sync about equally |
+| The steps idle for a fifth | Nearly half of that is for reads: a machine blocks on about 850 in a step, against 500 on eight |
+| Small workers read too much | The sort reads 123 bytes a point, and the steps 141, 99 and 59. The first blocks on 2.7 million reads. A worker had 47 MiB beyond its cache, of 48 |
+
+No 1,000-worker load or sort saved before its end, so a loss there would cost up to 28 s.

@@ -124,3 +124,6 @@ varied on that first machine too, so we suspect its disk, but did not find the c
 
 At 7be41e2d, `bench failover` took 3.4 and 2.6 s longer than its clean run, which is 1.5 and 0.8 s beyond the lost machine's share. With `--at sort`, once, it took 6.6 s longer, or 1.4 beyond the share.
 Work resumed after 0.9 s in all three.
+
+At 32467b0d, on a third EPYC that the hypervisor disturbed, the job took 29.0, 28.8 and 23.9 s against cf3b00f3's 37.3, 39.0 and 35.5. That is 0.77 by the medians, and 0.67 in the one undisturbed pair.
+CPU time was 0.65, and `bench sync` 0.72. With that seed the job wrote 394 bytes a point and read 253.

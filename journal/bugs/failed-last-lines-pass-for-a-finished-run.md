@@ -11,3 +11,6 @@ and exited with 0. Its output was never written, and its phases were gone.
 after which the old name is refused. Hosts that know nothing of the run's end, as after a restore, still take it for finished.
 
 **Test.** `a_named_run_whose_last_lines_were_cut_short_never_passes_for_done` in tests/cluster/test_runs.py.
+
+**Independent check.** It found a second way: a `--start-over` of that name which saved nothing replaced the hosts' note that the run was cut short. Such a run now counts as failed too.
+The case of a restore is a known issue.

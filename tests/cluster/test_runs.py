@@ -985,6 +985,13 @@ def test_a_named_run_whose_last_lines_were_cut_short_never_passes_for_done(run, 
     assert refused.wait(60) != 0 and "was given up" in refused.cause
 
 
+def test_a_start_over_that_saves_nothing_does_not_hide_failed_last_lines(run, stop_at):
+    stop_at("afterwards", "--run", "a", *steps())
+    stop_at("import", "--run", "a", "--start-over", *steps())
+    refused = run("--run", "b", *steps())
+    assert refused.wait(60) != 0 and "(--run a)" in refused.cause
+
+
 def test_a_host_that_has_missed_a_named_runs_end_starts_nothing(half_way, folder):
     hosts, _ = half_way(3, "--run", "a")
 

@@ -235,9 +235,15 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
 }
 
 /// A named run is remembered by its outcome, and has failed if its program did not get to its end.
+/// So has one that was started over since, because that start has saved nothing.
 void note_if_cut_short(wire::Run& saved, Registrations registrations) {
-  if (saved.state() == wire::Run::FINISHED && !saved.has_succeeded() &&
-      !know_its_end(saved.state(), registrations)) {
+  const auto some_host_tells = [&](Fate fate) {
+    return absl::c_any_of(
+        registrations, [&](const wire::Registration& each) { return Fate{each.fate()} == fate; });
+  };
+  if (saved.state() != wire::Run::FINISHED || saved.has_succeeded()) return;
+  if (!some_host_tells(Fate::succeeded) &&
+      (some_host_tells(Fate::cut_short) || some_host_tells(Fate::superseded))) {
     saved.set_state(wire::Run::FAILED);
   }
 }

@@ -53,6 +53,7 @@ def test_the_bug_is_gone(bug, prefix, folder):
         pytest.skip(f"{bug.name} gave no verdict: {said}")
 
 
-def test_the_readme_lists_the_open_bugs():
-    listed = re.findall(r"\]\(tests/known_bugs/([\w-]+)\)", (ROOT / "README.md").read_text())
+def test_the_known_issues_list_the_open_bugs():
+    page = (ROOT / "docs/known-issues.md").read_text()
+    listed = re.findall(r"\]\(\.\./tests/known_bugs/([\w-]+)\)", page)
     assert sorted(listed) == sorted(bug.name for bug in BUGS)

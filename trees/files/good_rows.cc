@@ -21,10 +21,7 @@ LoadedPoints load_all(Job& job, const std::string& name, const PointDecoder& dec
     });
     decoder.table().check_unchanged();
   });
-  throw UnusableRow(
-      fmt::format("{}: row {} {}. To leave out such rows, give --skip-bad", decoder.table().origin,
-                  error.row(), results.gathered_bytes("fault")),
-      error.row());
+  refuse_row(decoder, error.row(), results.gathered_bytes("fault"));
 }
 
 LoadedPoints load_good(Job& job, const std::string& name, const PointDecoder& decoder,
@@ -42,6 +39,12 @@ LoadedPoints load_good(Job& job, const std::string& name, const PointDecoder& de
 }
 
 }  // namespace
+
+void refuse_row(const PointDecoder& decoder, std::uint64_t row, const std::string& fault) {
+  throw UnusableRow(fmt::format("{}: row {} {}. To leave out such rows, give --skip-bad",
+                                decoder.table().origin, row, fault),
+                    row);
+}
 
 GoodRows::GoodRows(Job& job, const std::string& name, const PointDecoder& decoder)
     : decoder_(decoder) {

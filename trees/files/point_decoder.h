@@ -36,6 +36,8 @@ class PointDecoder {
   void keep_remainders() { keeps_remainders_ = true; }
   /// Collective. Chooses `mass_scale` from a sample of the rows.
   void fit_masses(Job& job);
+  /// The same without a job.
+  void fit_masses() { mass_scale_ = find_mass_scale(); }
   /// From now on, `load_points` leaves bad rows out instead of refusing them, and then calls this
   /// on every worker with their number. With Dynamics::if_clear, a bad velocity or mass then
   /// spoils no row, but is NaN.
@@ -148,6 +150,9 @@ class PointDecoder {
 
 /// Like `load_points` in load.h. The error for a bad row also names the column and the value.
 LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& decoder);
+/// Throws that error. The `fault` comes from `fault_of`.
+[[noreturn]] void refuse_row(const PointDecoder& decoder, std::uint64_t row,
+                             const std::string& fault);
 
 /// The angle between two points of the unit sphere that are `chord` apart.
 double degrees_of_chord(double chord);

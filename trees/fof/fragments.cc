@@ -1,6 +1,6 @@
 #include "trees/fof/fragments.h"
 
-#include "trees/fof/links.h"
+#include "trees/fof/part_finder.h"
 #include "trees/fof/subtotals.h"
 
 namespace epocharray::trees::fof {
@@ -21,38 +21,25 @@ std::uint64_t room_for_links(const Tree& tree, const Settings& settings) {
 class Fragments::Finder {
  public:
   Finder(const Fragments& fragments, const Tree& tree, double link)
-      : fragments_(fragments), tree_(tree), local_(link), linker_(tree.space, link) {}
+      : fragments_(fragments), tree_(tree), part_(tree.space, link) {}
 
   /// A fragment that is certain to be a whole group goes to `entries`, and any other to
   /// `subtotals`. Returns the links, as `link` does.
   std::span<const Components::Edge> run(const Batch& batch, Shuffle::Writer& subtotals,
                                         EntryWriter& entries) {
     const PartLinks& found = link(batch);
-    const std::span<const std::uint16_t> labels = local_.labels();
-    store(batch, labels);
-
-    Sums::of_labels(batch.points, labels, sums_);
-    boxes_.assign(tree_.space.periodic() ? sums_.size() : 0, {});
-    for (std::size_t i = 0; i < labels.size() && !boxes_.empty(); ++i) {
-      if (found.may_go_on[labels[i]]) boxes_[labels[i]].include(batch.points[i].position);
-    }
-    for (std::size_t label = 0; label < sums_.size(); ++label) {
-      if (found.may_go_on[label]) {
-        const Slabs slabs = boxes_.empty() ? Slabs{} : slabs_of(boxes_[label], tree_.space);
-        const Subtotal subtotal{batch.first + label, slabs, found.linked[label], sums_[label]};
-        subtotals.add(std::as_bytes(std::span(&subtotal, 1)));
-      } else {
-        entries.add(batch.first + label, sums_[label]);
-      }
-    }
+    store(batch, part_.labels());
+    part_.sum(
+        batch.first, batch.points, found,
+        [&](std::uint64_t fragment, const Sums& sums) { entries.add(fragment, sums); },
+        [&](const Subtotal& subtotal) { subtotals.add(std::as_bytes(std::span(&subtotal, 1))); });
     return found.links;
   }
 
   /// The result is valid until the next call.
   const PartLinks& link(const Batch& batch) {
-    local_.find(batch.nodes, batch.points);
     StoredTreeReader sources(tree_, /*with_summaries=*/false);
-    return linker_.run(batch.first, batch.nodes, local_, sources);
+    return part_.link(batch.first, batch.nodes, batch.points, sources);
   }
 
  private:
@@ -67,11 +54,8 @@ class Fragments::Finder {
 
   const Fragments& fragments_;
   const Tree& tree_;
-  LocalGroups local_;
-  Linker linker_;
+  PartFinder part_;
   std::vector<std::uint64_t> ids_;
-  std::vector<Sums> sums_;
-  std::vector<Box> boxes_;
 };
 
 Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const Settings& settings,

@@ -59,8 +59,18 @@ void send_to_roots(const Shuffle& subtotals, std::uint64_t item, const Component
 }
 
 void join(const Shuffle& by_root, std::uint64_t item, const Space& space, EntryWriter writer) {
+  add_up_subtotals(
+      [&](const SubtotalVisit& visit) { read_subtotals(by_root, item, std::cref(visit)); }, space,
+      std::bind_front(&EntryWriter::add, &writer));
+  writer.close();
+}
+
+}  // namespace
+
+void add_up_subtotals(const std::function<void(const SubtotalVisit&)>& read, const Space& space,
+                      const std::function<void(std::uint64_t root, const Sums&)>& take) {
   std::map<std::uint64_t, Subtotal> groups;
-  read_subtotals(by_root, item, [&](std::span<const Subtotal> some) {
+  read([&](std::span<const Subtotal> some) {
     for (const Subtotal& subtotal : some) {
       Slabs& occupied = groups[subtotal.fragment].slabs;
       occupied |= subtotal.slabs;
@@ -70,8 +80,8 @@ void join(const Shuffle& by_root, std::uint64_t item, const Space& space, EntryW
   for (auto& [root, group] : groups) {
     for (std::uint64_t& slabs : group.slabs) slabs = slabs_to_move(slabs);
   }
-  read_subtotals(by_root, item, [&](std::span<Subtotal> some) {
-    for (Subtotal& subtotal : some) {
+  read([&](std::span<const Subtotal> some) {
+    for (Subtotal subtotal : some) {
       Subtotal& group = groups[subtotal.fragment];
       for (int axis = 0; axis < 3; ++axis) {
         if ((subtotal.slabs[axis] & group.slabs[axis]) == 0) continue;
@@ -80,11 +90,8 @@ void join(const Shuffle& by_root, std::uint64_t item, const Space& space, EntryW
       group.sums.add(subtotal.sums);
     }
   });
-  for (const auto& [root, group] : groups) writer.add(root, group.sums);
-  writer.close();
+  for (const auto& [root, group] : groups) take(root, group.sums);
 }
-
-}  // namespace
 
 Slabs slabs_of(const Box& box, const Space& space) {
   Slabs slabs{};

@@ -25,6 +25,12 @@ struct Subtotal {
   Sums sums;
 };
 
+using SubtotalVisit = std::function<void(std::span<const Subtotal> some)>;
+/// Gives `take` the sums of each group, unwrapped. `read` is called twice. It must show all
+/// subtotals of those groups, each with its group's root as its `fragment`.
+void add_up_subtotals(const std::function<void(const SubtotalVisit&)>& read, const Space& space,
+                      const std::function<void(std::uint64_t root, const Sums&)>& take);
+
 /// Collective. For one pass over the layout's items. A Subtotal goes to the item that has its
 /// fragment.
 Shuffle shuffle_for_subtotals(Job& job, const std::string& name, Layout layout);

@@ -5,13 +5,22 @@
 #include <bit>
 
 #include "trees/pairs/counts.h"
+#include "trees/resident/searches.h"
+#include "trees/tasks/in_process.h"
 
 namespace epocharray::trees {
 namespace {
 
+/// What a tree's recipe does not tell.
+struct TreeFacts {
+  Space space;
+  std::size_t summary_bytes;
+  std::uint64_t skipped_rows;
+};
+
 /// How the saved tree differs from what the command needs, in words; or null if it doesn't.
 const char* difference(const OpenedInputs& inputs, std::size_t set, const TreeRecipe& recipe,
-                       const Tree& tree) {
+                       const TreeFacts& tree) {
   const ColumnChoice &wanted = inputs.origins[set].columns, &saved = recipe.columns;
   if (wanted.position != saved.position || wanted.sky != saved.sky) return "other coordinates";
   const TableReader& table = inputs.sets[set].table();
@@ -23,11 +32,11 @@ const char* difference(const OpenedInputs& inputs, std::size_t set, const TreeRe
       (wanted.velocity != saved.velocity || wanted.mass != saved.mass)) {
     return "other velocities or masses";
   }
-  const bool has_weight_sums = tree.nodes.summary_bytes() == weight_sums().summary_bytes();
+  const bool has_weight_sums = tree.summary_bytes == weight_sums().summary_bytes();
   if (!wanted.weight.empty() && (wanted.weight != saved.weight || !has_weight_sums))
     return "other weights";
   const bool has_own_weights = !saved.weight.empty() && find_column(table.columns, saved.weight);
-  if (tree.layout.skipped_rows > 0 &&
+  if (tree.skipped_rows > 0 &&
       (!recipe.keeps_bad_dynamics || (has_own_weights && wanted.weight.empty()))) {
     return "more columns, for which it may have left out rows";
   }
@@ -39,7 +48,8 @@ std::optional<Tree> usable_saved_tree(Job& job, const OpenedInputs& inputs, std:
   const std::optional<TreeRecipe> recipe = saved_recipe(job, name);
   if (!recipe) return std::nullopt;
   const Tree tree = open_saved_tree(job, name);
-  if (const char* other = difference(inputs, set, *recipe, tree)) {
+  const TreeFacts facts{tree.space, tree.nodes.summary_bytes(), tree.layout.skipped_rows};
+  if (const char* other = difference(inputs, set, *recipe, facts)) {
     if (const Explain& explain = inputs.options.explain) {
       explain(
           fmt::format("tree '{}' was built with {}, so this command builds its own", name, other));
@@ -50,7 +60,35 @@ std::optional<Tree> usable_saved_tree(Job& job, const OpenedInputs& inputs, std:
   return tree;
 }
 
+std::shared_ptr<const ResidentTree> resident_tree(Threads& threads, const OpenedInputs& inputs,
+                                                  std::size_t set, const TreeShape& shape) {
+  if (const HeldInput& held = inputs.origins[set].held.value(); held.tree) {
+    const TreeFacts facts{held.tree->space(), 0, held.tree->rows() - held.tree->size()};
+    const char* other = difference(inputs, set, held.recipe.value(), facts);
+    if (other == nullptr) return held.tree;
+    if (const Explain& explain = inputs.options.explain)
+      explain(fmt::format("the tree was built with {}, so this call builds its own", other));
+  }
+  const PointDecoder& input = inputs.sets[set];
+  const std::uint64_t rows = input.table().rows;
+  auto tree = std::make_shared<const ResidentTree>(
+      threads, rows, std::bind_front(&PointDecoder::read, &input), inputs.space,
+      shape_for_queries(shape, rows, inputs.references().table().rows));
+  if (input.on_skipped()) {
+    input.on_skipped()(rows - tree->size());
+  } else if (const std::uint64_t row = tree->first_unusable_row(); row < rows) {
+    refuse_row(input, row, input.fault_of(row));
+  }
+  return tree;
+}
+
 }  // namespace
+
+ResidentTrees::ResidentTrees(Threads& threads, const OpenedInputs& inputs, const TreeShape& shape) {
+  if (inputs.options.explain) std::ranges::for_each(inputs.explanation, inputs.options.explain);
+  for (std::size_t set = 0; set < inputs.sets.size(); ++set)
+    trees_.push_back(resident_tree(threads, inputs, set, shape));
+}
 
 InputTrees::InputTrees(Job& job, const std::string& name, const OpenedInputs& inputs,
                        const TreeShape& shape)

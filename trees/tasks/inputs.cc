@@ -159,10 +159,15 @@ std::string describe(const PointDecoder& input) {
   return line;
 }
 
+/// Here and below, there is no `job` if the inputs are held.
+std::optional<TreeRecipe> recipe_of(const Job* job, const PointInput& input) {
+  return job ? saved_recipe(*job, input.name) : input.held.value().recipe;
+}
+
 /// Fills in what the user left open from a saved tree's recipe. The weight is never filled in,
 /// since it changes what is counted.
-PointInput with_saved_choice(const Job& job, PointInput input) {
-  const std::optional<TreeRecipe> recipe = saved_recipe(job, input.name);
+PointInput with_saved_choice(const Job* job, PointInput input) {
+  const std::optional<TreeRecipe> recipe = recipe_of(job, input);
   if (!recipe) return input;
   ColumnChoice& given = input.columns;
   const ColumnChoice& saved = recipe->columns;
@@ -258,10 +263,10 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
 }
 
 /// The --length-unit that the saved trees among the inputs were given, if any.
-std::string saved_options_unit(const Job& job, const std::vector<PointInput>& origins) {
+std::string saved_options_unit(const Job* job, const std::vector<PointInput>& origins) {
   std::set<std::string> units;
   for (const PointInput& input : origins)
-    units.insert(saved_recipe(job, input.name).value_or(TreeRecipe()).options_unit);
+    units.insert(recipe_of(job, input).value_or(TreeRecipe()).options_unit);
   units.erase("");
   if (units.size() > 1) {
     throw UsageError(fmt::format("the trees take options in {}: choose with --length-unit",
@@ -308,22 +313,22 @@ void refuse_columns_of_no_reference(const ColumnChoice& columns) {
   }
 }
 
-}  // namespace
-
-OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
-                         const InputOptions& options, PointDecoder::Dynamics dynamics) {
+OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& references,
+                       const InputOptions& options, PointDecoder::Dynamics dynamics) {
   OpenedInputs inputs{
       .origins = {with_saved_choice(job, points)}, .options = options, .dynamics = dynamics};
-  inputs.thread_limit = job.limit_threads(
-      static_cast<int>(job.pinnable_bytes() / job.block_bytes() / kPinnedBlocksPerThread));
+  if (job) {
+    inputs.thread_limit = job->limit_threads(
+        static_cast<int>(job->pinnable_bytes() / job->block_bytes() / kPinnedBlocksPerThread));
+  }
   if (references.name.empty()) {
     refuse_columns_of_no_reference(references.columns);
   } else {
     inputs.origins.push_back(with_saved_choice(job, references));
   }
   const std::string& weight = inputs.origins[0].columns.weight;
-  for (auto& [name, columns] : inputs.origins) {
-    auto table = open_table(job, name, coordinate_names(columns));
+  for (auto& [name, columns, held] : inputs.origins) {
+    auto table = job ? open_table(*job, name, coordinate_names(columns)) : held.value().table;
     if (!references.name.empty() && SinglePoint::fits(*table))
       table = std::make_shared<SinglePoint>(table);
     if (columns.weight.empty() && !(weight + references.columns.weight).empty()) {
@@ -343,14 +348,27 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
     inputs.options.length_unit = saved_options_unit(job, inputs.origins);
   take_length_unit(inputs);
   for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
-    if (dynamics != PointDecoder::Dynamics::ignored) inputs.sets[i].fit_masses(job);
-    const std::optional<TreeRecipe> recipe = saved_recipe(job, inputs.origins[i].name);
+    if (dynamics != PointDecoder::Dynamics::ignored)
+      job ? inputs.sets[i].fit_masses(*job) : inputs.sets[i].fit_masses();
+    const std::optional<TreeRecipe> recipe = recipe_of(job, inputs.origins[i]);
     if (recipe)
       take_saved_space(*recipe, inputs.origins[i].columns, inputs.sets[i], inputs.options);
     if (options.skip_bad || (recipe && recipe->skip_bad)) skip_bad_rows(options.explain, i, inputs);
   }
   choose_space(inputs.options, inputs);
   return inputs;
+}
+
+}  // namespace
+
+OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
+                         const InputOptions& options, PointDecoder::Dynamics dynamics) {
+  return open_with(&job, points, references, options, dynamics);
+}
+
+OpenedInputs open_inputs(const PointInput& points, const PointInput& references,
+                         const InputOptions& options, PointDecoder::Dynamics dynamics) {
+  return open_with(nullptr, points, references, options, dynamics);
 }
 
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,

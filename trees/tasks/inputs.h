@@ -7,9 +7,19 @@
 
 namespace epocharray::trees {
 
+class ResidentTree;
+
+/// A table that the caller has opened. With a recipe, it counts as a saved tree.
+struct HeldInput {
+  std::shared_ptr<const TableReader> table;
+  std::optional<TreeRecipe> recipe;
+  std::shared_ptr<const ResidentTree> tree;
+};
+
 struct PointInput {
   std::string name;  ///< As for open_table.
   ColumnChoice columns;
+  std::optional<HeldInput> held = std::nullopt;  ///< What the name stands for, if there is no job.
 };
 
 /// Called on every worker before the work begins, with each line that tells the user how the input
@@ -59,6 +69,10 @@ struct OpenedInputs {
 /// Collective. `references` may have no name. Throws UsageError if the two can't be compared, or if
 /// the options contradict each other.
 OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
+                         const InputOptions& options,
+                         PointDecoder::Dynamics dynamics = PointDecoder::Dynamics::ignored);
+/// The same without a job, for inputs that are `held`.
+OpenedInputs open_inputs(const PointInput& points, const PointInput& references,
                          const InputOptions& options,
                          PointDecoder::Dynamics dynamics = PointDecoder::Dynamics::ignored);
 

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "trees/resident/searches.h"
+#include "trees/tasks/in_process.h"
 #include "trees/tasks/input_trees.h"
 #include "trees/tasks/tasks.h"
 
@@ -117,6 +119,33 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
          ResultCodec(task, references.rows, outcome.in_degrees), output);
   outcome.skipped_rows = *opened.skipped_rows;
   return outcome;
+}
+
+void run_knn(const Process& process, const KnnTask& task) {
+  const OpenedInputs inputs = open_inputs(task.queries, task.references, task.input);
+  const std::uint64_t rows = inputs.points().table().rows;
+  const TableReader& references = inputs.references().table();
+  check_k(settings_of(task), rows > 0 ? references.rows : UINT64_MAX, references.origin);
+  const ResidentTrees trees(process.threads, inputs, kNeighbourTreeShape);
+  if (trees.points().size() > 0)
+    check_k(settings_of(task), trees.references().size(), references.origin);
+
+  const Columns columns = columns_of(task, Distances(inputs).unit());
+  std::byte* const output = process.make_table(rows, columns, {}).data();
+  const std::vector<std::byte> missing = missing_row(columns);
+  const auto row_at = [&](std::uint64_t row) { return output + row * missing.size(); };
+  for (std::uint64_t row = 0; row < rows && trees.points().size() < rows; ++row)
+    std::ranges::copy(missing, row_at(row));
+  const ResultCodec codec(task, references.rows, inputs.points().is_on_sky());
+  const auto write = [&](std::span<const Point> points, NeighbourSearch& found) {
+    std::vector<std::byte> results(points.size() * codec.bytes());
+    for (size_t i = 0; i < points.size(); ++i)
+      codec.encode(found.neighbours(i), &results[i * codec.bytes()]);
+    // In a loop of their own, the rows' cache misses overlap.
+    for (size_t i = 0; i < points.size(); ++i)
+      codec.decode(&results[i * codec.bytes()], row_at(points[i].id));
+  };
+  find_neighbours(process.threads, trees.points(), trees.references(), settings_of(task), write);
 }
 
 }  // namespace epocharray::trees

@@ -8,6 +8,8 @@
 #include "dataflow/tables/dtype.h"
 #include "trees/fof/fof.h"
 #include "trees/pairs/matches.h"
+#include "trees/resident/searches.h"
+#include "trees/tasks/in_process.h"
 #include "trees/tasks/input_trees.h"
 
 namespace epocharray::trees {
@@ -24,13 +26,17 @@ Columns catalogue_columns(const PointDecoder::Units& units) {
 }
 
 /// What the input has left in doubt becomes NaN.
+void put_in_users_terms(const PointDecoder& input, std::span<fof::Group> groups) {
+  for (fof::Group& group : groups) {
+    group.mass *= input.doubts().mass ? NAN : input.mass_scale();
+    for (int axis = 0; input.doubts().velocity && axis < 3; ++axis) group.velocity[axis] = NAN;
+  }
+}
+
 void write_catalogue(fof::Groups& groups, const PointDecoder& input, const OutputTable& output) {
   const auto produce = [&](Phase& phase, std::uint64_t item, const OutputTable::Sink& sink) {
     groups.list(phase, item, [&](std::uint64_t first, std::span<fof::Group> some) {
-      for (fof::Group& group : some) {
-        group.mass *= input.doubts().mass ? NAN : input.mass_scale();
-        for (int axis = 0; input.doubts().velocity && axis < 3; ++axis) group.velocity[axis] = NAN;
-      }
+      put_in_users_terms(input, some);
       sink(first, std::as_writable_bytes(some));
     });
   };
@@ -69,6 +75,10 @@ struct Row {
   std::uint64_t row, reference_row;
   double distance;
 };
+
+Columns match_columns(const Distances& distances) {
+  return {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}};
+}
 
 void write_rows(std::uint64_t first, std::span<const Match> matches,
                 const OutputTable::Sink& sink) {
@@ -137,9 +147,7 @@ std::optional<std::uint64_t> write_matches(Job& job, const MatchTask& task,
             task.output.name, matches.size(), bytes / 1e9));
     return std::nullopt;
   }
-  const OutputTable output(
-      job, task.output, matches.size(),
-      {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}});
+  const OutputTable output(job, task.output, matches.size(), match_columns(distances));
   const Array<Match> found = matches.store(std::bind_front(&Distances::for_user, &distances));
   trees.drop();
 
@@ -153,10 +161,21 @@ std::optional<std::uint64_t> write_matches(Job& job, const MatchTask& task,
   return matches.size();
 }
 
+TreeRecipe recipe_of(const OpenedInputs& inputs) {
+  const PointDecoder& input = inputs.points();
+  return {inputs.origins[0].columns,     inputs.options.box,   inputs.options.open,
+          input.on_skipped() != nullptr, input.units().length, inputs.options.length_unit,
+          /*keeps_bad_dynamics=*/true};
+}
+
 }  // namespace
 
+void check_length(std::string_view option, double length) {
+  if (!(length >= 0)) throw UsageError(fmt::format("{} can't be {}", option, length));
+}
+
 FofOutcome run_fof(Job& job, const FofTask& task) {
-  if (!(task.link >= 0)) throw UsageError(fmt::format("--link can't be {}", task.link));
+  check_length("--link", task.link);
   const OpenedInputs inputs =
       open_inputs(job, task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
   const PointDecoder& input = inputs.points();
@@ -181,7 +200,7 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
 }
 
 MatchOutcome run_match(Job& job, const MatchTask& task) {
-  if (!(task.radius >= 0)) throw UsageError(fmt::format("--radius can't be {}", task.radius));
+  check_length("--radius", task.radius);
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
   for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,
@@ -253,11 +272,53 @@ TreeOutcome run_tree(Job& job, const TreeTask& task) {
   const Tree tree =
       build_tree(job, load_points(job, stem, input),
                  {kSearchTreeShape.leaf_points, input.has_weights() ? &weight_sums() : nullptr});
-  save_tree(job, task.name, tree, input.shared_table(),
-            {inputs.origins[0].columns, inputs.options.box, inputs.options.open,
-             input.on_skipped() != nullptr, input.units().length, inputs.options.length_unit,
-             /*keeps_bad_dynamics=*/true});
+  save_tree(job, task.name, tree, input.shared_table(), recipe_of(inputs));
   return {tree.layout.points, *inputs.skipped_rows};
+}
+
+void run_fof(const Process& process, const FofTask& task) {
+  check_length("--link", task.link);
+  const OpenedInputs inputs =
+      open_inputs(task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
+  const PointDecoder& input = inputs.points();
+  const ResidentTrees trees(process.threads, inputs, kSearchTreeShape);
+  const std::uint64_t rows = input.table().rows;
+  std::byte* const numbers =
+      process.make_table(rows, {{"group", "<i8"}}, header_for(inputs)).data();
+  std::byte* catalogue = nullptr;
+  const auto begin = [&](std::uint64_t groups) {
+    catalogue =
+        process.make_table(groups, catalogue_columns(input.units()), header_for(inputs)).data();
+  };
+  const auto write = [&](std::uint64_t first, std::span<fof::Group> some) {
+    put_in_users_terms(input, some);
+    std::ranges::copy(std::as_bytes(some), catalogue + first * sizeof(fof::Group));
+  };
+  find_groups(process.threads, trees.points(),
+              {Distances(inputs).radius_in_tree(task.link), task.min_members}, begin, write,
+              {reinterpret_cast<std::int64_t*>(numbers), rows});
+}
+
+void run_match(const Process& process, const MatchTask& task) {
+  check_length("--radius", task.radius);
+  const OpenedInputs inputs = open_inputs(task.points, task.references, task.input);
+  const Distances distances(inputs);
+  const ResidentTrees trees(process.threads, inputs, kSearchTreeShape);
+  const ResidentMatches matches(process.threads, trees.points(),
+                                trees.has_references() ? &trees.references() : nullptr,
+                                distances.radius_in_tree(task.radius));
+  std::byte* const output = process.make_table(matches.size(), match_columns(distances), {}).data();
+  const OutputTable::Sink copy = [&](std::uint64_t first, std::span<std::byte> rows) {
+    std::ranges::copy(rows, output + first * sizeof(Row));
+  };
+  matches.list(std::bind_front(&Distances::for_user, &distances),
+               [&](std::uint64_t first, auto some) { write_rows(first, some, copy); });
+}
+
+HeldInput run_tree(const Process& process, const TreeTask& task) {
+  const OpenedInputs inputs = open_inputs(task.points, {}, task.input);
+  const ResidentTrees trees(process.threads, inputs, kSearchTreeShape);
+  return {inputs.points().shared_table(), recipe_of(inputs), trees.shared_points()};
 }
 
 }  // namespace epocharray::trees

@@ -8,6 +8,9 @@
 
 namespace epocharray::trees {
 
+/// Throws UsageError if the length is negative or NaN.
+void check_length(std::string_view option, double length);
+
 struct FofTask {
   PointInput points;
   double link = 0;

@@ -16,8 +16,9 @@ target_include_directories(python_native PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_definitions(python_native PRIVATE EPOCHARRAY_VERSION="${PROJECT_VERSION}")
 target_link_options(python_native PRIVATE -Wl,-Bsymbolic-functions)
 
-add_library(python_science MODULE native/files.cc native/options.cc native/science.cc)
-target_link_libraries(python_science PRIVATE python_native ea_tree_tasks)
+add_library(python_science MODULE native/files.cc native/in_process.cc native/neighbours.cc
+            native/options.cc native/science.cc)
+target_link_libraries(python_science PRIVATE python_native ea_launcher_link ea_tree_tasks)
 target_link_options(python_science PRIVATE -Wl,--exclude-libs,ALL)
 
 foreach(extension native science)

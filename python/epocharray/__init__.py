@@ -23,11 +23,13 @@ from .phase import Phase, Results
 from .science import Groups, Run, Totals, fof, knn, match, nbody, pairs, tree
 from .store import SavedArray, Store
 from .store import open as open  # Not in __all__, or `import *` would hide the built-in.
+from .trees import Neighbours, Tree
 
 __version__ = _native.version
 __all__ = [
     "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results", "Store", "SavedArray",
     "import_file", "export", "tree", "knn", "match", "pairs", "fof", "nbody", "Groups", "Run", "Totals",
+    "Tree", "Neighbours",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed", "Overtaken",
 ]

@@ -4,14 +4,14 @@ import functools
 import os
 import sys
 import tempfile
-from typing import Any, Callable, Iterator, Mapping, Optional
+from typing import Any, Callable, Iterator, Mapping, NamedTuple, Optional
 
 import numpy as np
 
-from . import _command, _tables, _units, _wording
+from . import _command, _in_process, _tables, _units, _wording
 from .array import Array
 from .errors import UsageError
-from .job import Job, _is_at_prompt, join
+from .job import Job, _has_launcher, _is_at_prompt, join
 from .phase import Phase
 
 # The options that may have units: lengths, and others with their powers of length,
@@ -37,11 +37,18 @@ def takes_job_first(function: Callable[..., Any]) -> Callable[..., Any]:
     return call
 
 
+class ResidentTree(NamedTuple):
+    """A tree in this process's memory, as the points or the reference of a call."""
+
+    held: Any
+
+
 class Call(contextlib.ExitStack):
     """One science call. Its results can be fetched until its `with` block ends.
 
-    `options` are named as the command's options are. They are passed to the command, or with a job to
-    the function of the same name in `_science`. Only `job`, `quiet` and `table` are used here.
+    `options` are named as the command's options are. With a job they are passed to the function of the
+    same name in `_science`. Without one, a search of points in memory runs in this process if it can,
+    and all else goes to the command. Only `job`, `quiet` and `table` are used here.
     """
 
     def __init__(self, command: str, points: Any, options: Mapping[str, Any]) -> None:
@@ -58,16 +65,23 @@ class Call(contextlib.ExitStack):
         self.output = os.fspath(self.options.pop("output", ""))
         self._kept_units: dict[str, Any] = {}
         self._kept_apart: dict[str, Any] = {}  # Columns for nbody's result that fit in no file.
+        self.folder = ""  # For the command's files.
+        self._results: list[_tables.RawTable] = []  # Of a search in this process.
 
     def run(self, default_array: Optional[str], **callbacks: Any) -> dict[str, Any]:
         """Returns the command's figures. `default_array` is None for a call that writes no table."""
-        self.folder = "" if self.job else self.enter_context(
-            tempfile.TemporaryDirectory(prefix="epocharray-"))
         if self.job is not None:
             self.job._job.spare_saved_run()
             if self.command in SEARCHES and (not self.output or _is_file(self.output)):
                 self._allow_scratch(self.job, None if self.output else default_array)
-        self._take_inputs()
+        rows = self._take_inputs()
+        if (figures := self._try_in_process(rows)) is not None:
+            return figures
+        if self.job is None:
+            self.folder = self.enter_context(tempfile.TemporaryDirectory(prefix="epocharray-"))
+        for name in WORDS:
+            if name in self.options:
+                self.options[name] = self._name_of(name, rows.get(name, self.options[name]))
         if not self.output and default_array is not None:
             self.output = default_array if self.job else os.path.join(self.folder, "output.h5")
         if self.output:
@@ -85,16 +99,62 @@ class Call(contextlib.ExitStack):
                     self.job.sync()
                 return figures
 
+    def build_resident_tree(self) -> tuple[ResidentTree, _tables.Rows]:
+        """In place of `run`. Also returns the tree's own copy of the table."""
+        self._check_is_for_resident_tree()
+        rows = self._take_inputs()
+        points = rows["input"]
+        if not _in_process.has_room(points.count):
+            raise UsageError(f"{points.count} points are too many for a tree in this host's memory: "
+                             "give a job first, as in Tree(ea.join(), points)")
+        points.columns = {name: values.copy() for name, values in points.columns.items()}
+        return ResidentTree(self._run_in_process(rows)), points
+
     def result(self, part: str = "") -> Any:
         """None if the output went to a file of the caller's."""
         if self.job is not None:
             is_stored = self.output and not _is_file(self.output)
             return self.job.open(self.output + (part and "." + part)) if is_stored else None
+        if self._results:
+            return _tables.for_user(self._results[1 if part else 0], self.as_astropy, {})
         is_ours = os.path.dirname(self.output) == self.folder
         if not is_ours:
             return None
-        table = _tables.read(self.output, part, self.as_astropy, self._kept_units)
+        table = _tables.for_user(_tables.read(self.output, part), self.as_astropy, self._kept_units)
         return _tables.with_columns(table, self._kept_apart) if self._kept_apart else table
+
+    def _try_in_process(self, rows: Mapping[str, _tables.Rows]) -> Optional[dict[str, Any]]:
+        """Returns the figures, or None if the call is for a job or the command."""
+        others = [self.options[name] for name in WORDS if name in self.options and name not in rows]
+        if any(isinstance(table, ResidentTree) for table in others):
+            self._check_is_for_resident_tree()
+            return self._run_in_process(rows) or {}
+        if (self.job is not None or self.output or others or _has_launcher()
+                or self.command not in SEARCHES
+                or not self.options.keys() <= _in_process.OPTIONS.get(self.command, set())
+                or self.options.get("min_members") == 0
+                or not _in_process.has_room(sum(table.count for table in rows.values()))):
+            return None
+        try:
+            return self._run_in_process(rows) or {}
+        except (TypeError, MemoryError):  # The command reads texts such as "1arcsec", and has disks.
+            return None
+
+    def _check_is_for_resident_tree(self) -> None:
+        if self.job is not None or self.output:
+            raise TypeError("a tree in memory takes no job, no Array and no `output`")
+        if unknown := sorted(self.options.keys() - _in_process.OPTIONS[self.command]):
+            raise TypeError(f"for a tree in memory, there is no option `{unknown[0]}`")
+
+    def _run_in_process(self, rows: Mapping[str, _tables.Rows]) -> Any:
+        words = {"input": "the tree"} if self.command == "tree" else WORDS
+        with _wording.rewording_errors(self._reword):
+            held = {role: table.held(words[role]) for role, table in rows.items()}
+            held |= {role: tree.held for role, tree in self.options.items()
+                     if isinstance(tree, ResidentTree)}
+            outcome, self._results = _in_process.run(self.command, {
+                **self.options, **held, "explain": lambda line: self._say(self._reword(line))})
+        return outcome
 
     def _allow_scratch(self, job: Job, result: Optional[str]) -> None:
         """Lets a search work beside an unfinished run, until the `with` block ends."""
@@ -103,11 +163,13 @@ class Call(contextlib.ExitStack):
                       "long as this job. To keep the result, give a file as `output`")
         self.callback(lambda: job._job.is_open() and job._job.allow_scratch(False))
 
-    def _take_inputs(self) -> None:
+    def _take_inputs(self) -> dict[str, _tables.Rows]:
+        """Makes the options plain, and returns the inputs that are tables in memory."""
         options = self.options
         _units.check_all_comoving_or_none(list(options.values()))
         rows = {name: self._rows_of(name) for name in WORDS
-                if name in options and not isinstance(options[name], (str, os.PathLike, Array))}
+                if name in options
+                and not isinstance(options[name], (str, os.PathLike, Array, ResidentTree))}
         for name, value in options.items():
             if name in VALUES and _holds_values(value):
                 if VALUES[name] not in rows:
@@ -127,9 +189,7 @@ class Call(contextlib.ExitStack):
         for name in DIMENSIONS:
             if _units.has_unit(options.get(name)):
                 options[name] = self._in_units_of(rows.get("input"), name)
-        for name in WORDS:
-            if name in options:
-                options[name] = self._name_of(name, rows.get(name, options[name]))
+        return rows
 
     def _rows_of(self, role: str) -> _tables.Rows:
         prefix = "" if role == "input" else "reference_"
@@ -231,7 +291,7 @@ class Call(contextlib.ExitStack):
         return name
 
     def _reword(self, line: str) -> str:
-        for role, words in WORDS.items():
+        for role, words in WORDS.items() if self.job or self.folder else ():
             ours = f"array '_{role}'" if self.job else os.path.join(self.folder, f"{role}.npy")
             line = line.replace(ours, words)
         return _wording.with_arguments(line, self.command, has_job=self.job is not None)

@@ -26,7 +26,27 @@ def run(command: str, options: Mapping[str, Any], folder: str,
     """Gives `say` each line as it comes, and returns the figures that the command ends with."""
     if "EPOCHARRAY_WORKER" in os.environ:
         raise UsageError(f"under `epocharray run`, {command} needs the job as its first argument")
-    child = subprocess.Popen([_executable(), command, "--json", *_arguments(options)],
+    try:
+        return _execute([command, "--json", *_arguments(options)], folder, say, reword)
+    except UsageError as error:
+        refusal = error
+    _check_keywords(command, options)
+    raise refusal
+
+
+def import_file(path: str, array: str, folder: str) -> str:
+    """Makes a store within the folder, and returns its path."""
+    if "EPOCHARRAY_WORKER" in os.environ:
+        raise UsageError(f"under `epocharray run`, reading {path} needs the job as the first argument")
+    store = os.path.join(folder, "store")
+    _execute(["import", "--unchecked", "--workers=1", f"--dir={store}", "--", path, array], folder,
+             say=lambda _: None, reword=str)
+    return store
+
+
+def _execute(words: list[str], folder: str, say: Callable[[str], None],
+             reword: Callable[[str], str]) -> dict[str, Any]:
+    child = subprocess.Popen([_executable(), *words],
                              env=os.environ | {"TMPDIR": folder}, stdin=subprocess.DEVNULL,
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
     figures: dict[str, Any] = {}
@@ -42,11 +62,9 @@ def run(command: str, options: Mapping[str, Any], folder: str,
         child.wait()
     finally:
         _stop(child)
-    if child.returncode == EXIT_USAGE:
-        _check_keywords(command, options)
     if child.returncode != 0:
         kind: type[Error] = UsageError if child.returncode == EXIT_USAGE else JobFailed
-        raise kind(cause or f"`epocharray {command}` ended with the code {child.returncode}")
+        raise kind(cause or f"`epocharray {words[0]}` ended with the code {child.returncode}")
     return figures
 
 

@@ -31,6 +31,8 @@ FROM_VELOCITY = ("velocity", "acceleration", "potential")  # Their units follow 
 # Units that nobody puts beside an hour, and units that simulations put beside the Hubble parameter.
 NEVER_HOURLY = re.compile(r".?pc|.?yr|s|solMass|solLum|[ML]_?sun")
 CGS = {"cm", "g", "erg"}
+# From the library: the rows' type as NumPy spells it, their annotations as JSON, and their bytes.
+RawTable = tuple[str, str, NDArray[np.uint8]]
 
 
 def is_from_astropy(value: Any) -> bool:
@@ -250,6 +252,14 @@ class Rows:
         from . import _science
         return _science.has_velocities(self.descr, json.dumps(self.annotations), options)
 
+    def held(self, origin: str) -> Any:
+        """A view of the columns, for a search in this process. Messages call it `origin`."""
+        from . import _science
+        filled = map(np.ma.filled, self.columns.values())
+        arrays = [values if values[:1].flags.c_contiguous else np.ascontiguousarray(values)
+                  for values in filled]
+        return _science.Held(origin, self.descr, json.dumps(self.annotations), arrays)
+
     def save(self, path: str) -> None:
         """Writes a .npy file, a few megabytes at a time. The units go in a comment in its header."""
         header = (f"{{'descr': {self.descr}, 'fortran_order': False, 'shape': ({self.count},)}} "
@@ -388,15 +398,20 @@ def _header_in(meta: Any) -> dict[str, Any]:
     return header
 
 
-def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[str, Any]) -> Any:
-    """A part of an HDF5 file: a structured array, or a QTable with its units. Bodies keep their header.
+def read(path: str, part: str) -> RawTable:
+    """A part of an HDF5 file."""
+    from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+    return _science.read_hdf5(path, part)
+
+
+def for_user(raw: RawTable, as_astropy: Optional[bool], given_units: Mapping[str, Any]) -> Any:
+    """A structured array, or a QTable with its units. Bodies keep their header.
 
     By default a snapshot is a QTable, since its numbers would be misread without those.
     `given_units` are those of the columns that were only copied from the user's table. A column
     whose name was spelled anew finds its unit by that unit's text.
     """
-    from . import _science  # Only now, since it loads HDF5 and CFITSIO.
-    descr, text, contents = _science.read_hdf5(path, part)
+    descr, text, contents = raw
     records = contents.view(np.dtype(ast.literal_eval(descr)))
     annotations = json.loads(text or "{}")
     if as_astropy is None and annotations.get("snapshot"):
@@ -440,7 +455,7 @@ def read(path: str, part: str, as_astropy: Optional[bool], given_units: Mapping[
 
 
 def with_columns(table: Any, columns: Mapping[str, Any]) -> Any:
-    """A result of `read`, with copies of more columns of its length at its end."""
+    """A result of `for_user`, with copies of more columns of its length at its end."""
     if is_from_astropy(table):
         for name, column in columns.items():
             table[name] = column if is_from_astropy(column) or np.ma.isMA(column) else np.asarray(column)  # type: ignore

@@ -30,16 +30,15 @@ trees::ColumnChoice Options::columns(const std::string& prefix) {
   return columns;
 }
 
-trees::PointInput Options::points() {
-  trees::PointInput points{.columns = columns()};
-  take("input", points.name);
-  return points;
-}
-
-trees::PointInput Options::references() {
-  trees::PointInput references{.columns = columns("reference_")};
-  take("reference", references.name);
-  return references;
+trees::PointInput Options::table(const std::string& role, const std::string& prefix) {
+  trees::PointInput input{.columns = columns(prefix)};
+  if (left_.contains(role) && py::isinstance<trees::HeldInput>(left_[role.c_str()])) {
+    take(role, input.held);
+    input.name = role;
+  } else {
+    take(role, input.name);
+  }
+  return input;
 }
 
 trees::InputOptions Options::input() {

@@ -27,8 +27,8 @@ class Options {
   void take(const std::string& name, std::vector<double>& values);
 
   trees::ColumnChoice columns(const std::string& prefix = "");
-  trees::PointInput points();
-  trees::PointInput references();
+  trees::PointInput points() { return table("input", ""); }
+  trees::PointInput references() { return table("reference", "reference_"); }
   /// The result refers to this object, and must not outlive it.
   trees::InputOptions input();
   trees::Destination output();
@@ -36,6 +36,8 @@ class Options {
   void finish() const;
 
  private:
+  trees::PointInput table(const std::string& role, const std::string& prefix);
+
   py::dict left_;
   py::function explain_;
 };

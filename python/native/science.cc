@@ -1,8 +1,6 @@
 // epocharray._science: the science commands, and through files.cc the file formats.
 // The science calls on a job that Python has joined. Each returns figures, as its command does.
-#include "options.h"
-#include "trees/tasks/searches.h"
-#include "trees/tasks/tasks.h"
+#include "tasks.h"
 
 namespace epocharray::python {
 namespace {
@@ -12,34 +10,19 @@ using namespace py::literals;
 
 py::dict knn(Session& session, const py::dict& keywords) {
   Options options(keywords);
-  KnnTask task;
-  task.queries = options.points();
-  task.references = options.references();
-  task.input = options.input();
-  task.output = options.output();
-  options.take("k", task.k);
-  options.take("kth_only", task.kth_only);
-  options.finish();
+  const KnnTask task = knn_task(options);
   return py::dict("points"_a = session.call([&](Job& job) { return run_knn(job, task); }).rows);
 }
 
 py::dict tree(Session& session, const py::dict& keywords) {
   Options options(keywords);
-  TreeTask task{.points = options.points(), .input = options.input()};
-  options.take("name", task.name);
-  options.output();  // A tree has no output, so these keywords are taken and ignored.
-  options.finish();
+  const TreeTask task = tree_task(options);
   return py::dict("points"_a = session.call([&](Job& job) { return run_tree(job, task); }).points);
 }
 
 py::dict match(Session& session, const py::dict& keywords) {
   Options options(keywords);
-  MatchTask task{.points = options.points(),
-                 .references = options.references(),
-                 .output = options.output(),
-                 .input = options.input()};
-  options.take("radius", task.radius);
-  options.finish();
+  const MatchTask task = match_task(options);
   return py::dict("pairs"_a = session.call([&](Job& job) { return run_match(job, task); }).pairs);
 }
 
@@ -61,10 +44,7 @@ py::dict pairs(Session& session, const py::dict& keywords) {
 
 py::dict fof(Session& session, const py::dict& keywords) {
   Options options(keywords);
-  FofTask task{.points = options.points(), .output = options.output(), .input = options.input()};
-  options.take("link", task.link);
-  options.take("min_members", task.min_members);
-  options.finish();
+  const FofTask task = fof_task(options);
   return py::dict("groups"_a = session.call([&](Job& job) { return run_fof(job, task); }).groups);
 }
 
@@ -110,10 +90,50 @@ py::dict nbody(Session& session, const py::dict& keywords) {
 
 }  // namespace
 
+KnnTask knn_task(Options& options) {
+  KnnTask task;
+  task.queries = options.points();
+  task.references = options.references();
+  task.input = options.input();
+  task.output = options.output();
+  options.take("k", task.k);
+  options.take("kth_only", task.kth_only);
+  options.finish();
+  return task;
+}
+
+TreeTask tree_task(Options& options) {
+  TreeTask task{.points = options.points(), .input = options.input()};
+  options.take("name", task.name);
+  options.output();  // A tree has no output, so these keywords are taken and ignored.
+  options.finish();
+  return task;
+}
+
+MatchTask match_task(Options& options) {
+  MatchTask task{.points = options.points(),
+                 .references = options.references(),
+                 .output = options.output(),
+                 .input = options.input()};
+  options.take("radius", task.radius);
+  options.finish();
+  return task;
+}
+
+FofTask fof_task(Options& options) {
+  FofTask task{.points = options.points(), .output = options.output(), .input = options.input()};
+  options.take("link", task.link);
+  options.take("min_members", task.min_members);
+  options.finish();
+  return task;
+}
+
 PYBIND11_MODULE(_science, module) {
   py::module_::import("epocharray._native");  // It has the types of the arguments.
   py::register_local_exception_translator(translate_error);
   bind_files(module);
+  bind_in_process(module);
+  bind_neighbours(module);
   module.def("knn", knn)
       .def("tree", tree)
       .def("match", match)

@@ -1,4 +1,5 @@
 """Searches in the caller's process, and ea.Tree. They must agree with the command in everything."""
+import json
 import os
 import signal
 import subprocess
@@ -46,13 +47,18 @@ def here(call, *arguments, **options):
         return call(*arguments, **{"threads": 3, **options})
 
 
+def header_of(table):
+    """Without its list of columns that have no unit, which a file has only for its first table."""
+    return json.loads(getattr(table, "meta", {}).get("EPOCHARR", "{}")) | {"bare": None}
+
+
 def assert_same(ours, theirs):
     assert type(ours) is type(theirs)
     if isinstance(ours, tuple):
         for one, other in zip(ours, theirs):
             assert_same(one, other)
         return
-    assert ours.dtype == theirs.dtype and getattr(ours, "meta", None) == getattr(theirs, "meta", None)
+    assert ours.dtype == theirs.dtype and header_of(ours) == header_of(theirs)
     for name in ours.dtype.names or [...]:
         assert getattr(ours[name], "unit", None) == getattr(theirs[name], "unit", None)
         one, other = np.asarray(ours[name]), np.asarray(theirs[name])
@@ -221,7 +227,7 @@ def test_a_tree_says_what_is_wrong(use, kind, words):
 
 
 IN_A_JOB = """
-import os, signal
+import contextlib, os, signal
 import epocharray as ea, numpy as np
 ea.trees.POINTS_PER_ITEM = 5000
 job = ea.join()
@@ -231,8 +237,8 @@ tree = ea.Tree(job, "bodies")
 def add_up(phase):
     for index, reach in enumerate([{"radius": 0.01}, {"k": 4}]):
         for batch in tree.neighbours(**reach, columns="age", phase=phase):
-            if not os.path.exists("killed"):
-                os.close(os.open("killed", os.O_CREAT))
+            with contextlib.suppress(FileExistsError):
+                os.mkdir("killed")
                 os.kill(os.getpid(), signal.SIGKILL)
             sums[index][batch.rows] = batch.sum(batch.columns["age"] * batch.distances)
 

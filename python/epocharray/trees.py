@@ -64,6 +64,7 @@ class Tree:
         self._job: Optional[Job] = jobs[0] if jobs else options.pop("job", None)
         if self._job is None and isinstance(points, Array):
             self._job = join()
+        self._source: Any = None  # What stands for the tree in a science call.
         self._defaults: dict[str, Any] = {"job": self._job, "quiet": True}
         if self._job is None:
             self._build_in_memory(points, dict(options, quiet=quiet))

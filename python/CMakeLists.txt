@@ -38,3 +38,7 @@ endforeach()
 list(TRANSFORM sources PREPEND ${package}/)
 add_custom_target(python_package ALL DEPENDS python_native python_science ${sources})
 add_dependencies(products python_package)
+
+# Python looks here by itself if the prefix is ~/.local or a virtual environment.
+install(FILES ${sources} $<TARGET_FILE:python_native> $<TARGET_FILE:python_science> DESTINATION
+        lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/site-packages/epocharray)

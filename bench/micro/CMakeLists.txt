@@ -1,5 +1,5 @@
 # Measurements of single parts, which the journal quotes. They are not installed, but `make test`
-# builds them, so that they keep up with the parts. Not in bin/, all of which `make dist` ships.
+# builds them, so that they keep up with the parts.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 function(ea_micro_benchmark name)
   add_executable(${name} ${name}.cc)

@@ -13,7 +13,6 @@ target_link_libraries(global_arrays_reads PRIVATE ea_bench_array MPI::MPI_CXX ga
                       armci-openmpi scalapack-openmpi lapack blas gfortran mpi_mpifh)
 add_executable(redis_reads redis_reads.cc)
 target_link_libraries(redis_reads PRIVATE ea_bench_array hiredis)
-# Not in bin/, all of which `make dist` ships.
 set_target_properties(global_arrays_reads redis_reads PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 add_custom_target(peers DEPENDS global_arrays_reads redis_reads)

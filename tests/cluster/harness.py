@@ -8,8 +8,7 @@ import subprocess
 import time
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-_DEFAULT_BUILD = ROOT if (ROOT / "bin").is_dir() else ROOT / "build"  # `make dist` copies this file.
-BUILD = pathlib.Path(os.environ.get("EPOCHARRAY_BUILD", _DEFAULT_BUILD)).resolve()
+BUILD = pathlib.Path(os.environ.get("EPOCHARRAY_BUILD", ROOT / "build")).resolve()
 EPOCHARRAY = BUILD / "bin" / "epocharray"
 TEST_PROGRAMS = BUILD / "tests" / "bin"
 SANITIZED = "san" in BUILD.name

@@ -61,6 +61,23 @@ def test_no_product_looks_for_libraries_in_the_working_folder(prefix):
             assert all(entry.startswith(("/", "$ORIGIN")) for entry in path.split(":")), file
 
 
+def test_the_folder_of_make_dist_has_every_product_and_can_be_moved(folder, shell):
+    shell(f"{ROOT}/scripts/make-dist {BUILD} first && mv first dist", folder)
+    assert {file.name for file in folder.glob("dist/bin/*")} == {"epocharray", "etcd"}
+
+    printed = shell(f"""unset LD_LIBRARY_PATH
+        cc {EXAMPLES}/squares.c -o squares -Wl,-rpath,$PWD/dist/lib \\
+            $(PKG_CONFIG_PATH=dist/lib/pkgconfig pkg-config --cflags --libs epocharray)
+        ./squares && ldd squares""", folder)
+    assert f"the sum is {sum(i * i for i in range(10**6))}\n" in printed
+    assert "/dist/lib/libprotobuf-lite" in printed
+
+    loaded = shell("""unset LD_LIBRARY_PATH
+        PYTHONPATH=$(echo $PWD/dist/lib/python*/site-packages) python3 -c \\
+            'import epocharray._science; print(open("/proc/self/maps").read())'""", folder)
+    assert "/dist/lib/libcfitsio" in loaded
+
+
 def test_a_c_program(start, programs):
     job = start("run", *CLUSTER, "--", programs / "squares").succeeds()
     assert f"the sum is {sum(i * i for i in range(10**6))}\n" in job.stdout

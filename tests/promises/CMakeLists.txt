@@ -1,4 +1,4 @@
-# A client of the public API alone. It is a product, so that `make dist` carries it along.
+# A client of the public API alone. It is a product, so that soak.py runs after `make`.
 add_executable(promise-client client/attempt.cc client/cells.cc client/crowd.cc client/main.cc client/operations.cc
                               client/record.cc)
 target_link_libraries(promise-client PRIVATE epocharray CLI11::CLI11 fmt::fmt)

@@ -10,8 +10,8 @@ minutes' samples, and must end within 10% of what it was once the job had settle
 With --nbody, a long simulation runs beside the client and gets faults of its own. Its snapshots
 must have the bytes of a twin's that gets none.
 
-It needs four cores and Python 3.10, and also runs from the folder that `make dist` makes. Cutting
-a host off needs root, `ip` and `nft`. Without those it says so, and inflicts the other faults.
+It needs four cores and Python 3.10. Cutting a host off needs root, `ip` and `nft`. Without those it
+says so, and inflicts the other faults.
 """
 import argparse
 import contextlib

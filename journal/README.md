@@ -43,6 +43,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
 | [draining.md](draining.md) | Taking hosts out of a job with no abort |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
+| [benchmarks-0.1.md](benchmarks-0.1.md) | Every mark on one host, and the comparisons with other systems, before the release of 0.2 |
 | [main-job-0.2.md](main-job-0.2.md) | What the new kernels gained in the whole job |
 | [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
 | [racks.md](racks.md) | Where copies, confirmations and etcd's members go, so that a rack may be lost |
@@ -116,6 +117,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [leads/](leads) | What was seen once, or only read, and turned out to be no bug |
 | [bugs-check.md](bugs-check.md), [bugs-cost.md](bugs-cost.md) | The check of the promises before and after those fixes, and what they cost together |
 | [racks-check.md](racks-check.md) | An independent check of racks, named runs, relays and sick machines |
+| [checks-0.1.md](checks-0.1.md) | What the checks of the promises ran and counted, up to 0.1.0 |
 | [checks-0.2.md](checks-0.2.md) | The same check of version 0.2, with the old stores and the changed fault tests |
 | [check-of-syncs-and-drains.md](check-of-syncs-and-drains.md) | A check of the shorter sync, early suspicion and drains, and of the fault tests that changed with them |
 | [check-of-deltas-and-steps.md](check-of-deltas-and-steps.md) | An independent check of deltas, accumulating and individual steps |

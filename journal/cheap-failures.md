@@ -49,7 +49,7 @@ takes 8 to 10 ms. It stays because nothing maps a worker to its extents, and bec
 
 ## Measured
 
-[docs/benchmarks.md](../docs/benchmarks.md#losing-a-machine) has `bench failover`: work resumes after 5.6 to 6.1 s, against 8.3 to 8.6.
+[benchmarks-0.1.md](benchmarks-0.1.md#losing-a-machine) has `bench failover`: work resumes after 5.6 to 6.1 s, against 8.3 to 8.6.
 The extra time beyond the machine's share was 9.4, 12.5 and 7.0 s, against 14.7, 10.8 and 11.3. **The mark of 8 s is missed** in two runs of three.
 
 On two groups of 8 two-core VMs with ten workers each, one run, the main job lost two machines 40 s apart, the first with a member of etcd.

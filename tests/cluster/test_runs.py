@@ -1,4 +1,4 @@
-"""Which run a job takes up, and who may join it: the table in docs/operations.md."""
+"""Which run a job takes up, and who may join it: the table in docs/troubleshooting.md."""
 import os
 import re
 import shlex

@@ -20,7 +20,7 @@ def contents(worker):
 
 
 def put_back(part):
-    """As docs/operations.md says, for one host's or machine's part of a store."""
+    """As docs/troubleshooting.md says, for one host's or machine's part of a store."""
     for worker in part.glob("set-aside/epoch-*/worker-*"):
         shutil.rmtree(part / worker.name, ignore_errors=True)
         worker.rename(part / worker.name)

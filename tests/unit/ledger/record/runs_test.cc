@@ -1,4 +1,4 @@
-// The table "Which run a job takes up" of docs/operations.md.
+// The table "Which run a job takes up" of docs/troubleshooting.md.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 

@@ -72,11 +72,14 @@ std::vector<std::string>& arguments() {
   return after_the_program;
 }
 
-/// Parsing will set `chosen` to the action of the command that was named.
+/// Parsing will set `chosen` to the action of the command that was named. Only that command gets
+/// its options, since every worker would keep the others' in memory for as long as it runs.
 void add_commands(CLI::App& parent, std::span<const Command> commands, Action& chosen) {
   for (const Command& command : commands) {
     CLI::App* added = parent.add_subcommand(command.name, command.summary);
-    added->callback([&chosen, action = command.define(*added)] { chosen = action; });
+    added->preparse_callback([&chosen, &command, added](size_t) {
+      added->callback([&chosen, action = command.define(*added)] { chosen = action; });
+    });
   }
 }
 

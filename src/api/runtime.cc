@@ -120,8 +120,8 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {
-      // The bounce areas take 4 MiB beside the cache, and a smaller cache has too little to move.
-      constexpr uint64_t kLeastCacheForBounces = 8 << 20;
+      // The bounce areas take 4 MiB of the cache's budget, which a smaller cache can't afford.
+      constexpr uint64_t kLeastCacheForBounces = 64 << 20;
       disk_ = open_file_disk(loop_, given.data_folder,
                              {.contiguous = given.cache_bytes >= kLeastCacheForBounces,
                               .bounce_areas = bounce_areas_for(given)});

@@ -15,7 +15,7 @@ constexpr uint64_t kFreeMetadataBytes = 2 << 20;
 constexpr size_t kCacheOverMetadata = 16;
 
 /// From this size up, the budget also pays for disk transfers, threads, claims and the directory. A
-/// smaller cache could not afford them, so they count as overhead outside the budget.
+/// smaller cache has no bounce areas, and the rest counts as overhead outside its budget.
 constexpr uint64_t kLargeCacheBytes = 64 << 20;
 /// Blocks pass to and from the disk through a bounce area, with a huge page for each direction.
 constexpr uint64_t kDiskTransferBytes = 4 << 20;

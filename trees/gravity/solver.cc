@@ -228,7 +228,10 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
   MeshSolver* mesh = mesh_solver();
   std::vector<Point> copies;
   std::vector<Range> leaves;
-  if (mesh != nullptr || kinds_.count() > 1) collect_points(tree_, 0, points, copies, leaves);
+  if (mesh != nullptr || kinds_.count() > 1) {
+    copies.reserve(points.size());
+    collect_points(tree_, 0, points, copies, leaves);
+  }
   const auto index_of = [&](std::size_t place) { return points.begin + place; };
   const auto body_at = [&](std::size_t place) {
     return body_of(point_in(tree_, index_of(place)), index_of(place), kinds_);

@@ -15,16 +15,18 @@ namespace {
 constexpr double kMostCacheShareOfOne = 0.125;
 constexpr double kMostCacheShareOfSeveral = 0.5;
 /// A cache that is too small to hold the solvers still gives up that share, up to
-/// kMostReservedShare, unless it is smaller than this. The solvers then share kSolverBytesBeside.
+/// kMostReservedShare, unless it is smaller than this. The solvers then share kSolverBytesBeside,
+/// and it gives up no less than that.
 constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
 constexpr double kMostReservedShare = 0.375;
 constexpr std::uint64_t kSolverBytesBeside = 5 << 20, kLeastSolverBytes = 1 << 20;
 /// However small its pools are, a solver needs about this much for the cells and lists of one call.
 /// So only as many threads solve as that share and kCallBytesBeside pay for, and at least one.
 constexpr std::uint64_t kBytesPerCall = 4 << 20, kCallBytesBeside = 8 << 20;
-/// In a box a call opens more cells, the more so at a fine accuracy. Half of this goes to its
+/// In a box a call opens more cells, the more so at a fine accuracy. A share of this goes to its
 /// lists, for which even ample pools have no room.
-constexpr std::uint64_t kBytesPerCallInBox = 8 << 20;
+constexpr std::uint64_t kBytesPerCallInBox = 10 << 20;
+constexpr double kListShare = 0.4;
 /// Where the cache can spare it, a solver gets enough to keep the leaves of the last few batches
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
@@ -58,7 +60,7 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
   const std::uint64_t call_bytes =
       is_box ? kBytesPerCallInBox * std::max(1.0, tuning::room_for(settings.accuracy))
              : kBytesPerCall;
-  const std::uint64_t list_bytes = is_box && job.threads() > 1 ? call_bytes / 2 : 0;
+  const std::uint64_t list_bytes = is_box && job.threads() > 1 ? kListShare * call_bytes : 0;
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
   if (job.threads() * (Solver::memory_bytes() + list_bytes) <= most_share * job.pinnable_bytes()) {
     const std::uint64_t bytes =
@@ -72,7 +74,8 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
   }
   std::uint64_t reserved_bytes = 0;
   if (job.pinnable_bytes() >= kLeastCacheToReserveFrom) {
-    reserved_bytes = std::min(most_share, kMostReservedShare) * job.pinnable_bytes();
+    reserved_bytes = std::max<std::uint64_t>(
+        std::min(most_share, kMostReservedShare) * job.pinnable_bytes(), kSolverBytesBeside);
     reservation_.emplace(job, reserved_bytes / job.threads());
   }
   thread_limit_ = job.limit_threads(

@@ -38,6 +38,10 @@ struct Interaction {
 
 using Interactions = std::span<const Interaction>;
 
+/// Lists grow by so many entries more than they need. A vector's capacity still doubles, but only
+/// its size is filled with zeros, and so takes memory.
+constexpr std::size_t kSpareEntries = 256;
+
 /// A list whose room is made once for many entries.
 class InteractionList {
  public:
@@ -47,7 +51,7 @@ class InteractionList {
 
   /// The end, with room for `more`. Give the new end to `set_end`.
   EA_INLINE Interaction* end_with_room(std::size_t more) {
-    if (size_ + more > room_) slots_.resize(room_ = 2 * (size_ + more));
+    if (size_ + more > room_) slots_.resize(room_ = size_ + more + kSpareEntries);
     return slots_.data() + size_;
   }
   void set_end(const Interaction* end) { size_ = end - slots_.data(); }
@@ -127,7 +131,7 @@ class Selection {
 
   EA_INLINE void make_room(std::size_t more) {
     if (size_ + more + kWidth <= places_.size()) return;
-    places_.resize(2 * (size_ + more + kWidth));
+    places_.resize(size_ + more + kWidth + kSpareEntries);
     lanes_.resize(places_.size());
   }
   /// Appends those `places` whose `lanes` are not 0. There must be room.

@@ -14,7 +14,7 @@ ea_numeric_library(shuffle
 
 ea_numeric_library(tables
   SOURCES tables/annotations.cc tables/combine.cc tables/dtype.cc tables/file.cc
-          tables/input_file.cc tables/table.cc tables/units.cc
+          tables/chunk_grid.cc tables/input_file.cc tables/table.cc tables/units.cc
   DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json)
 
 ea_numeric_library(formats

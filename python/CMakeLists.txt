@@ -9,7 +9,8 @@ set(package ${PROJECT_BINARY_DIR}/python/epocharray)
 # Two extensions. _native has the array, and exports it to _science, which has the files and the tree
 # codes. Python imports the second only when it is needed, since it loads HDF5 and CFITSIO.
 add_library(python_native SHARED native/arrays.cc native/buffers.cc native/errors.cc native/forks.cc
-            native/job.cc native/module.cc native/session.cc native/store.cc)
+            native/job.cc native/module.cc native/session.cc native/store.cc native/chunks.cc
+            ${PROJECT_SOURCE_DIR}/dataflow/tables/chunk_grid.cc)
 ea_export_parts(python_native ea_api)
 target_link_libraries(python_native PRIVATE absl::cleanup ea_api ea_reading)
 target_include_directories(python_native PRIVATE ${PROJECT_SOURCE_DIR})

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "dataflow/tables/chunk_grid.h"
 #include "inspection/lost_records.h"
 #include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
@@ -76,7 +77,8 @@ int drop(const Names& patterns) {
     names = arrays_named_by(patterns, job);
     for (const std::string& name : names) {  // Their sources can't go before them.
       forget_dropped_derived(job, name);
-      if (job.exists(name) && job.open(name).is_derived()) job.open(name).drop();
+      if (job.exists(name) && job.open(name, dataflow::kAnyLayout).is_derived())
+        job.open(name, dataflow::kAnyLayout).drop();
     }
     for (const std::string& name : names) {
       if (job.exists(name)) trees::drop_with_parts(job, name);

@@ -3,6 +3,7 @@
 
 #include "dataflow/passes/pass.h"
 #include "dataflow/tables/annotations.h"
+#include "dataflow/tables/chunk_grid.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/dtype.h"
 #include "inspection/checkpoint_reader.h"
@@ -69,13 +70,18 @@ class SavedTable : public TableReader {
     origin = fmt::format("{} '{}'", is_tree ? "tree" : "array", name);
     columns = columns_of_record(array_.type(), array_.record_bytes());
     rows = array_.size() / records_per_row();
+    grid_ = ChunkGrid::of({array_.name(), array_.size(), array_.record_bytes(), array_.type()});
     decode_annotations(catalogue.attribute(annotations_attribute(array_.name())).value_or(""),
                        *this);
     drop_stale_kinds(*this);
   }
 
   void read(const Wanted&, uint64_t first_row, std::span<std::byte> into) const override {
-    read_records(commit_, array_, first_row * records_per_row(), into);
+    if (!grid_) return read_records(commit_, array_, first_row * records_per_row(), into);
+    grid_->read(grid_->select_rows({{first_row, first_row + into.size() / row_bytes(columns)}}),
+                into.data(), [&](std::span<const Range> ranges, std::span<std::byte> bytes) {
+                  read_records(commit_, array_, ranges, bytes);
+                });
   }
 
  private:
@@ -83,6 +89,7 @@ class SavedTable : public TableReader {
 
   const SavedCommit& commit_;
   wire::Array array_;
+  std::optional<ChunkGrid> grid_;
 };
 
 int to_file(Job& job, const TableReader& table, const std::string& path) {
@@ -116,7 +123,8 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
 
 int export_as_worker(const Options& options) {
   Job job = join_to_read(*settings_from_launcher());
-  const auto table = select_columns(table_of(job, job.open(options.array)), options.columns);
+  const auto table =
+      select_columns(table_of(job, job.open(options.array, kAnyLayout)), options.columns);
   return to_file(job, *table, options.path);
 }
 

@@ -5,7 +5,7 @@
 namespace epocharray::dataflow {
 
 RawArray fresh_array(Job& job, const ArrayInfo& info) {
-  if (job.exists(info.name)) job.open(info.name).drop();
+  if (job.exists(info.name)) job.open(info.name, /*type=*/"*").drop();
   return job.create_with_next_phase(info);
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <utility>
 
+#include "dataflow/tables/chunk_grid.h"
 #include "epocharray/errors.hpp"
 
 namespace epocharray::dataflow {
@@ -155,6 +156,9 @@ std::string descr_of(const Columns& columns) {
 }
 
 Columns columns_of_record(const std::string& type, std::uint64_t record_bytes) {
+  if (const std::string rows = row_type_of(type); rows != type) {
+    return columns_of_record(rows, record_bytes);
+  }
   if (type.empty()) return {{"", "|u1", {record_bytes}}};
   Columns columns;
   if (type.starts_with('[')) {

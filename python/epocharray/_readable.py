@@ -8,7 +8,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from ._records import Records, Row
 from ._selection import (Axis, Selection, are_whole, is_run, numpy_index, pieces, run_starts,
-                         select)
+                         select, starts_by_axis)
 from .errors import UsageError
 
 Rows = Union[int, slice]
@@ -29,8 +29,10 @@ class Readable:
         self._native, self._row = native, row
         self._records_per_row = row.nbytes // native.record_bytes
         # This many leading axes select records. The other axes select within a record.
-        self._record_axes = 1 if self._records_per_row == 1 else self.ndim
+        self._record_axes = 1 if self._records_per_row == 1 and not row.chunks else self.ndim
         self._holds_numbers = self.ndim == 1 and self.dtype.kind in "iuf"
+        # Only a range of rows that begins and ends at multiples of this is a range of records.
+        self._band_rows = row.chunks[0] if row.chunks and row.shape else 1
 
     @property
     def name(self) -> str:
@@ -58,7 +60,10 @@ class Readable:
 
     @property
     def chunks(self) -> tuple[int, ...]:
-        """The shape of an extent, the unit in which the array is spread over the workers."""
+        """The `chunks` that the array was made with. Without those, the shape of an extent, the
+        unit in which the array is spread over the workers."""
+        if self._row.chunks:
+            return self._row.chunks
         rows = min(len(self), self._native.records_per_extent() // self._records_per_row)
         return (max(1, rows), *self._row.shape)
 
@@ -90,7 +95,9 @@ class Readable:
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         result = np.empty(chosen.lengths, dtype)
-        if result.size > 0 and self._is_one_run(chosen):
+        if result.size > 0 and self._row.chunks and not chosen.fields:
+            self._native.get_chunks(starts_by_axis(chosen.axes), result)
+        elif result.size > 0 and self._is_one_run(chosen):
             self._native.get([chosen.axes[0][0] * self._records_per_row], result)
         elif result.size > 0:
             for place, axes in self._pieces(chosen):
@@ -103,7 +110,8 @@ class Readable:
         if into.dtype != self.dtype or into.shape[1:] != self._row.shape:
             raise ValueError(f"it can't take the rows of {self!r}")
         if len(into) > 0:
-            self._native.get([self._records(start, operator.index(start) + len(into))[0]], into)
+            self._records(start, operator.index(start) + len(into))  # Checks the bounds.
+            self._fill_rows(operator.index(start), into)
 
     def blocks(self, rows: slice = slice(None)) -> Iterator[slice]:
         """Cuts `rows` where blocks end, into slices that can be checked out."""
@@ -130,7 +138,7 @@ class Readable:
         return np.dtype([(name, self.dtype[name]) for name in fields]) if fields else self.dtype
 
     def _is_one_run(self, chosen: Selection) -> bool:
-        return (not chosen.fields and is_run(chosen.axes[0])
+        return (not chosen.fields and not self._row.chunks and is_run(chosen.axes[0])
                 and are_whole(chosen.axes[1:], self._row.shape))
 
     def _pieces(self, chosen: Selection) -> Iterator[tuple[slice, list[Axis]]]:
@@ -153,10 +161,20 @@ class Readable:
     def _get_rows(self, first: int, count: int) -> NDArray[Any]:
         rows = np.empty((count, *self._row.shape), self._row.dtype)
         if count > 0:
-            self._native.get([first * self._records_per_row], rows)
+            self._fill_rows(first, rows)
         return rows
 
+    def _fill_rows(self, first: int, into: NDArray[Any]) -> None:
+        if self._row.chunks:
+            self._native.get_chunks([[first], *[[0]] * len(self._row.shape)], into)
+        else:
+            self._native.get([first * self._records_per_row], into)
+
     def _get_records(self, axes: Sequence[Axis]) -> NDArray[Any]:
+        if self._row.chunks:
+            records = self._blank_records(axes)
+            self._native.get_chunks(starts_by_axis(axes), records)
+            return records
         *leading, last = axes
         if (isinstance(last, range) and not is_run(last)
                 and self._dense_step(last) == abs(last.step)):

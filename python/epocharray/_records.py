@@ -1,8 +1,9 @@
 """Converts between a shape with a dtype, and the store's records and type strings."""
 import ast
 import math
+import operator
 import re
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, Optional, Protocol, Sequence, Union
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
@@ -10,6 +11,10 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _units
 from .errors import UsageError
+
+Chunks = Union[None, bool, int, Sequence[Optional[int]]]
+
+_CHOSEN_CHUNK_BYTES = 2 << 20
 
 
 class Records(Protocol):
@@ -26,6 +31,7 @@ class Records(Protocol):
     def records_per_block(self) -> int: ...
     def records_per_extent(self) -> int: ...
     def get(self, starts: ArrayLike, into: NDArray[Any], /) -> None: ...
+    def get_chunks(self, starts: list[Any], into: NDArray[Any], /) -> None: ...
 
 
 class Row(NamedTuple):
@@ -33,6 +39,8 @@ class Row(NamedTuple):
 
     dtype: np.dtype[Any]
     shape: tuple[int, ...]
+    chunks: tuple[int, ...] = ()
+    """The shape of the chunks in which the array is stored, unless that is row by row."""
 
     @classmethod
     def of(cls, dtype: np.dtype[Any], shape: tuple[int, ...]) -> "Row":
@@ -46,22 +54,43 @@ class Row(NamedTuple):
     @classmethod
     def parse(cls, text: str, record_bytes: int) -> "Row":
         """Parses a type such as "(3,)<f8" or "[('id', '<u8'), ...]". Empty means opaque bytes."""
-        parts = re.fullmatch(r"(\(.*?\))?(.*)", text or f"V{record_bytes}", re.DOTALL)
+        parts = re.fullmatch(r"(?:chunks(\(.*?\)) of )?(\(.*?\))?(.*)",
+                             text or f"V{record_bytes}", re.DOTALL)
         assert parts is not None
-        shape, element = parts.groups("()")
+        chunks, shape, element = parts.groups("()")
         descr = ast.literal_eval(element) if element.startswith("[") else element
-        return cls.of(descr_to_dtype(descr), ast.literal_eval(shape))  # type: ignore
+        row = cls.of(descr_to_dtype(descr), ast.literal_eval(shape))  # type: ignore
+        return row._replace(chunks=ast.literal_eval(chunks))
+
+    def in_chunks(self, chunks: Chunks, rows: int) -> "Row":
+        """Takes `chunks` as Zarr does."""
+        if chunks is None:
+            return self
+        whole = [max(1, rows), *self.shape]
+        if isinstance(chunks, bool):
+            while chunks and math.prod(whole) > max(1, _CHOSEN_CHUNK_BYTES // self.dtype.itemsize):
+                longest = whole.index(max(whole))
+                whole[longest] = 1 << (whole[longest] - 1).bit_length() - 1
+            return self._replace(chunks=tuple(whole))
+        given: Any = chunks if np.ndim(chunks) else [chunks] * len(whole)  # type: ignore
+        lengths = [length if each is None or each == -1 else operator.index(each)
+                   for each, length in zip(given, whole)]
+        if len(given) > len(whole) or not all(0 < length < 2**63 for length in lengths):
+            raise ValueError(f"an array of the shape {(rows, *self.shape)} can't have the chunks "
+                             f"{chunks}: give a positive length, None or -1 for each axis")
+        return self._replace(chunks=(*map(int, lengths), *whole[len(lengths):]))
 
     @property
     def nbytes(self) -> int:
         return self.dtype.itemsize * math.prod(self.shape)
 
     def text(self) -> str:
-        return f"{self.shape or ''}{_plain(dtype_to_descr(self.dtype))}"  # type: ignore
+        layout = f"chunks{self.chunks} of " if self.chunks else ""
+        return f"{layout}{self.shape or ''}{_plain(dtype_to_descr(self.dtype))}"  # type: ignore
 
     def record_bytes(self, block_bytes: int) -> int:
-        """A row is one record. If that would not fit in a block, each element is a record."""
-        return self.nbytes if self.nbytes <= block_bytes else self.dtype.itemsize
+        """A row is one record. In chunks, or if a row would not fit in a block, each element is."""
+        return self.dtype.itemsize if self.chunks or self.nbytes > block_bytes else self.nbytes
 
 
 def row_of(records: Records, dtype: DTypeLike) -> Row:
@@ -72,6 +101,10 @@ def row_of(records: Records, dtype: DTypeLike) -> Row:
     if row.nbytes != records.record_bytes:
         raise UsageError(f"array '{records.name}' has records of {records.record_bytes} bytes, "
                          f"not {row.nbytes}")
+    if records.type.startswith("chunks"):
+        if row.shape:
+            raise UsageError(f"array '{records.name}' has chunks, so a dtype can't add axes to it")
+        return Row.parse(records.type, records.record_bytes)._replace(dtype=row.dtype)
     return row
 
 

@@ -107,6 +107,11 @@ def run_starts(axes: Sequence[Axis], shape: Sequence[int]) -> NDArray[np.int64]:
     return starts.ravel()
 
 
+def starts_by_axis(axes: Sequence[Axis]) -> list[Any]:
+    """Where each axis's runs of consecutive indices begin. It has one, or one for each index."""
+    return [[axis[0]] if is_run(axis) else run_starts([axis], [0]) for axis in axes]
+
+
 def pieces(axes: Sequence[Axis], max_items: int) -> Iterator[tuple[slice, list[Axis]]]:
     """Cuts along the first axis. Yields each piece's place in the result, and its axes."""
     step = max(1, max_items // math.prod(len(axis) for axis in axes[1:]))

@@ -34,4 +34,6 @@ class Accumulator:
         per_row = array._records_per_row
         if per_row > 1:
             indices = np.add.outer(indices * per_row, np.arange(per_row))
+        if array._row.chunks:
+            indices = array._native.records_of(indices.ravel())
         self._native.add(indices.ravel(), np.ascontiguousarray(records, array.dtype))

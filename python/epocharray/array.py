@@ -10,7 +10,8 @@ from . import _native, _views
 from ._native import Intent
 from ._readable import PLAIN_INDICES, Readable, Rows, fields_of
 from ._records import as_values
-from ._selection import Axis, are_whole, run_starts, select
+from ._selection import Axis, are_whole, run_starts, select, starts_by_axis
+from .errors import UsageError
 
 
 class Array(Readable):
@@ -19,8 +20,8 @@ class Array(Readable):
     Any thread may read it. A thread that the program has started writes through `phase.on(array)`.
 
     Indexing copies, and works as in h5py. Workers claim whole rows, so two of them can't write the
-    same row in one epoch, not even different columns or fields of it. Only where a row is larger
-    than a block do they claim elements.
+    same row in one epoch, not even different columns or fields of it. Only in an array with
+    `chunks`, or where a row is larger than a block, do they claim elements.
 
     Once the array is dropped, or replaced by another of its name, every use raises UsageError.
     """
@@ -46,7 +47,8 @@ class Array(Readable):
         If this raises Overlap, nothing has been written, provided that `value` is a C-contiguous
         array of this dtype that fills whole rows, or that a list or a mask chooses up to 64 MiB of
         rows. Otherwise a part may have been written. Rows that are larger than a block are written
-        one by one, unless they are consecutive.
+        one by one, unless they are consecutive. In an array with `chunks`, a part may always have
+        been written.
         """
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             _views.release_for_write(self._place(range(key, key + 1)))
@@ -55,11 +57,15 @@ class Array(Readable):
         dtype = self._dtype_of(chosen.fields)
         place = self._place(chosen.axes[0])
         values = _views.detached(as_values(value, dtype.base), place)
+        if self._row.chunks:
+            values = np.asarray(values, dtype.base)  # Before broadcasting makes it large.
         values = np.broadcast_to(values, chosen.shape + dtype.shape)
         values = values.reshape(chosen.lengths + dtype.shape)
         if values.size == 0:
             return
         _views.release_for_write(place, (key, value))
+        if self._row.chunks and not chosen.fields:
+            return self._native.put_chunks(starts_by_axis(chosen.axes), values)
         if self._is_one_run(chosen) and values.dtype == dtype and values.flags.c_contiguous:
             return self._native.put([chosen.axes[0][0] * self._records_per_row], values)
         outer = self._record_axes
@@ -69,7 +75,10 @@ class Array(Readable):
         for part, axes in self._pieces(chosen):
             records = self._blank_records(axes) if replaces_records else self._get_records(axes)
             fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
-            self._native.put(run_starts(axes, self.shape), records)
+            if self._row.chunks:
+                self._native.put_chunks(starts_by_axis(axes), records)
+            else:
+                self._native.put(run_starts(axes, self.shape), records)
 
     def read(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
         """`with x.read(rows) as view:` gives a read-only view of the cache, within one block.
@@ -95,19 +104,33 @@ class Array(Readable):
 
     def prefetch(self, start: Rows, stop: Optional[int] = None) -> None:
         """Starts to fetch rows, and returns at once."""
-        self._native.prefetch(*self._records(start, stop), Intent.read)
+        begin, end = self._records(start, stop)
+        band = self._band_rows * self._records_per_row
+        self._native.prefetch(begin - begin % band, min(end + -end % band, self._native.size),
+                              Intent.read)
 
     def discard(self, start: Rows, stop: Optional[int] = None) -> None:
         """Writes zeros, and frees the rows' disk at the commit."""
         begin, end = self._records(start, stop)
         _views.release_for_write(self._place_of_records(begin, end))
-        self._native.discard(begin, end)
+        per_row, band = self._records_per_row, self._band_rows * self._records_per_row
+        first = min(end, begin + -begin % band)
+        last = end if end == self._native.size else max(first, end - end % band)
+        for low, high in (begin, first), (last, end):  # These rows share their chunks with others.
+            if low < high:
+                self[low // per_row:high // per_row] = np.zeros((), self.dtype)
+        self._native.discard(first, last)
 
     def resize(self, rows: Union[int, Sequence[int]]) -> None:
-        """Collective. Only the first axis can change. New rows are zeros."""
+        """Collective. Only the first axis can change. New rows are zeros.
+
+        In an array with `chunks`, the rows that stay must fill whole chunks.
+        """
         shape = tuple(rows) if isinstance(rows, Sequence) else (rows, *self._row.shape)
         if shape[1:] != self._row.shape or shape[0] < 0:
             raise ValueError(f"{self!r} can't take the shape {shape}")
+        if self._band_rows > 1 and shape[0] != len(self):
+            self._check_is_whole_chunks(min(shape[0], len(self)), "the rows that a resize keeps")
         _views.release_leftovers()
         self._native.resize(operator.index(shape[0]) * self._records_per_row)
 
@@ -122,6 +145,11 @@ class Array(Readable):
         return _views.Write(self._place_of_records(begin, end),
                             lambda: self._native.write(begin, end, intent, self.dtype, shape))
 
+    def _check_is_whole_chunks(self, rows: int, what: str) -> None:
+        if rows % self._band_rows:
+            raise ValueError(f"{self!r} has chunks of {self._band_rows} rows, so {what} must be a "
+                             f"multiple of that, and not {rows}")
+
     def _place(self, rows: Axis) -> _views.Place:
         return _views.Place(self.name, rows)
 
@@ -129,4 +157,7 @@ class Array(Readable):
         return self._place(range(begin // self._records_per_row, end // self._records_per_row))
 
     def _shape_of(self, records: int) -> tuple[int, ...]:
+        """The shape of a view."""
+        if self._row.chunks and self.ndim > 1:
+            raise UsageError(f"{self!r} is stored in chunks, so its rows have no views; index it")
         return (records // self._records_per_row, *self._row.shape)

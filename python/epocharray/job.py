@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _deadlock, _native, _units, _views
-from ._records import Row, row_of
+from ._records import Chunks, Row, row_of
 from .array import Array
 from .errors import Error, UsageError, _describe
 from .phase import Phase, Reductions, Results
@@ -183,12 +183,18 @@ class Job(Reductions):
         self._job.parameter(name, json.dumps(value, sort_keys=True, default=_as_json))
         return value
 
-    def array(self, name: str, shape: Union[int, Sequence[int]], dtype: DTypeLike = "f8") -> Array:
-        """Collective. Opens the array, which must match, or creates it full of zeros."""
+    def array(self, name: str, shape: Union[int, Sequence[int]], dtype: DTypeLike = "f8",
+              chunks: Chunks = None) -> Array:
+        """Collective. Opens the array, which must match, or creates it full of zeros.
+
+        With `chunks` it is stored in tiles of that shape, as in Zarr. Columns and tiles are then as
+        quick as rows, and workers may write any different elements. None or -1 is a whole axis, one
+        number is for all axes, and True chooses tiles of up to 2 MiB.
+        """
         rows, *rest = map(operator.index, shape if isinstance(shape, Sequence) else [shape])
         if rows < 0:
             raise ValueError(f"an array can't have {rows} rows")
-        row = Row.of(np.dtype(dtype), tuple(rest))
+        row = Row.of(np.dtype(dtype), tuple(rest)).in_chunks(chunks, rows)
         record_bytes = row.record_bytes(self.block_bytes)
         _views.release_leftovers()
         return Array(self._job.array(name, rows * row.nbytes // record_bytes, record_bytes,
@@ -228,6 +234,8 @@ class Job(Reductions):
         step, length = operator.index(array.chunks[0] if rows is None else rows), len(array)
         if step < 1:
             raise ValueError("a slice must have at least one row")
+        if step < length:
+            array._check_is_whole_chunks(step, "the rows of a slice")
 
         def make_slice(index: int) -> None:
             if make(slice(index * step, min((index + 1) * step, length))) is not None:

@@ -175,4 +175,6 @@ class Phase(Reductions):
             raise ValueError("a slice must have at least one row")
         over, per_row, length = items._native, items._records_per_row, len(items)
         step = operator.index(rows or max(1, self._native.large_chunk_records(over) // per_row))
+        if rows is None:
+            step += -step % items._band_rows
         return step * per_row, over, lambda i: slice(i * step, min((i + 1) * step, length))

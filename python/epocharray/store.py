@@ -71,6 +71,9 @@ class _Records:
     def get(self, starts: ArrayLike, into: NDArray[Any], /) -> None:
         self.source.native().open(self.name).get(starts, into)
 
+    def get_chunks(self, starts: list[Any], into: NDArray[Any], /) -> None:
+        self.source.native().open(self.name).get_chunks(starts, into)
+
 
 class SavedArray(Readable):
     """An array of a Store. Indexing copies, and works as in h5py. It can't be written.

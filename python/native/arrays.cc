@@ -1,3 +1,4 @@
+#include "chunks.h"
 #include "session.h"
 #include "trees/files/saved_tree_parts.h"
 
@@ -86,15 +87,6 @@ void get(const ArrayHandle& handle, const py::object& first_records, const py::b
   });
 }
 
-std::vector<std::uint64_t> indices_in(std::span<const Range> runs) {
-  std::vector<std::uint64_t> indices;
-  indices.reserve(runs.size() * runs[0].size());
-  for (const Range run : runs) {
-    for (std::uint64_t index = run.begin; index < run.end; ++index) indices.push_back(index);
-  }
-  return indices;
-}
-
 /// Writes `from` to equally long runs of records. Runs within a block's length are claimed as one.
 void put(const ArrayHandle& handle, const py::object& first_records, const py::buffer& from) {
   const Starts starts = numbers_of<std::uint64_t>(first_records);
@@ -130,6 +122,17 @@ std::vector<Range> runs_of(const ArrayInfo& array, const Starts& starts, std::si
     runs.push_back({start, start + bytes / count / record_bytes});
   }
   return runs;
+}
+
+std::vector<std::uint64_t> indices_in(std::span<const Range> runs) {
+  std::vector<std::uint64_t> indices;
+  std::size_t count = 0;
+  for (const Range run : runs) count += run.size();
+  indices.reserve(count);
+  for (const Range run : runs) {
+    for (std::uint64_t index = run.begin; index < run.end; ++index) indices.push_back(index);
+  }
+  return indices;
 }
 
 std::vector<std::string> names_of(const std::vector<ArrayInfo>& arrays) {
@@ -181,6 +184,7 @@ void bind_arrays(py::module_& module) {
       .def("drop", [](Handle self) {
         self.session->call([&](Job& job) { trees::drop_with_parts(job, self.existing().name()); });
       });
+  bind_chunks(module);
 }
 
 }  // namespace epocharray::python

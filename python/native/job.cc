@@ -2,6 +2,7 @@
 
 #include "api/client.h"
 #include "api/process_end.h"
+#include "dataflow/tables/chunk_grid.h"
 #include "session.h"
 
 namespace epocharray::python {
@@ -183,7 +184,7 @@ void bind_catalogue(py::class_<Session, SessionPtr>& job) {
           })
       .def("open",
            [](const SessionPtr& self, const std::string& name) {
-             return ArrayHandle{self, self->job()->open(name)};
+             return ArrayHandle{self, self->job()->open(name, dataflow::kAnyLayout)};
            })
       .def("exists",
            [](const Session& self, const std::string& name) { return self.job()->exists(name); })

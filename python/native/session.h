@@ -85,6 +85,7 @@ struct ArrayHandle {
 /// Equally long runs of records, which take `bytes` together.
 std::vector<Range> runs_of(const ArrayInfo& array, const std::vector<std::uint64_t>& starts,
                            std::size_t bytes);
+std::vector<std::uint64_t> indices_in(std::span<const Range> runs);
 std::vector<std::string> names_of(const std::vector<ArrayInfo>& arrays);
 
 void bind_store(py::module_& module);

@@ -1,4 +1,5 @@
 #include "epocharray/store.hpp"
+#include "chunks.h"
 #include "session.h"
 
 namespace epocharray::python {
@@ -26,6 +27,11 @@ void get(const RawSavedArray& array, const py::object& first_records, const py::
   without_gil([&] { array.get_scattered(runs, buffer.bytes()); });
 }
 
+void get_chunks(const RawSavedArray& array, const py::list& starts, const py::buffer& into) {
+  const ChunkSelection chosen(array.info(), starts, into, /*is_written=*/true);
+  without_gil([&] { chosen.read(std::bind_front(&RawSavedArray::get_scattered, &array)); });
+}
+
 Store open(const std::string& folder, std::optional<std::uint64_t> epoch) {
   std::optional<Store> store;
   without_gil([&] { store = Store::open(folder, epoch); });
@@ -42,12 +48,14 @@ void bind_store(py::module_& module) {
       .def_property_readonly("type", [](Self self) { return self.info().type; })
       .def("records_per_block", &RawSavedArray::records_per_block)
       .def("records_per_extent", &RawSavedArray::records_per_extent)
-      .def("get", get);
+      .def("get", get)
+      .def("get_chunks", get_chunks);
   py::class_<Store>(module, "Store")
       .def(py::init(&open))
       .def("epoch", &Store::epoch)
       .def("commit_name", &Store::commit_name)
-      .def("open", [](const Store& self, const std::string& name) { return self.array(name); })
+      .def("open", [](const Store& self,
+                      const std::string& name) { return self.array(name, dataflow::kAnyLayout); })
       .def("exists", &Store::exists)
       .def("array_names", [](const Store& self) { return names_of(self.arrays()); })
       .def("attribute_names", &Store::attribute_names)

@@ -17,6 +17,13 @@ void note_derivations(detail::ArrayState& state, const Catalogue& catalogue) {
 }  // namespace
 
 void check_type(const wire::Array& array, std::string_view type) {
+  if (type == "*") return;
+  // Whoever names no type takes the records to be in order. See dataflow/tables/chunk_grid.h.
+  if (type.empty() && array.type().starts_with("chunks")) {
+    throw UsageError(fmt::format(
+        "array '{}' is stored in {}, and not row by row; use it from Python, or export it",
+        array.name(), array.type()));
+  }
   if (!type.empty() && !array.type().empty() && array.type() != type) {
     throw UsageError(
         fmt::format("array '{}' has records of type {}, not {}", array.name(), array.type(), type));

@@ -192,7 +192,8 @@ void add_counts(Findings& findings, const Job& job, const Settings& worker) {
 void read_to_heal(Job& job, const Catalogue& catalogue, std::string_view blocks) {
   for_each_in(blocks, [&](uint64_t number, uint32_t) {
     const BlockId block{number};
-    const RawArray array = job.open(catalogue.find(array_of(block))->name());
+    const wire::Array& entry = *catalogue.find(array_of(block));
+    const RawArray array = job.open(entry.name(), entry.type());
     try {
       array.read(array.block_of(index_in_array(block) * array.records_per_block()));
     } catch (const DataUnavailable&) {

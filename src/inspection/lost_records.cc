@@ -88,7 +88,7 @@ GivenUp give_up_lost_records(Settings worker, const std::vector<std::string>& go
     }
     give_up_unavailable_extents();
     for (const LostRange& range : records_in(corrupt, commit.metadata)) {
-      if (job.rank() == 0) job.open(range.array).discard(range.records);
+      if (job.rank() == 0) job.open(range.array, /*type=*/"*").discard(range.records);
     }
     job.sync();
   });

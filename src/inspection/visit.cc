@@ -149,7 +149,7 @@ void forget_dropped_derived(Job& job, const std::string& source) {
   });
   if (!is_held) return;
   for (const ArrayInfo& info : job.arrays()) {
-    if (const RawArray array = job.open(info.name); array.is_derived()) array.drop();
+    if (const RawArray array = job.open(info.name, info.type); array.is_derived()) array.drop();
   }
 }
 

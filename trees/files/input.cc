@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "dataflow/tables/annotations.h"
+#include "dataflow/tables/chunk_grid.h"
 #include "dataflow/tables/dtype.h"
 #include "trees/files/saved_tree.h"
 #include "trees/stored/unusable.h"
@@ -14,7 +15,8 @@ constexpr std::uint64_t kReadAheadBlocks = 32;
 
 class ArrayReader : public TableReader {
  public:
-  ArrayReader(const Job& job, const RawArray& array) : array_(array) {
+  ArrayReader(const Job& job, const RawArray& array)
+      : array_(array), grid_(ChunkGrid::of(array.info())) {
     origin = fmt::format("array '{}'", array.name());
     columns = columns_of_record(array.info().type, array.info().record_bytes);
     records_per_row_ = row_bytes(columns) / array.info().record_bytes;
@@ -24,6 +26,8 @@ class ArrayReader : public TableReader {
     this->array = array.name();
   }
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
+    if (grid_)
+      return read_chunks({{first_row, first_row + into.size() / row_bytes(columns)}}, into);
     // Callers read a few blocks at a time, and usually go on from there.
     const std::uint64_t first = first_row * records_per_row_;
     const std::uint64_t end = first + kReadAheadBlocks * array_.records_per_block();
@@ -33,14 +37,20 @@ class ArrayReader : public TableReader {
   void pick(const Wanted&, std::span<const std::uint64_t> picked,
             std::span<std::byte> into) const override {
     std::vector<Range> ranges;
-    for (const std::uint64_t row : picked) {
-      ranges.push_back({row * records_per_row_, (row + 1) * records_per_row_});
-    }
+    const std::uint64_t step = grid_ ? 1 : records_per_row_;
+    for (const std::uint64_t row : picked) ranges.push_back({row * step, (row + 1) * step});
+    if (grid_) return read_chunks(std::move(ranges), into);
     array_.get_scattered(ranges, into);
   }
 
  private:
+  void read_chunks(std::vector<Range> wanted_rows, std::span<std::byte> into) const {
+    grid_->read(grid_->select_rows(std::move(wanted_rows)), into.data(),
+                std::bind_front(&RawArray::get_scattered, &array_));
+  }
+
   RawArray array_;
+  std::optional<ChunkGrid> grid_;
   std::uint64_t records_per_row_;
 };
 
@@ -82,7 +92,7 @@ RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std
 
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path,
                                               const std::vector<std::string>& key_columns) {
-  if (job.exists(name_or_path)) return table_of(job, job.open(name_or_path));
+  if (job.exists(name_or_path)) return table_of(job, job.open(name_or_path, kAnyLayout));
   return open_file(job, name_or_path, key_columns);
 }
 

@@ -7,6 +7,7 @@
 #include "dataflow/formats/file_writer.h"
 #include "dataflow/formats/format.h"
 #include "dataflow/tables/annotations.h"
+#include "dataflow/tables/chunk_grid.h"
 #include "dataflow/tables/dtype.h"
 #include "trees/files/input.h"
 
@@ -154,7 +155,7 @@ void OutputTable::publish() const {
 
 PassResults OutputTable::fill_scratch(const Schedule& schedule, const Produce& produce) const {
   const std::string name = kRowsName;
-  if (job_.exists(name)) job_.open(name).drop();
+  if (job_.exists(name)) job_.open(name, kAnyLayout).drop();
   job_.phase("create " + name, [&](Phase& phase) {
     create_table_array(job_, phase, name, rows_, columns_, header_);
   });

@@ -31,7 +31,7 @@ inline std::vector<std::string> tree_parts_of(const Job& job, const std::string&
 /// Collective. Drops the array; and if it is a saved tree, all arrays that belong to it.
 inline void drop_with_parts(Job& job, const std::string& name) {
   const bool is_tree = job.attribute(tree_attribute_of(name)).has_value();
-  job.open(name).drop();
+  job.open(name, /*type=*/"*").drop();
   if (!is_tree) return;
   for (const std::string& part : tree_parts_of(job, name)) job.open(part).drop();
 }

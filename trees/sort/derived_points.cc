@@ -64,7 +64,7 @@ std::shared_ptr<const DerivedPoints> derive_points(Job& job, const Tree& tree, c
 void drop_abandoned_points(Job& job, const std::string& name) {
   for (const ArrayInfo& info : job.arrays()) {
     if (!info.name.starts_with(name + ".tree")) continue;
-    if (const RawArray array = job.open(info.name); array.is_derived()) array.drop();
+    if (const RawArray array = job.open(info.name, info.type); array.is_derived()) array.drop();
   }
 }
 

@@ -38,6 +38,12 @@ void own_every_extent(Job& job, const Words& array, uint64_t key) {
   }
 }
 
+Figures quantiles_ms(const Latencies& times) {
+  return {{"p50", times.quantile_seconds(0.5) * 1e3},
+          {"p90", times.quantile_seconds(0.9) * 1e3},
+          {"p99", times.quantile_seconds(0.99) * 1e3}};
+}
+
 }  // namespace
 
 Figures sync(Job& job, const SyncOptions& options) {
@@ -48,20 +54,30 @@ Figures sync(Job& job, const SyncOptions& options) {
   const auto changed_block = [&](int sync, uint64_t index) {
     return permute(index, options.blocks, options.seed + sync);
   };
-  Latencies latencies;
+  Latencies latencies, claims, prepares;
+  std::map<std::string, Latencies> steps;
   uint64_t link_bytes = 0;
   const CounterWatch all_syncs(job);
   for (int sync = 1; sync <= options.syncs; ++sync) {
-    const CounterWatch counters(job);
+    const std::map<std::string, uint64_t> before = job.counters();
     const Stopwatch watch;
     job.phase("sync", [&](Phase&) {
       for (uint64_t index = (job.rank() + sync) % job.size(); index < options.changed;
            index += job.size()) {
+        const Stopwatch claim;
         write_block(array, changed_block(sync, index), options.seed + sync);
+        claims.record(claim.seconds());
       }
     });
     latencies.record(watch.seconds());
-    link_bytes = std::max(link_bytes, counters.rise("sync_link_bytes"));
+    const std::map<std::string, uint64_t> after = job.counters();
+    const auto rise = [&](const std::string& name) { return after.at(name) - before.at(name); };
+    link_bytes = std::max(link_bytes, rise("sync_link_bytes"));
+    if (job.rank() == 0) {
+      for (const std::string step : {"drain", "commit", "ledger", "confirm"})
+        steps[step].record(double(rise("sync_" + step + "_us")) / 1e6);
+    }
+    prepares.record(double(rise("sync_prepare_us")) / 1e6);
   }
 
   const Results results = job.phase("verify", [&](Phase& phase) {
@@ -73,6 +89,8 @@ Figures sync(Job& job, const SyncOptions& options) {
       verify(array.read(range).span(), options.seed + options.syncs, range.begin);
     }
     latencies.contribute(phase, "latencies");
+    claims.contribute(phase, "claims");
+    prepares.contribute(phase, "prepares");
     phase.max("link_bytes", link_bytes);
     phase.max("rss", peak_rss_bytes());
   });
@@ -81,12 +99,17 @@ Figures sync(Job& job, const SyncOptions& options) {
   Figures root_mean;
   for (const char* step : kSteps)
     root_mean[step] = results.integer(step) / std::max(options.syncs, 1);
+  // The slowest worker's prepare sets the pace, so among a hundred it is the p99 that counts.
+  Figures steps_ms{{"writers_checkout", quantiles_ms(Latencies(results, "claims"))},
+                   {"all_workers_prepare", quantiles_ms(Latencies(results, "prepares"))}};
+  for (const auto& [step, times] : steps) steps_ms["root_" + step] = quantiles_ms(times);
   return {{"blocks", options.blocks},
           {"changed", options.changed},
           {"syncs", options.syncs},
           {"p50_ms", all.quantile_seconds(0.5) * 1e3},
           {"p99_ms", all.quantile_seconds(0.99) * 1e3},
           {"root_mean", root_mean},
+          {"steps_ms", steps_ms},
           {"ledger_calls_per_sync", double(results.integer("ledger_calls")) / options.syncs},
           {"fsyncs_per_sync", double(results.integer("fsyncs")) / options.syncs},
           {"max_bytes_per_link", results.integer("link_bytes")},

@@ -8,39 +8,74 @@
 namespace epocharray {
 namespace {
 
-/// The workers whose answers, with this machine's own record, confirm a commit.
+/// A machine that is no confirmer hears of a commit one hop later. Among so few machines, that
+/// would cost more than the fsyncs that it saves.
+constexpr int kFewMachines = 4;
+
+/// The workers whose answers, with this machine's own record, confirm a commit. Apart from the
+/// first, they are on machines for which `may_ask` is true.
 std::vector<WorkerId> whom_to_ask(const Roster& roster, WorkerId self,
-                                  const wire::LedgerRecord& record) {
+                                  const wire::LedgerRecord& record,
+                                  const std::vector<bool>& may_ask) {
   const std::optional<WorkerId> parent = roster.parent(self);
   if (!parent && roster.machines() == 1) return {};
   std::vector asked{parent ? *parent : roster.members_on(roster.machines_to_ask(0)[0]).front().id};
-  if (roster.place_on_machine(self) != 0 || !needs_quorums(record)) return asked;
+  if (!needs_quorums(record)) return asked;
   // A disk is not put back under a running worker, so every member counts as marked.
   const Quorums quorums(machines_of_members(record));
   MachineNames machines{roster.machine_name(self), roster.machine_name(asked.front())};
   for (const int machine : roster.machines_to_ask(roster.member(self).machine)) {
     if (quorums.is_quorum(machines, machines)) break;
+    if (!may_ask[machine]) continue;
     const WorkerId worker = roster.members_on(machine).front().id;
     if (machines.insert(roster.machine_name(worker)).second) asked.push_back(worker);
   }
   return asked;
 }
 
+/// By machine. The confirmers are the root's machine, those that the root asks, and those through
+/// which the news reaches them. They contain the root's quorum, so each finds a quorum among them.
+std::vector<bool> choose_confirmers(const Roster& roster, const wire::LedgerRecord& record) {
+  std::vector<bool> all(roster.machines(), true);
+  if (roster.machines() <= kFewMachines) return all;
+  std::vector<bool> is_confirmer(roster.machines());
+  for (const WorkerId asked : whom_to_ask(roster, roster.members().front().id, record, all)) {
+    for (std::optional worker = asked; worker; worker = roster.parent(*worker))
+      is_confirmer[roster.member(*worker).machine] = true;
+  }
+  return is_confirmer;
+}
+
 }  // namespace
 
-CommitConfirmation::CommitConfirmation(Context& context, Peers& peers, Store& store,
+CommitConfirmation::CommitConfirmation(Context& context, Peers& peers, Rounds& rounds, Store& store,
                                        const wire::LedgerRecord& record)
     : context_(context),
       peers_(peers),
+      rounds_(rounds),
       store_(store),
-      asked_(whom_to_ask(peers.roster(), peers.self(), record)) {}
+      has_confirmer_(choose_confirmers(peers.roster(), record)) {
+  if (is_confirmer(peers.self()))
+    asked_ = whom_to_ask(peers.roster(), peers.self(), record, has_confirmer_);
+}
+
+bool CommitConfirmation::is_confirmer(WorkerId worker) const {
+  const Roster& roster = peers_.roster();
+  return has_confirmer_[roster.member(worker).machine] && roster.place_on_machine(worker) == 0;
+}
+
+void CommitConfirmation::pass_on_commit() {
+  const bool is_confirmed = !is_confirmer(peers_.self());
+  rounds_.release([&](WorkerId child) { return is_confirmed || is_confirmer(child); });
+}
 
 Task<> CommitConfirmation::confirm() {
-  if (peers_.roster().place_on_machine(peers_.self()) != 0) co_return;
+  if (!is_confirmer(peers_.self())) co_return;
   TaskGroup steps(context_.loop);
   steps.spawn(record_locally());
   for (const WorkerId worker : asked_) steps.spawn(ask(worker));
   co_await steps.wait();
+  rounds_.release([](WorkerId) { return true; });
 }
 
 Task<> CommitConfirmation::record_locally() {

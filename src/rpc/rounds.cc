@@ -1,6 +1,20 @@
 #include "rpc/rounds.h"
 
 namespace epocharray {
+namespace {
+
+/// Removes and returns the calls from the chosen workers. Both lists keep their order.
+std::vector<Incoming> take_if(std::vector<Incoming>& calls,
+                              const std::function<bool(WorkerId)>& is_chosen) {
+  std::vector<Incoming> chosen;
+  for (Incoming& call : std::exchange(calls, {})) {
+    std::vector<Incoming>& list = is_chosen(call.from()) ? chosen : calls;
+    list.push_back(std::move(call));
+  }
+  return chosen;
+}
+
+}  // namespace
 
 Rounds::Rounds(Context& context, Peers& peers)
     : context_(context),
@@ -43,25 +57,21 @@ Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
 void Rounds::answer_children(wire::Round::Kind kind, const Payload& decision) {
   std::vector<Incoming> calls = std::exchange(arrived_[kind], {});
   EA_CHECK(calls.size() >= children_.size());  // A round decides nothing without every worker.
-  std::vector<Incoming> local;
-  for (Incoming& call : calls) {
-    if (peers_.roster().same_machine(call.from(), peers_.self())) {
-      local.push_back(std::move(call));
-    } else {
-      call.reply({}, decision);
-    }
-  }
+  const auto is_local = [&](WorkerId child) {
+    return peers_.roster().same_machine(child, peers_.self());
+  };
+  for (Incoming& call : take_if(calls, is_local)) calls.push_back(std::move(call));
   if (kind == wire::Round::PREPARE) {
     EA_CHECK(held_.empty());
-    held_ = std::move(local);
+    held_ = std::move(calls);
     held_decision_ = decision;
   } else {
-    for (Incoming& call : local) call.reply({}, decision);
+    for (Incoming& call : calls) call.reply({}, decision);
   }
 }
 
-void Rounds::release_own_machine() {
-  for (Incoming& call : std::exchange(held_, {})) call.reply({}, held_decision_);
+void Rounds::release(const std::function<bool(WorkerId)>& is_due) {
+  for (Incoming& call : take_if(held_, is_due)) call.reply({}, held_decision_);
 }
 
 }  // namespace epocharray

@@ -20,7 +20,7 @@ class Rounds {
 
   /// Merges the parts of all workers on the way up the tree. The root then calls `decide`, which
   /// may change the merged part, and every worker gets the result. That of a PREPARE round reaches
-  /// the children on this machine only with `release_own_machine`.
+  /// the children only with `release`.
   template <class Part>
   Task<Part> exchange(wire::Round::Kind kind, Part part, std::function<void(Part&, Part)> merge,
                       std::function<Task<>(Part&)> decide) {
@@ -38,7 +38,8 @@ class Rounds {
     co_return wire::parse<Part>(payload.bytes.view());
   }
 
-  void release_own_machine();
+  /// Answers those of the waiting children for which `is_due` is true.
+  void release(const std::function<bool(WorkerId)>& is_due);
 
  private:
   Task<Payload> part_of(wire::Round::Kind kind, size_t arrival);
@@ -50,7 +51,7 @@ class Rounds {
   const std::optional<WorkerId> parent_;
   const std::vector<WorkerId> children_;
   std::array<std::vector<Incoming>, wire::Round::Kind_ARRAYSIZE> arrived_;
-  std::vector<Incoming> held_;  // For `release_own_machine`, which answers with `held_decision_`.
+  std::vector<Incoming> held_;  // For `release`, which answers with `held_decision_`.
   Payload held_decision_;
   uint64_t link_bytes_ = 0;
   Signal arrival_;

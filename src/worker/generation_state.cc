@@ -40,7 +40,7 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
       rounds_(context, peers_),
       steps_(context, ledger, peers_, rounds_, durable_state, down_replicas,
              observer_.sync_observer),
-      confirmation_(context, peers_, durable_state.store(), ledger.record()),
+      confirmation_(context, peers_, rounds_, durable_state.store(), ledger.record()),
       checkpoint_member_{context, peers_, durable_state, checkpoints},
       checkups_(context, peers_, durable_state.store(), ward,
                 {.is_syncing = [this] { return is_syncing_; },
@@ -354,6 +354,7 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   end_step(Counter::sync_prepare_us);
   co_await checkpointer_.before_commit(changes);
   co_await steps_.commit(map_digest);
+  confirmation_.pass_on_commit();
   end_step(Counter::sync_commit_us);
   // The layout then stays in use. If it names extents that are gone, a view change must renew it.
   const bool is_layout_stale =
@@ -361,7 +362,6 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   apply_commit(changes, map_digest);
   drained_.reset();
   co_await confirmation_.confirm();
-  rounds_.release_own_machine();
   end_step(Counter::sync_confirm_us);
   durable_state_.note_confirmed();
   checkpointer_.after_confirmation();

@@ -25,8 +25,10 @@ def test_a_sync_keeps_to_its_fsyncs_and_ledger_calls(start, machines):
                     "--blocks", 5000, "--syncs", 100, *PATIENT).succeeds().result()
     assert figures["ok"]
     assert 1 <= figures["ledger_calls_per_sync"] <= 1.5
-    # Each machine records the prepare once and the commit twice. Two store the changed block.
-    assert machines <= figures["fsyncs_per_sync"] <= 3 * machines + 3
+    # Each machine records the prepare, and two store the changed block. A confirmer records the
+    # commit twice. Another machine does so once, and only if the next prepare is late.
+    confirmers = machines if machines <= 4 else 2
+    assert machines <= figures["fsyncs_per_sync"] <= 2 * machines + confirmers + 3
 
 
 @pytest.mark.parametrize("count", [4, 12])

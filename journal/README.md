@@ -51,6 +51,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [sick-machines.md](sick-machines.md) | Telling a sick machine from a busy one, and taking it out |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
 | [short-sync.md](short-sync.md) | Fewer fsyncs and round trips in a sync |
+| [growth-of-a-sync.md](growth-of-a-sync.md) | Why a sync takes longer on 100 machines than on 8, and a commit that a few machines confirm for all |
 | [relays.md](relays.md) | One registration for each host, and lists of members that come down a tree |
 | [reach-of-the-ledger.md](reach-of-the-ledger.md) | Finding a host that is cut off from the ledger, without a read by every host in every sync |
 | [scrubbing.md](scrubbing.md) | Finding damage before the other copy is needed |

@@ -10,6 +10,9 @@ import tempfile
 
 import numpy as np
 import pytest
+from scipy.sparse import csr_matrix
+from scipy.sparse.csgraph import connected_components, minimum_spanning_tree
+from scipy.spatial import Delaunay
 
 from harness import BUILD, ROOT, settings_of
 
@@ -299,6 +302,29 @@ def test_a_shuffle_needs_neither_trees_nor_file_formats(start, shell, programs):
     assert loaded_by(shell, programs / "histogram") == CORE_LIBRARIES | {"libepocharray_dataflow"}
     job = start("run", *CLUSTER, "--", programs / "histogram").succeeds()
     assert f"the commonest key occurs {np.bincount(np.arange(10**6) ** 2 % 1000).max()} times" in job.stdout
+
+
+@pytest.mark.parametrize("shape", ["clumps", "lattice"])
+def test_the_spanning_tree_is_the_shortest(folder, shell, programs, shape):
+    """In a plane it lies among Delaunay's edges. A lattice has ties everywhere, and here duplicates."""
+    random = np.random.default_rng(1)
+    if shape == "clumps":
+        points = random.choice(random.random((30, 2)), 70_000) + random.normal(0, 0.01, (70_000, 2))
+        starts, others = Delaunay(points).vertex_neighbor_vertices
+        lengths = np.linalg.norm(points.repeat(np.diff(starts), axis=0) - points[others], axis=1)
+        shortest = minimum_spanning_tree(csr_matrix((lengths, others, starts))).sum()
+    else:
+        points = random.permutation(np.indices((12, 12, 12)).reshape(3, -1).T.repeat(2, axis=0) * 1.0)
+        shortest = 12**3 - 1
+    np.save(folder / "points.npy", points)
+    shell(f"epocharray run --workers 2 --threads 1 --cache 16MiB --dir store -- {programs}/spanning_tree "
+          "points.npy edges.npy", folder)
+    edges = np.load(folder / "edges.npy")
+    ends = edges["row"].astype(int), edges["other_row"].astype(int)
+    assert np.allclose(edges["length"], np.linalg.norm(points[ends[0]] - points[ends[1]], axis=1))
+    assert connected_components(csr_matrix((np.ones(len(edges)), ends), (len(points),) * 2))[0] == 1
+    assert np.count_nonzero(ends[0] != ends[1]) == len(points) - 1
+    assert edges["length"].sum() == pytest.approx(shortest, rel=1e-11)
 
 
 def test_python_loads_the_file_formats_only_when_it_uses_a_file(folder, shell):

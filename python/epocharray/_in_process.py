@@ -17,6 +17,8 @@ _OF_REFERENCE = {"reference", "reference_position", "reference_sky", "reference_
 # A call with any other option, such as `workers`, goes to the command.
 OPTIONS = {"knn": {*_OF_POINTS, *_OF_REFERENCE, "k", "kth_only"},
            "match": {*_OF_POINTS, *_OF_REFERENCE, "radius"},
+           "pairs": {*_OF_POINTS, *_OF_REFERENCE, "edges", "log_bins", "weight",
+                     "reference_weight"},
            "fof": {*_OF_POINTS, "link", "min_members", "velocity", "mass"},
            "tree": _OF_POINTS}
 

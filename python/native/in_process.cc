@@ -67,6 +67,9 @@ HeldInput hold(const std::string& name, const std::string& descr, const std::str
   return {.table = std::make_shared<NumPyTable>(name, descr, annotations, arrays)};
 }
 
+const HeldInput& for_python(const HeldInput& tree) { return tree; }
+py::dict for_python(const PairTotals& totals) { return figures_of(totals); }
+
 /// `make_table(descr, annotations, bytes)` must return an array that outlives the call.
 template <class Task, class Result>
 auto in_process(Task (*parse)(Options&), Result (*run)(const Process&, const Task&)) {
@@ -84,7 +87,7 @@ auto in_process(Task (*parse)(Options&), Result (*run)(const Process&, const Tas
     } else {
       Result result;
       run_on_threads(threads, [&](Threads& pool) { result = run({pool, make}, task); });
-      return result;
+      return for_python(result);
     }
   };
 }
@@ -120,6 +123,7 @@ void bind_in_process(py::module_& module) {
   });
   module.def("knn_in_process", in_process(knn_task, run_knn))
       .def("match_in_process", in_process(match_task, run_match))
+      .def("pairs_in_process", in_process(pairs_task, run_pairs))
       .def("fof_in_process", in_process(fof_task, run_fof))
       .def("tree_in_process", in_process(tree_task, run_tree))
       .def("usable_cores", usable_cores)

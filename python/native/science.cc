@@ -28,18 +28,8 @@ py::dict match(Session& session, const py::dict& keywords) {
 
 py::dict pairs(Session& session, const py::dict& keywords) {
   Options options(keywords);
-  PairsTask task{.points = options.points(),
-                 .references = options.references(),
-                 .output = options.output(),
-                 .input = options.input()};
-  options.take("edges", task.edges);
-  std::optional<int> log_bins;
-  options.take("log_bins", log_bins);
-  options.finish();
-  if (log_bins) task.edges = logarithmic_edges(task.edges, *log_bins);
-  const auto [counts, weights] =
-      session.call([&](Job& job) { return run_pairs(job, task); }).totals;
-  return py::dict("counts"_a = weights.empty() ? py::cast(counts) : py::cast(weights));
+  const PairsTask task = pairs_task(options);
+  return figures_of(session.call([&](Job& job) { return run_pairs(job, task); }).totals);
 }
 
 py::dict fof(Session& session, const py::dict& keywords) {
@@ -118,6 +108,24 @@ MatchTask match_task(Options& options) {
   options.take("radius", task.radius);
   options.finish();
   return task;
+}
+
+PairsTask pairs_task(Options& options) {
+  PairsTask task{.points = options.points(),
+                 .references = options.references(),
+                 .output = options.output(),
+                 .input = options.input()};
+  options.take("edges", task.edges);
+  std::optional<int> log_bins;
+  options.take("log_bins", log_bins);
+  options.finish();
+  if (log_bins) task.edges = logarithmic_edges(task.edges, *log_bins);
+  return task;
+}
+
+py::dict figures_of(const PairTotals& totals) {
+  const auto& [counts, weights] = totals;
+  return py::dict("counts"_a = weights.empty() ? py::cast(counts) : py::cast(weights));
 }
 
 FofTask fof_task(Options& options) {

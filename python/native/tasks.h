@@ -11,7 +11,10 @@ namespace epocharray::python {
 trees::KnnTask knn_task(Options& options);
 trees::TreeTask tree_task(Options& options);
 trees::MatchTask match_task(Options& options);
+trees::PairsTask pairs_task(Options& options);
 trees::FofTask fof_task(Options& options);
+
+py::dict figures_of(const trees::PairTotals& totals);
 
 void bind_in_process(py::module_& module);
 void bind_neighbours(py::module_& module);

@@ -444,6 +444,8 @@ for first in [(), (job,)]:
     group, catalogue = map(fetch, ea.fof(*first, points, 1, box=10))
     assert list(group["group"] if first else group) == [0, 1, 0]
     assert np.allclose(catalogue["centre"][:, 0], [9.9, 5])
+np.save("points.npy", points)
+assert list(ea.pairs("points.npy", [0, 1, 5], box=10)) == [1, 2]  # The command, beside a job.
 
 before = list(job)
 saved = ea.tree(job, points, "saved", box=10)

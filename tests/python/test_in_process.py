@@ -78,6 +78,10 @@ CALLS = {
     "matches in one set": ("match", HARD, {"radius": 0.01, "box": [1, 1, 2]}),
     "matches on the sky": ("match", STARS.galactic, {"reference": STARS[::2], "radius": 200 * u.arcmin}),
     "no matches": ("match", OTHERS, {"reference": POINTS[:0], "radius": 1}),
+    "pairs": ("pairs", HARD, {"edges": [0, 1e-3, 1 / 16, 0.07], "box": 1}),
+    "weighted pairs": ("pairs", OTHERS, {"edges": [0.01, 2], "log_bins": 4, "reference": HARD,
+                                         "weight": np.arange(70), "reference_weight": np.arange(len(HARD)) % 9 - 3}),
+    "pairs on the sky": ("pairs", STARS, {"edges": [1, 10, 180] * u.deg}),
     "groups": ("fof", BODIES, {"link": 20 * u.kpc, "box": 1 * u.Mpc}),
     "large groups": ("fof", SPOILT, {"link": 0.06, "min_members": 5, "skip_bad": True, "mass": 2}),
 }
@@ -94,6 +98,7 @@ def test_a_search_gives_what_the_command_gives(name, points, options, capsys):
 @pytest.mark.parametrize("name, points, options", [
     ("knn", SPOILT, {}), ("knn", POINTS[:5], {}), ("knn", STARS, {"box": 1}),
     ("match", POINTS, {"reference": STARS, "radius": 1}), ("match", POINTS, {"radius": 1 * u.pc}),
+    ("pairs", POINTS, {"edges": [2, 1]}), ("pairs", POINTS, {"edges": [1, 2], "weight": "w"}),
     ("fof", POINTS, {"link": -1}), ("fof", POINTS, {"link": 1, "mass": -np.ones(3000)})])
 def test_a_search_refuses_in_the_commands_words(name, points, options):
     with pytest.raises(ea.UsageError) as ours:

@@ -29,15 +29,8 @@ class WeightSums final : public Summarizer {
   static void store(WeightSum weight, std::byte* out) { std::memcpy(out, &weight, sizeof weight); }
 };
 
-template <class P>
-void count_batch(const Batch& batch, const Tree& references, const TileKernels& kernels,
-                 std::span<const double> limits, std::optional<std::uint64_t> own_first,
-                 std::span<Sum> sums) {
-  StoredTreeReader sources(references, /*with_summaries=*/CountRule<P>::kWeighted);
-  CountRule<P> rule(batch.nodes, batch.points, references.space, kernels, limits, own_first);
-  Traversal().run(batch.nodes, sources, rule);
-  for (std::size_t bin = 0; bin < sums.size(); ++bin) sums[bin] += rule.sums()[bin];
-}
+/// It overflows before the high part does.
+double low_part(const Sum& sum) { return std::isfinite(sum.weight_low) ? sum.weight_low : 0; }
 
 void contribute(const Phase& phase, std::span<const Sum> sums, bool weighted) {
   std::vector<std::int64_t> pairs;
@@ -45,7 +38,7 @@ void contribute(const Phase& phase, std::span<const Sum> sums, bool weighted) {
   for (const Sum& sum : sums) {
     pairs.push_back(sum.pairs);
     high.push_back(sum.weight);
-    low.push_back(std::isfinite(sum.weight_low) ? sum.weight_low : 0);  // It overflows first.
+    low.push_back(low_part(sum));
   }
   phase.reduce("pairs", Reduce::sum, pairs);
   phase.reduce("rough", Reduce::sum, std::vector<double>(pairs.begin(), pairs.end()));
@@ -61,19 +54,18 @@ PairTotals count(Job& job, const Tree& queries, const Tree& references, const Pa
   if (bins.weighted && references.nodes.summary_bytes() != weight_sums().summary_bytes()) {
     throw UsageError(fmt::format("the tree '{}' was built without weight_sums", references.name));
   }
-  const std::vector<double> limits = limits_below(bins.edges);
-  const auto kernels = TileKernels::make(references.space);
-  const auto count_one = bins.weighted ? count_batch<Point> : count_batch<SourcePoint>;
+  const PairCounter counter(references.space, bins);
 
   // The sums go to an array, because the results of every save would stay in memory.
-  const std::size_t count = bins.edges.size() - 1;
+  const std::size_t count = counter.bins();
   const std::uint64_t items = queries.layout.items();
   const auto of_items = fresh_array<Sum>(job, queries.name + ".pair_sums", items * count);
   sweep_items(job, "count pairs of " + queries.name, queries, [&](const SweepItem& item) {
     std::vector<Sum> sums(count);
     item.for_each_batch([&](const Batch& batch) {
-      count_one(batch, references, *kernels, limits,
-                within_one_set ? std::optional(batch.first) : std::nullopt, sums);
+      StoredTreeReader sources(references, /*with_summaries=*/bins.weighted);
+      counter.add(batch.nodes, batch.points,
+                  within_one_set ? std::optional(batch.first) : std::nullopt, sources, sums);
     });
     of_items.put(item.index * count, sums);
   });
@@ -112,6 +104,33 @@ void PairBins::check(bool may_repeat) const {
     throw UsageError(fmt::format("the edges must ascend from 0 or more, but {} is followed by {}",
                                  edges[i - 1], edges[i]));
   }
+}
+
+PairCounter::PairCounter(const Space& space, const PairBins& bins)
+    : limits_(limits_below(bins.edges)),
+      kernels_(TileKernels::make(space)),
+      weighted_(bins.weighted) {}
+
+void PairCounter::add(std::span<const Node> nodes, std::span<const Point> points,
+                      std::optional<std::uint64_t> own_first, TreeReader& sources,
+                      std::span<Sum> sums) const {
+  const auto run = [&]<class P>() {
+    CountRule<P> rule(nodes, points, sources.space(), *kernels_, limits_, own_first);
+    Traversal().run(nodes, sources, rule);
+    for (std::size_t bin = 0; bin < sums.size(); ++bin) sums[bin] += rule.sums()[bin];
+  };
+  weighted_ ? run.operator()<Point>() : run.operator()<SourcePoint>();
+}
+
+PairTotals PairCounter::total(std::span<const std::vector<Sum>> parts) const {
+  PairTotals totals;
+  for (std::size_t bin = 0; bin < bins(); ++bin) {
+    Sum sum;
+    for (const std::vector<Sum>& part : parts) sum += part[bin];
+    totals.pairs.push_back(sum.pairs);
+    if (weighted_) totals.weights.push_back(sum.weight + low_part(sum));
+  }
+  return totals;
 }
 
 PairTotals count_pairs(Job& job, const Tree& queries, const Tree& references,

@@ -29,6 +29,26 @@ struct PairTotals {
   std::vector<double> weights;      ///< Empty unless they were asked for.
 };
 
+/// Counts the pairs of some points in memory with those of any tree. It needs no job. Thread-safe.
+class PairCounter {
+ public:
+  using Sum = TileKernels::Sum;
+
+  PairCounter(const Space& space, const PairBins& bins);
+
+  std::size_t bins() const { return limits_.size() - 1; }
+  /// Adds to `sums`, which has one for each bin. Give `own_first` if the points are those of the
+  /// source tree from that index on. Each is then paired only with the points before it.
+  void add(std::span<const Node> nodes, std::span<const Point> points,
+           std::optional<std::uint64_t> own_first, TreeReader& sources, std::span<Sum> sums) const;
+  PairTotals total(std::span<const std::vector<Sum>> parts) const;
+
+ private:
+  std::vector<double> limits_;
+  std::unique_ptr<const TileKernels> kernels_;
+  bool weighted_;
+};
+
 /// Collective: a sweep. The pairs of one point of `queries` and one of `references`.
 PairTotals count_pairs(Job& job, const Tree& queries, const Tree& references, const PairBins& bins);
 /// The pairs of two different points of the tree, each pair once.

@@ -45,6 +45,20 @@ void find_neighbours(Threads& threads, const ResidentTree& queries, const Reside
   });
 }
 
+PairTotals count_pairs(Threads& threads, const ResidentTree& queries,
+                       const ResidentTree* references, const PairBins& bins) {
+  const ResidentTree& sources = references ? *references : queries;
+  EA_CHECK(queries.space() == sources.space());
+  const PairCounter counter(sources.space(), bins);
+  std::vector sums(threads.count(), std::vector<PairCounter::Sum>(counter.bins()));
+  const auto count = [&](std::size_t, const Subtree& batch, int thread) {
+    counter.add(batch.nodes, batch.points, references ? std::nullopt : std::optional(batch.first),
+                *sources.reader(threads), sums[thread]);
+  };
+  queries.for_each(threads, queries.cut(batch_points(threads, queries)), count);
+  return counter.total(sums);
+}
+
 ResidentMatches::ResidentMatches(Threads& threads, const ResidentTree& queries,
                                  const ResidentTree* references, double radius)
     : threads_(threads),

@@ -4,6 +4,7 @@
 
 #include "trees/fof/fof.h"
 #include "trees/knn/search.h"
+#include "trees/pairs/counts.h"
 #include "trees/pairs/match_rule.h"
 #include "trees/resident/resident_tree.h"
 
@@ -16,6 +17,10 @@ TreeShape shape_for_queries(TreeShape shape, std::uint64_t queries, std::uint64_
 void find_neighbours(Threads& threads, const ResidentTree& queries, const ResidentTree& references,
                      const SearchSettings& settings,
                      const std::function<void(std::span<const Point>, NeighbourSearch&)>& sink);
+
+/// Without `references`, each pair of two different points counts once.
+PairTotals count_pairs(Threads& threads, const ResidentTree& queries,
+                       const ResidentTree* references, const PairBins& bins);
 
 /// Like Matches.
 class ResidentMatches {

@@ -21,6 +21,7 @@ struct Process {
 void run_knn(const Process& process, const KnnTask& task);
 void run_match(const Process& process, const MatchTask& task);
 void run_fof(const Process& process, const FofTask& task);
+PairTotals run_pairs(const Process& process, const PairsTask& task);
 /// Later tasks treat the result as they would a saved tree.
 HeldInput run_tree(const Process& process, const TreeTask& task);
 

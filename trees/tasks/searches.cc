@@ -161,6 +161,20 @@ std::optional<std::uint64_t> write_matches(Job& job, const MatchTask& task,
   return matches.size();
 }
 
+PairBins bins_in_tree(const PairsTask& task, const OpenedInputs& inputs) {
+  PairBins bins{task.edges};
+  const Distances distances(inputs);
+  // Edges that differ may round to one length, above all the chords of angles near 180 degrees.
+  for (double last = 0; double& edge : bins.edges)
+    last = edge = std::max(distances.edge_in_tree(edge), last);
+  bins.weighted = inputs.points().has_weights();
+  return bins;
+}
+
+TreeShape shape_with_weights(const PointDecoder& input) {
+  return {kSearchTreeShape.leaf_points, input.has_weights() ? &weight_sums() : nullptr};
+}
+
 TreeRecipe recipe_of(const OpenedInputs& inputs) {
   const PointDecoder& input = inputs.points();
   return {inputs.origins[0].columns,     inputs.options.box,   inputs.options.open,
@@ -230,14 +244,10 @@ std::vector<double> logarithmic_edges(const std::vector<double>& ends, int bins)
 }
 
 PairsOutcome run_pairs(Job& job, const PairsTask& task) {
-  PairBins bins{task.edges};
-  bins.check();
+  PairBins{task.edges}.check();
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
   const Distances distances(inputs);
-  // Edges that differ may round to one length, above all the chords of angles near 180 degrees.
-  for (double last = 0; double& edge : bins.edges)
-    last = edge = std::max(distances.edge_in_tree(edge), last);
-  bins.weighted = inputs.points().has_weights();
+  const PairBins bins = bins_in_tree(task, inputs);
   for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,
              fmt::format("pairs of '{}' and '{}' into '{}' (edges {})", task.points.name,
@@ -245,8 +255,7 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
              inputs.explanation, task.input.explain);
   if (!task.output.name.empty()) check_writable(job, task.output);
 
-  const InputTrees trees(job, "_pairs", inputs,
-                         {kSearchTreeShape.leaf_points, bins.weighted ? &weight_sums() : nullptr});
+  const InputTrees trees(job, "_pairs", inputs, shape_with_weights(inputs.points()));
   const PairTotals totals = trees.has_references()
                                 ? count_pairs(job, trees.points(), trees.references(), bins)
                                 : count_pairs(job, trees.points(), bins);
@@ -269,9 +278,7 @@ TreeOutcome run_tree(Job& job, const TreeTask& task) {
   const PointDecoder& input = inputs.points();
   begin_task(job, fmt::format("a tree of '{}' called '{}'", task.points.name, task.name),
              inputs.explanation, task.input.explain);
-  const Tree tree =
-      build_tree(job, load_points(job, stem, input),
-                 {kSearchTreeShape.leaf_points, input.has_weights() ? &weight_sums() : nullptr});
+  const Tree tree = build_tree(job, load_points(job, stem, input), shape_with_weights(input));
   save_tree(job, task.name, tree, input.shared_table(), recipe_of(inputs));
   return {tree.layout.points, *inputs.skipped_rows};
 }
@@ -313,6 +320,15 @@ void run_match(const Process& process, const MatchTask& task) {
   };
   matches.list(std::bind_front(&Distances::for_user, &distances),
                [&](std::uint64_t first, auto some) { write_rows(first, some, copy); });
+}
+
+PairTotals run_pairs(const Process& process, const PairsTask& task) {
+  PairBins{task.edges}.check();
+  const OpenedInputs inputs = open_inputs(task.points, task.references, task.input);
+  const ResidentTrees trees(process.threads, inputs, shape_with_weights(inputs.points()));
+  return count_pairs(process.threads, trees.points(),
+                     trees.has_references() ? &trees.references() : nullptr,
+                     bins_in_tree(task, inputs));
 }
 
 HeldInput run_tree(const Process& process, const TreeTask& task) {

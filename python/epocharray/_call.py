@@ -46,9 +46,9 @@ class ResidentTree(NamedTuple):
 class Call(contextlib.ExitStack):
     """One science call. Its results can be fetched until its `with` block ends.
 
-    `options` are named as the command's options are. With a job they are passed to the function of the
-    same name in `_science`. Without one, a search of points in memory runs in this process if it can,
-    and all else goes to the command. Only `job`, `quiet` and `table` are used here.
+    `options` are named as the command's options are. With a job they are passed to the function of
+    the same name in `_science`. Without one, a search of points in memory runs in this process if
+    it can, and all else goes to the command. Only `job`, `quiet` and `table` are used here.
     """
 
     def __init__(self, command: str, points: Any, options: Mapping[str, Any]) -> None:
@@ -104,8 +104,8 @@ class Call(contextlib.ExitStack):
         self._check_is_for_resident_tree()
         rows = self._take_inputs()
         points = rows["input"]
-        if not _in_process.has_room(points.count):
-            raise UsageError(f"{points.count} points are too many for a tree in this host's memory: "
+        if not _in_process.has_room(points.count, more_bytes=points.count * points.dtype.itemsize):
+            raise UsageError(f"{points.count} points are too many for a tree in memory: "
                              "give a job first, as in Tree(ea.join(), points)")
         points.columns = {name: values.copy() for name, values in points.columns.items()}
         return ResidentTree(self._run_in_process(rows)), points
@@ -137,8 +137,8 @@ class Call(contextlib.ExitStack):
             return None
         try:
             return self._run_in_process(rows) or {}
-        except (TypeError, MemoryError):  # The command reads texts such as "1arcsec", and has disks.
-            return None
+        except (TypeError, MemoryError):
+            return None  # The command reads texts such as "1arcsec", and has disks.
 
     def _check_is_for_resident_tree(self) -> None:
         if self.job is not None or self.output:

@@ -37,7 +37,7 @@ def run(command: str, options: Mapping[str, Any], folder: str,
 def import_file(path: str, array: str, folder: str) -> str:
     """Makes a store within the folder, and returns its path."""
     if "EPOCHARRAY_WORKER" in os.environ:
-        raise UsageError(f"under `epocharray run`, reading {path} needs the job as the first argument")
+        raise UsageError(f"under `epocharray run`, a Tree of {path} needs the job first")
     store = os.path.join(folder, "store")
     _execute(["import", "--unchecked", "--workers=1", f"--dir={store}", "--", path, array], folder,
              say=lambda _: None, reword=str)

@@ -23,9 +23,9 @@ OPTIONS = {"knn": {*_OF_POINTS, *_OF_REFERENCE, "k", "kth_only"},
            "tree": _OF_POINTS}
 
 
-def has_room(points: int) -> bool:
+def has_room(points: int, more_bytes: int = 0) -> bool:
     """Half of the memory is left for the result, and for what else the process holds."""
-    return points <= min(MOST_POINTS, _memory_bytes() // 2 // BYTES_PER_POINT)
+    return points <= MOST_POINTS and points * BYTES_PER_POINT + more_bytes <= _memory_bytes() // 2
 
 
 def run(command: str, options: Mapping[str, Any]) -> tuple[Any, list[_tables.RawTable]]:

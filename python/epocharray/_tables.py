@@ -14,7 +14,7 @@ import numpy as np
 from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
-from . import _coordinates, _units
+from . import _arrow, _coordinates, _units
 from .errors import UsageError
 
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
@@ -117,7 +117,8 @@ class Rows:
 
     def __init__(self, table: Any, keeps_text: bool = False, named: Sequence[str] = ()) -> None:
         self.columns: dict[str, Any] = {}
-        self.annotations = _header_in(getattr(table, "meta", {}))
+        meta = _arrow.meta_of(table) if _arrow.is_table(table) else getattr(table, "meta", {})
+        self.annotations = _header_in(meta)
         self.given_units: dict[str, Any] = {}
         self._keeps_text = keeps_text
         columns = {str(name): column for name, column in _columns_of(table).items()}
@@ -291,6 +292,9 @@ def with_single_point_as_row(table: Any) -> Any:
 def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given
+    if _arrow.is_column(given):
+        values, nulls = _arrow.split(given)
+        return Column(values, None, nulls)
     if isinstance(given, (list, tuple)) and (_holds_arrays(given) or _units.has_unit(given)):
         # np.ma.masked is a float, and would change the type of the whole column.
         sample = _as_column(next((item for item in given if item is not np.ma.masked), 0.0))
@@ -313,7 +317,8 @@ def _as_column(given: Any) -> Column:
 def _to_give_back(given: Any, column: Column) -> Any:
     """The user's own object, unless that is a list, which would lose its items' masks."""
     if given is column:
-        return column.values
+        is_masked = _hides_any(column.mask)
+        return np.ma.array(column.values, mask=column.mask) if is_masked else column.values
     if not (isinstance(given, (list, tuple)) and _hides_any(column.mask)):
         return given
     if column.unit is None:
@@ -362,6 +367,9 @@ def _unused_null(values: NDArray[Any], mask: NDArray[Any]) -> Any:
 def _columns_of(table: Any) -> Mapping[Any, Any]:
     if isinstance(table, Mapping):
         return table
+    if _arrow.is_table(table):
+        return {name: _as_column(column)._replace(unit=unit)
+                for name, column, unit in _arrow.columns_of(table)}
     if hasattr(table, "colnames"):
         return {name: table[name] for name in table.colnames}
     if _coordinates.are_coordinates(table):

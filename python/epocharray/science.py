@@ -1,12 +1,12 @@
 """Neighbours, matches, pair counts, groups and gravity. docs/python.md has examples.
 
 The points are a file's name, N x 3 or N x 2 numbers, a structured array, a dict of arrays, a
-DataFrame, an astropy Table or SkyCoord, or an Array of the store. With a reference, either may be a
-single point, which counts as a table of one row.
+DataFrame, an Arrow table, an astropy Table or SkyCoord, or an Array of the store. With a reference,
+either may be a single point, which counts as a table of one row.
 
-Without a job, a call runs on all cores of this host: a search of points in memory in this very process,
-if there is room. It returns a structured array, or a QTable with units if it was given something of
-astropy's. The bodies of a snapshot are a QTable too.
+Without a job, a call runs on all cores of this host: a search of points in memory in this very
+process, if there is room. It returns a structured array, or a QTable with units if it was given
+something of astropy's. The bodies of a snapshot are a QTable too.
 
 With a job as its first argument, a call is collective. It runs on that job's workers between phases,
 and leaves its result in the store, as an Array.
@@ -24,8 +24,8 @@ skip_bad    Leave out rows whose coordinates are masked or impossible, instead o
 table       Whether to return a QTable, whatever was given.
 quiet       Don't say on stderr which columns and units are used.
 workers, threads, cache, dir
-            Only without a job: the shape of the cluster, and where its store is. With any of these but
-            `threads`, a call starts a cluster however few the points are.
+            Only without a job: the shape of the cluster, and where its store is. With any of these
+            but `threads`, a call starts a cluster however few the points are.
 
 For points in memory, `velocity`, `mass` and `weight` may be arrays instead of names. Lengths and angles
 may have units of astropy, unyt or pint if the points have units, and so may times and G for points

@@ -50,8 +50,8 @@ class Tree:
     """`Tree(points, box=100)` is in this process's memory. Any number of threads may search it.
 
     `Tree(job, points, name="stars")` is saved in the job's store, and so may be larger than memory.
-    Making it, `knn` and `match` are then collective, and called between phases. `Tree(job, "stars")`
-    opens a saved tree.
+    Making it, `knn` and `match` are then collective, and called between phases.
+    `Tree(job, "stars")` opens a saved tree.
 
     The points and options are those of help(epocharray.science). The tree has its own copy of the
     table, and its options are the defaults of its searches.
@@ -185,7 +185,7 @@ def _read_file(path: str) -> NDArray[Any]:
     with tempfile.TemporaryDirectory(prefix="epocharray-") as folder:
         with store.open(_command.import_file(path, "table", folder)) as saved:
             table = saved["table"]
-            if not _in_process.has_room(len(table) + 2 * table.nbytes // _in_process.BYTES_PER_POINT):
+            if not _in_process.has_room(len(table), more_bytes=2 * table.nbytes):
                 raise UsageError(f"{path} is too large for a tree in memory: give a job first, "
                                  "as in Tree(ea.join(), path)")
             header = saved.attrs.get("table:header", {})

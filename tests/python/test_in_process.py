@@ -1,7 +1,7 @@
 """Searches in the caller's process, and ea.Tree. They must agree with the command in everything."""
+
 import json
 import os
-import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -26,12 +26,24 @@ RANDOM = np.random.default_rng(1)
 POINTS, OTHERS = RANDOM.random((3000, 3)), RANDOM.random((70, 3))
 STARS = SkyCoord(RANDOM.uniform(0, 360, 900), RANDOM.uniform(-80, 80, 900), unit="deg")
 # Enough for several buckets and parts: ties, duplicates, and a clump around the box's corner.
-HARD = RANDOM.permutation(np.concatenate([
-    RANDOM.random((24_000, 3)), RANDOM.normal(0, 0.05, (6000, 3)), np.full((300, 3), 0.5),
-    np.indices((16, 16, 16)).reshape(3, -1).T / 16]))
+HARD = RANDOM.permutation(
+    np.concatenate(
+        [
+            RANDOM.random((24_000, 3)),
+            RANDOM.normal(0, 0.05, (6000, 3)),
+            np.full((300, 3), 0.5),
+            np.indices((16, 16, 16)).reshape(3, -1).T / 16,
+        ]
+    )
+)
 SPOILT = np.where(np.arange(3000)[:, None] % 7 == 3, np.nan, POINTS)
-BODIES = QTable({"position": HARD * u.Mpc, "mass": RANDOM.uniform(1, 2, len(HARD)) * 1e42 * u.g,
-                 "velocity": RANDOM.normal(size=HARD.shape) * u.km / u.s})
+BODIES = QTable(
+    {
+        "position": HARD * u.Mpc,
+        "mass": RANDOM.uniform(1, 2, len(HARD)) * 1e42 * u.g,
+        "velocity": RANDOM.normal(size=HARD.shape) * u.km / u.s,
+    }
+)
 ENVIRONMENT = os.environ | {"PYTHONPATH": str(BUILD / "python")}
 
 
@@ -76,11 +88,24 @@ CALLS = {
     "bad rows": ("knn", SPOILT, {"skip_bad": True}),
     "sky": ("knn", STARS, {"k": 2}),
     "matches in one set": ("match", HARD, {"radius": 0.01, "box": [1, 1, 2]}),
-    "matches on the sky": ("match", STARS.galactic, {"reference": STARS[::2], "radius": 200 * u.arcmin}),
+    "matches on the sky": (
+        "match",
+        STARS.galactic,
+        {"reference": STARS[::2], "radius": 200 * u.arcmin},
+    ),
     "no matches": ("match", OTHERS, {"reference": POINTS[:0], "radius": 1}),
     "pairs": ("pairs", HARD, {"edges": [0, 1e-3, 1 / 16, 0.07], "box": 1}),
-    "weighted pairs": ("pairs", OTHERS, {"edges": [0.01, 2], "log_bins": 4, "reference": HARD,
-                                         "weight": np.arange(70), "reference_weight": np.arange(len(HARD)) % 9 - 3}),
+    "weighted pairs": (
+        "pairs",
+        OTHERS,
+        {
+            "edges": [0.01, 2],
+            "log_bins": 4,
+            "reference": HARD,
+            "weight": np.arange(70),
+            "reference_weight": np.arange(len(HARD)) % 9 - 3,
+        },
+    ),
     "pairs on the sky": ("pairs", STARS, {"edges": [1, 10, 180] * u.deg}),
     "groups": ("fof", BODIES, {"link": 20 * u.kpc, "box": 1 * u.Mpc}),
     "large groups": ("fof", SPOILT, {"link": 0.06, "min_members": 5, "skip_bad": True, "mass": 2}),
@@ -95,11 +120,20 @@ def test_a_search_gives_what_the_command_gives(name, points, options, capsys):
     assert said and set(said) <= set(capsys.readouterr().err.splitlines())
 
 
-@pytest.mark.parametrize("name, points, options", [
-    ("knn", SPOILT, {}), ("knn", POINTS[:5], {}), ("knn", STARS, {"box": 1}),
-    ("match", POINTS, {"reference": STARS, "radius": 1}), ("match", POINTS, {"radius": 1 * u.pc}),
-    ("pairs", POINTS, {"edges": [2, 1]}), ("pairs", POINTS, {"edges": [1, 2], "weight": "w"}),
-    ("fof", POINTS, {"link": -1}), ("fof", POINTS, {"link": 1, "mass": -np.ones(3000)})])
+@pytest.mark.parametrize(
+    "name, points, options",
+    [
+        ("knn", SPOILT, {}),
+        ("knn", POINTS[:5], {}),
+        ("knn", STARS, {"box": 1}),
+        ("match", POINTS, {"reference": STARS, "radius": 1}),
+        ("match", POINTS, {"radius": 1 * u.pc}),
+        ("pairs", POINTS, {"edges": [2, 1]}),
+        ("pairs", POINTS, {"edges": [1, 2], "weight": "w"}),
+        ("fof", POINTS, {"link": -1}),
+        ("fof", POINTS, {"link": 1, "mass": -np.ones(3000)}),
+    ],
+)
 def test_a_search_refuses_in_the_commands_words(name, points, options):
     with pytest.raises(ea.UsageError) as ours:
         here(getattr(ea, name), points, **options)
@@ -111,28 +145,34 @@ def test_a_search_refuses_in_the_commands_words(name, points, options):
 @pytest.mark.parametrize("link", [0, 0.02, 0.04])
 def test_groups_are_scipys_on_any_number_of_threads(link):
     first, second = cKDTree(HARD % 1, boxsize=1).query_pairs(link, output_type="ndarray").T
-    count, labels = connected_components(coo_matrix((np.ones(len(first)), (first, second)), (len(HARD),) * 2))
+    count, labels = connected_components(
+        coo_matrix((np.ones(len(first)), (first, second)), (len(HARD),) * 2)
+    )
     group, catalogue = here(ea.fof, HARD, link, box=1)
     assert len(catalogue) == count == len(set(zip(group, labels)))
     assert_array_equal(np.bincount(group), catalogue["members"])
     assert_array_equal(here(ea.fof, HARD, link, box=1, threads=1).catalogue, catalogue)
 
 
-@pytest.mark.parametrize("memory_bytes, k", [(1_000_000, 1), (2_000_000, 20)], ids=["points", "result"])
+@pytest.mark.parametrize(
+    "memory_bytes, k", [(1_000_000, 1), (2_000_000, 20)], ids=["points", "result"]
+)
 def test_what_does_not_fit_goes_to_the_command(monkeypatch, memory_bytes, k):
     expected = here(ea.knn, POINTS, k)
     monkeypatch.setattr("epocharray._in_process._memory_bytes", lambda: memory_bytes)
     commands, run = [], ea._command.run
-    monkeypatch.setattr("epocharray._command.run", lambda name, options, *rest:
-                        commands.append(name) or run(name, options | CLUSTER, *rest))
+    monkeypatch.setattr(
+        "epocharray._command.run",
+        lambda name, options, *rest: commands.append(name) or run(name, options | CLUSTER, *rest),
+    )
     assert_same(ea.knn(POINTS, k), expected)
     assert commands == ["knn"]
     with pytest.raises((ea.UsageError, MemoryError), match="give a job first|would take"):
         ea.Tree(POINTS).knn(k=k)
 
 
-# The search would take minutes, since it compares all pairs. The signal comes from a thread, which can
-# run only while the search has let go of the GIL.
+# The search would take minutes, since it compares all pairs. The signal comes from a thread, which
+# can run only while the search has let go of the GIL.
 INTERRUPTED = """
 import os, signal, threading, time
 import epocharray as ea, numpy as np
@@ -155,7 +195,10 @@ except KeyboardInterrupt:
 
 
 def test_ctrl_c_ends_a_search_and_the_next_one_works():
-    assert subprocess.check_output([sys.executable, "-c", INTERRUPTED], env=ENVIRONMENT, timeout=120) == b"5\n"
+    assert (
+        subprocess.check_output([sys.executable, "-c", INTERRUPTED], env=ENVIRONMENT, timeout=120)
+        == b"5\n"
+    )
 
 
 def test_a_tree_answers_as_the_calls_do_from_many_threads(capsys):
@@ -180,17 +223,21 @@ def test_a_trees_box_stays_in_its_own_unit():
 
 
 def test_a_tree_of_a_file_has_its_units_box_and_columns():
-    QTable({"position": POINTS * u.kpc, "age": np.arange(3000)}, meta={"BOXSIZE": 1.0}).write("stars.fits")
+    QTable({"position": POINTS * u.kpc, "age": np.arange(3000)}, meta={"BOXSIZE": 1.0}).write(
+        "stars.fits"
+    )
     tree = ea.Tree("stars.fits")
     assert_same(tree.knn(k=3), ea.knn(POINTS, 3, box=1))
-    batch, = tree.neighbours(radius=50 * u.pc, columns="age")
+    (batch,) = tree.neighbours(radius=50 * u.pc, columns="age")
     assert_array_equal(batch.columns["age"], batch.neighbours)
     assert len(batch.neighbours) == 2 * len(ea.match(POINTS, radius=0.05, box=1))
 
 
 def edges_of(batches):
     """Row, neighbour and distance, by row but otherwise in the batches' order."""
-    edges = np.concatenate([np.c_[batch.rows[batch.owners], batch.neighbours, batch.distances] for batch in batches])
+    edges = np.concatenate(
+        [np.c_[batch.rows[batch.owners], batch.neighbours, batch.distances] for batch in batches]
+    )
     return edges[np.argsort(edges[:, 0], kind="stable")]
 
 
@@ -198,7 +245,9 @@ def test_batches_have_each_point_once_and_a_bounded_size(monkeypatch):
     monkeypatch.setattr("epocharray.trees.NEIGHBOURS_PER_BATCH", 250)
     tree = ea.Tree(BODIES, box=1, threads=2)
     batches = list(tree.neighbours(radius=0.006, columns=["mass", "position"]))
-    assert_array_equal(np.sort(np.concatenate([batch.rows for batch in batches])), np.arange(len(HARD)))
+    assert_array_equal(
+        np.sort(np.concatenate([batch.rows for batch in batches])), np.arange(len(HARD))
+    )
     assert {len(batch.rows) for batch in batches if len(batch.neighbours) > 250} == {1}
     for batch in batches[::20]:
         assert_array_equal(batch.columns["mass"], BODIES["mass"].value[batch.neighbours])
@@ -212,20 +261,32 @@ def test_batches_have_each_point_once_and_a_bounded_size(monkeypatch):
 @pytest.mark.parametrize("points", [HARD, SPOILT, STARS], ids=["ties", "bad rows", "sky"])
 def test_batches_of_the_nearest(points):
     found = ea.knn(points, 5, skip_bad=True, table=False)
-    expected = np.c_[np.arange(len(points)).repeat(5), found["ids"].ravel(), found["distances"].ravel()]
-    assert_array_equal(edges_of(ea.Tree(points, skip_bad=True).neighbours(k=5)), expected[expected[:, 1] >= 0])
+    expected = np.c_[
+        np.arange(len(points)).repeat(5), found["ids"].ravel(), found["distances"].ravel()
+    ]
+    assert_array_equal(
+        edges_of(ea.Tree(points, skip_bad=True).neighbours(k=5)), expected[expected[:, 1] >= 0]
+    )
 
 
-@pytest.mark.parametrize("use, kind, words", [
-    (lambda tree: tree.neighbours(), TypeError, "either `radius` or `k`"),
-    (lambda tree: tree.neighbours(radius=-1), ea.UsageError, "`radius` can't be -1"),
-    (lambda tree: tree.neighbours(radius=1 * u.pc), ea.UsageError, "have no unit"),
-    (lambda tree: tree.neighbours(k=70), ea.UsageError, "needs at least 71 points"),
-    (lambda tree: tree.neighbours(k=0), ea.UsageError, "k must be from 1"),
-    (lambda tree: tree.neighbours(k=1, columns="age"), ea.UsageError, "no column 'age'"),
-    (lambda tree: tree.knn(output="out.h5"), TypeError, "no `output`"),
-    (lambda tree: tree.knn(workers=2), TypeError, "no option `workers`"),
-    (lambda tree: tree.knn(STARS), ea.UsageError, "of the points and the tree, one has directions")])
+@pytest.mark.parametrize(
+    "use, kind, words",
+    [
+        (lambda tree: tree.neighbours(), TypeError, "either `radius` or `k`"),
+        (lambda tree: tree.neighbours(radius=-1), ea.UsageError, "`radius` can't be -1"),
+        (lambda tree: tree.neighbours(radius=1 * u.pc), ea.UsageError, "have no unit"),
+        (lambda tree: tree.neighbours(k=70), ea.UsageError, "needs at least 71 points"),
+        (lambda tree: tree.neighbours(k=0), ea.UsageError, "k must be from 1"),
+        (lambda tree: tree.neighbours(k=1, columns="age"), ea.UsageError, "no column 'age'"),
+        (lambda tree: tree.knn(output="out.h5"), TypeError, "no `output`"),
+        (lambda tree: tree.knn(workers=2), TypeError, "no option `workers`"),
+        (
+            lambda tree: tree.knn(STARS),
+            ea.UsageError,
+            "of the points and the tree, one has directions",
+        ),
+    ],
+)
 def test_a_tree_says_what_is_wrong(use, kind, words):
     with pytest.raises(kind, match=words):
         use(ea.Tree(OTHERS))
@@ -261,12 +322,30 @@ def test_a_tree_in_a_job_answers_alike_although_a_worker_dies(folder):
     table.write("bodies.fits")
     np.save("others.npy", OTHERS)
     (folder / "program.py").write_text(IN_A_JOB)
-    subprocess.run([BUILD / "bin/epocharray", "run", "--workers=2", "--machines=2", "--threads=1", "--cache=16MiB",
-                    "--dir=store", "--", sys.executable, "program.py"], env=ENVIRONMENT, check=True, timeout=300)
+    subprocess.run(
+        [
+            BUILD / "bin/epocharray",
+            "run",
+            "--workers=2",
+            "--machines=2",
+            "--threads=1",
+            "--cache=16MiB",
+            "--dir=store",
+            "--",
+            sys.executable,
+            "program.py",
+        ],
+        env=ENVIRONMENT,
+        check=True,
+        timeout=300,
+    )
     assert (folder / "killed").exists()
     tree = ea.Tree(table, box=1, table=False)
     for name, reach in (("within", {"radius": 0.01}), ("nearest", {"k": 4})):
         for batch in tree.neighbours(**reach, columns="age"):
-            assert_array_equal(np.load(name + ".npy")[batch.rows], batch.sum(batch.columns["age"] * batch.distances))
+            assert_array_equal(
+                np.load(name + ".npy")[batch.rows],
+                batch.sum(batch.columns["age"] * batch.distances),
+            )
     assert_same(np.load("knn.npy"), tree.knn(OTHERS, 3))
     assert_same(np.load("match.npy"), tree.match(OTHERS, radius=0.05))

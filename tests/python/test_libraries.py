@@ -17,6 +17,7 @@ import unyt
 from astropy.coordinates import CartesianRepresentation, Galactic, SkyCoord
 from astropy.io import fits
 from astropy.table import QTable, Table
+from astropy.table.meta import get_yaml_from_table
 from astropy.time import TimeDelta
 from numpy.testing import assert_allclose, assert_array_equal
 
@@ -29,10 +30,11 @@ NEAREST = [1, 0, 1]
 SKY = SkyCoord([10, 10.1, 15], [0, 0, 0], unit="deg")
 OTHER_SKY = SKY[::-1]
 MAKERS = {"unyt": unyt.unyt_array, "astropy": u.Quantity}
-# Debian's tests go without pint and pandas, which the run on conda-forge's libraries has.
+# Debian's tests go without pint, pandas and pyarrow, which the run on conda-forge's libraries has.
 if importlib.util.find_spec("pint"):
     MAKERS["pint"] = importlib.import_module("pint").UnitRegistry().Quantity
 pandas = importlib.util.find_spec("pandas") and importlib.import_module("pandas")
+arrow = importlib.util.find_spec("pyarrow") and importlib.import_module("pyarrow")
 
 
 @pytest.fixture(params=MAKERS)
@@ -269,3 +271,26 @@ def test_points_that_are_objects_are_not_passed_over():
         with pytest.raises(ea.UsageError, match="may hold the points"):
             nearest(table)
     assert_array_equal(nearest({"name": np.array([*"abc"], object), "where": LINE}), NEAREST)
+
+
+if arrow:
+    def test_arrow_tables_keep_their_vectors_units_and_nulls():
+        lists = arrow.chunked_array([LINE[:1].tolist(), LINE[1:].tolist()])
+        vectors = arrow.array([[9, 9, 9], *LINE.tolist()], arrow.list_(arrow.float64(), 3))[1:]
+        for points in (arrow.table({"position": lists}), vectors,
+                       arrow.record_batch(dict(zip("xyz", LINE.T), name=["a", None, "c"]))):
+            assert ea.knn(points, 1)["ids"].ravel().tolist() == NEAREST
+
+        angles = {"ra": SKY.ra.rad, "dec": SKY.dec.rad}
+        fields = [arrow.field(name, "double", metadata={"unit": "rad"}) for name in angles]
+        header = "\n".join(get_yaml_from_table(Table(angles, units=["rad", "rad"])))
+        for table in (arrow.table(angles, schema=arrow.schema(fields)),
+                      arrow.table(angles, metadata={"table_meta_yaml": header})):
+            assert_allclose(ea.knn(table, 1)["distances"].ravel(), [0.1, 0.1, 4.9])
+
+        for second in (None, [1, None, 1]):
+            with pytest.raises(ea.UsageError, match="row 1 has .* masked"):
+                ea.knn(arrow.table({"position": [[0, 0, 0], second, [2, 2, 2]]}), 1)
+        ids = [2**60 + 1, None, 3]
+        run = ea.nbody(arrow.table({"position": lists, "id": ids}), steps=0, table=True, **SMALL)
+        assert run.bodies["id"].tolist() == ids

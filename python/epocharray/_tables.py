@@ -317,8 +317,9 @@ def _as_column(given: Any) -> Column:
 def _to_give_back(given: Any, column: Column) -> Any:
     """The user's own object, unless that is a list, which would lose its items' masks."""
     if given is column:
-        is_masked = _hides_any(column.mask)
-        return np.ma.array(column.values, mask=column.mask) if is_masked else column.values
+        if _hides_any(column.mask):
+            return np.ma.MaskedArray(column.values, column.mask)  # type: ignore
+        return column.values
     if not (isinstance(given, (list, tuple)) and _hides_any(column.mask)):
         return given
     if column.unit is None:

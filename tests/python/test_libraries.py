@@ -30,7 +30,7 @@ NEAREST = [1, 0, 1]
 SKY = SkyCoord([10, 10.1, 15], [0, 0, 0], unit="deg")
 OTHER_SKY = SKY[::-1]
 MAKERS = {"unyt": unyt.unyt_array, "astropy": u.Quantity}
-# Debian's tests go without pint, pandas and pyarrow, which the run on conda-forge's libraries has.
+# Debian's tests go without pint and pandas, which the run on conda-forge's libraries has.
 if importlib.util.find_spec("pint"):
     MAKERS["pint"] = importlib.import_module("pint").UnitRegistry().Quantity
 pandas = importlib.util.find_spec("pandas") and importlib.import_module("pandas")
@@ -273,7 +273,7 @@ def test_points_that_are_objects_are_not_passed_over():
     assert_array_equal(nearest({"name": np.array([*"abc"], object), "where": LINE}), NEAREST)
 
 
-if arrow:
+if arrow:  # Neither Debian nor scripts/run-tests installs it.
     def test_arrow_tables_keep_their_vectors_units_and_nulls():
         lists = arrow.chunked_array([LINE[:1].tolist(), LINE[1:].tolist()])
         vectors = arrow.array([[9, 9, 9], *LINE.tolist()], arrow.list_(arrow.float64(), 3))[1:]

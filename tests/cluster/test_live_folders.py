@@ -145,11 +145,11 @@ def overlay(folder):
     subprocess.run(["umount", "--lazy", folder / "overlay"], check=True)
 
 
-@pytest.mark.parametrize("where", ["no leases", "overlay"])
+@pytest.mark.parametrize("where", ["no leases", "overlay", "overlay, before the job"])
 def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs(
         request, monkeypatch, start, folder, where):
     monkeypatch.delenv("EPOCHARRAY_NO_MAPPED_WRITERS", raising=False)
-    parent = request.getfixturevalue("overlay") if where == "overlay" else folder
+    parent = request.getfixturevalue("overlay") if "overlay" in where else folder
     wrapper = ["env", f"LD_PRELOAD={TEST_PROGRAMS}/libno_locks.so"] if where == "no leases" else []
     store = Store(start, parent / "store", workers=2, machines=2)
     job = store.run("Driven.WaitsForAnAccident", "--scrub-rate", 0, words=WORDS, write=0, wrapper=wrapper)
@@ -160,6 +160,9 @@ def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs
     with blocks.open("r+b") as file:  # Python's own mmap would keep a descriptor.
         address = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
     try:
+        if "before the job" in where:
+            job.kill()
+            job = store.run("Driven.WaitsForAnAccident", "--resume", "--scrub-rate", 0, words=WORDS, write=0)
         shell(folder, "touch 'step 2.flag'")
         job.wait_for_output("waiting in step 3", store.workers)
         at = ctypes.string_at(address, blocks.stat().st_size).index(block_bytes(7, 2))

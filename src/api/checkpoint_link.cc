@@ -30,6 +30,8 @@ CheckpointLink::CheckpointLink(RealLoop& loop, const Settings& settings)
 
 checkpoint::Seams CheckpointLink::seams() {
   const auto tell = [this](const checkpoint::News& news) {
+    // The exit code depends on the last news, and the process may end before the reporter runs.
+    if (news.is_last) return report_checkpoint(encode_news(news));
     boost::asio::post(reporter_->executor(), [news] { report_checkpoint(encode_news(news)); });
   };
   return {folder_.get(), source_.get(), tell, [] { return std::time(nullptr); }};

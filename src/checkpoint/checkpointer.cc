@@ -20,6 +20,8 @@ News news_of(const Part& plan, const Part& result, Duration took) {
             .seconds = std::chrono::duration<double>(took).count(),
             .is_new = plan.has_name(),
             .stops = plan.stops() && result.error().empty(),
+            .is_last = plan.is_last(),
+            .finished_run = plan.finished_run(),
             .requests = {plan.requests().begin(), plan.requests().end()}};
   for (const DataFile& file : result.files()) news.written_bytes += file.bytes();
   return news;
@@ -167,6 +169,7 @@ Task<> Checkpointer::decide(Part& wishes) {
   is_last_ = ended_run_.has_value();
   if (is_last_) {
     wishes.set_is_due(true);
+    wishes.set_is_last(true);
     wishes.set_stops(schedule_.has_stopped());  // A job that has come so far is left to finish.
   }
   if (!wishes.is_due()) co_return;
@@ -199,6 +202,7 @@ Task<> Checkpointer::make_plan(Part& plan) {
   if (is_last_ && ended_run_ == metadata.run().id() &&
       member_.context.settings.start != Start::visit) {
     portable.finish_run();
+    if (!metadata.run().command().name().empty()) plan.set_finished_run(metadata.run().id());
   }
   manifest_.set_metadata(portable_metadata(portable));
   manifest_.set_sequence(end.next_sequence);
@@ -214,6 +218,12 @@ Task<> Checkpointer::make_plan(Part& plan) {
     share_files(base,
                 schedule_.changed->unchanged_since(Epoch{base.commit().epoch()}, metadata.map()),
                 manifest_);
+  }
+  if (plan.finished_run() != 0) {
+    // A run that was given a later end has yet to succeed with that.
+    const std::vector<std::string> mark{success_mark_name(plan.finished_run())};
+    Task<> removing = folder_->remove(mark);
+    co_await removing;
   }
   plan.set_shared(extents_of(manifest_));
   plan.set_from_backups(from_backups_);

@@ -4,6 +4,7 @@
 
 #include "checkpoint/format/descent.h"
 #include "checkpoint/format/location.h"
+#include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
 #include "epocharray/errors.hpp"
 #include "ledger/record/runs.h"
@@ -30,6 +31,18 @@ void check_may_follow(const wire::Run& run, const Settings& settings) {
   *record.mutable_purpose() = purpose_of(settings);
   if (why.empty() && !resumes(settings, run)) why = why_not_to_commit(record);
   if (!why.empty()) throw UsageError(why);
+}
+
+/// A program goes on after its last checkpoint. A named run is remembered by its outcome, so it is
+/// restored as unfinished unless a launcher has seen that part succeed.
+Task<> heed_success_mark(SharedFolder& folder, Manifest& manifest) {
+  auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
+  const wire::Run& run = snapshot.whole_run();
+  if (run.state() != wire::Run::FINISHED || run.command().name().empty()) co_return;
+  const std::unique_ptr<SharedFile> mark = co_await folder.open(success_mark_name(run.id()));
+  if (mark) co_return;
+  snapshot.mutable_whole_run()->set_state(wire::Run::UNFINISHED);
+  manifest.set_metadata(snapshot.SerializeAsString());
 }
 
 Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifest, bool is_source) {
@@ -95,6 +108,7 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
   if (seams.folder != nullptr) last = co_await read_last(*seams.folder);
   if (last && !descends_from(store, *last)) {
     if (!descends_from(*last, store)) throw UsageError(why_diverged(*seams.folder, *last, store));
+    co_await heed_success_mark(*seams.folder, *last);
     if (goes_on(settings)) co_return plan_restore(context, *seams.folder, std::move(*last), false);
     throw UsageError(fmt::format(
         "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
@@ -104,6 +118,7 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
   if (seams.source != nullptr && epoch == 0) {
     const Location location = parse_checkpoint_path(settings.checkpoint.from);
     Manifest source = co_await find_manifest(*seams.source, location.epoch);
+    co_await heed_success_mark(*seams.source, source);
     co_return plan_restore(context, *seams.source, std::move(source), true);
   }
   if (seams.source != nullptr) check_is_made_from_source(settings, epoch, metadata.origin());

@@ -18,6 +18,10 @@ struct News {
   bool is_new = false;
   /// The job will commit nothing more, and is to be stopped.
   bool stops = false;
+  /// The program has come to its end, so the job does not try again.
+  bool is_last = false;
+  /// The id of the named run whose end this checkpoint records, or 0.
+  uint64_t finished_run = 0;
   /// The ids of the requests that this answers.
   std::vector<uint64_t> requests;
 };

@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
+#include "base/files.h"
 #include "checkpoint/format/location.h"
+#include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/checkpoint_requests.h"
@@ -100,12 +104,13 @@ void CheckpointWatch::hear(const std::string& report) {
   if (attempts_heard_.size() > kMaxAttemptsHeard) attempts_heard_.pop_front();
   answer_requests(settings_.request_folder, news);
   const std::string name = fmt::format("{}@{}", settings_.folder, news.epoch);
+  if (news.is_last) at_end_ = news;
   status_.error = news.error;
   if (!news.error.empty()) {
     ++status_.failures;
-    return announce(
-        LogLevel::warning,
-        fmt::format("the checkpoint {} FAILED, and the job runs on: {}", name, news.error));
+    return announce(LogLevel::warning,
+                    fmt::format("the checkpoint {} FAILED{}: {}", name,
+                                news.is_last ? "" : ", and the job runs on", news.error));
   }
   status_.epoch = news.epoch;
   status_.saved_unix_s = double(std::time(nullptr));
@@ -118,6 +123,27 @@ void CheckpointWatch::hear(const std::string& report) {
   if (!news.stops) return;
   why_stopped_ =
       fmt::format("stopped by SIGUSR1 at the checkpoint {}; --resume goes on from there", name);
+}
+
+std::optional<std::string> CheckpointWatch::why_end_is_unsaved() const {
+  if (at_end_.error.empty()) return std::nullopt;
+  return fmt::format(
+      "the program has finished, but its last checkpoint FAILED: {}. Only --dir has the last "
+      "commit, so keep it. Mend {}, and run the command with --resume to take that checkpoint",
+      at_end_.error, settings_.folder);
+}
+
+void CheckpointWatch::mark_success() const try {
+  if (at_end_.finished_run == 0) return;
+  const fs::path folder = settings_.folder;
+  const fs::path mark = folder / checkpoint::success_mark_name(at_end_.finished_run);
+  if (fs::exists(mark)) return;  // Several hosts may come to make it.
+  if (!std::ofstream(mark)) throw_errno("make", mark);
+  sync_folder(folder);
+} catch (const std::system_error& error) {
+  announce(LogLevel::warning,
+           fmt::format("the run has succeeded, but a restore may repeat its last lines: {}",
+                       error.what()));
 }
 
 }  // namespace epocharray

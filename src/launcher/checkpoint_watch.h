@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/settings.h"
+#include "checkpoint/news.h"
 #include "monitoring/status/status.h"
 #include "platform/loop/real_loop.h"
 
@@ -33,6 +34,10 @@ class CheckpointWatch {
   void hear(const std::string& report);
   /// Nothing unless a durable checkpoint has stopped the job.
   const std::optional<std::string>& why_stopped() const { return why_stopped_; }
+  /// Nothing unless the checkpoint at the job's end has failed.
+  std::optional<std::string> why_end_is_unsaved() const;
+  /// Records in the folder that the program of a named run has succeeded.
+  void mark_success() const;
   const monitoring::CheckpointStatus& status() const { return status_; }
 
  private:
@@ -45,6 +50,7 @@ class CheckpointWatch {
   monitoring::CheckpointStatus status_;
   std::deque<uint64_t> attempts_heard_;
   std::optional<std::string> why_stopped_;
+  checkpoint::News at_end_;
   boost::asio::signal_set signal_;
   Scope scope_;
 };

@@ -110,6 +110,8 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
     outcome.exit_code = kExitCheckpointed;
     outcome.cause = *checkpoints_.why_stopped();
   }
+  if (const auto cause = checkpoints_.why_end_is_unsaved(); cause && outcome.exit_code == 0)
+    fail_if_successful(outcome, *cause);
   try {
     monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);
   } catch (const UsageError& unwritten_report) {

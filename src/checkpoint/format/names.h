@@ -21,4 +21,8 @@ struct ParsedName {
 /// Nothing unless one of the calls above gives this name.
 std::optional<ParsedName> parse_name(const std::string& name);
 
+/// Of an empty file, which says that a named run's program has also succeeded in what it does after
+/// the run's last checkpoint.
+std::string success_mark_name(uint64_t run);
+
 }  // namespace epocharray::checkpoint

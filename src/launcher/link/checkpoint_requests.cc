@@ -12,7 +12,7 @@
 namespace epocharray {
 namespace checkpoint {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, attempt, epoch, error, written_bytes, seconds, is_new,
-                                   stops, requests)
+                                   stops, is_last, finished_run, requests)
 }  // namespace checkpoint
 
 namespace {

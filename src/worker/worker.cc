@@ -416,20 +416,22 @@ void Worker::announce_run() {
   const bool commits_only_if_asked = command.is_own || !command.name.empty() ||
                                      command.words.empty() || !saved.command().name().empty();
   if (commits_only_if_asked && !why_not_to_commit(ledger_.record()).empty()) return;
-  if (saved.id() != run && is_unfinished && phases != 0) {
+  const Metadata* const guest = metadata().guest(run);
+  if (saved.id() != run && guest == nullptr && is_unfinished && phases != 0) {
     context_.log(
         LogLevel::warning,
-        fmt::format(
-            "starting from the first phase. Unless this job only exports or searches, the "
-            "unfinished run of `{}` ({} saved phases) can't be resumed after its first commit",
-            saved.command().words(), phases));
+        fmt::format("starting from the first phase. Unless this job only {}, the "
+                    "unfinished run of `{}` ({} saved phases) can't be resumed afterwards",
+                    is_guest_while_it_reads(ledger_.record()) ? "reads" : "exports or searches",
+                    saved.command().words(), phases));
   } else if (context_.settings.start == Start::named) {
     if (saved.id() != run) return;
     context_.log(LogLevel::info,
                  fmt::format("the run '{}' goes on after {} saved phases", command.name, phases));
   } else if (asks_to_resume(context_.settings.start)) {
-    context_.log(LogLevel::info, fmt::format("--resume has found {} saved phases",
-                                             metadata().phases_saved_by(run)));
+    context_.log(LogLevel::info,
+                 fmt::format("--resume has found {} saved phases",
+                             (guest != nullptr ? *guest : metadata()).phases_saved_by(run)));
     const std::string names = differences(saved.inputs(), ledger_.record().purpose().inputs());
     if (saved.id() == run && !names.empty()) {
       context_.log(LogLevel::warning, "the saved phases were made with other inputs: " + names);

@@ -222,6 +222,54 @@ def test_looking_at_a_stopped_run_commits_nothing(start, run, stop_at, folder):
     assert answers(run("--resume", *steps())) == {6}
 
 
+# It reads in phases. With an argument, it then adds that.
+READS = """
+import os, sys, time, epocharray
+def wait_while(file):
+    print("at", file, flush=True)
+    while os.path.exists(file):
+        time.sleep(0.05)
+def look(phase):
+    print("looking", flush=True)
+    phase.max("x", x[:].max())
+def add(phase):
+    for rows in phase.share(x):
+        x[rows] = x[rows] + int(sys.argv[1])
+job = epocharray.join()
+job.parameter("size", 10_000)
+x = job.array("x", 10_000, "i8")
+total = sum(job.phase("look", look)["x"] for _ in range(3))
+wait_while("looked")
+if sys.argv[1:]:
+    job.phase("add", add)
+    wait_while("added")
+print("answer", total + job.phase("last", lambda phase: phase.max("x", x[:].max()))["x"])
+"""
+
+
+def test_a_program_that_only_reads_spares_a_stopped_run_and_can_be_resumed_too(start, run, stop_at):
+    stop_at("hold", *steps())
+    reads = "--", sys.executable, "-c", READS
+    stop_at("looked", *reads)
+    start("export", "x", "x.npy", "--dir", "store").succeeds()
+    resumed = run("--resume", *reads)
+    assert answers(resumed) == {12} and "looking" not in resumed.stdout
+    again = run(*reads)
+    assert answers(again) == {12} and "looking" in again.stdout
+    assert answers(run(*reads[:-1], READS + "epocharray.export(x, 'x.npy')")) == {12}
+    assert answers(run("--resume", *steps())) == {6}
+
+
+def test_a_program_that_reads_first_keeps_those_phases_when_it_replaces_a_stopped_run(run, stop_at):
+    stop_at("hold", *steps())
+    writes = "--", sys.executable, "-c", READS, 100
+    stop_at("added", *writes)
+    refused = run("--resume", *steps())
+    assert refused.wait(60) != 0 and "the run that it continues would be" in refused.cause
+    resumed = run("--resume", *writes)
+    assert answers(resumed) == {112} and "looking" not in resumed.stdout
+
+
 def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(
         start, run, stop_at, folder):
     start("generate", "uniform", "-n", 100, "--array", "points", "--dir", "store",
@@ -990,6 +1038,31 @@ def test_a_start_over_that_saves_nothing_does_not_hide_failed_last_lines(run, st
     stop_at("import", "--run", "a", "--start-over", *steps())
     refused = run("--run", "b", *steps())
     assert refused.wait(60) != 0 and "(--run a)" in refused.cause
+
+
+def test_cut_short_last_lines_do_not_pass_for_done_after_a_restore(run, stop_at, folder):
+    def on_empty_disks(name):
+        shutil.rmtree(folder / "store")
+        return run("--run", name, "--checkpoint", "ckpt", *steps())
+
+    stop_at("afterwards", "--run", "a", "--checkpoint", "ckpt", *steps())
+    refused = on_empty_disks("b")
+    assert refused.wait(60) != 0 and "(--run a)" in refused.cause
+    assert answers(on_empty_disks("a")) == {6}
+    assert answers(on_empty_disks("b")) == {12}
+
+
+def test_a_job_whose_last_checkpoint_fails_does_not_succeed(run, folder):
+    named = "--run", "a", "--checkpoint", "ckpt", *steps()
+    (folder / "joined").touch()
+    job = run(*named)
+    job.wait_for_output("at joined")
+    shutil.rmtree(folder / "ckpt")
+    (folder / "joined").unlink()
+    assert job.wait(60) == 1 and "its last checkpoint FAILED" in job.cause
+    assert answers(run(*named)) == {6}
+    shutil.rmtree(folder / "store")
+    assert answers(run("--run", "b", *named[2:])) == {12}
 
 
 def test_a_host_that_has_missed_a_named_runs_end_starts_nothing(half_way, folder):

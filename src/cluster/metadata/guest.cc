@@ -1,4 +1,5 @@
-// Metadata: the commits of a guest, which is a search beside another command's unfinished run.
+// Metadata: the commits of a guest, which is a job beside another command's unfinished run. It is
+// either a search, or a user's program that has only read so far.
 //
 // The guest has a Metadata of its own inside the store's, for its phases and for the catalogue as
 // it sees it. All that reaches the store's catalogue is the arrays that it makes, so that their
@@ -49,11 +50,25 @@ void Metadata::apply_for_guest(const wire::Delta& delta) {
   save_sync(in_store);
 }
 
+/// For the first commit in which a guest changes the store. It keeps what it has saved so far.
+void Metadata::replace_run_by_guest() {
+  Metadata& guest = guest_.front();
+  run_.set_id(guest.run_.id());
+  catalogue_at_run_start_ = guest.catalogue_at_run_start_;
+  phases_ = std::move(guest.phases_);
+  setup_ = std::move(guest.setup_);
+  has_setup_ = guest.has_setup_;
+  between_phases_ = std::move(guest.between_phases_);
+  parameters_ = std::move(guest.parameters_);
+  guest_commits_ = 0;
+}
+
 /// A commit that skips repairs leaves the map as it is.
 std::set<ArrayId> Metadata::scratch_dropped_by(const wire::Delta& delta) const {
-  if (guest(delta.run()) != nullptr || delta.has_same_blocks_as()) return {};
+  const bool is_of_guest = delta.outcome().step().is_of_guest();
+  if ((is_of_guest && guest(delta.run()) != nullptr) || delta.has_same_blocks_as()) return {};
   std::set<ArrayId> dropped = scratch_;
-  if (delta.outcome().step().is_of_guest()) return dropped;
+  if (is_of_guest) return dropped;
   // Nobody can remake the derived arrays of a run that another has replaced.
   for (const ArrayId id : catalogue_.derived_by_others(delta.run())) dropped.insert(id);
   return dropped;

@@ -187,6 +187,7 @@ void Metadata::take_in(const wire::Derived& derived) {
 }
 
 void Metadata::apply_for_run(const wire::Delta& delta) {
+  if (guest(delta.run()) != nullptr) replace_run_by_guest();
   guest_.clear();
   if (delta.run() != run_.id()) guest_commits_ = 0;
   const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;

@@ -86,6 +86,7 @@ class Metadata {
   void save_sync(const wire::Outcome& outcome);
   void apply_for_run(const wire::Delta& delta);
   void apply_for_guest(const wire::Delta& delta);
+  void replace_run_by_guest();
   void restore_guest(const wire::UnsavedPhases& saved);
   std::set<ArrayId> scratch_dropped_by(const wire::Delta& delta) const;
   void drop_scratch(const std::set<ArrayId>& arrays);

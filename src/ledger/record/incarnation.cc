@@ -104,6 +104,7 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   *copy.mutable_command() = record.purpose().command();
   *copy.mutable_launches() = record.launches();
   *copy.mutable_unsaved_commands() = record.unsaved_commands();
+  if (record.has_guest_run()) *copy.mutable_guest_run() = record.guest_run();
   *copy.mutable_finished_launches() = record.finished_launches();
   copy.set_lease_ms(record.lease_ms());
   copy.set_own_machine(machine);

@@ -34,6 +34,7 @@ std::string serialize(wire::LedgerRecord record) {
   lists.mutable_unsaved_commands()->Swap(record.mutable_unsaved_commands());
   lists.set_allocated_purpose(record.release_purpose());
   lists.set_allocated_saved_run(record.release_saved_run());
+  lists.set_allocated_guest_run(record.release_guest_run());
   return lists.SerializeAsString() + record.SerializeAsString();
 }
 

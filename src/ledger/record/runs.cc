@@ -224,10 +224,24 @@ void take_up_saved_run(Record& record, const wire::Purpose& purpose) {
   }
 }
 
+/// The phases that a program has saved as a guest go by its run's id, so a resume takes that again.
+void begin_or_resume_guest(Record& record) {
+  const wire::Purpose& purpose = record.purpose();
+  wire::Run& guest = *record.mutable_guest_run();
+  const bool goes_on = asks_to_resume(purpose) && is_same(guest.command(), purpose.command()) &&
+                       agree(guest.inputs(), purpose.inputs());
+  if (goes_on && guest.id() != 0 && guest.id() != record.saved_run().id())
+    return record.set_run(guest.id());
+  guest.set_id(record.run());
+  *guest.mutable_command() = purpose.command();
+  *guest.mutable_inputs() = purpose.inputs();
+}
+
 void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   displace_job(record);
   record.set_run(random | 1);
   *record.mutable_purpose() = purpose;
+  if (is_guest_while_it_reads(record)) begin_or_resume_guest(record);
   auto& unsaved = *record.mutable_unsaved_commands();
   if (has_begun_unsaved(record, purpose.command())) return;
   if (unsaved.size() >= kMaxUnsavedCommands) unsaved.erase(unsaved.begin());
@@ -404,6 +418,13 @@ std::string why_not_to_commit(const Record& record) {
       own.words().empty() ? "`epocharray run` with " : "", shown(saved.command()));
 }
 
+// Only the saved run can go on from a checkpoint, so a job that takes them must become that run.
+bool is_guest_while_it_reads(const Record& record) {
+  const wire::Purpose& job = record.purpose();
+  return !job.command().is_own() && !job.command().words().empty() && !job.takes_checkpoints() &&
+         !why_not_to_commit(record).empty();
+}
+
 bool may_differ_by_a_wrapper(const Record& record) {
   const auto wraps = [](const std::string& outer, const std::string& inner) {
     constexpr size_t kComparedBytes = 100;  // Long commands are recorded cut short.
@@ -562,6 +583,7 @@ void save_run(Record& record, bool is_guest) {
   record.set_has_job_committed(true);
   if (runs_saved_run(record)) {
     record.clear_unsaved_commands();
+    record.clear_guest_run();
     record.clear_finished_launches();
   }
   retire(record, record.displaced().launches());

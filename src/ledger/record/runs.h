@@ -45,6 +45,10 @@ std::string why_refused(const wire::LedgerRecord& record, const Settings& settin
 /// Otherwise empty. The answer stays the same until that commit.
 std::string why_not_to_commit(const wire::LedgerRecord& record);
 
+/// Whether the present job is a user's program beside such a run. Its commits are then a guest's,
+/// up to the first that changes an array or an attribute.
+bool is_guest_while_it_reads(const wire::LedgerRecord& record);
+
 /// Whether the saved run is unfinished, and its words may differ from the present job's only by a
 /// wrapper. It is a guess, so it may lead to a refusal, but never to taking one for the other.
 bool may_differ_by_a_wrapper(const wire::LedgerRecord& record);

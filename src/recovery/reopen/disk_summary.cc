@@ -98,6 +98,7 @@ DiskSummary in_brief(DiskSummary summary) {
   summary.mutable_ledger()->clear_launches();
   summary.mutable_ledger()->clear_finished_launches();
   summary.mutable_ledger()->clear_unsaved_commands();
+  summary.mutable_ledger()->clear_guest_run();
   shorten(*summary.mutable_committed());
   if (summary.has_prepared()) shorten(*summary.mutable_prepared());
   return summary;

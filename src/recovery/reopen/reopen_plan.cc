@@ -224,6 +224,7 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   } else {
     *record.mutable_finished_launches() = old.finished_launches();
     *record.mutable_unsaved_commands() = old.unsaved_commands();
+    if (old.has_guest_run()) *record.mutable_guest_run() = old.guest_run();
   }
   // What is left of the old job must not join a new one, or start one.
   *record.mutable_earlier_launches() = old.launches();

@@ -484,7 +484,13 @@ void Client::recover() {
   }
   runtime_.attempts().lead();
   abort_if_a_handle_said_so();
-  roll_back(wait_until_running);
+  try {
+    roll_back(wait_until_running);
+  } catch (const Fenced&) {
+    // The others have finished the job, so it is no failure of this host if the program gives up.
+    if (job_succeeded(runtime_)) report_end_of(runtime_);
+    throw;
+  }
 }
 
 /// The program may have caught an old handle's EpochAborted in an epoch that is going on. Without a

@@ -119,6 +119,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   }
   if (outcome.exit_code == 0 && !is_drained_) {
     note_success(folder_, workers_.front().settings, job_end_ ? job_end_->generation : 0);
+    if (!relies_on_other_host()) checkpoints_.mark_success();
   }
   co_return outcome;
 }
@@ -288,6 +289,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       break;
     case Report::Kind::job_end:
       if (rest_ != nullptr && !job_end_) note_job_end(report->text);
+      note_job_left();
       break;
     case Report::Kind::no_ledger:
       consider_giving_up(std::move(report->text), loop_.now());

@@ -1401,3 +1401,44 @@ def test_the_printed_command_does_not_repeat_a_rebuild(run, start, folder):
     words = printed_by(run(REBUILD, "--back-to-epoch", epoch, "--disk", "4MiB", *steps()))
     (folder / "fill").unlink()
     assert answers(start(*words, env=ENV)) == {12} and REBUILD not in words
+
+
+# It ends with an error if `recover` throws, as a C++ program does that has no case for that.
+OWN_LOOP = """
+import os, time, epocharray as ea
+job = ea.join()
+while True:
+    try:
+        job.recover()
+    except ea.Fenced:
+        os._exit(1)
+    try:
+        job.max("on", int(os.path.exists("hold")))
+        if not job.sync()["on"]:
+            break
+        print("workers", job.size, flush=True)
+        time.sleep(0.1)
+    except (ea.EpochAborted, ea.Fenced):
+        pass
+job.leave()
+print("has left", flush=True)
+while os.path.exists("afterwards"):
+    time.sleep(0.05)
+"""
+
+
+def test_a_host_whose_own_loop_has_missed_the_jobs_end_succeeds_with_the_job(make_hosts, folder):
+    hosts = make_hosts(3)
+    (folder / "hold").touch()
+    (folder / "afterwards").touch()
+    launchers = hosts.launch_all(*OPTIONS, "--", sys.executable, "-c", OWN_LOOP, env=ENV)
+    launchers[2].wait_for_output("workers 3")
+    late, = launchers[2].workers().values()
+    send(late, signal.SIGSTOP)
+    (folder / "hold").unlink()
+    launchers[0].wait_for_output("has left")
+    send(late, signal.SIGCONT)
+    wait_until(lambda: not launchers[2].workers(), "the late worker's end")
+    (folder / "afterwards").unlink()
+    for launcher in launchers.values():
+        launcher.succeeds(90)

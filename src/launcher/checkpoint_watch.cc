@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "base/threads.h"
 #include "checkpoint/format/location.h"
 #include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
@@ -28,6 +29,20 @@ void mask_usr1(int how) {
   sigemptyset(&signals);
   sigaddset(&signals, SIGUSR1);
   pthread_sigmask(how, &signals, nullptr);
+}
+
+/// Makes an empty file. Several hosts may come to do so.
+void make_mark(const fs::path& mark, std::string_view if_it_fails) try {
+  if (fs::exists(mark)) return;
+  if (!std::ofstream(mark)) throw_errno("make", mark);
+  sync_folder(mark.parent_path());
+} catch (const std::system_error& error) {
+  announce(LogLevel::warning, fmt::format("{}: {}", if_it_fails, error.what()));
+}
+
+/// The prefix ends in the ledger's id, which is random.
+fs::path stop_mark(const fs::path& folder, const Settings& worker) {
+  return folder / ("stopped-" + fs::path(worker.etcd_prefix).filename().string());
 }
 
 }  // namespace
@@ -133,17 +148,40 @@ std::optional<std::string> CheckpointWatch::why_end_is_unsaved() const {
       at_end_.error, settings_.folder);
 }
 
-void CheckpointWatch::mark_success() const try {
+void CheckpointWatch::mark_success() const {
   if (at_end_.finished_run == 0) return;
-  const fs::path folder = settings_.folder;
-  const fs::path mark = folder / checkpoint::success_mark_name(at_end_.finished_run);
-  if (fs::exists(mark)) return;  // Several hosts may come to make it.
-  if (!std::ofstream(mark)) throw_errno("make", mark);
-  sync_folder(folder);
-} catch (const std::system_error& error) {
-  announce(LogLevel::warning,
-           fmt::format("the run has succeeded, but a restore may repeat its last lines: {}",
-                       error.what()));
+  make_mark(fs::path(settings_.folder) / checkpoint::success_mark_name(at_end_.finished_run),
+            "the run has succeeded, but a restore may repeat its last lines");
+}
+
+void CheckpointWatch::mark_stop(const Settings& worker) const {
+  make_mark(stop_mark(settings_.folder, worker), "hosts that are away may not learn of the stop");
+}
+
+void CheckpointWatch::look_for_stop(const Settings& worker) {
+  if (settings_.folder.empty() || why_stopped_) return;
+  if (!has_stop_mark_.valid()) {
+    // On a host that is cut off, the folder may hang for ever.
+    std::packaged_task<bool()> look([mark = stop_mark(settings_.folder, worker)] {
+      std::error_code unreachable;
+      return fs::exists(mark, unreachable);
+    });
+    std::future<bool> result = look.get_future();
+    try {
+      start_thread(std::move(look)).detach();
+      has_stop_mark_ = std::move(result);
+    } catch (const std::system_error&) {
+      // The next look tries again.
+    }
+    return;
+  }
+  if (has_stop_mark_.wait_for(Duration()) != std::future_status::ready || !has_stop_mark_.get())
+    return;
+  status_.has_stopped_job = true;
+  why_stopped_ = fmt::format(
+      "stopped by SIGUSR1 while this host was away, at a checkpoint in {}; --resume goes on from "
+      "there",
+      settings_.folder);
 }
 
 }  // namespace epocharray

@@ -5,6 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <deque>
 #include <filesystem>
+#include <future>
 
 #include "base/settings.h"
 #include "checkpoint/news.h"
@@ -38,6 +39,10 @@ class CheckpointWatch {
   std::optional<std::string> why_end_is_unsaved() const;
   /// Records in the folder that the program of a named run has succeeded.
   void mark_success() const;
+  /// A job's ledger ends with it, so a host that is away at a stop learns of that from the folder.
+  /// `worker` names the job by its ledger. A look never waits, and a later one takes its result.
+  void mark_stop(const Settings& worker) const;
+  void look_for_stop(const Settings& worker);
   const monitoring::CheckpointStatus& status() const { return status_; }
 
  private:
@@ -51,6 +56,7 @@ class CheckpointWatch {
   std::deque<uint64_t> attempts_heard_;
   std::optional<std::string> why_stopped_;
   checkpoint::News at_end_;
+  std::future<bool> has_stop_mark_;
   boost::asio::signal_set signal_;
   Scope scope_;
 };

@@ -282,7 +282,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       monitor_.hear(worker.index, report->text);
       break;
     case Report::Kind::checkpoint:
-      hear_of_checkpoint(report->text);
+      hear_of_checkpoint(worker, report->text);
       break;
     case Report::Kind::leaving:
       if (!job_left_) last_seen_running_ = loop_.now();
@@ -320,8 +320,14 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
   if (heard.left && heard.retired) note_failure(kJoinedTwice);
 }
 
-void Supervisor::hear_of_checkpoint(const std::string& report) {
+void Supervisor::hear_of_checkpoint(const Worker& worker, const std::string& report) {
+  if (checkpoints_.why_stopped()) return;
   checkpoints_.hear(report);
+  if (checkpoints_.why_stopped() && rest_ != nullptr) checkpoints_.mark_stop(worker.settings);
+  act_on_checkpoints();
+}
+
+void Supervisor::act_on_checkpoints() {
   monitor_.note_checkpoints(checkpoints_.status());
   // The workers are stopped only after a while, in which they pass the news on to other hosts.
   if (checkpoints_.why_stopped()) fail({loop_.now(), 1, *checkpoints_.why_stopped()});
@@ -599,6 +605,10 @@ Task<> Supervisor::see_workers_out() {
 Task<> Supervisor::watch_for_end_elsewhere() {
   while (!job_is_over()) {
     co_await sleep(loop_, kSilenceCheckPeriod);
+    if (lacks_ledger()) {
+      checkpoints_.look_for_stop(workers_.front().settings);
+      act_on_checkpoints();
+    }
     uint64_t generation = 0;
     bool are_silent = true;
     for (const monitoring::WorkerState& worker : monitor_.status().workers) {

@@ -151,7 +151,8 @@ class Supervisor {
   bool handle_exit(Worker& worker, const Exit& exit);
   static bool has_made_progress(const Heard& heard, const Exit& exit);
   bool may_restart(Worker& worker, const Exit& exit);
-  void hear_of_checkpoint(const std::string& report);
+  void hear_of_checkpoint(const Worker& worker, const std::string& report);
+  void act_on_checkpoints();
   void note_job_left();
   void note_job_end(const std::string& report);
   Task<> hear_from_rank_zero();

@@ -7,6 +7,12 @@ MAIN_JOB = ["bench", "job", "--points", 300_000, "--steps", 6, "--json"]
 ANSWERS = "ok", "neighbour_digest", "motion_digest"
 
 
+def endless_job(folder):
+    (folder / "in.csv").write_text("x,y,z\n0,0,0\n1,0,0\n")
+    return ["--cache", "16MiB", "--run", "main", "--", EPOCHARRAY, "nbody", "in.csv", "--mass", 1,
+            "--velocity", 0, "--dt", 1e-9, "--steps", 10**6]
+
+
 def test_the_main_job_stops_on_four_hosts_and_finishes_on_three_others(folder, start, make_hosts):
     clean = start(*MAIN_JOB, "--workers", 4, "--cache", "16MiB")  # As many as the run begins with.
     hosts = make_hosts(7)
@@ -60,12 +66,24 @@ def test_hosts_are_paused_cut_off_and_killed_while_checkpoints_are_written_and_r
 
 def test_a_host_without_the_jobs_folder_of_checkpoints_is_refused(folder, make_hosts):
     hosts = make_hosts(3)
-    (folder / "in.csv").write_text("x,y,z\n0,0,0\n1,0,0\n")
-    job = ["--cache", "16MiB", "--run", "main", "--", EPOCHARRAY, "nbody", "in.csv", "--mass", 1,
-           "--velocity", 0, "--dt", 1e-9, "--steps", 10**6]
+    job = endless_job(folder)
     first = hosts.launch_all("--checkpoint", folder / "ckpt", *job, among=range(2))
     first[0].wait_for_output("step 1,", timeout_s=120)
     added = hosts.launch(2, *job)
     assert added.wait(60) != 0 and "the same --checkpoint" in added.cause
     first[1].process.send_signal(signal.SIGUSR1)
     assert [launcher.wait(120) for launcher in first.values()] == [75] * 2
+
+
+def test_a_host_that_is_away_at_a_stop_learns_of_it(folder, make_hosts):
+    hosts = make_hosts(3)
+    launchers = hosts.launch_all("--checkpoint", folder / "ckpt", *endless_job(folder))
+    for launcher in launchers.values():
+        wait_until(launcher.workers, "its worker", timeout_s=120)
+    wait_until(lambda: any("step 1," in each.stdout + each.stderr for each in launchers.values()),
+               "a step", timeout_s=120)
+    hosts.signal(2, signal.SIGSTOP)
+    launchers[0].process.send_signal(signal.SIGUSR1)
+    assert launchers[0].wait(120) == launchers[1].wait(120) == 75
+    hosts.signal(2, signal.SIGCONT)
+    assert launchers[2].wait(120) == 75 and "while this host was away" in launchers[2].cause

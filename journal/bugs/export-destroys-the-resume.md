@@ -26,4 +26,4 @@ A program that has failed of itself is guarded only against our own commands, si
 
 **Independent check.** Twelve commands were run beside a stopped run: directly, under `epocharray run`, behind `nice`, and with a name. Behind a wrapper, those that write [replaced the run](command-behind-a-wrapper-replaces-a-stopped-run.md), which is mended.
 On three hosts, an export lost a worker, or a host was killed, paused or brought back, at the file's creation, a write or its rename. Each time the export succeeded, and the run was then resumed to the right answer. So were runs that 0.1.0 had stopped. No host's disk was destroyed during an export.
-Still open: [a user's program that only looks](../../tests/known_bugs/program-that-only-looks-replaces-a-stopped-run). Letting its phases go unsaved until its first write was considered, and not built: hosts join only at commits, and whether a long loop has written before its first save is a race.
+[A user's program that only looks](program-that-only-looks-replaces-a-stopped-run.md) was mended later. Letting its phases go unsaved until its first write was considered, and not built: hosts join only at commits, and whether a long loop has written before its first save is a race.

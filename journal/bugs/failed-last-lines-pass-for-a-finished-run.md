@@ -13,4 +13,5 @@ after which the old name is refused. Hosts that know nothing of the run's end, a
 **Test.** `a_named_run_whose_last_lines_were_cut_short_never_passes_for_done` in tests/cluster/test_runs.py.
 
 **Independent check.** It found a second way: a `--start-over` of that name which saved nothing replaced the hosts' note that the run was cut short. Such a run now counts as failed too.
-The case of a restore is a known issue.
+[The case of a restore](failed-last-lines-pass-for-done-after-a-restore.md) was mended later.
+A later reading of that mend found no way to skip work. It errs the other way: after a run has succeeded, a `--start-over` of it that saves nothing also keeps other names out, until its command is given again.

@@ -17,4 +17,4 @@
 **Found by** an independent check.
 
 **Independent check.** The old script passes, and the changed test is stricter. But the case above is real: with a mapping from before the worker's start, a sync returned with one sound copy,
-and a second loss lost the block. It is [listed as open](../../tests/known_bugs/older-mapping-on-overlayfs-leaves-one-copy).
+and a second loss lost the block. It was [mended later](older-mapping-on-overlayfs-leaves-one-copy.md).

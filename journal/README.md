@@ -102,6 +102,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [snapshots.md](snapshots.md) | Snapshots in and out, and the columns that a run does not change |
 | [catalogues.md](catalogues.md) | Bad rows, masses in grams, and compressed files |
 | [notebooks.md](notebooks.md) | Science calls from Python that use all cores and can be interrupted |
+| [small-calls.md](small-calls.md) | Searches in the caller's process, and a tree that is built once |
 | [checkpoints.md](checkpoints.md) | Writing checkpoints while the program runs, and restoring one onto other hosts |
 | [checkpoints-check.md](checkpoints-check.md) | An independent check of checkpoints and their readers |
 | [checkpoint-format.md](checkpoint-format.md) | Checkpoints that need no locks, and reading them without a job |

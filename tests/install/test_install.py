@@ -306,7 +306,7 @@ def test_a_shuffle_needs_neither_trees_nor_file_formats(start, shell, programs):
 
 @pytest.mark.parametrize("shape", ["clumps", "lattice"])
 def test_the_spanning_tree_is_the_shortest(folder, shell, programs, shape):
-    """In a plane it lies among Delaunay's edges. A lattice has ties everywhere, and here duplicates."""
+    """In a plane it lies among Delaunay's edges. A doubled lattice has ties everywhere."""
     random = np.random.default_rng(1)
     if shape == "clumps":
         points = random.choice(random.random((30, 2)), 70_000) + random.normal(0, 0.01, (70_000, 2))
@@ -314,11 +314,11 @@ def test_the_spanning_tree_is_the_shortest(folder, shell, programs, shape):
         lengths = np.linalg.norm(points.repeat(np.diff(starts), axis=0) - points[others], axis=1)
         shortest = minimum_spanning_tree(csr_matrix((lengths, others, starts))).sum()
     else:
-        points = random.permutation(np.indices((12, 12, 12)).reshape(3, -1).T.repeat(2, axis=0) * 1.0)
+        points = random.permutation(np.mgrid[:12.0, :12, :12].reshape(3, -1).T.repeat(2, axis=0))
         shortest = 12**3 - 1
     np.save(folder / "points.npy", points)
-    shell(f"epocharray run --workers 2 --threads 1 --cache 16MiB --dir store -- {programs}/spanning_tree "
-          "points.npy edges.npy", folder)
+    shell(f"epocharray run --workers 2 --threads 1 --cache 16MiB --dir store -- "
+          f"{programs}/spanning_tree points.npy edges.npy", folder)
     edges = np.load(folder / "edges.npy")
     ends = edges["row"].astype(int), edges["other_row"].astype(int)
     assert np.allclose(edges["length"], np.linalg.norm(points[ends[0]] - points[ends[1]], axis=1))

@@ -55,23 +55,24 @@ def save_twice(block: Any, path: pathlib.Path) -> None:
 
 
 def with_dask(side: int, band: int, folder: pathlib.Path, workers: int) -> None:
-    import dask
-    import dask.array
+    from dask.array.core import concatenate, from_delayed
+    from dask.base import compute
+    from dask.delayed import delayed
     from dask.distributed import Client
     folder.mkdir(parents=True)
     bands = []
     for first in range(0, side, band):
         block = rows_of(slice(first, min(first + band, side)), side)
         np.save(folder / f"x{first}.npy", block)
-        loaded = dask.delayed(np.load)(folder / f"x{first}.npy")
-        bands.append(dask.array.from_delayed(loaded, block.shape, block.dtype))
-    y = dask.array.concatenate(bands).rechunk((side, band)).T
-    saves = [dask.delayed(save_twice)(block, folder / f"y{index}")
+        loaded = delayed(np.load)(folder / f"x{first}.npy")
+        bands.append(from_delayed(loaded, block.shape, block.dtype))
+    y = concatenate(bands).rechunk((side, band)).T
+    saves = [delayed(save_twice)(block, folder / f"y{index}")
              for index, block in enumerate(y.to_delayed().ravel())]
     with Client(n_workers=workers, threads_per_worker=1, dashboard_address=None,
                 local_directory=str(folder)) as client:
         start, cpu_start = time.monotonic(), sum(client.run(time.process_time).values())
-        dask.compute(saves)
+        compute(saves)
         seconds = time.monotonic() - start
         cpu_s = sum(client.run(time.process_time).values()) - cpu_start
     print(f"{seconds:.2f} s, {cpu_s:.2f} CPU s")

@@ -8,11 +8,35 @@
 namespace epocharray {
 namespace {
 
-/// A full buffer is sorted without yielding the loop, which takes about 5 ms at this size.
+/// A full buffer may be sorted without yielding the loop, which takes about 5 ms at this size.
 constexpr size_t kMaxBufferBytes = 16 << 20;
 constexpr size_t kMaxParallelSends = 64;
 /// Their indices go in a message's head, which is limited.
 constexpr size_t kMaxUpdatesPerMessage = 1 << 19;
+/// With less memory, a shard would merge so few runs at a time that it needed more passes.
+constexpr size_t kLeastShardBlocks = 32;
+/// With fewer extents, some shards would get none, and their memory would be wasted.
+constexpr size_t kLeastShardExtents = 4;
+
+/// One for each thread, if there is enough to share. Each pins a block of the cache at the sync.
+size_t count_shards(const Settings& settings, const ArrayShape& shape) {
+  const size_t bytes =
+      std::min<size_t>(Accumulations::buffer_bytes(settings), settings.cache_bytes);
+  const size_t extents = shape.size() * shape.record_bytes() / shape.used_bytes() / kExtentBlocks;
+  const size_t most =
+      std::min(bytes / shape.block_bytes() / kLeastShardBlocks, extents / kLeastShardExtents);
+  return std::max<size_t>(1, std::min<size_t>(most, settings.threads));
+}
+
+/// Where the updates of a block's records end, if one of them is at `position`.
+size_t end_of_block(const Updates& updates, size_t position, Range records) {
+  size_t end = updates.size();
+  while (position + 1 < end) {
+    const size_t middle = (position + end) / 2;
+    (updates.index(middle) < records.end ? position : end) = middle;
+  }
+  return end;
+}
 
 }  // namespace
 
@@ -43,9 +67,14 @@ Task<> Accumulations::begin(wire::Array array, Combiner combiner) {
   // The log must exist before the barrier, since other workers may leave the barrier first, and
   // send updates at once.
   if (is_new) {
-    auto log = std::make_unique<UpdateLog>(context_, spill_, scope_, combiner, block_bytes_,
-                                           buffer_bytes(context_.settings));
-    arrays_.emplace(id, Array{{array, block_bytes_}, combiner, std::move(log)});
+    const size_t bytes = buffer_bytes(context_.settings);
+    const ArrayShape shape(array, block_bytes_);
+    std::vector<Shard> shards(count_shards(context_.settings, shape));
+    for (Shard& shard : shards) {
+      shard.log = std::make_unique<UpdateLog>(context_, spill_, scope_, combiner, block_bytes_,
+                                              bytes / shards.size());
+    }
+    arrays_.emplace(id, Array{shape, combiner, std::move(shards)});
   } else if (const std::string& first = arrays_.at(id).combiner.name(); first != combiner.name()) {
     throw UsageError(
         fmt::format("array '{}' already accumulates the {} in this epoch", array.name(), first));
@@ -126,33 +155,50 @@ Task<> Accumulations::receive(Incoming call) {
   const size_t record_bytes = array.shape.record_bytes();
   if (values.size() != head.steps_size() * record_bytes) throw Malformed("updates");
 
-  Arriving rest{{head.steps().data(), static_cast<size_t>(head.steps_size())}, values.data()};
+  SentUpdates rest{{head.steps().data(), static_cast<size_t>(head.steps_size())}, values.data()};
+  std::vector<std::vector<SentUpdates>> by_shard(array.shards.size());
   while (!rest.steps.empty()) {
-    co_await array.log->make_room();
-    rest = collect(array, rest);
+    const auto [shard, updates] = take_extent(array, rest);
+    by_shard[shard].push_back(updates);
   }
+  TaskGroup adding(context_.loop);
+  for (size_t shard = 0; shard < by_shard.size(); ++shard) {
+    adding.spawn(array.shards[shard].log->add(std::move(by_shard[shard])));
+  }
+  co_await adding.wait();
   call.reply();
 }
 
-/// Adds updates to the log until it is full, and returns the others.
-Accumulations::Arriving Accumulations::collect(Array& array, Arriving updates) {
-  const size_t record_bytes = array.shape.record_bytes();
-  UpdateLog& log = *array.log;
-  Range records;  // Of the last update's block.
-  auto [steps, value, index] = updates;
-  for (; !steps.empty() && !log.is_full(); steps = steps.subspan(1), value += record_bytes) {
-    index += static_cast<uint64_t>(steps.front());
-    if (index < records.begin || index >= records.end) {
-      if (index >= array.shape.size()) throw Malformed("updates beyond their array");
-      const BlockId block = array.shape.block_of(index);
-      records = array.shape.records_of(block);
-      BlockMask& touched = array.touched[extent_of(block)];
-      if ((touched & mask_of(block)) == 0) log.expect(records.size());
-      touched |= mask_of(block);
-    }
-    log.add(index, value);
+/// Cuts the first extent's updates off `rest`, and notes their blocks. Returns their shard too.
+std::pair<size_t, SentUpdates> Accumulations::take_extent(Array& array, SentUpdates& rest) {
+  const ArrayShape& shape = array.shape;
+  const uint64_t first = rest.last_index + static_cast<uint64_t>(rest.steps.front());
+  if (first >= shape.size()) throw Malformed("updates beyond their array");
+  const ExtentId extent = extent_of(shape.block_of(first));
+  const uint32_t per_block = shape.used_bytes() / shape.record_bytes();
+  const uint64_t begin = shape.records_of(block_at(extent, 0)).begin;
+  const uint64_t records = std::min(uint64_t{per_block} * kExtentBlocks, shape.size() - begin);
+
+  BlockMask blocks = 0;
+  size_t count = 0;
+  uint64_t last = rest.last_index;
+  for (; count < rest.steps.size(); ++count) {
+    const uint64_t index = last + static_cast<uint64_t>(rest.steps[count]);
+    if (index - begin >= records) break;
+    blocks |= BlockMask{1} << static_cast<uint32_t>(index - begin) / per_block;
+    last = index;
   }
-  return {steps, value, index};
+  const SentUpdates taken{rest.steps.first(count), rest.values, rest.last_index};
+  rest = {rest.steps.subspan(count), rest.values + count * shape.record_bytes(), last};
+
+  const size_t number = scramble(raw(extent)) % array.shards.size();
+  Shard& shard = array.shards[number];
+  BlockMask& touched = shard.touched[extent];
+  for (BlockMask fresh = blocks & ~touched; fresh != 0; fresh &= fresh - 1) {
+    shard.log->expect(shape.records_of(block_at(extent, std::countr_zero(fresh))).size());
+  }
+  touched |= blocks;
+  return {number, taken};
 }
 
 // ---- The sync
@@ -164,48 +210,53 @@ Task<> Accumulations::apply() {
   co_await barrier(context_, peers_, rounds_, scope_, std::move(mine));
   for (auto& [id, array] : arrays_) {
     access_.forbid_writes(id, false);
-    co_await apply_to(id, array);
+    TaskGroup shards(context_.loop);
+    for (Shard& shard : array.shards) shards.spawn(apply_to(array, shard));
+    co_await shards.wait();
   }
 }
 
-Task<> Accumulations::apply_to(ArrayId id, Array& array) {
-  const size_t record_bytes = array.shape.record_bytes();
+Task<> Accumulations::apply_to(const Array& array, Shard& shard) {
+  const ArrayShape& shape = array.shape;
   std::vector<Range> records(1);  // Of the block that is open.
   std::vector<OpenWrite> open;
   std::optional<ExtentId> extent;
-  prefetch_next_extent(id, array);
+  prefetch_next_extent(shape, shard);
   for (;;) {
-    const Updates updates = co_await array.log->read();
+    const Updates updates = co_await shard.log->read();
     if (updates.empty()) break;
-    for (size_t position = 0; position < updates.size(); ++position) {
-      const uint64_t index = updates.index(position);
-      if (index >= records[0].end) {
+    for (size_t position = 0; position < updates.size();) {
+      if (const uint64_t index = updates.index(position); index >= records[0].end) {
         if (!open.empty()) access_.release(std::move(open[0]));
-        const BlockId block = array.shape.block_of(index);
+        const BlockId block = shape.block_of(index);
         if (std::exchange(extent, extent_of(block)) != extent_of(block)) {
-          prefetch_next_extent(id, array);
+          prefetch_next_extent(shape, shard);
         }
-        records[0] = array.shape.records_of(block);
-        open = co_await access_.write(id, records, Intent::write);
+        records[0] = shape.records_of(block);
+        open = co_await access_.write(shape.id(), records, Intent::write);
       }
-      array.combiner(open[0].span().data() + (index - records[0].begin) * record_bytes,
-                     updates.value(position));
+      const size_t first = std::exchange(position, end_of_block(updates, position, records[0]));
+      const std::span<const std::byte> of_block = updates.bytes(first, position);
+      const auto combine = [&, block = open[0].span().data()] {
+        array.combiner.apply(of_block, records[0].begin, block);
+      };
+      co_await work_on_updates(context_, of_block.size(), combine);
     }
   }
   if (!open.empty()) access_.release(std::move(open[0]));
 }
 
 /// Prefetches the touched blocks of the first extent for which that has not been done.
-void Accumulations::prefetch_next_extent(ArrayId id, Array& array) {
-  if (array.touched.empty()) return;
-  const auto [extent, blocks] = *array.touched.begin();
-  array.touched.erase(array.touched.begin());
+void Accumulations::prefetch_next_extent(const ArrayShape& shape, Shard& shard) {
+  if (shard.touched.empty()) return;
+  const auto [extent, blocks] = *shard.touched.begin();
+  shard.touched.erase(shard.touched.begin());
   std::vector<Range> ranges;
   for (uint32_t position = 0; position < kExtentBlocks; ++position) {
     const BlockId block = block_at(extent, position);
-    if ((blocks & mask_of(block)) != 0) ranges.push_back(array.shape.records_of(block));
+    if ((blocks & mask_of(block)) != 0) ranges.push_back(shape.records_of(block));
   }
-  access_.prefetch(id, ranges, Intent::write);
+  access_.prefetch(shape.id(), ranges, Intent::write);
 }
 
 }  // namespace epocharray

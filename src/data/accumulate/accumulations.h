@@ -20,7 +20,7 @@ namespace epocharray {
 /// It lives for one epoch, on the loop.
 class Accumulations {
  public:
-  /// How much memory one array's updates take at a worker that sends them. Its UpdateLog takes
+  /// How much memory one array's updates take at a worker that sends them. Its UpdateLogs take
   /// three times as much again.
   static size_t buffer_bytes(const Settings& settings);
   /// The part of `buffer_bytes` that is taken from the cache. The rest, 1 MiB by default, lies
@@ -45,27 +45,24 @@ class Accumulations {
   Task<> apply();
 
  private:
-  struct Array {
-    ArrayShape shape;
-    Combiner combiner;
+  /// The updates of some of an array's extents. Threads work on different shards at the same time.
+  struct Shard {
     std::unique_ptr<UpdateLog> log;
     /// The blocks that the log has updates for.
     absl::btree_map<ExtentId, BlockMask> touched;
   };
-
-  /// What is left of a message.
-  struct Arriving {
-    std::span<const int64_t> steps;
-    const std::byte* values = nullptr;
-    uint64_t last_index = 0;
+  struct Array {
+    ArrayShape shape;
+    Combiner combiner;
+    std::vector<Shard> shards;
   };
 
-  static Arriving collect(Array& array, Arriving updates);
+  static std::pair<size_t, SentUpdates> take_extent(Array& array, SentUpdates& rest);
   WorkerId collector_of(ExtentId extent) const;
   Task<> send_some(ArrayId array, const Updates& updates, WorkerId collector,
                    std::span<const uint32_t> positions);
-  Task<> apply_to(ArrayId id, Array& array);
-  void prefetch_next_extent(ArrayId id, Array& array);
+  Task<> apply_to(const Array& array, Shard& shard);
+  void prefetch_next_extent(const ArrayShape& shape, Shard& shard);
 
   Context& context_;
   Peers& peers_;

@@ -23,10 +23,21 @@ void combine_records(std::byte* into, const std::byte* value, uint32_t bytes) {
   }
 }
 
+template <class T, Reduce how>
+void apply_list(std::span<const std::byte> updates, uint64_t first, std::byte* records,
+                uint32_t bytes) {
+  for (size_t at = 0; at < updates.size(); at += sizeof first + bytes) {
+    uint64_t index = 0;
+    std::memcpy(&index, &updates[at], sizeof index);
+    combine_records<T, how>(records + (index - first) * bytes, &updates[at + sizeof index], bytes);
+  }
+}
+
 struct ElementType {
   std::string_view name;
   uint32_t bytes;
   std::array<Combiner::Function, 3> functions;  // By Reduce.
+  std::array<Combiner::ListFunction, 3> list_functions;
 };
 
 template <class T>
@@ -34,7 +45,8 @@ constexpr ElementType element_type(std::string_view name) {
   return {name,
           sizeof(T),
           {combine_records<T, Reduce::sum>, combine_records<T, Reduce::min>,
-           combine_records<T, Reduce::max>}};
+           combine_records<T, Reduce::max>},
+          {apply_list<T, Reduce::sum>, apply_list<T, Reduce::min>, apply_list<T, Reduce::max>}};
 }
 
 constexpr std::array kElementTypes{element_type<int8_t>("|i1"),  element_type<uint8_t>("|u1"),
@@ -59,6 +71,7 @@ Combiner::Combiner(Reduce how, std::string_view type, uint32_t record_bytes)
         record_bytes, type));
   }
   combine_ = element->functions[operation];
+  apply_ = element->list_functions[operation];
   name_ = fmt::format("{} of {}", kOperatorNames[operation], name);
 }
 

@@ -1,6 +1,7 @@
 // The arithmetic of an array that accumulates.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "epocharray/reductions.hpp"
@@ -22,11 +23,18 @@ class Combiner {
   void operator()(std::byte* into, const std::byte* value) const {
     combine_(into, value, record_bytes_);
   }
+  /// Combines the records from index `first` on with updates, each an index followed by a value.
+  void apply(std::span<const std::byte> updates, uint64_t first, std::byte* records) const {
+    apply_(updates, first, records, record_bytes_);
+  }
 
+  using ListFunction = void (*)(std::span<const std::byte> updates, uint64_t first,
+                                std::byte* records, uint32_t bytes);
   using Function = void (*)(std::byte* into, const std::byte* value, uint32_t bytes);
 
  private:
   Function combine_ = nullptr;
+  ListFunction apply_ = nullptr;
   uint32_t record_bytes_;
   std::string name_;
 };

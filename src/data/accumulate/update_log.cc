@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "io/off_loop.h"
 #include "storage/codec/encoded_block.h"
 
 namespace epocharray {
@@ -11,6 +12,11 @@ namespace {
 constexpr size_t kMaxFanIn = 64;
 
 }  // namespace
+
+Task<> work_on_updates(Context& context, size_t bytes, std::function<void()> work) {
+  OffLoop working(context.loop, context.settings.threads > 1 ? bytes : 0, std::move(work));
+  co_await working.done();
+}
 
 /// Writes one run, with several blocks under way at a time.
 class UpdateLog::Appender {
@@ -43,7 +49,10 @@ class UpdateLog::Appender {
   }
 
   Task<> write(Buffer bytes, BlockId& place) {
-    place = co_await log_.spill_.write_block(compress(bytes.data(), bytes));
+    Buffer encoded;
+    const auto encode = [&] { encoded = compress(bytes.data(), bytes); };
+    co_await work_on_updates(log_.context_, bytes.size(), encode);
+    place = co_await log_.spill_.write_block(encoded);
     log_.context_.counters.add(Counter::update_blocks_spilled);
   }
 
@@ -56,9 +65,9 @@ class UpdateLog::Appender {
 /// Reads several runs as one, and frees their blocks as it goes.
 class UpdateLog::Merge {
  public:
-  /// `in_memory` counts as one more run.
-  Merge(UpdateLog& log, std::vector<Run> runs, Updates in_memory)
-      : log_(log), recent_(log.combiner_, log.strips_) {
+  /// `in_memory` counts as one more run. Only if it `combines` does no index repeat.
+  Merge(UpdateLog& log, std::vector<Run> runs, Updates in_memory, bool combines) : log_(log) {
+    if (combines) recent_.emplace(log.combiner_, log.strips_);
     sources_.emplace_back(log.context_.loop, Run(), std::move(in_memory));
     for (Run& run : runs) {
       Source& source =
@@ -78,17 +87,13 @@ class UpdateLog::Merge {
   Task<Updates> read() {
     Updates merged(record_bytes());
     merged.reserve(log_.block_bytes_ / record_bytes());
-    // It ends only between two strips, so that no later result repeats an index.
-    for (uint64_t last_strip = 0; !heap_.empty();) {
-      const auto [strip, number] = heap_.front();
-      if (strip != last_strip && merged.bytes().size() >= log_.block_bytes_) break;
-      last_strip = strip;
-      std::ranges::pop_heap(heap_, std::greater());
-      heap_.pop_back();
-      Source& source = sources_[number];
-      take_strip(source, strip, merged);
-      if (source.next == source.window.size()) co_await refill(source);
-      enqueue(number);
+    std::optional<size_t> used_up;
+    const auto merge = [&] { used_up = merge_windows(merged); };
+    for (;;) {
+      co_await work_on_updates(log_.context_, log_.block_bytes_, merge);
+      if (!used_up) break;
+      co_await refill(sources_[*used_up]);
+      enqueue(*used_up);
     }
     co_return merged;
   }
@@ -111,10 +116,34 @@ class UpdateLog::Merge {
     return log_.strips_.number_of(source.window.index(source.next));
   }
 
-  void take_strip(Source& source, uint64_t strip, Updates& into) {
-    for (; source.next < source.window.size() && next_strip(source) == strip; ++source.next) {
-      recent_.add(into, source.window.index(source.next), source.window.value(source.next));
+  /// Goes on until `merged` is long enough, or else returns the source whose window is used up.
+  std::optional<size_t> merge_windows(Updates& merged) {
+    while (!heap_.empty()) {
+      const auto [strip, number] = heap_.front();
+      // Only between two strips is it certain that no later result repeats an index.
+      const bool may_end = !recent_ || strip != last_strip_;
+      if (may_end && merged.bytes().size() >= log_.block_bytes_) break;
+      last_strip_ = strip;
+      std::ranges::pop_heap(heap_, std::greater());
+      heap_.pop_back();
+      Source& source = sources_[number];
+      take_strip(source, strip, merged);
+      if (source.next == source.window.size()) return number;
+      enqueue(number);
     }
+    return std::nullopt;
+  }
+
+  void take_strip(Source& source, uint64_t strip, Updates& into) {
+    const Updates& window = source.window;
+    size_t end = source.next;
+    while (end < window.size() && log_.strips_.number_of(window.index(end)) == strip) ++end;
+    if (recent_) {
+      recent_->add(into, window, source.next, end);
+    } else {
+      into.append_bytes(window.bytes(source.next, end));
+    }
+    source.next = end;
   }
 
   void enqueue(size_t number) {
@@ -148,7 +177,8 @@ class UpdateLog::Merge {
   }
 
   UpdateLog& log_;
-  RecentUpdates recent_;
+  std::optional<RecentUpdates> recent_;
+  uint64_t last_strip_ = 0;
   std::deque<Source> sources_;
   /// Each source's next strip, with the source's number. The least is on top.
   std::vector<std::pair<uint64_t, size_t>> heap_;
@@ -170,11 +200,28 @@ UpdateLog::UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Com
 
 UpdateLog::~UpdateLog() = default;
 
-// `is_spilling_` and `is_merging_` need no scope guards: whatever makes a task here fail or be
-// cancelled also ends the epoch, and destroys the log.
-Task<> UpdateLog::make_room() {
-  while (is_full() && is_spilling_) co_await changed_.wait();
-  if (is_full()) scope_.spawn(spill(buffer_.take()));
+// The flags need no scope guards: whatever makes a task here fail or be cancelled also ends the
+// epoch, and destroys the log.
+Task<> UpdateLog::add(std::vector<SentUpdates> updates) {
+  size_t bytes = 0;
+  for (const SentUpdates& some : updates) {
+    bytes += some.steps.size() * (sizeof(uint64_t) + combiner_.record_bytes());
+  }
+  std::span<SentUpdates> rest = updates;
+  const auto fill_buffer = [&] {
+    while (!rest.empty() && !buffer_.is_full()) {
+      buffer_.add(rest.front());
+      if (rest.front().steps.empty()) rest = rest.subspan(1);
+    }
+  };
+  while (!rest.empty()) {
+    while (is_buffer_in_use_ || (buffer_.is_full() && is_spilling_)) co_await changed_.wait();
+    if (buffer_.is_full()) scope_.spawn(spill(buffer_.take()));
+    is_buffer_in_use_ = true;
+    co_await work_on_updates(context_, buffer_.bytes_to_handle(bytes), fill_buffer);
+    is_buffer_in_use_ = false;
+    changed_.notify_all();
+  }
 }
 
 Task<> UpdateLog::spill(Updates updates) {
@@ -237,7 +284,7 @@ Task<> UpdateLog::merge_some(std::vector<Run>& runs, int lowest_level) {
   runs.erase(first, last);
 
   Appender appender(*this, inputs.back().level + 1);
-  Merge merge(*this, std::move(inputs), Updates(combiner_.record_bytes()));
+  Merge merge(*this, std::move(inputs), Updates(combiner_.record_bytes()), /*combines=*/true);
   co_await merge.start();
   for (;;) {
     const Updates updates = co_await merge.read();
@@ -252,7 +299,8 @@ Task<> UpdateLog::merge_some(std::vector<Run>& runs, int lowest_level) {
 Task<> UpdateLog::start_reading() {
   while (is_spilling_ || is_merging_) co_await changed_.wait();
   while (runs_.size() > fan_in_) co_await merge_some(runs_, 0);
-  reader_ = std::make_unique<Merge>(*this, std::exchange(runs_, {}), buffer_.take());
+  reader_ =
+      std::make_unique<Merge>(*this, std::exchange(runs_, {}), buffer_.take(), /*combines=*/false);
   co_await reader_->start();
 }
 

@@ -9,11 +9,14 @@
 
 namespace epocharray {
 
+/// Does `work` on so many bytes of updates, outside the loop if the worker has several threads.
+Task<> work_on_updates(Context& context, size_t bytes, std::function<void()> work);
+
 /// An external merge sort that combines equal indices at every step. What does not fit into memory
 /// goes to the disk as sorted and compressed *runs*, which are merged in the background. The cost
 /// of an update therefore does not depend on the order in which they come. Runs repeat each other's
 /// indices, so all are merged once they take twice what a single run could. It lives for one epoch,
-/// on the loop.
+/// on the loop, but does its work on the updates themselves outside.
 class UpdateLog {
  public:
   /// It needs three times `memory_bytes`: to collect updates, to write runs, and to read them.
@@ -25,13 +28,11 @@ class UpdateLog {
   void expect(uint64_t records) {
     longest_run_bytes_ += records * (sizeof(uint64_t) + combiner_.record_bytes());
   }
-  bool is_full() const { return buffer_.is_full(); }
-  /// The log must not be full.
-  void add(uint64_t index, const std::byte* value) { buffer_.add(index, value); }
-  /// Returns once the log is not full.
-  Task<> make_room();
+  /// Several calls may be under way. What the updates refer to must outlive the call.
+  Task<> add(std::vector<SentUpdates> updates);
 
-  /// After the last `add`: the next updates, about a block's worth. Empty at the end.
+  /// After the last `add`: the next updates, about a block's worth. Indices may repeat. Empty at
+  /// the end.
   Task<Updates> read();
 
  private:
@@ -67,6 +68,7 @@ class UpdateLog {
   /// How much has been written to runs so far, and how much of that a merge has read and freed.
   uint64_t spilled_bytes_ = 0;
   uint64_t merged_bytes_ = 0;
+  bool is_buffer_in_use_ = false;  // By work outside the loop.
   bool is_spilling_ = false;
   bool is_merging_ = false;
   Signal changed_;

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <utility>
+
+#include "base/check.h"
 
 namespace epocharray {
 namespace {
@@ -11,6 +14,50 @@ namespace {
 constexpr int kMostDigitBits = 11;
 /// A list touches its reserved memory in steps of this size.
 constexpr size_t kGrowthBytes = 16 << 10;
+
+struct Update {
+  uint64_t index;
+  const std::byte* value;
+};
+
+// The loops over updates work on local copies of all that they need. Any store of bytes might
+// change a member, which would have to be loaded again.
+
+template <class Next>
+size_t add_or_combine(std::byte* list, size_t size, std::span<uint32_t> entries, auto record_bytes,
+                      const Combiner& combiner, size_t count, Next next) {
+  const size_t update_bytes = sizeof(uint64_t) + record_bytes;
+  for (; count > 0; --count) {
+    const auto [index, value] = next();
+    uint32_t& entry = entries[index & (entries.size() - 1)];
+    const auto hash = static_cast<uint32_t>(index * 0x9e3779b97f4a7c15 >> 56);
+    if ((entry & 0xff) == hash && entry >> 8 < size) {
+      std::byte* const earlier = list + (entry >> 8) * update_bytes;
+      if (Updates::index_at(earlier) == index) {
+        combiner(earlier + sizeof index, value);
+        continue;
+      }
+    }
+    entry = static_cast<uint32_t>(size << 8) | hash;
+    std::byte* const last = list + size++ * update_bytes;
+    std::memcpy(last, &index, sizeof index);
+    std::memcpy(last + sizeof index, value, record_bytes);
+  }
+  return size;
+}
+
+/// One pass of a radix sort. `start_for(index)` is the entry of `starts` for the index's digit.
+void distribute(std::span<const std::byte> from, std::byte* to, auto record_bytes,
+                std::span<uint32_t> starts, auto start_for) {
+  const size_t update_bytes = sizeof(uint64_t) + record_bytes;
+  for (size_t at = 0; at < from.size(); at += update_bytes)
+    ++start_for(Updates::index_at(&from[at]));
+  for (uint32_t sum = 0; uint32_t & start : starts) sum += std::exchange(start, sum);
+  for (size_t at = 0; at < from.size(); at += update_bytes) {
+    std::memcpy(to + start_for(Updates::index_at(&from[at]))++ * update_bytes, &from[at],
+                update_bytes);
+  }
+}
 
 }  // namespace
 
@@ -58,23 +105,38 @@ void Updates::sort(const Strips& strips, Updates& spare) {
   for (int pass = 0; pass < passes; ++pass) {
     const int digit_bits = (bits + passes - 1) / passes;
     std::vector<uint32_t> starts(size_t{1} << digit_bits);
-    // By value, so that the stores of bytes below can't be taken to change any of it.
     const auto start_for = [strips, first, shift = pass * digit_bits, mask = starts.size() - 1,
                             table = starts.data()](uint64_t index) -> uint32_t& {
       return table[(strips.number_of(index) - first) >> shift & mask];
     };
-    for (size_t position = 0; position < count; ++position) ++start_for(index(position));
-    for (uint32_t sum = 0; uint32_t & start : starts) sum += std::exchange(start, sum);
     spare.make_room(bytes().size());
-    for (size_t position = 0; position < count; ++position) {
-      spare.set(start_for(index(position))++, index(position), value(position));
-    }
+    with_record_bytes([&](auto record_bytes) {
+      distribute(bytes(), spare.room_.data(), record_bytes, starts, start_for);
+    });
     room_.swap(spare.room_);
   }
 }
 
 RecentUpdates::RecentUpdates(Combiner combiner, const Strips& strips)
-    : combiner_(std::move(combiner)), positions_(std::bit_ceil(strips.most_records())) {}
+    : combiner_(std::move(combiner)), entries_(std::bit_ceil(strips.most_records())) {}
+
+template <class Next>
+void RecentUpdates::add(Updates& updates, size_t count, Next next) {
+  EA_CHECK(updates.size_ + count <= 1 << 24);  // An entry has room for such a position.
+  updates.make_room(count * updates.update_bytes_);
+  updates.with_record_bytes([&](auto record_bytes) {
+    updates.size_ = add_or_combine(updates.room_.data(), updates.size_, entries_, record_bytes,
+                                   combiner_, count, next);
+  });
+}
+
+void RecentUpdates::add(Updates& updates, const Updates& from, size_t first, size_t end) {
+  add(updates, end - first,
+      [at = from.bytes(first, end).data(), step = from.update_bytes_]() mutable {
+        const std::byte* const update = std::exchange(at, at + step);
+        return Update{Updates::index_at(update), update + sizeof(uint64_t)};
+      });
+}
 
 UpdateBuffer::UpdateBuffer(const Combiner& combiner, const Strips& strips, size_t memory_bytes)
     : record_bytes_(combiner.record_bytes()),
@@ -87,11 +149,29 @@ UpdateBuffer::UpdateBuffer(const Combiner& combiner, const Strips& strips, size_
   spare_.reserve(capacity_);
 }
 
+void UpdateBuffer::add(uint64_t index, const std::byte* value) {
+  recent_.add(updates_, 1, [=] { return Update{index, value}; });
+  if (updates_.size() >= capacity_ && !is_full_) compact();
+}
+
+void UpdateBuffer::add(SentUpdates& updates) {
+  while (!updates.steps.empty() && !is_full_) {
+    const size_t count = std::min(updates.steps.size(), capacity_ - updates_.size());
+    recent_.add(updates_, count, [rest = updates, bytes = record_bytes_]() mutable {
+      rest.last_index += static_cast<uint64_t>(rest.steps.front());
+      rest.steps = rest.steps.subspan(1);
+      return Update{rest.last_index, std::exchange(rest.values, rest.values + bytes)};
+    });
+    const auto steps = updates.steps.first(count);
+    updates = {updates.steps.subspan(count), updates.values + count * record_bytes_,
+               std::accumulate(steps.begin(), steps.end(), updates.last_index, std::plus<>())};
+    if (updates_.size() >= capacity_) compact();
+  }
+}
+
 void UpdateBuffer::compact() {
   updates_.sort(strips_, spare_);
-  for (size_t position = 0; position < updates_.size(); ++position) {
-    recent_.add(spare_, updates_.index(position), updates_.value(position));
-  }
+  recent_.add(spare_, updates_, 0, updates_.size());
   std::swap(updates_, spare_);
   compacted_ = updates_.size();
   is_full_ = compacted_ > capacity_ / 2;

@@ -30,6 +30,13 @@ class Strips {
   int shift_ = -1;  // Spares the division, if a block's records are a power of two.
 };
 
+/// Updates as a message has them: the differences of their indices, and apart their values.
+struct SentUpdates {
+  std::span<const int64_t> steps;
+  const std::byte* values = nullptr;
+  uint64_t last_index = 0;  ///< What the first step is from.
+};
+
 /// A list of updates. Each is stored as its index followed by its value, and that is also their
 /// form in a run.
 class Updates {
@@ -40,8 +47,11 @@ class Updates {
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   uint64_t index(size_t position) const {
+    return index_at(room_.data() + position * update_bytes_);
+  }
+  static uint64_t index_at(const std::byte* update) {
     uint64_t index = 0;
-    std::memcpy(&index, room_.data() + position * update_bytes_, sizeof index);
+    std::memcpy(&index, update, sizeof index);
     return index;
   }
   const std::byte* value(size_t position) const {
@@ -53,13 +63,12 @@ class Updates {
   std::span<const std::byte> bytes() const {
     return {room_.data(), size_ * update_bytes_ + partial_bytes_};
   }
+  std::span<const std::byte> bytes(size_t first, size_t end) const {
+    return bytes().subspan(first * update_bytes_, (end - first) * update_bytes_);
+  }
 
   /// Takes address space for so many. The memory is touched only as they come.
   void reserve(size_t count) { room_.reserve(count * update_bytes_); }
-  void append(uint64_t index, const std::byte* value) {
-    if ((size_ + 1) * update_bytes_ > room_.size()) make_room(update_bytes_);
-    set(size_++, index, value);
-  }
   /// Appends raw bytes, as `bytes()` returns them. They may end in the middle of an update.
   void append_bytes(std::span<const std::byte> more);
   /// Keeps the memory, and an update that has been appended only in part.
@@ -68,18 +77,15 @@ class Updates {
   void sort(const Strips& strips, Updates& spare);
 
  private:
-  void set(size_t position, uint64_t index, const std::byte* from) {
-    const size_t record_bytes = update_bytes_ - sizeof index;
-    std::byte* const to = value(position);
-    std::memcpy(to - sizeof index, &index, sizeof index);
-    // The commonest sizes need no call.
-    if (record_bytes == sizeof(double)) {
-      std::memcpy(to, from, sizeof(double));
-    } else if (record_bytes == sizeof(float)) {
-      std::memcpy(to, from, sizeof(float));
-    } else {
-      std::memcpy(to, from, record_bytes);
-    }
+  friend class RecentUpdates;
+
+  /// Calls `work` with the size of a record. The commonest sizes are constants, so that the copies
+  /// need no call.
+  void with_record_bytes(auto work) const {
+    const size_t record_bytes = update_bytes_ - sizeof(uint64_t);
+    if (record_bytes == 8) return work(std::integral_constant<size_t, 8>());
+    if (record_bytes == 4) return work(std::integral_constant<size_t, 4>());
+    work(record_bytes);
   }
   void make_room(size_t more_bytes);
 
@@ -95,19 +101,17 @@ class RecentUpdates {
  public:
   RecentUpdates(Combiner combiner, const Strips& strips);
 
-  void add(Updates& updates, uint64_t index, const std::byte* value) {
-    uint32_t& position = positions_[index & (positions_.size() - 1)];
-    if (position < updates.size() && updates.index(position) == index) {
-      return combiner_(updates.value(position), value);
-    }
-    position = static_cast<uint32_t>(updates.size());
-    updates.append(index, value);
-  }
+  /// Adds the updates of another list from `first` to `end`.
+  void add(Updates& updates, const Updates& from, size_t first, size_t end);
+  /// Adds the results of `count` calls of `next`.
+  template <class Next>
+  void add(Updates& updates, size_t count, Next next);
 
  private:
   Combiner combiner_;
-  /// By the index's last bits. Each use checks its entry against the list, so none is ever cleared.
-  std::vector<uint32_t> positions_;
+  /// By the index's last bits: a position, and in the lowest byte a hash of the index, which spares
+  /// most looks at the list. Each use checks its entry there, so none is ever cleared.
+  std::vector<uint32_t> entries_;
 };
 
 /// Collects updates in any order, and combines those of one index. While those leave it at most
@@ -120,9 +124,14 @@ class UpdateBuffer {
 
   bool empty() const { return updates_.empty(); }
   bool is_full() const { return is_full_; }
-  void add(uint64_t index, const std::byte* value) {
-    recent_.add(updates_, index, value);
-    if (updates_.size() >= capacity_ && !is_full_) compact();
+  /// It takes the update even if it is full.
+  void add(uint64_t index, const std::byte* value);
+  /// Takes updates off the front until it is full.
+  void add(SentUpdates& updates);
+  /// How much work it is to add so many bytes of updates, with the sort that they may set off.
+  size_t bytes_to_handle(size_t added_bytes) const {
+    const size_t all_bytes = updates_.bytes().size() + added_bytes;
+    return all_bytes >= capacity_ * (sizeof(uint64_t) + record_bytes_) ? all_bytes : added_bytes;
   }
   /// Empties the buffer. The result is in the order of its strips, and no index repeats.
   Updates take();

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 #include <set>
+#include <utility>
 
 namespace epocharray {
 namespace {
@@ -62,6 +63,29 @@ TEST(UpdateBuffer, AFewKeysNeverFillItEvenIfTheirLastBitsAreEqual) {
   const Updates updates = buffer.take();
   ASSERT_EQ(updates.size(), 400);
   EXPECT_EQ(*updates.value(399), std::byte{100});
+}
+
+TEST(UpdateBuffer, TakesOfAMessageWhatFitsAndLeavesTheRest) {
+  std::mt19937_64 random(2);
+  std::vector<int64_t> steps;
+  std::vector<std::byte> values;
+  Sums expected;
+  for (int64_t last = 0; steps.size() < 5000;) {
+    const auto index = static_cast<int64_t>(random() % 30'000);
+    steps.push_back(index - std::exchange(last, index));
+    values.insert(values.end(), 3, static_cast<std::byte>(random()));
+    add_to(expected, index, &values[values.size() - 3], 3);
+  }
+  const Strips strips(1365);
+  UpdateBuffer buffer(Combiner(Reduce::sum, "|u1", 3), strips, 20'000);
+  Sums found;
+  int takes = 0;
+  for (SentUpdates rest{steps, values.data()}; !rest.steps.empty(); ++takes) {
+    buffer.add(rest);
+    take_into(found, buffer, strips, 3);
+  }
+  EXPECT_GT(takes, 5);
+  EXPECT_TRUE(found == expected);
 }
 
 TEST(Strips, AreShortAndEndWithTheirBlocks) {

@@ -36,13 +36,15 @@ Task<bool> ShadowStore::record_replacements(BlockTable& fresh, uint64_t attempt)
   co_return true;
 }
 
-/// Whether the quota lacks room for so many bytes, and there may be chains to merge.
+/// Whether the quota or the file system lacks room for so many bytes, and there may be chains to
+/// merge.
 bool ShadowStore::has_deltas_in_the_way(uint64_t wanted_bytes) const {
   return delta_pages_.deltas() > 0 && next_to_merge_ && !is_epoch_ending() &&
-         bytes_of_blocks() + quota_.manifest_bytes + wanted_bytes > quota_.limit_bytes;
+         (bytes_of_blocks() + quota_.manifest_bytes + wanted_bytes > quota_.limit_bytes ||
+          slots_.was_refused(wanted_bytes));
 }
 
-/// Deltas must not make a program run out of a quota that its blocks alone would fit.
+/// Deltas must not make a program run out of room that would be enough for its blocks alone.
 Task<> ShadowStore::merge_chains_if_short_of_room() {
   const uint64_t least_bytes = kLeastFreeBlocks * block_bytes();
   uint64_t wanted_bytes = least_bytes + quota_.limit_bytes / kQuotaOverFreeBytes;

@@ -51,6 +51,7 @@ void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
   retired_ = {};
   policy_ = {};
   pages_to_keep_.reset();
+  least_refused_pages_.reset();
   end_page_ = 0;
   retired_pages_ = grown_this_epoch_ = quota_.slot_bytes = 0;
   // The holes that an earlier process made are not known. They count as unused pages until a commit
@@ -204,6 +205,11 @@ PageRun SlotPool::room_to_grow() const {
   return hole.pages >= block_pages_ ? hole : PageRun{end_page_, kMaxPages - end_page_};
 }
 
+bool SlotPool::was_refused(uint64_t bytes) const {
+  return least_refused_pages_ &&
+         *least_refused_pages_ <= std::max(bytes / kPageBytes, kMinStepPages);
+}
+
 Task<> SlotPool::grow(uint32_t least_pages) {
   resizing_ = true;
   pages_to_keep_.reset();
@@ -211,6 +217,7 @@ Task<> SlotPool::grow(uint32_t least_pages) {
       std::max(grown_this_epoch_ / kStepDivisor, wanted_pages_), kMinStepPages, kMaxStepPages));
   PageRun run = room_to_grow();
   run.pages = static_cast<uint32_t>(std::min<uint64_t>(step, obtainable_pages()));
+  std::optional<uint64_t> refused_pages;
   for (; run.pages >= least_pages; run.pages /= 2) {
     // Counted in advance, so that the manifest can't take the same room meanwhile.
     quota_.slot_bytes += run.pages * kPageBytes;
@@ -218,7 +225,9 @@ Task<> SlotPool::grow(uint32_t least_pages) {
     const bool is_granted = co_await disk_.take_space(request);
     quota_.slot_bytes -= run.pages * kPageBytes;
     if (is_granted) break;
+    refused_pages = run.pages;
   }
+  least_refused_pages_ = refused_pages;
   if (run.pages >= least_pages) {
     count_as_unused(run);
     grown_this_epoch_ += run.pages;
@@ -238,6 +247,7 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
     release_from_ = loop_.now() + kLargeReleaseDelay;
   pages_to_keep_ = excess > 0 ? std::optional(allocated_pages() - excess) : std::nullopt;
   grown_this_epoch_ = 0;
+  least_refused_pages_.reset();
   if (excess == 0) return;
   if (retired_.empty()) return start_releasing();
   record_soon_();

@@ -117,6 +117,9 @@ class SlotPool {
   uint64_t retired_pages() const { return retired_pages_; }
   /// What the calls of `take` that are still waiting have asked for.
   uint64_t wanted_pages() const { return wanted_pages_; }
+  /// Whether the file system refused so much, or the shortest step, when the file last grew in this
+  /// epoch. It refuses long steps well before short ones, so this is a warning.
+  bool was_refused(uint64_t bytes) const;
   /// Call it once the durable manifest no longer names any retired slot.
   void free_retired();
 
@@ -186,6 +189,7 @@ class SlotPool {
   uint64_t wanted_pages_ = 0;  ///< By the calls of `take` that are waiting.
   uint64_t grown_this_epoch_ = 0;
   uint64_t refusals_ = 0;
+  std::optional<uint64_t> least_refused_pages_;
   std::optional<uint64_t> pages_to_keep_;  ///< The total to keep allocated. Set during a release.
   uint64_t release_waiters_ = 0;           ///< Calls of `finish_releasing` under way.
   uint64_t requests_ = 0;                  ///< Counts reads and writes of slots.

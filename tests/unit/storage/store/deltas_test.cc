@@ -187,6 +187,21 @@ TEST_F(Deltas, GiveWayToNewBlocksThatFitTheQuotaWithoutThem) {
   EXPECT_EQ(read(kBlocks), 7);
 }
 
+TEST_F(Deltas, AreMergedBeforeTheFileSystemIsFull) {
+  constexpr uint64_t kNewExtents = 3, kNewBlocks = kNewExtents * kExtentBlocks;
+  disk.faults.capacity_bytes = settled_bytes() + (kNewBlocks + 12) * kTestBlockBytes;
+  for (uint64_t block = 0; block < kBlocks; ++block) {
+    EXPECT_TRUE(change(block, {0, kTestBlockBytes / 4}));
+  }
+  save();
+  for (uint64_t block = 0; block < kNewBlocks; ++block) stage(kBlocks + block, 1, 7);
+  commit({.gained = extents(2, kNewExtents)});
+  wait(store->record_commit());
+  restart();
+  for (uint64_t block = 0; block < kBlocks; ++block) EXPECT_TRUE(is_intact(block));
+  EXPECT_EQ(read(kBlocks + kNewBlocks - 1), 7);
+}
+
 TEST_F(Deltas, TakeLittleMemoryInTheRecordOfTheirPrepare) {
   constexpr uint64_t kExtents = 64, kCount = kExtents * kExtentBlocks;
   write_extents(0, kExtents, 4);

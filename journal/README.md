@@ -16,6 +16,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [accumulate.md](accumulate.md) | Many workers adding to the same elements |
 | [derived-arrays.md](derived-arrays.md) | One copy of what can be made again |
 | [small-reads.md](small-reads.md) | When to fetch a part of a block, and when all of it |
+| [chunks.md](chunks.md) | Python arrays that are stored in tiles |
 | [pages-and-deltas.md](pages-and-deltas.md) | How a small read takes only its pages, and a small write saves only its bytes |
 | [sync.md](sync.md) | A sync that costs what was changed, not what is stored |
 | [cache.md](cache.md), [cache-policy.md](cache-policy.md), [pressure.md](pressure.md) | Hits without locks; what to evict; caches that are mostly pinned |

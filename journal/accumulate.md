@@ -54,3 +54,27 @@ indices. It catches busy keys as they come, and all others after the sort. A lis
 
 These changes were timed only together. A worker takes in 3.3 million sums a second in the first shape and 5.2 in the second. So the likely limit is that an owner sorts, merges and applies on its loop,
 one thread at a time. That work would have to move off the loop, in shards. Dense tables of partial sums at the owner were not built: to matter, they need more than the eighth of the cache that an accumulating array is documented to take.
+
+## Shards, outside the loop
+
+An owner now has one `UpdateLog` for each of its threads, and an extent's hash chooses among them. Filling, sorting, compressing, merging and applying run outside the loop, which only cuts
+a message by extent. Three changes save work besides. The loops run on local copies, with a constant record size. The table of recent indices has a byte of hash, which spares a look at
+a random place in the list. And the last merge no longer combines, since applying does that.
+
+`bench sparse --only sums`, 121 million sums, old and new alternately, on a host whose load was near 37. There only the CPU seconds are steady. About 6 of them are the adds in memory.
+
+| | Before | After | Mark |
+|---|---|---|---|
+| 8 workers: CPU seconds | 51, 47, 48 | 39, 40, 41 | |
+| ... over memory | 14.0, 11.2, 10.6 | 4.5, 8.9, 9.2 | 5 |
+| ... one earlier run each, not side by side | 7.0 | 4.8 | 5 |
+| 2 workers of 4 threads: CPU seconds | 43, 45, 45 | 40, 43, 42 | |
+| ... million sums a second | 7.5, 7.1, 6.8 | 12.4, 10.5, 11.1 | |
+| ... over memory | 21.7, 19.1, 20.1 | 8.7, 12.6, 13.3 | 5 |
+
+Workers of one thread have one shard, so the first shape shows what the cheaper loops gain by themselves: a sixth. In profiles the merge fell from 4.5 CPU seconds to under 2, and taking in messages
+from 2.8 to about 1. **Wrong guess:** that the sort would gain as much from local copies. It went only from 5.2 to 4.1. Most of the second shape's gain is therefore the shards'.
+
+**The mark is not shown in the first shape, and is missed in the second.** A sum costs about 280 ns of CPU, and an atomic add in memory 47. So eight cores that never waited would give 6, and that is this design's roofline.
+Two workers of four threads keep only about four cores busy. We take the cause to be that a thread waits for its updates to arrive before it adds more, and did not test that. A second buffer would end the wait, but
+halves the first. Partitioning by extent in place of sorting would save the sorts and merges, about a quarter, but no longer bounds the disk by the records that are touched. Neither was built.

@@ -134,3 +134,18 @@ The bound includes a bare round trip, which took 100 us on that host. On a busy 
 **A million single writes by ten Python workers** took 18.6 to 22.6 s. The counters showed one worker making no round trips at all: eight neighbouring new extents share an arbiter,
 and the array has four. An array's first 32 extents now go to different arbiters, and indexing a single number skips the general selection. Together that
 gave 9.7 to 10.9 s, in alternating runs.
+
+## The mark of 0.7 is missed
+
+One run with eight workers, at a load of 11, after [sums got cheaper](accumulate.md#shards-outside-the-loop). A bare round trip took 23 us. Five writes were over 0.7 of their bound:
+
+| Case | Over its bound |
+|---|---|
+| Single writes of 8, 64 and 1,000 bytes, shuffled | 1.31, 1.12, 1.00 |
+| `accumulate` of 1,000 bytes, round-robin | 0.85 |
+| `scatter` of 8 bytes, shuffled | 0.79 |
+
+**Roofline.** Writes that follow a stride are granted in advance. Shuffled ones can't be foreseen, and the second of two that overlap must be refused at once, so each needs a round trip.
+That alone is 0.3 of the bound. But the small records all lie in one extent, whose arbiter served 35,296 writes in 0.43 s, or one in 12 us. The mark leaves it 6.5 us to receive a message and send one.
+So the claims of a busy extent would have to be striped over several arbiters. Recalls, batches and reading back all assume one arbiter for an extent, and that was not built.
+Letting the write go on before its claim is granted would meet the mark, and break the promise.

@@ -11,5 +11,5 @@ With `--disk 41MiB` it ran under cf3b00f3, and now ended with `OutOfDisk`. Nothi
 
 **Test.** `Deltas.GiveWayToNewBlocksThatFitTheQuotaWithoutThem`, and `StoreCrash.WithDeltasThatAreMergedToMakeRoom` for power losses.
 
-**Left open.** A file system that fills before the quota gives no such warning, so deltas keep their room there.
+**Left open.** A file system that fills before the quota gave no such warning, [until later](deltas-fill-a-file-system-that-was-enough.md).
 The manifest also stays a little larger. With blocks of 4 KiB, one program needed between 34,000 and 34,500 KiB, and under cf3b00f3 between 33,500 and 34,000.

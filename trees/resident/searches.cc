@@ -9,7 +9,7 @@ constexpr std::uint64_t kLeastBatchPoints = 512;
 /// A batch's lists then take 2 MiB.
 constexpr std::uint64_t kNeighboursPerBatch = 1 << 17;
 constexpr std::uint64_t kMatchesPerBucket = 1 << 13, kMostBuckets = 1024;
-constexpr std::uint64_t kLeastLeafPoints = 2;
+constexpr std::uint64_t kLeastLeafPoints = 1;
 /// A leaf of queries may span so many leaves of references.
 constexpr std::uint64_t kSpannedLeaves = 8;
 

@@ -102,3 +102,11 @@ The store swung between 253 and 302 MiB, and ended at 253, where the two copies 
 | `page-read-misses-a-delta` | seed 6 of `simulate_pages` |
 | `page-not-verified` | seed 9 of `simulate_pages` |
 | `delta-counts-as-a-rewrite` | `Deltas.DoNotKeepTheScrubberFromTheBlocksBeneathThem` |
+
+## `bench mixed` misses its mark
+
+It makes [1.8 times the checkouts](main-job-0.2.md) of cf3b00f3, where the mark is 2, with the same slowest 1%. One run with eight workers on a shared host shows where the time goes.
+A worker made a checkout in 9.6 us, and a hit took 1.2. So the 4.1% that miss, with the writes' claims and the sync, take the rest: at most 200 us for each miss. The slowest 1% begin at 107 us.
+
+**Roofline.** A worker waits for each miss, and there are nine reads of the disk for ten misses. If a miss took 100 us and nothing else cost time, a checkout would take 5.3 us. The mark needs a tenth less time than now.
+The profile is flat: the kernel has a quarter, and no function of the library has more than 3%. Fewer misses would gain most, and a cache of pages beside that of blocks could give those. No other design was built.

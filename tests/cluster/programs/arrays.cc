@@ -46,6 +46,15 @@ TEST(Arrays, EveryWorkerKnowsEachRanksMachine) {
   EXPECT_THAT([&] { job.machine_of(job.size()); }, throws<UsageError>("no rank"));
 }
 
+TEST(Arrays, OneInChunksOpensOnlyForACallerThatExpectsThat) {
+  Job job = Job::join();
+  job.array({"tiles", 100, 8, "chunks(5, 5) of (10,)<f8"});
+  job.sync();
+  EXPECT_THROW(job.open("tiles"), UsageError);
+  EXPECT_THROW(job.open<double>("tiles"), UsageError);
+  EXPECT_EQ(job.open("tiles", "*").size(), 100);
+}
+
 TEST(Arrays, RecordsNeverStraddleBlocks) {
   struct Odd {
     uint8_t bytes[1000];

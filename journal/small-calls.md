@@ -28,7 +28,7 @@ takes tables that the caller holds, so columns, units, boxes and errors are one 
 - **Ctrl-C.** One batch can take minutes, so a check between batches is not enough. The tree's reader checks after every 64 leaves, which no rule needs to know.
 - **Few queries** get small leaves, or one leaf's box would open the whole tree.
 
-What huge pages and those small leaves gain by themselves was not measured.
+What huge pages gain by themselves was not measured.
 
 ## Results
 
@@ -49,8 +49,16 @@ medians of 5 turns up to 100,000 points, of 3 at a million, and a single turn at
 | clustered, 3,000 | 2.0 / 6.3 | 2.9 / 7.1 | 1.7 / 20 | 2.6 / 3.8 |
 | clustered, 1 million | 158 / 1,915 | 218 / 3,464 | 330 / 12,846 | 255 / 1,893 |
 
-The mark holds at every size. A hundred queries against a built tree of a million take 2.5 ms for `knn` and 3.3 ms for `match`, against SciPy's
-1.0 and 0.75 ms. So that `match` is half a millisecond beyond SciPy plus 2 ms. Against a tree of 1,000 the same calls take 0.6 ms.
+The mark holds at every size. For a hundred queries against a built tree of a million, the size of the queries' leaves decides. Medians of 21 turns, in ms:
+
+| Points in a leaf of queries | `Tree.knn` | `Tree.match` |
+|---|---|---|
+| up to 256, as in any tree | 10.9 | 16.9 |
+| 2, the first guess | 2.1 | 3.4 |
+| **1** | 1.6 | 2.1 |
+| SciPy | 0.75 | 0.74 |
+
+That is within 2 ms of SciPy, but still slower. Against a tree of 1,000 the same calls take 0.6 ms, and SciPy's 0.3.
 
 ## Values beside a tree
 

@@ -42,6 +42,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [launchers-state-machine.md](launchers-state-machine.md) | The launchers' care of etcd, rewritten as one simulated state machine |
 | [old-disks.md](old-disks.md) | A member of etcd whose disk was put back |
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
+| [three-losses.md](three-losses.md) | The main job with three hosts lost in turn, and the other marks of failures |
 | [draining.md](draining.md) | Taking hosts out of a job with no abort |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
 | [benchmarks-0.1.md](benchmarks-0.1.md) | Every mark on one host, and the comparisons with other systems, before the release of 0.2 |

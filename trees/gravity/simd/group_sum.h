@@ -2,8 +2,8 @@
 #pragma once
 
 #include "trees/gravity/point_walk.h"
-#include "trees/gravity/simd/dot_pairs.h"
 #include "trees/gravity/simd/law.h"
+#include "trees/gravity/simd/pack.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -257,8 +257,6 @@ class GroupSum {
   [[gnu::noinline]] void add_points(const Law& law, Sources sources) {
     const int parts = slices_for(cell_.leaf_points);
     Register sums[kRegisters][4] = {};
-    const Interaction *blurred[kRegisters][kMostGroups], **blurred_end[kRegisters];
-    for (int part = 0; part < kRegisters; ++part) blurred_end[part] = blurred[part];
     for (std::size_t next = 0; next < sources.size();) {
       const Interaction& interaction = sources[next++];
       prefetch<sizeof(Group)>(sources[std::min(next, sources.size() - 1)].source->group);
@@ -270,36 +268,20 @@ class GroupSum {
       // Within the resolution a point may be much closer than it seems, and `tide` far too low.
       // Such a point adds at least 2^33 times its mass here, however light it is.
       const float most = group ? kSmaller(source.mass, 0x1p24f * group->lightest) : source.mass;
-      const auto keep = [&](int part, const Register(&sum)[4], Register tide) EA_INLINE {
-        const Register blurring = tide * resolution;
-        if ((at_most(blurring, splat(most_blur_)) &
-             at_most(blurring * power<2>(resolution), splat(most))) == first_lanes(kWidth))
-            [[likely]] {
-          blur_.part[part] += blurring;
-          unroll<0, 4>([&](auto i) EA_INLINE { sums[part][i] += sum[i]; });
-        } else {
-          *blurred_end[part]++ = &interaction;
-        }
-      };
-      if constexpr (!Law::kRefined && !Law::kSpline && kRegisters == 2) {
-        if (group && !is_shared && parts == kRegisters) {
-          DotPairs pairs(view_, interaction, law.added(source));
-          if (pairs.is_precise()) [[likely]] {
-            unroll<0, kRegisters>([&](auto i) EA_INLINE { keep(i, pairs.sum[i], pairs.tide[i]); });
-            continue;
-          }
-        }
-      }
       for (int part = 0; part < parts; ++part) {
         Pairs<Law> pairs(law, source);
         view_.slice(part).separate(interaction, pairs.at);
         is_shared ? add_shared(pairs, source, part, places) : pairs.add_all(source);
-        keep(part, pairs.sum, pairs.tide);
+        const Register blurring = pairs.tide * resolution;
+        if ((at_most(blurring, splat(most_blur_)) &
+             at_most(blurring * power<2>(resolution), splat(most))) == first_lanes(kWidth))
+            [[likely]] {
+          blur_.part[part] += blurring;
+          unroll<0, 4>([&](auto i) EA_INLINE { sums[part][i] += pairs.sum[i]; });
+        } else {
+          blurred_[part].push_back({&source, interaction.image});
+        }
       }
-    }
-    for (int part = 0; part < parts; ++part) {
-      for (const Interaction* one : std::span(blurred[part], blurred_end[part]))
-        blurred_[part].push_back({one->source, one->image});
     }
     for (int part = 0; part < parts; ++part) add_to_near<Law::kRefined>(part, sums[part]);
   }

@@ -83,7 +83,10 @@ class Prefetcher {
         kept += likely_[i] != 0;
       }
       children_.clear();
-      for (const Cell* source : std::span(generation_).first(kept)) finished &= open(*source);
+      generation_.resize(kept);
+      // So that the misses in the processor's cache overlap.
+      for (const Cell* source : generation_) prefetch<1>(&source->node->points);
+      for (const Cell* source : generation_) finished &= open(*source);
     }
     return finished;
   }
@@ -99,6 +102,8 @@ class Prefetcher {
     }
     const Cell* children = cells_.open_if_resident(source);
     if (children == nullptr) return false;
+    prefetch<1>(children);
+    prefetch<1>(children + 1);
     children_.push_back(children);
     children_.push_back(children + 1);
     return true;

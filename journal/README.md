@@ -85,6 +85,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [gravity-sources-in-lanes.md](gravity-sources-in-lanes.md) | Sources in the lanes of the walk, and what else was tried to speed it up |
 | [gravity-reference.md](gravity-reference.md) | The cost of measuring the error, of repeated positions, and of a step on a mesh |
 | [gravity-sample.md](gravity-sample.md), [gravity-arithmetic.md](gravity-arithmetic.md) | Why the sample is not pooled; the roofline of the solver with AVX2, and what did not get nearer |
+| [compute-thread.md](compute-thread.md) | Where a step's compute thread spends its time, and the changes that did not shorten it |
 | [kernels-check.md](kernels-check.md) | An independent check of the faster gravity, search and codec |
 | [gravity-periodic.md](gravity-periodic.md), [gravity-softening.md](gravity-softening.md) | Multipoles or a mesh in a periodic box; the spline, and a length for each kind |
 | [searches.md](searches.md) | Periodic searches, pair counts, matches, groups and saved trees |

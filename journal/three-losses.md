@@ -13,7 +13,7 @@ At that cost a clean run of 51 s would meet the mark, but that is arithmetic: th
 
 In the drain, the slowest worker copied for 8.9 s. [Its copies go block by block](draining.md), and that is where to begin.
 
-**A second run, with 32 MiB, gave no figure.** Its last added host never joined, found etcd's ports closed, and exited with 1, which ended the script. We take it that the job ended while that host was still looking for the ledger.
+**A second run, with 32 MiB, gave no figure.** Its last added host never joined, found etcd's ports closed, and exited with 1, which ended the script. The job had ended 10 s after that host's start, while it was still waiting for the ledger.
 It had logged that few of the listed hosts answered, of which three were silent. That wait may also be part of the 5.1 s.
 
 **`mixed`,** on four workers of 64 MiB at a load of 6, with one of them stopped: it was given up after 0.7 s, the recovery took 0.12 s, and 2.1 s were lost in all.

@@ -162,7 +162,8 @@ def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs
     try:
         if "before the job" in where:
             job.kill()
-            job = store.run("Driven.WaitsForAnAccident", "--resume", "--scrub-rate", 0, words=WORDS, write=0)
+            job = store.run("Driven.WaitsForAnAccident", "--resume", "--scrub-rate", 0,
+                            words=WORDS, write=0)
         shell(folder, "touch 'step 2.flag'")
         job.wait_for_output("waiting in step 3", store.workers)
         at = ctypes.string_at(address, blocks.stat().st_size).index(block_bytes(7, 2))

@@ -22,8 +22,10 @@ namespace {
 /// the largest vector that the process has ever freed. With many threads that adds up, the more so
 /// in a small cache, which sets little or nothing aside for them.
 void keep_arenas_small(const Settings& settings) {
+  constexpr uint64_t kLeastKeptBytes = 256 << 10, kMostKeptBytes = 1 << 20;
   const uint64_t kept_bytes = settings.cache_bytes / settings.threads / 32;
-  mallopt(M_TRIM_THRESHOLD, std::clamp<uint64_t>(kept_bytes, 256 << 10, 1 << 20));
+  if (settings.threads == 1 && kept_bytes > kMostKeptBytes) return;
+  mallopt(M_TRIM_THRESHOLD, std::clamp(kept_bytes, kLeastKeptBytes, kMostKeptBytes));
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
 }
 
@@ -236,7 +238,7 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
         if (std::optional<Settings> settings = settings_from_launcher()) {
           settings->command.is_own = true;  // The launcher can't see that behind a wrapper.
           replace_own_settings(*settings);
-          if (settings->threads > 1) keep_arenas_small(*settings);
+          keep_arenas_small(*settings);
           return worker_main();
         }
         hold_back_usr1();

@@ -15,8 +15,7 @@ namespace {
 constexpr double kMostCacheShareOfOne = 0.125;
 constexpr double kMostCacheShareOfSeveral = 0.5;
 /// A cache that is too small to hold the solvers still gives up that share, up to
-/// kMostReservedShare, unless it is smaller than this. The solvers then share kSolverBytesBeside,
-/// and it gives up no less than that.
+/// kMostReservedShare, unless it is smaller than this. The solvers then share kSolverBytesBeside.
 constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
 constexpr double kMostReservedShare = 0.375;
 constexpr std::uint64_t kSolverBytesBeside = 5 << 20, kLeastSolverBytes = 1 << 20;
@@ -34,6 +33,24 @@ constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
 /// In a large job, the connections use up the memory that a worker may have beside its cache. To
 /// make up for that, this much of the solvers' ample memory stays untouched for each peer.
 constexpr std::uint64_t kBytesPerPeer = 8 << 10;
+
+/// In open space, calls reach about this share of the limits that a fine accuracy raises.
+constexpr double kUsedRoomInOpenSpace = 0.5;
+
+/// What one call takes if nothing holds it back.
+std::uint64_t wanted_call_bytes(const Space& space, double accuracy) {
+  const double room = tuning::room_for(accuracy);
+  return space.periodic() ? kBytesPerCallInBox * std::max(1.0, room)
+                          : kBytesPerCall * std::max(1.0, kUsedRoomInOpenSpace * room);
+}
+
+/// What the smallest worker can afford for one call. It comes from the tree's layout, and not from
+/// this worker's cache, so that the forces have the same bits whichever worker finds them.
+std::uint64_t affordable_call_bytes(const Layout& layout) {
+  const std::uint64_t cache_bytes = 2 * layout.thread_bytes * layout.threads() / layout.workers;
+  return std::max<std::uint64_t>(kBytesPerCallInBox,
+                                 kCallBytesBeside + kMostReservedShare * cache_bytes);
+}
 
 Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
 
@@ -56,26 +73,32 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     : job_(job), tree_(tree), settings_(settings), threads_(job.threads()) {
   validate(settings, tree.space);
   mesh_ = std::make_unique<JobMesh>(job, tree, settings);
-  const bool is_box = tree.space.periodic();
-  const std::uint64_t call_bytes =
-      is_box ? kBytesPerCallInBox * std::max(1.0, tuning::room_for(settings.accuracy))
-             : kBytesPerCall;
-  const std::uint64_t list_bytes = is_box && job.threads() > 1 ? kListShare * call_bytes : 0;
+  std::uint64_t call_bytes = wanted_call_bytes(tree.space, settings.accuracy);
+  if (const std::uint64_t most = affordable_call_bytes(tree.layout); call_bytes > most) {
+    call_bytes = most;
+    settings_.most_room = static_cast<double>(most) / kBytesPerCallInBox;
+  }
+  // Beside ample pools, a solver takes its lists from the heap, and the cells that overflow.
+  const std::uint64_t heap_bytes = std::max<std::uint64_t>(
+      tree.space.periodic() && job.threads() > 1 ? kListShare * call_bytes : 0,
+      call_bytes - std::min(call_bytes, Solver::memory_bytes()));
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
-  if (job.threads() * (Solver::memory_bytes() + list_bytes) <= most_share * job.pinnable_bytes()) {
+  if (job.threads() * (Solver::memory_bytes() + heap_bytes) <= most_share * job.pinnable_bytes()) {
     const std::uint64_t bytes =
         std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(),
                    Solver::memory_bytes(), kAmpleSolverBytes);
     scratch_.emplace(job, bytes);
-    if (list_bytes > 0) reservation_.emplace(job, list_bytes);
+    if (heap_bytes > 0) reservation_.emplace(job, heap_bytes);
     const std::uint64_t for_peers = kBytesPerPeer * (job.size() - 1) / job.threads();
     solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
     return;
   }
   std::uint64_t reserved_bytes = 0;
   if (job.pinnable_bytes() >= kLeastCacheToReserveFrom) {
-    reserved_bytes = std::max<std::uint64_t>(
-        std::min(most_share, kMostReservedShare) * job.pinnable_bytes(), kSolverBytesBeside);
+    const double share_of_one_call =
+        (static_cast<double>(call_bytes) - kSolverBytesBeside) / job.pinnable_bytes();
+    reserved_bytes = std::min(std::max(most_share, share_of_one_call), kMostReservedShare) *
+                     job.pinnable_bytes();
     reservation_.emplace(job, reserved_bytes / job.threads());
   }
   thread_limit_ = job.limit_threads(

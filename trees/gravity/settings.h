@@ -46,9 +46,6 @@ struct Settings {
   /// their accuracy. Substeps turn it on, since a smooth error cancels between their kicks
   /// (journal/individual-steps.md).
   bool has_coarse_images = false;
-  /// At a fine accuracy a call keeps more cells open than at the default, but at most by this
-  /// factor. Calls that need more are solved in parts, which takes longer and changes last digits.
-  double most_room = std::numeric_limits<double>::infinity();
 };
 
 /// What all other points do to one.

@@ -33,23 +33,25 @@ constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
 /// In a large job, the connections use up the memory that a worker may have beside its cache. To
 /// make up for that, this much of the solvers' ample memory stays untouched for each peer.
 constexpr std::uint64_t kBytesPerPeer = 8 << 10;
+/// A cache of fewer blocks would have too few left beside kMostReservedShare and a step's scratch.
+constexpr std::uint64_t kLeastBlocksForFineCalls = 192;
 
-/// In open space, calls reach about this share of the limits that a fine accuracy raises.
-constexpr double kUsedRoomInOpenSpace = 0.5;
-
-/// What one call takes if nothing holds it back.
-std::uint64_t wanted_call_bytes(const Space& space, double accuracy) {
-  const double room = tuning::room_for(accuracy);
-  return space.periodic() ? kBytesPerCallInBox * std::max(1.0, room)
-                          : kBytesPerCall * std::max(1.0, kUsedRoomInOpenSpace * room);
+/// At an accuracy of 1e-5, a call takes five times as much as at the default.
+std::uint64_t bytes_per_call(const Space& space, double accuracy) {
+  return (space.periodic() ? kBytesPerCallInBox : kBytesPerCall) *
+         std::pow(std::max(1.0, tuning::room_for(accuracy)), 0.7);
 }
 
-/// What the smallest worker can afford for one call. It comes from the tree's layout, and not from
-/// this worker's cache, so that the forces have the same bits whichever worker finds them.
-std::uint64_t affordable_call_bytes(const Layout& layout) {
-  const std::uint64_t cache_bytes = 2 * layout.thread_bytes * layout.threads() / layout.workers;
-  return std::max<std::uint64_t>(kBytesPerCallInBox,
-                                 kCallBytesBeside + kMostReservedShare * cache_bytes);
+/// What a cache gives up for solvers that it can't hold. A call that outgrows even ample pools, as
+/// at a fine accuracy, gets more than the usual share.
+std::uint64_t bytes_to_reserve(const Job& job, double usual_share, std::uint64_t call_bytes) {
+  const std::uint64_t cache_bytes = job.pinnable_bytes();
+  std::uint64_t bytes = cache_bytes >= kLeastCacheToReserveFrom ? usual_share * cache_bytes : 0;
+  if (call_bytes > Solver::memory_bytes() &&
+      cache_bytes >= kLeastBlocksForFineCalls * job.block_bytes()) {
+    bytes = std::max(bytes, call_bytes);
+  }
+  return std::min<std::uint64_t>(bytes, kMostReservedShare * cache_bytes);
 }
 
 Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
@@ -73,11 +75,7 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     : job_(job), tree_(tree), settings_(settings), threads_(job.threads()) {
   validate(settings, tree.space);
   mesh_ = std::make_unique<JobMesh>(job, tree, settings);
-  std::uint64_t call_bytes = wanted_call_bytes(tree.space, settings.accuracy);
-  if (const std::uint64_t most = affordable_call_bytes(tree.layout); call_bytes > most) {
-    call_bytes = most;
-    settings_.most_room = static_cast<double>(most) / kBytesPerCallInBox;
-  }
+  const std::uint64_t call_bytes = bytes_per_call(tree.space, settings.accuracy);
   // Beside ample pools, a solver takes its lists from the heap, and the cells that overflow.
   const std::uint64_t heap_bytes = std::max<std::uint64_t>(
       tree.space.periodic() && job.threads() > 1 ? kListShare * call_bytes : 0,
@@ -93,14 +91,8 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
     return;
   }
-  std::uint64_t reserved_bytes = 0;
-  if (job.pinnable_bytes() >= kLeastCacheToReserveFrom) {
-    const double share_of_one_call =
-        (static_cast<double>(call_bytes) - kSolverBytesBeside) / job.pinnable_bytes();
-    reserved_bytes = std::min(std::max(most_share, share_of_one_call), kMostReservedShare) *
-                     job.pinnable_bytes();
-    reservation_.emplace(job, reserved_bytes / job.threads());
-  }
+  const std::uint64_t reserved_bytes = bytes_to_reserve(job, most_share, call_bytes);
+  if (reserved_bytes > 0) reservation_.emplace(job, reserved_bytes / job.threads());
   thread_limit_ = job.limit_threads(
       std::max<std::uint64_t>(1, (kCallBytesBeside + reserved_bytes) / call_bytes));
   solver_bytes_ = std::max(kLeastSolverBytes, kSolverBytesBeside / job.threads());

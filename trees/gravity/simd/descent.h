@@ -32,7 +32,7 @@ class Descent final : public Kernels {
  public:
   Descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory)
       : accuracy_(settings.accuracy),
-        room_(std::max(1.0, std::min(tuning::room_for(settings.accuracy), settings.most_room))),
+        room_(std::max(1.0, tuning::room_for(settings.accuracy))),
         tolerance_(tuning::tolerance_for(settings.accuracy)),
         cells_(tree, settings, &Expander::expand, memory) {}
 

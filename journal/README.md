@@ -29,6 +29,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [disk-format.md](disk-format.md), [disk-io.md](disk-io.md), [compression.md](compression.md) | Surviving a power loss at any instant, at the disk's speed |
 | [io-threads.md](io-threads.md) | A data path that grows with a worker's threads |
 | [huge-pages.md](huge-pages.md) | Blocks that reach the disk without a copy, and which thread works on them |
+| [memory-beside-the-cache.md](memory-beside-the-cache.md) | What a worker takes beyond a small cache, and what lowered it |
 | [reads-before-writes.md](reads-before-writes.md) | What the disk can do, a window for writes, and work that leaves the computing thread |
 | [combining-lock.md](combining-lock.md) | Why those threads still waited, and their memory |
 | [fewer-packets.md](fewer-packets.md) | What a packet costs between hosts, and how bursts, windows and handshakes save them |

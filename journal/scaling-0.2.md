@@ -78,3 +78,8 @@ So a loss now costs less than two runs differ by.
 | Small workers read too much | The sort reads 123 bytes a point, and the steps 141, 99 and 59. The first blocks on 2.7 million reads. A worker had 47 MiB beyond its cache, of 48 |
 
 No 1,000-worker load or sort saved before its end, so a loss there would cost up to 28 s.
+
+## The full size
+
+8. No run of the new kernels has had more than 2^32 points, and none has lost a machine with its disks four fifths full. Does either break? That needs 38 machines with the full share each, so the rehearsal has 48.
+9. Does the whole job give right answers at 3 TB on 400 machines, losing one in each step, and in what time? What do `mixed`, `hot` and `sync` give there?

@@ -138,7 +138,7 @@ Figures mixed(Job& job, const MixedOptions& options) {
           .run(phase, options.seconds / static_cast<double>(rounds));
       counters.contribute(phase, kCounters);
       phase.sum("cpu_us", std::llround(1e6 * (cpu_seconds() - cpu_before)));
-      phase.max("rss", peak_rss_bytes() - std::min(peak_rss_bytes(), job.cache_bytes()));
+      phase.max("rss", std::max(peak_rss_bytes(), job.cache_bytes()) - job.cache_bytes());
     });
     add_sums(totals, results, kCounters);
     add_sums(totals, results, kRoundSums);

@@ -35,10 +35,11 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
               {.declared_extents = [this] { return declared_extents(); },
                .disk_is_filling =
                    [&store = durable_state.store(), quota = context.settings.disk_bytes] {
-                     return store.allocated_bytes() > quota / 10 * 9;
+                     return Placer::is_near_quota(store.allocated_bytes(), quota);
                    },
                .held_extents = [&store = durable_state.store()] { return store.held(); },
-               .is_slow = [&peers](WorkerId worker) { return peers.is_slow(worker); }}),
+               .is_slow = [&peers](WorkerId worker) { return peers.is_slow(worker); },
+               .is_filling = [&peers](WorkerId worker) { return peers.is_filling(worker); }}),
       arbiter_(context, peers, layout, placer_, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
       fetcher_(context, peers, layout, durable_state.store(), memory.cache, peer_stats,

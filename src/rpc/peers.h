@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "io/context.h"
 #include "io/network.h"
@@ -80,6 +81,9 @@ class Peers {
   /// not agree.
   bool is_slow(WorkerId worker) const { return slow_machines_[roster_.member(worker).machine]; }
   void set_slow(int machine, bool is_slow) { slow_machines_[machine] = is_slow; }
+  /// Likewise for a worker that is near its quota, which should get no new copies.
+  bool is_filling(WorkerId worker) const { return filling_workers_.contains(worker); }
+  void set_filling(std::set<WorkerId> workers) { filling_workers_ = std::move(workers); }
 
   Task<Answer> call(WorkerId peer, wire::Request request, Payload payload, Buffer reply_space);
   Task<Answer> call(WorkerId peer, wire::Request request) {
@@ -131,6 +135,7 @@ class Peers {
   std::vector<Health> health_;  // By rank.
   MachineWaits machine_waits_{context_.loop, roster_.machines()};
   std::vector<bool> slow_machines_ = std::vector<bool>(roster_.machines());
+  std::set<WorkerId> filling_workers_;
   Signal never_;
   Scope scope_;
 };

@@ -6,6 +6,7 @@
 
 #include "cluster/health/judge.h"
 #include "cluster/health/timed_transfer.h"
+#include "cluster/ownership/placer.h"
 #include "ledger/record/sick_leave.h"
 
 namespace epocharray::health {
@@ -85,6 +86,8 @@ Task<Part> Checkups::measure() {
   vitals.set_lacks_copies(questions_.lacks_copies());
   vitals.set_network_bytes_per_s(static_cast<float>(network_bytes() - bytes_before) / seconds);
   add_disk(vitals, seconds);
+  if (Placer::is_near_quota(store_.allocated_bytes(), context_.settings.disk_bytes))
+    vitals.add_filling_workers(raw(peers_.self()));
   co_return with_waits(std::move(vitals), seconds);
 }
 
@@ -151,7 +154,10 @@ uint64_t Checkups::network_bytes() const {
 Task<> Checkups::decide(Part& all) {
   const std::vector<Vitals> vitals(all.vitals().begin(), all.vitals().end());
   all.clear_vitals();
-  *all.mutable_verdict() = judge(ward_.verdict(), vitals, peers_.roster());
+  Verdict& verdict = *all.mutable_verdict() = judge(ward_.verdict(), vitals, peers_.roster());
+  verdict.clear_filling_workers();
+  for (const Vitals& machine : vitals)
+    verdict.mutable_filling_workers()->MergeFrom(machine.filling_workers());
   co_return;
 }
 
@@ -168,6 +174,10 @@ void Checkups::follow(Verdict verdict) {
     peers_.set_slow(
         machine, is_relieved(verdict, roster.machine_name(roster.members_on(machine).front().id)));
   }
+  std::set<WorkerId> filling;
+  for (const uint32_t worker : verdict.filling_workers())
+    filling.insert(WorkerId{static_cast<uint16_t>(worker)});
+  peers_.set_filling(std::move(filling));
   ward_.note(std::move(verdict));
   for (const auto& [name, patient] : ward_.patients()) {
     if (patient.state != Ward::State::recovered && name != context_.settings.machine)

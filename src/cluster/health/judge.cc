@@ -60,6 +60,7 @@ void add(Vitals& into, const Vitals& other) {
   into.set_suspect_bytes_per_s(into.suspect_bytes_per_s() + other.suspect_bytes_per_s());
   into.set_witness_bytes_per_s(into.witness_bytes_per_s() + other.witness_bytes_per_s());
   into.set_processor_rate(into.processor_rate() + other.processor_rate());
+  into.mutable_filling_workers()->MergeFrom(other.filling_workers());
   if (!other.has_disk()) return;
 
   DiskWork& disk = *into.mutable_disk();

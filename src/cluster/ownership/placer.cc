@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 
 namespace epocharray {
 namespace {
@@ -42,11 +43,15 @@ bool Placer::takes_copies() const {
          !limits_.is_slow(self_);
 }
 
+bool Placer::is_spared(WorkerId worker) const {
+  return limits_.is_slow(worker) || limits_.is_filling(worker);
+}
+
 Placement Placer::choose(WorkerId preferred, WorkerId reader, ExtentId extent) {
   if (layout_.roster().is_leaving(preferred)) preferred = WorkerId::none;
   if (layout_.roster().is_leaving(reader)) reader = WorkerId::none;
-  if (reader != WorkerId::none && limits_.is_slow(reader)) reader = WorkerId::none;
-  if (preferred != WorkerId::none && preferred != self_ && !limits_.is_slow(preferred) &&
+  if (reader != WorkerId::none && is_spared(reader)) reader = WorkerId::none;
+  if (preferred != WorkerId::none && preferred != self_ && !is_spared(preferred) &&
       is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
     if (!may_back_up(preferred, reader == self_)) return place_at(extent, preferred);
     chosen_.move({}, {preferred, self_});
@@ -114,7 +119,8 @@ WorkerId Placer::lighter_of_two() {
     return members[(layout_.roster().rank_of(self_) + step) % members.size()].id;
   };
   const auto load = [&](WorkerId worker) {
-    return std::pair(limits_.is_slow(worker), layout_.held(worker) + chosen_.held(worker));
+    return std::tuple(limits_.is_filling(worker), limits_.is_slow(worker),
+                      layout_.held(worker) + chosen_.held(worker));
   };
   const WorkerId first = another();
   const WorkerId second = another();
@@ -195,8 +201,8 @@ WorkerId Placer::backup_for(WorkerId owner) {
   const auto load = [&](WorkerId worker) {
     const auto held = static_cast<double>(layout_.held(worker));
     const double usual = std::clamp(held, kLeastUsualHolding * mean, kMostUsualHolding * mean);
-    return std::pair(limits_.is_slow(worker),
-                     held - usual + weight * static_cast<double>(chosen_.held(worker)));
+    return std::tuple(limits_.is_filling(worker), limits_.is_slow(worker),
+                      held - usual + weight * static_cast<double>(chosen_.held(worker)));
   };
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());

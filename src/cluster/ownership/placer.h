@@ -22,7 +22,14 @@ class Placer {
     std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
     /// Such a worker gets a new copy only if no other may have it.
     std::function<bool(WorkerId)> is_slow = [](WorkerId) { return false; };
+    /// Whether another worker has lately said that its disk is filling. Even a slow worker is
+    /// preferred to it, since a full disk stops the job.
+    std::function<bool(WorkerId)> is_filling = [](WorkerId) { return false; };
   };
+
+  static bool is_near_quota(uint64_t allocated_bytes, uint64_t quota_bytes) {
+    return allocated_bytes > quota_bytes / 10 * 9;
+  }
 
   /// A worker's backups normally go to the machines that its own machine shares data with anyway.
   /// It may keep backups on at most this many other machines. The limit exists because each of
@@ -47,6 +54,7 @@ class Placer {
   bool is_within_share(int64_t extents) const;
   bool has_room_for(int64_t extents) const;
   bool takes_copies() const;
+  bool is_spared(WorkerId worker) const;
   bool may_back_up(WorkerId owner, bool is_asked);
   bool shares_data_with(int machine);
   bool admit_machine(int machine);

@@ -360,6 +360,29 @@ TEST(Disks, AMergeBeforeTheSyncWaitsForTheOtherCopyOfItsBase) {
   EXPECT_GT(counts["corrupt_blocks"], 0);
 }
 
+constexpr uint64_t kExtentsOfEach = 40;
+
+Task<> create_and_fill_slowly(Client& client) {
+  co_await create(client, kExtentsOfEach * kExtentBytes * client.rank_info().size);
+  for (uint64_t index = 0; index < kExtentsOfEach; ++index) {
+    const uint64_t begin = (client.rank_info().rank * kExtentsOfEach + index) * kExtentBytes;
+    const Range extent{begin, begin + kExtentBytes};
+    co_await client.put(kArray, extent);
+    co_await sleep(client.loop(), 3s);
+  }
+}
+
+TEST(Disks, ADiskThatIsNearItsQuotaGetsNoBackupsWhileOthersHaveRoom) {
+  Script script(
+      {.machines = {1, 1, 1, 1, 1}, .first_disk_bytes = kExtentsOfEach * kExtentBytes * 3 / 2},
+      {create_and_fill_slowly, do_nothing});
+  script.run_until([&] {
+    return !script.errors.empty() || raw(script.cluster.oracle.last_commit().stamp.epoch) > 0;
+  });
+  ASSERT_FALSE(script.was_told(ErrorKind::out_of_disk));
+  script.finish();
+}
+
 TEST(Disks, ACorruptBlockWhoseOtherCopyStaysAwayIsReported) {
   auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, read_all, read_all});

@@ -189,7 +189,9 @@ Settings Cluster::settings_of(const Node& node) const {
           .data_folder = node.name,
           .launcher_port = 1,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
-          .disk_bytes = scenario.disk_bytes,
+          .disk_bytes = scenario.first_disk_bytes != 0 && &node.machine == &machines.front()
+                            ? scenario.first_disk_bytes
+                            : scenario.disk_bytes,
           .block_bytes = kBlockBytes,
           .manifest_log_bytes = scenario.manifest_log_bytes,
           .claim_bytes = scenario.claim_bytes,

@@ -37,6 +37,8 @@ struct Scenario {
   std::string racks;
   uint64_t cache_blocks = 64;
   uint64_t disk_bytes = 64 << 20;
+  /// If not 0, the quota on the first machine.
+  uint64_t first_disk_bytes = 0;
   uint64_t manifest_log_bytes = Settings().manifest_log_bytes;
   uint64_t claim_bytes = Settings().claim_bytes;
   /// Scrubbing would mend the damage that a directed test has aimed at some other path.

@@ -10,3 +10,5 @@ To keep trying would hold an allocation until its time limit, for a folder that 
 **Test.** `test_a_job_whose_last_checkpoint_fails_does_not_succeed` in tests/cluster/test_runs.py.
 
 **Found by** an independent check.
+
+**Independent check.** On three hosts, with the folder removed and one worker paused, all launchers exited with 1. The same command then took the checkpoint, and another name went on from it on empty disks, with the right answer.

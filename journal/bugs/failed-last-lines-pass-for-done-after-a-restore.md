@@ -12,3 +12,5 @@ A mark of failure would not do, since a crash leaves none. A second manifest wou
 **Cost.** If the file is missing, as when the run itself had no `--checkpoint`, another name is refused after a restore until that run's command has been given once more.
 
 **Found by** an independent check.
+
+**Independent check.** Folders from before the fix were restored on empty disks. A stopped run gave the right answer. After a finished one, another name was refused until the first command had been given again, which repeated no phase.

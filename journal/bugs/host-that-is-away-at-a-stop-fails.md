@@ -11,3 +11,5 @@
 **Left open.** A host still exits with 1 if the others have made a new ledger while it was away, or if it can't reach the folder either.
 
 **Found by** an independent check.
+
+**Independent check.** A job on three hosts was stopped and resumed, and one host was then cut off for 20 s. The new job had another ledger, so that host did not take the old file for a stop.

@@ -17,3 +17,5 @@
 **Test.** The case `overlay, before the job` of `test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs` in tests/cluster/test_live_folders.py.
 
 **Found by** an independent check.
+
+**Independent check.** With the second job in a namespace of processes of its own, as in a container, the block was still lost. That is [a known issue](../../tests/known_bugs/hidden-mapping-on-overlayfs-leaves-one-copy).

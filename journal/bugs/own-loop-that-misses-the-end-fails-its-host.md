@@ -10,3 +10,5 @@ The logs are gone, so that this was the path is read from the client's record an
 **Test.** `test_a_host_whose_own_loop_has_missed_the_jobs_end_succeeds_with_the_job` in tests/cluster/test_runs.py.
 
 **Found by** an independent check.
+
+**Independent check.** When the program failed on the other hosts after it had left the job, the late host exited with 1, and claimed no success.

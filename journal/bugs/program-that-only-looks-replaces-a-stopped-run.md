@@ -15,3 +15,5 @@ With its first change the guest becomes the store's run, and keeps its phases. T
 A Python program that reads in phases and then imports a file is now refused beside an unfinished run, like one that begins with the import.
 
 **Found by** an independent check.
+
+**Independent check.** In 12 jobs on three hosts, one, two or all workers, or all hosts, were killed within 0.12 s of the start of the first write. Every answer was right, and the replaced run was refused. After a reader that lost workers, crashed or failed, the stopped run resumed rightly. So did one of 0.1.0 after two readers.

@@ -65,7 +65,7 @@ Eight have stopped gaining, and the full size should run only once. These need m
 6. With default options, do quick detection and the judging of sick hosts leave a saturated job of 100 machines alone?
 7. What do a sync, the job of 1,000 small workers, and a lost machine cost there?
 
-At 0884bb09, each once. docs/scaling.md has the table, and [scaling/0.2.jsonl](scaling/0.2.jsonl) the records.
+At 0884bb09, each once. The job took 136 s with one worker on each machine, and 196 s with ten. [scaling/0.2.jsonl](scaling/0.2.jsonl) has the records.
 
 No run had a false abort or a sick machine. A machine that was destroyed in the second step was given up after 0.7 s. That step took 33.2 s for 30.8, and the whole job 133 s for 136, with the same digests.
 So a loss now costs less than two runs differ by.
@@ -83,3 +83,47 @@ No 1,000-worker load or sort saved before its end, so a loss there would cost up
 
 8. No run of the new kernels has had more than 2^32 points, and none has lost a machine with its disks four fifths full. Does either break? That needs 38 machines with the full share each, so the rehearsal has 48.
 9. Does the whole job give right answers at 3 TB on 400 machines, losing one in each step, and in what time? What do `mixed`, `hot` and `sync` give there?
+
+All of this is at 15c44e61, with default timeouts.
+
+**The rehearsal passed.** 5.4 billion points on 48 machines, with one destroyed in each step, took 420 s and gave right answers: load 50, sort 62, steps 122, 114 and 71.
+Each loss was noticed after 0.7 s. The fullest disk held 1.07 times the mean. The sort spent its last 20 s, and the second step about as much, on a few slow machines, from which all thieves read and to which they wrote.
+
+**The run on 400 failed.** It stopped with `OutOfDisk` at the end of the second step, after 14 minutes.
+
+| Stage | Seconds | What happened |
+|---|---|---|
+| Load | 333 | The first host had done its part after 75 s, and then stood idle. After 290 s a machine's link was found to be 8 times as slow as the others', and 33 s later the load ended |
+| Sort | 167 | A machine was destroyed, and given up only after the full 5 s. Another, whose disk was 18 times as slow, was drained and came back, which rolled back once more |
+| Neighbours and the first step | 148 | A third was drained and came back. The step then did not commit for two minutes |
+| Their checks | 79, untimed | A machine was destroyed, and given up after 0.8 s. Their verdict is printed only at the job's end, so we don't have it |
+| The second step | over 100 | [One disk filled](bugs/one-full-disk-stops-a-job-with-room.md) |
+
+The two losses were meant for the steps, and fell elsewhere because they were fired when our waits ran out. Par was 540 s: the median of 19 machines, which gave 467 to 628, with the network taken at 324 MB/s from an earlier set.
+So the mark of 0.8 par was lost before the first step.
+
+We had guessed that a clean rehearsal on 48 and 100 machines would carry over. But those sets had no sick machine, and this one had seven. Everything that waits for the slowest machine then shows:
+
+- **The load's stall is not explained.** We suspect that slow link. Nothing in the logs names the machine that the job waited for, nor why the judge took four minutes. It examines one suspect at a time, and passes over any period in which any machine was paused, and both get worse with size.
+- A machine whose disk is slow for a minute is drained, comes back, and costs a rollback, which may be more than its slowness did.
+- Saves become rare, probably because one is judged by the last one's wait for the slowest machine.
+
+On the 397 that were left, `hot` sent at most 11 copies of a block from one worker, with a median wait of 2.9 ms and 29 ms for the slowest 1%. `sync` over 48 million blocks took 92 ms, and 330 for the slowest 1%.
+`mixed` wrote its 3 TB and then failed on a bug of its own: it read the peak memory twice, and subtracted the larger answer from the smaller.
+
+The run cost 310 core-hours, and was not repeated.
+
+## After the full size
+
+10. Does a job on 100 machines that loses one now fit a quota of only 1.14 times the mean peak?
+11. [Few confirmers](growth-of-a-sync.md) gained little in the simulator. Do they gain on 100 machines, in turns with 15c44e61?
+
+At f06ca7b8 the job fitted, and took 154 s with a machine destroyed in its second step, where par was 164. The fullest disk held 1.06 times the mean, where it had held 1.12 on another set.
+The old code would just have fitted too, so this shows that the new rule does no harm, and only hints that it would have saved the run on 400.
+
+| `sync`, three runs in turn | Median, ms | Slowest 1%, ms | Fsyncs |
+|---|---|---|---|
+| 15c44e61 | 52, 74, 57 | 330, 376, 283 | 305 |
+| f06ca7b8 | 96, 61, 47 | 689, 543, 107 | 110 to 116 |
+
+**So no gain in time is shown:** runs differ by more than the versions do. Each had only 120 syncs. The change stays for its fewer fsyncs and calls.

@@ -273,7 +273,7 @@ def test_points_that_are_objects_are_not_passed_over():
     assert_array_equal(nearest({"name": np.array([*"abc"], object), "where": LINE}), NEAREST)
 
 
-if arrow:  # Neither Debian nor scripts/run-tests installs it.
+if arrow:  # Debian lacks it, so only the run on current libraries has this test.
     def test_arrow_tables_keep_their_vectors_units_and_nulls():
         lists = arrow.chunked_array([LINE[:1].tolist(), LINE[1:].tolist()])
         vectors = arrow.array([[9, 9, 9], *LINE.tolist()], arrow.list_(arrow.float64(), 3))[1:]

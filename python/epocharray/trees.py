@@ -42,7 +42,9 @@ class Neighbours(NamedTuple):
         return np.repeat(np.arange(len(self.rows)), np.diff(self.offsets))
 
     def sum(self, values: Any) -> NDArray[Any]:
-        """Given a number for each neighbour, returns their sum for each point."""
+        """Given a number for each neighbour, returns their sum for each point. A masked value
+        contributes nothing."""
+        values = np.ma.filled(values, 0)  # type: ignore
         return np.bincount(self.owners, values, len(self.rows)).astype(float, copy=False)
 
 
@@ -54,7 +56,8 @@ class Tree:
     `Tree(job, "stars")` opens a saved tree.
 
     The points and options are those of help(epocharray.science). The tree has its own copy of the
-    table, and its options are the defaults of its searches.
+    table, and its box is the default of its searches. `position`, `sky` and `units` describe only
+    that table, so give the queries their own.
     """
 
     def __init__(self, *job_and_points: Any, quiet: bool = False, **options: Any) -> None:
@@ -66,6 +69,7 @@ class Tree:
             self._job = join()
         self._source: Any = None  # What stands for the tree in a science call.
         self._defaults: dict[str, Any] = {"job": self._job, "quiet": True}
+        self._box_has_unit = _units.has_unit(options.get("box"))
         if self._job is None:
             self._build_in_memory(points, dict(options, quiet=quiet))
         else:
@@ -107,7 +111,13 @@ class Tree:
 
     def match(self, queries: Any = None, *, radius: Any, **options: Any) -> Any:
         """`ea.match(queries, points, ...)`, or without queries `ea.match(points, ...)`."""
+        self._check_unit_of(radius)
         return science.match(radius=radius, **self._arguments(queries, options))
+
+    def _check_unit_of(self, radius: Any) -> None:
+        """A plain radius would be taken in the box's unit, while distances are in the points'."""
+        if self._box_has_unit and radius is not None and not _units.has_unit(radius):
+            raise TypeError("the tree's `box` has a unit, so give one to `radius` too")
 
     def _arguments(self, queries: Any, options: dict[str, Any]) -> dict[str, Any]:
         if "reference" in options:
@@ -141,6 +151,7 @@ class Tree:
         from . import _science
         if (radius is None) == (k is None):
             raise TypeError("give either `radius` or `k`")
+        self._check_unit_of(radius)
         unit = ""
         if _units.has_unit(radius):
             length = _units.quantity(radius, "radius")

@@ -222,6 +222,21 @@ def test_a_trees_box_stays_in_its_own_unit():
     assert_allclose(found["distances"].to_value("kpc"), distances)
 
 
+def test_a_plain_radius_is_not_taken_in_the_unit_of_the_box():
+    tree = ea.Tree([[0.1, 0, 0], [9.9, 0, 0]] * u.kpc, box=10_000 * u.pc)
+    for search in tree.match, tree.neighbours:
+        with pytest.raises(TypeError, match="give one to `radius`"):
+            search(radius=1)
+    assert len(tree.match(radius=1 * u.kpc)) == 1
+    assert_allclose(next(tree.neighbours(k=1)).distances, [0.2, 0.2])
+
+
+def test_a_batch_does_not_sum_the_numbers_under_a_mask():
+    flux = np.ma.masked_equal([1, -999, 4], -999)
+    [batch] = ea.Tree({"position": np.eye(3), "flux": flux}).neighbours(k=2, columns="flux")
+    assert_array_equal(batch.sum(2 * batch.columns["flux"]), np.array([8, 10, 2])[batch.rows])
+
+
 def test_a_tree_of_a_file_has_its_units_box_and_columns():
     QTable({"position": POINTS * u.kpc, "age": np.arange(3000)}, meta={"BOXSIZE": 1.0}).write(
         "stars.fits"

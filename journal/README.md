@@ -75,6 +75,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [first-sort.md](first-sort.md), [delivered-runs.md](delivered-runs.md), [load-at-scale.md](load-at-scale.md), [trees-passes.md](trees-passes.md) | Sorting out of core in the fewest passes |
 | [large-stores.md](large-stores.md) | The map and the sort's directory from 3 to 96 TB |
 | [step-waits.md](step-waits.md) | What a step does besides forces: its waits, its arrivals and its bytes |
+| [step-reads.md](step-reads.md) | Where the main job's bytes go, and who takes which bucket |
 | [main-job-check.md](main-job-check.md) | An independent check of derived arrays and of the faster main job, under faults |
 | [one-pass.md](one-pass.md) | Kicking, sorting and writing a bucket in one go, and the two arrays of the points |
 | [sort-capacity.md](sort-capacity.md) | Sorting with millions of buckets |

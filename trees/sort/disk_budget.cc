@@ -26,6 +26,12 @@ constexpr double kSmallestLastPhase = 0.1;
 /// A step from a derived tree peaks at its very end, whatever its pace. So it needs little margin,
 /// and gains little from freeing its input in small pieces. The margin is taken when the tree is
 /// planned, so that the step seldom has to take two passes after all.
+///
+/// This value keeps a derived first tree off for the main job, which needs 1.54. Deriving would
+/// write 34 bytes a point less, and send 26 less. It is off because the first step then gives back
+/// the time that the sort gains, and the disks peak at 2.99 times the array, where 3 is promised.
+/// Raise it only where bytes written or sent cost more than that slack is worth. Points that
+/// compress 3% better are derived already. journal/derived-arrays.md has the measurements.
 constexpr double kBudgetToDerive = 1.5;
 constexpr double kHardLimit = 1.56;
 constexpr double kSmallestPhaseAfterDerived = 0.1;

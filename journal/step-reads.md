@@ -37,13 +37,14 @@ So the order gains as much as a perfect policy would. We then ran it, in all thr
 | Turns of one | 216.0 | 63.6, 63.1, 52.8 | 3,970, 2,453, 1,645 |
 | **Turns of two** | 213.0 | 62.1, 63.9, 50.9 | 2,824, 2,225, 1,629 |
 
-The steps that sort now take turns of two. The last step has more cache and gains nothing, so it and the sweeps keep their stretches. The price is
+The commit "Let a machine's workers take turns at a step's buckets" gives the steps that sort turns of two. **We took it out again,** since it has been
+neither timed nor run under faults. It is the next thing to try. The last step has more cache and gains nothing. The price is
 more copies between a machine's caches. The motion's digest was the same, and neither the peak on disk nor memory grew.
 
 **A wrong guess.** [step-waits.md](step-waits.md) had concluded from smaller runs that dealing in turn does not pay.
 
 ## What is left
 
-The marks are all missed: about 213 bytes read for 200, 391 written for 360, and 193 sent for 170. The last two need
+Even with it, the marks are all missed: about 213 bytes read for 200, 391 written for 360, and 193 sent for 170. The last two need
 [a derived first tree](derived-arrays.md). Evicting copied blocks early might save 2 more bytes a step, and was not built. Machines with one
 worker, or with more than four, are as they were.

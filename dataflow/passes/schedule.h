@@ -24,7 +24,6 @@ class Schedule {
   /// before it left in the caches.
   Schedule backwards() const;
 
-  std::uint64_t items() const { return items_; }
   std::uint64_t shards() const { return shards_; }
   /// There is at least one phase. No phase is empty, unless there are no items.
   int phases() const { return static_cast<int>(ends_.size()); }

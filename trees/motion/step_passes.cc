@@ -231,7 +231,7 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
     writer.write(phase, bucket, points, workspace);
     if (pace.must_discard(bucket)) discard_input(*this, old.buckets.points_of(bucket));
   };
-  Pass pass = batches.pass(name, pace.schedule, body, BatchPass::Dealing::turns);
+  Pass pass = batches.pass(name, pace.schedule, body);
   pass.most_begun = pace.most_begun;
   pass.is_cpu_bound = kick != nullptr;
   PassResults results = writer.run(std::move(pass));

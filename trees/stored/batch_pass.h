@@ -14,28 +14,18 @@ class BatchPass {
   /// Does an item's work, and calls `for_each_batch` once as a part of it.
   using ItemBody = std::function<void(Phase& phase, std::uint64_t item)>;
 
-  /// How the workers of a small machine divide its items (journal/step-reads.md).
-  enum class Dealing {
-    /// Each takes one stretch of consecutive items, and finds much of each halo in its own cache.
-    stretches,
-    /// They take turns at a few items each, and copy halos from each other's caches. This reads
-    /// less from the disks in a pass whose working memory leaves little cache for blocks.
-    turns
-  };
-
   /// `tree` must outlive this object.
   BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints);
 
   /// The Pass to give to run_pass. It refers to this object.
-  Pass pass(std::string name, Schedule schedule, ItemBody body,
-            Dealing dealing = Dealing::stretches);
+  Pass pass(std::string name, Schedule schedule, ItemBody body);
   /// Called from many threads.
   void for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body);
   /// Called within an item. The item that the calling thread expects to run next.
   std::optional<std::uint64_t> next_item() const { return expected_[Phase::thread_index()]; }
 
  private:
-  int home_of(std::uint64_t item, const Schedule& schedule, Dealing dealing) const;
+  int home_of(std::uint64_t item, const Schedule& schedule) const;
   void run_batches(Phase& phase, std::uint64_t item, const BatchBody& body);
 
   const Job& job_;

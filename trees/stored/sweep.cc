@@ -165,9 +165,8 @@ BatchPass::BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_po
 
 /// A worker that takes consecutive items finds much of each halo in its own cache. The many workers
 /// of a larger machine gain more from working side by side, as they did when they wrote the points.
-int BatchPass::home_of(std::uint64_t item, const Schedule& schedule, Dealing dealing) const {
+int BatchPass::home_of(std::uint64_t item, const Schedule& schedule) const {
   constexpr std::uint64_t kMostWorkersWithStretches = 4;
-  constexpr std::uint64_t kItemsPerTurn = 2;  // For each thread.
   const Range range = cut_(item);
   const int owner = range.empty() ? -1 : tree_.points.home_of(range.begin + range.size() / 2);
   if (owner < 0 || schedule.phases() > 1) return owner;
@@ -175,18 +174,11 @@ int BatchPass::home_of(std::uint64_t item, const Schedule& schedule, Dealing dea
   // After a change of the workers, a machine's items no longer make up one shard.
   const bool has_shard = ranks.size() * schedule.shards() == std::uint64_t(job_.size());
   if (!has_shard || ranks.size() > kMostWorkersWithStretches) return owner;
-  const Layout& layout = tree_.layout;
-  const bool takes_turns = dealing == Dealing::turns && layout.exceeds_caches(sizeof(Point));
-  const std::uint64_t turns =
-      takes_turns ? schedule.items() / (kItemsPerTurn * layout.threads()) : 1;
-  const std::uint64_t parts = ranks.size() * std::max<std::uint64_t>(turns, 1);
-  return static_cast<int>(ranks.begin + schedule.part_of_shard(item, parts) % ranks.size());
+  return static_cast<int>(ranks.begin + schedule.part_of_shard(item, ranks.size()));
 }
 
-Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body, Dealing dealing) {
-  const auto home = [this, schedule, dealing](std::uint64_t item) {
-    return home_of(item, schedule, dealing);
-  };
+Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
+  const auto home = [this, schedule](std::uint64_t item) { return home_of(item, schedule); };
   const auto ahead = [this](std::uint64_t item) { expected_[Phase::thread_index()] = item; };
   return {.name = std::move(name),
           .schedule = std::move(schedule),

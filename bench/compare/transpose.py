@@ -55,24 +55,24 @@ def save_twice(block: Any, path: pathlib.Path) -> None:
 
 
 def with_dask(side: int, band: int, folder: pathlib.Path, workers: int) -> None:
-    from dask.array.core import concatenate, from_delayed
-    from dask.base import compute
+    import dask.array
     from dask.delayed import delayed
     from dask.distributed import Client
+    da: Any = dask.array  # Its functions have no annotations.
     folder.mkdir(parents=True)
     bands = []
     for first in range(0, side, band):
         block = rows_of(slice(first, min(first + band, side)), side)
         np.save(folder / f"x{first}.npy", block)
         loaded = delayed(np.load)(folder / f"x{first}.npy")
-        bands.append(from_delayed(loaded, block.shape, block.dtype))
-    y = concatenate(bands).rechunk((side, band)).T
+        bands.append(da.from_delayed(loaded, block.shape, block.dtype))
+    y = da.concatenate(bands).rechunk((side, band)).T
     saves = [delayed(save_twice)(block, folder / f"y{index}")
              for index, block in enumerate(y.to_delayed().ravel())]
     with Client(n_workers=workers, threads_per_worker=1, dashboard_address=None,
                 local_directory=str(folder)) as client:
         start, cpu_start = time.monotonic(), sum(client.run(time.process_time).values())
-        compute(saves)
+        da.compute(saves)
         seconds = time.monotonic() - start
         cpu_s = sum(client.run(time.process_time).values()) - cpu_start
     print(f"{seconds:.2f} s, {cpu_s:.2f} CPU s")

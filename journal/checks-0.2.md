@@ -119,3 +119,18 @@ Another independent check read them at 9afdab5a, and tried its guesses on real p
 | `ARecipeMayUseOnlyItsOwnArrays` | As strict for the new rule: a read of the failed array is refused by name. It does not try a failure inside a loop. |
 | `ItsThreadTakesNoSignals` | Stricter, by reading: it now always asks the I/O thread. |
 | `pinned-frames-kept.patch` | It plants the same bug, and applies. The simulator was not run on it. |
+
+## An independent check of few confirmers, and of the mends to runs
+
+At 360671f7, on an overloaded host. It found no lost commit and no wrong read.
+
+| What ran | Result |
+|---|---|
+| 7 jobs on 5 to 12 hosts, seeds 7100 to 7106: 145 faults, 2,129 commits, 424,435 reads | 5 finished. **Two made no commit for 100 s, and we don't know why** |
+| 5,000 seeds of the workers' simulator, and 200 losses of the power, the ledger and a confirmer's rack | Passed |
+| The old stores | 18 of 18 |
+| The 32 cases | 29 hold. The three with a sick host kept 0.44 to 0.56 of the pace, for a mark of 0.7, and were not repeated on a quiet host |
+| The 131 scripts of earlier bugs | 125 hold. One meets a documented refusal, and five gave no verdict |
+
+In one stall, a rack of three was lost during a drain, and two hosts gave up the ledger while two others kept waiting for it. In the other, a job rolled back again and again while one host was cut off and another kept crashing.
+With racks of one, one and three hosts, as few as two disks had recorded a commit, where docs/guarantees.md says three. Nothing was lost there.

@@ -127,3 +127,10 @@ Work resumed after 0.9 s in all three.
 
 At 32467b0d, on a third EPYC that the hypervisor disturbed, the job took 29.0, 28.8 and 23.9 s against cf3b00f3's 37.3, 39.0 and 35.5. That is 0.77 by the medians, and 0.67 in the one undisturbed pair.
 CPU time was 0.65, and `bench sync` 0.72. With that seed the job wrote 394 bytes a point and read 253.
+
+| On quiet EPYCs, in turn | Seed | cf3b00f3, s | New, s | Medians' ratio |
+|---|---|---|---|---|
+| 15c44e61 | 2142 | 27.2, 27.3, 28.4 | 18.4, 18.5, 18.6 | 0.68 |
+| 1cfc898d | 9031 | 27.4, 29.3, 28.1 | 19.4, 19.4, 19.2 | 0.69 |
+
+In the second row CPU time was 0.67, and the job wrote 393 bytes a point, read 246 and sent 196.

@@ -306,7 +306,7 @@ class Job : public Accumulating {
   /// Until the array is dropped, its sources can't be written, resized or dropped. Nor can the
   /// array be written or resized, except that whole extents may be discarded. It belongs to this
   /// run: no other run sees it, and it is dropped when the program ends well. To keep its contents,
-  /// copy them into an ordinary array.
+  /// copy them into an ordinary array. An array that holds saved data is refused with UsageError.
   ///
   /// Another call makes the array anew. But if an earlier step of a `loop` has derived it, the call
   /// only gives the recipe again. Each step must do so before its first phase, since a worker may

@@ -57,6 +57,19 @@ std::vector<wire::Edit> edits_to_derive(const std::vector<ArrayId>& arrays,
   return edits;
 }
 
+/// A derived array ends with its run, whether or not its recipe ever succeeds. A replay passes this
+/// check, since what the run has derived is by now either derived or dropped.
+void check_holds_no_data(ArrayId id, const Metadata& store) {
+  const wire::Array* array = store.catalogue().find(id);
+  if (array == nullptr || array->has_derivation()) return;
+  const ExtentId first = store.map().next_owned(extent_of(block_at(id, 0)));
+  if (first == OwnershipMap::kNoExtent || array_of(first) != id) return;
+  throw UsageError(fmt::format(
+      "array '{}' holds saved data, which `derive` would destroy. Its first argument is the array "
+      "to make. If you do mean this one, drop it and create it anew",
+      array->name()));
+}
+
 }  // namespace
 
 ArrayId Client::id_of(const RawArray& array) { return existing(array.state_).id; }
@@ -75,6 +88,9 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
       [&](Worker&) { return edits_to_derive(arrays, derivation, replay_.catalogue()); });
   // A guest's arrays stay ordinary, since a remake is a commit of the run.
   if (is_beside_run_) return make_all(recipe);
+  runtime_.enter([&](Worker& worker) {
+    for (const ArrayId id : arrays) check_holds_no_data(id, worker.metadata());
+  });
   if (!edits.empty()) edit_in_small_phase(name_of(edits.front()), edits);
   const bool must_make = recipes_.was_given(arrays.front()) || !edits.empty();
   const Recipe checked = recipes_.add(recipe, arrays, ids_of(recipe.sources)).recipe;

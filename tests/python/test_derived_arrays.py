@@ -1,4 +1,5 @@
 """job.derive: an array with one copy, which its recipe makes again after a loss."""
+import re
 import shutil
 import signal
 import sys
@@ -79,8 +80,6 @@ x, y = job.array("x", len(noise), "u8"), job.array("y", len(noise), "u8")
 
 def fill(rows):
     x[rows] = ~noise[rows]
-    if os.path.exists("used before"):
-        y[rows] = 1
 
 def make(rows):
     y[rows] = ~x[rows]
@@ -97,10 +96,10 @@ job.phase("check", check)
 """
 
 
-def corrupt_one_copy_of_the_noise(store):
+def corrupt_one_copy_of_the_noise(store, sample=NOISE[100:104]):
     """Noise does not compress, so it is on the disks as it is."""
     for path in store.glob("machine-*/worker-*/blocks"):
-        if (offset := path.read_bytes().find(NOISE[100:104].tobytes())) >= 0:
+        if (offset := path.read_bytes().find(sample.tobytes())) >= 0:
             with open(path, "r+b") as blocks:
                 blocks.seek(offset)
                 blocks.write(b"rust")
@@ -115,12 +114,49 @@ def hold_after_deriving(start, folder, *options):
     return job
 
 
-def test_a_corrupt_copy_of_an_array_that_had_two_before_it_was_derived(start, folder):
-    (folder / "used before").touch()
-    hold_after_deriving(start, folder).kill()
-    corrupt_one_copy_of_the_noise(folder / "store")
-    (folder / "hold").unlink()
-    assert "is corrupt" in run(start, "--resume", program=COPIES_NOISE).succeeds().stderr
+def test_a_corrupt_copy_of_an_array_that_had_two_before_it_was_derived(make_store, folder):
+    """Only a run that 0.2.0 began has such an array."""
+    store, name = make_store(workers=3, machines=3), "Driven.AnArrayHadTwoCopiesBeforeItWasDerived"
+    job = store.run(name, "--max-restarts", 0, "--scrub-rate", 0)
+    job.wait_for_output("holding")
+    job.kill()
+    sample = [int(word) for word in re.search(r"holding (.*)", job.stdout)[1].split()]
+    corrupt_one_copy_of_the_noise(store.path, np.array(sample, "u8"))
+    (folder / "go on.flag").touch()
+    assert "is corrupt" in store.passes(name, "--max-restarts", 0, "--resume").stderr
+
+
+FILLS = """
+job.phase("fill", lambda phase: phase.for_each(1, lambda _: velocity.__setitem__(-1, -7)))
+"""
+SWAPS = """
+job.derive(velocity, [speed], make)
+"""
+OPENS = """
+import epocharray
+job = epocharray.join()
+velocity, speed = job.array("velocity", 600_000), job.array("speed", 600_000)
+
+def make(rows):
+    speed[rows] = abs(velocity[rows])
+"""
+
+
+@pytest.mark.parametrize("runs", [[FILLS, SWAPS], [FILLS + SWAPS]], ids=["earlier run", "own run"])
+def test_an_array_with_saved_data_is_not_derived(start, folder, runs):
+    for steps in runs[:-1]:
+        run(start, program=OPENS + steps).succeeds()
+    job = run(start, program=OPENS + runs[-1])
+    assert job.wait() == 1
+    start("export", "velocity", "velocity.npy", "--dir", "store").succeeds()
+    assert np.load(folder / "velocity.npy")[-1] == -7
+    assert "'velocity' holds saved data" in job.cause
+    run(start, "--start-over", program=OPENS + """
+velocity.drop()
+velocity = job.array("velocity", 9)
+job.derive(velocity, [], lambda rows: velocity.__setitem__(rows, 1))
+job.derive(speed, [], lambda rows: speed.__setitem__(rows, 1))
+""").succeeds()
 
 
 def check_that_the_checkpoint_alone_suffices(start, folder):

@@ -1,8 +1,10 @@
 // Job::derive: arrays with one copy and a recipe.
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "api/client.h"
 #include "program.h"
 
 namespace epocharray::test {
@@ -213,6 +215,33 @@ TEST(Driven, DiscardedExtentsOfADerivedArrayAreNotRemade) {
     }
   });
   EXPECT_GT(arrays.parts_remade(), 0);
+}
+
+/// `derive` refuses a written array, so this makes the edit that 0.2.0 made for one.
+TEST(Driven, AnArrayHadTwoCopiesBeforeItWasDerived) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  job.phase("use", [&](Phase& phase) {
+    phase.for_each(arrays.derived.chunks(), [&](Range range) { fill(arrays.derived, range, 2); });
+  });
+  const ArrayId id = detail::Client::id_of(arrays.derived);
+  wire::Edit edit;
+  edit.set_kind(wire::Edit::DERIVE);
+  *edit.mutable_array() = encode(arrays.derived.info(), id);
+  wire::Derivation& derivation = *edit.mutable_array()->mutable_derivation();
+  derivation.set_run(job.run_id());
+  derivation.set_recipe(raw(id));
+  derivation.add_sources(raw(detail::Client::id_of(arrays.source)));
+  detail::own_client().edit(edit);
+  arrays.derive();  // After that edit, the first call only gives the recipe.
+  arrays.derive();
+  say(fmt::format("holding {} {}", 2 * word_at(100, 1), 2 * word_at(101, 1)));
+  wait_for_flag("go on");
+  job.phase("check", [&](Phase&) {
+    std::vector<uint64_t> words(arrays.derived.size());
+    arrays.derived.get(0, words);
+    for (uint64_t i = 0; i < words.size(); ++i) ASSERT_EQ(words[i], 2 * word_at(i, 1));
+  });
 }
 
 TEST(Driven, ARunStopsWithADerivedArray) {

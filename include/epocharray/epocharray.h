@@ -58,8 +58,12 @@ ea_status ea_parameter(ea_job* job, const char* name, const char* value);
 
 /* ---- Phases, or explicit syncs */
 
-/* As soon as a call inside a body fails, the body must return that call's status. The checkouts
- * that it still holds are then cancelled. */
+/* As soon as a call inside a body fails, the body must return that call's status. It need not
+ * wait for its threads: their calls with `phase` then return EA_EPOCH_ABORTED.
+ *
+ * All write checkouts are then cancelled, but their memory stays valid until they are ended. The
+ * read checkouts that the body's thread opened end at once, as do those of threads that have
+ * exited. Any other thread keeps its reads, and must end them: the retry's sync waits for that. */
 typedef ea_status (*ea_phase_body)(ea_phase* phase, void* context);
 ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* context);
 

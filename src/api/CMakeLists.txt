@@ -1,6 +1,6 @@
 ea_library(api
   SOURCES accumulators.cc array.cc array_handles.cc array_state.cc attempts.cc c_api.cc
-          catalogue.cc checkouts.cc checkpoint_link.cc
+          c_checkouts.cc catalogue.cc checkouts.cc checkpoint_link.cc
           client.cc contribution.cc copies.cc for_each.cc job.cc
           derived.cc recipes.cc
           kept_reads.cc long_loop.cc process_end.cc reductions.cc rules.cc runtime.cc

@@ -1,8 +1,10 @@
 #include "epocharray/epocharray.h"
 
-#include <list>
+#include <absl/cleanup/cleanup.h>
+
 #include <mutex>
 
+#include "api/c_checkouts.h"
 #include "epocharray/epocharray.hpp"
 
 using namespace epocharray;
@@ -14,17 +16,6 @@ struct ea_job {
 
 struct ea_array {
   RawArray raw;
-};
-
-struct ea_phase {
-  Phase& phase;
-  std::optional<Share> share;
-  std::optional<Chunks> chunks;  // If the loop is over an array.
-};
-
-struct ea_checkout {
-  Checkout<const std::byte> bytes;
-  std::list<ea_checkout>::iterator place;  // In OpenCheckouts.
 };
 
 struct ea_reductions {
@@ -44,36 +35,60 @@ static_assert(EA_MIN == int(Reduce::min) && EA_MAX == int(Reduce::max));
 
 thread_local std::string t_last_error;
 
-/// C has no unwinding that would end the checkouts of a body that fails. Thread-safe.
-class OpenCheckouts {
+/// The attempt whose body is running. An `ea_phase*` is no address, but the number of an attempt.
+/// So it is never reused, and a thread may keep it for as long as it likes. Thread-safe.
+class RunningBody {
  public:
-  ea_checkout* add(Checkout<const std::byte> bytes) {
+  struct State {
+    Phase phase;
+    std::optional<Share> share;
+    std::optional<Chunks> chunks;  // If the loop is over an array.
+  };
+
+  ea_phase* begin(const Phase& phase) {
     const std::lock_guard lock(mutex_);
-    open_.push_front({std::move(bytes)});
-    open_.front().place = open_.begin();
-    return &open_.front();
+    state_ = std::make_shared<State>(State{phase});
+    return reinterpret_cast<ea_phase*>(++latest_);  // NOLINT(performance-no-int-to-ptr)
   }
 
-  /// Frees a checkout that has ended.
-  void remove(ea_checkout* checkout) {
+  void end(bool has_failed) {
     const std::lock_guard lock(mutex_);
-    open_.erase(checkout->place);
+    state_.reset();
+    if (has_failed) last_failed_ = latest_;
   }
 
-  /// They are not freed, since the program may still end them itself.
-  void cancel_all() {
+  /// These two throw if the handle's body has returned.
+  std::shared_ptr<const State> get(const ea_phase* handle) {
     const std::lock_guard lock(mutex_);
-    for (ea_checkout& checkout : open_) checkout.bytes.cancel();
+    check(handle);
+    return state_;
+  }
+
+  void set(const ea_phase* handle, State state) {
+    const std::lock_guard lock(mutex_);
+    check(handle);
+    state_ = std::make_shared<State>(std::move(state));
   }
 
  private:
+  void check(const ea_phase* handle) const {
+    const auto number = reinterpret_cast<uintptr_t>(handle);
+    if (number == latest_ && state_) return;
+    if (number != 0 && number <= last_failed_) {
+      throw EpochAborted("this ea_phase belongs to an attempt that was aborted");
+    }
+    throw UsageError("an ea_phase was used after its body had returned");
+  }
+
   std::mutex mutex_;
-  std::list<ea_checkout> open_;
+  uintptr_t latest_ = 0;
+  uintptr_t last_failed_ = 0;
+  std::shared_ptr<const State> state_;
 };
 
-OpenCheckouts& open_checkouts() {
-  static auto* const checkouts = new OpenCheckouts;  // Never destroyed: they may outlive the job.
-  return *checkouts;
+RunningBody& running_body() {
+  static auto* const body = new RunningBody;  // Never destroyed: old threads may outlive the job.
+  return *body;
 }
 
 ea_status guarded(auto action) noexcept {
@@ -153,38 +168,42 @@ uint64_t ea_generation(const ea_job* job) { return job->job.generation(); }
 ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* context) {
   return guarded([&] {
     job->results = job->job.phase(name, [&](Phase& phase) {
-      ea_phase attempt{phase};
+      ea_status status = EA_JOB_FAILED;
+      ea_phase* const handle = running_body().begin(phase);
+      const absl::Cleanup end = [&] {
+        running_body().end(status != EA_OK);
+        if (status != EA_OK) detail::cancel_checkouts_of_failed_body();
+      };
       t_last_error.clear();
-      const ea_status status = body(&attempt, context);
-      if (status == EA_OK) return;
-      open_checkouts().cancel_all();
-      throw_status(status);
+      status = body(handle, context);
+      if (status != EA_OK) throw_status(status);
     });
   });
 }
 
 ea_status ea_share_items(ea_phase* phase, uint64_t count) {
   return guarded([&] {
-    phase->share = phase->phase.share(Items{count});
-    phase->chunks.reset();
+    Phase attempt = running_body().get(phase)->phase;
+    running_body().set(phase, {attempt, attempt.share(Items{count})});
   });
 }
 
 ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t records) {
   return guarded([&] {
+    Phase attempt = running_body().get(phase)->phase;
     const Chunks chunks =
-        records == 0 ? phase->phase.large_chunks(array->raw) : array->raw.chunks(records);
-    phase->share = phase->phase.share(chunks);
-    phase->chunks = chunks;
+        records == 0 ? attempt.large_chunks(array->raw) : array->raw.chunks(records);
+    running_body().set(phase, {attempt, attempt.share(chunks), chunks});
   });
 }
 
 ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end) {
   return guarded([&] {
-    if (!phase->share) throw UsageError("ea_next was called before any loop had begun");
+    const auto body = running_body().get(phase);
+    if (!body->share) throw UsageError("ea_next was called before any loop had begun");
     Range range;
-    if (const std::optional<uint64_t> item = phase->share->next()) {
-      range = phase->chunks ? (*phase->chunks)[*item] : Range{*item, *item + 1};
+    if (const std::optional<uint64_t> item = body->share->next()) {
+      range = body->chunks ? (*body->chunks)[*item] : Range{*item, *item + 1};
     }
     *begin = range.begin;
     *end = range.end;
@@ -253,25 +272,16 @@ ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_i
   return guarded([&] {
     const RawArray& raw = array->raw;
     check_intent(intent);
-    *checkout = open_checkouts().add(intent == EA_READ ? raw.read({begin, end})
-                                     : intent == EA_WRITE
-                                         ? raw.write({begin, end}).as<const std::byte>()
-                                         : raw.overwrite({begin, end}).as<const std::byte>());
-    *data = const_cast<std::byte*>((*checkout)->bytes.data());
+    const Range range{begin, end};
+    *checkout = intent == EA_READ ? detail::open_for_c(raw.read(range))
+                                  : detail::open_for_c(intent == EA_WRITE ? raw.write(range)
+                                                                          : raw.overwrite(range));
+    *data = detail::data_of(*checkout);
   });
 }
 
-void ea_release(ea_checkout* checkout) {
-  if (checkout == nullptr) return;
-  checkout->bytes.release();
-  open_checkouts().remove(checkout);
-}
-
-void ea_cancel(ea_checkout* checkout) {
-  if (checkout == nullptr) return;
-  checkout->bytes.cancel();
-  open_checkouts().remove(checkout);
-}
+void ea_release(ea_checkout* checkout) { detail::end_for_c(checkout, /*is_written=*/true); }
+void ea_cancel(ea_checkout* checkout) { detail::end_for_c(checkout, /*is_written=*/false); }
 
 ea_status ea_prefetch(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent) {
   return guarded([&] {

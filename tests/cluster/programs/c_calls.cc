@@ -1,6 +1,10 @@
 // What only the C interface does.
 #include <epocharray/epocharray.h>
 
+#include <future>
+#include <numeric>
+#include <thread>
+
 #include "program.h"
 
 namespace epocharray::test {
@@ -25,6 +29,140 @@ TEST(CCalls, ABodyThatFailsLeavesNoCheckoutBehind) {
   EXPECT_THAT(ea_last_error(), testing::HasSubstr("EA_SUM"));
   ea_close(array);
   EXPECT_EQ(ea_leave(job), EA_OK);
+}
+
+/// A job of the C interface, with an array that is larger than the cache.
+class CAttempts : public testing::Test {
+ protected:
+  static constexpr uint64_t kBlocks = 1024, kPerBlock = 512;
+  using Body = std::function<void(ea_phase*)>;
+
+  void SetUp() override {
+    ASSERT_EQ(ea_join(&job), EA_OK);
+    ASSERT_EQ(ea_create(job, "a", kBlocks * kPerBlock, 8, "<u8", &array), EA_OK);
+    ASSERT_EQ(ea_create(job, "barrier", 1, 8, "<u8", &barrier), EA_OK);
+    run([&](ea_phase*) {
+      std::vector<uint64_t> words(ea_records(array));
+      std::iota(words.begin(), words.end(), 0);
+      return ea_rank(job) == 0 ? ea_put(array, 0, words.size(), words.data()) : EA_OK;
+    });
+  }
+
+  void TearDown() override {
+    run([&](ea_phase*) {
+      expect_unchanged();
+      return EA_OK;
+    });
+    ea_close(array);
+    ea_close(barrier);
+    EXPECT_EQ(ea_leave(job), EA_OK);
+  }
+
+  void run(std::function<ea_status(ea_phase*)> body) const {
+    const ea_phase_body call = [](ea_phase* phase, void* context) {
+      return (*static_cast<decltype(body)*>(context))(phase);
+    };
+    EXPECT_EQ(ea_run_phase(job, "phase", call, &body), EA_OK) << ea_last_error();
+  }
+
+  /// All workers run `first`, lose that attempt, and run `retry`.
+  void abort_between(const Body& first, const Body& retry) const {
+    int attempts = 0;
+    run([&](ea_phase* phase) {
+      (++attempts == 1 ? first : retry)(phase);
+      if (attempts > 1) return EA_OK;
+      ea_accumulator* accumulator = nullptr;
+      ea_accumulate(job, barrier, EA_SUM, &accumulator);
+      ea_close_accumulator(accumulator);
+      return EA_EPOCH_ABORTED;
+    });
+  }
+
+  struct Held {
+    ea_checkout* checkout = nullptr;
+    uint64_t* words = nullptr;
+  };
+  static Held check_out(const ea_array* handle, uint64_t block, ea_intent intent) {
+    Held held;
+    void* data = nullptr;
+    EXPECT_EQ(ea_check_out(handle, block * kPerBlock, (block + 1) * kPerBlock, intent,
+                           &held.checkout, &data),
+              EA_OK);
+    held.words = static_cast<uint64_t*>(data);
+    return held;
+  }
+
+  /// It reuses every free frame of the cache, and calls `meanwhile` while it holds each block.
+  void expect_unchanged(const std::function<void()>& meanwhile = [] {}) const {
+    for (uint64_t block = 0; block < kBlocks; ++block) {
+      const Held held = check_out(array, block, EA_READ);
+      meanwhile();
+      EXPECT_EQ(held.words[0], block * kPerBlock);
+      ea_release(held.checkout);
+    }
+  }
+
+  ea_job* job = nullptr;
+  ea_array* array = nullptr;
+  ea_array* barrier = nullptr;
+};
+
+TEST_F(CAttempts, AThreadKeepsItsCheckoutsThroughAnAbort) {
+  std::promise<void> holds, may_end;
+  std::jthread thread;
+  Held read, write;
+  const auto first = [&](ea_phase*) {
+    ea_array* mine = nullptr;
+    EXPECT_EQ(ea_on(job, array, &mine), EA_OK);
+    thread = std::jthread([&, mine, block = ea_rank(job)] {
+      read = check_out(mine, 9, EA_READ);
+      write = check_out(mine, block, EA_OVERWRITE);
+      holds.set_value();
+      may_end.get_future().wait();
+      ea_release(read.checkout);
+      ea_release(write.checkout);
+      ea_close(mine);
+    });
+    holds.get_future().wait();
+  };
+  abort_between(first, [&](ea_phase*) {
+    expect_unchanged([&] { write.words[0] = 7; });
+    EXPECT_EQ(read.words[0], 9 * kPerBlock);
+    may_end.set_value();
+  });
+}
+
+/// It may have handed the checkout to a thread.
+TEST_F(CAttempts, TheBodysWriteStaysValidMemory) {
+  Held write;
+  abort_between([&](ea_phase*) { write = check_out(array, ea_rank(job), EA_WRITE); },
+                [&](ea_phase*) {
+                  expect_unchanged([&] { write.words[0] = 7; });
+                  ea_release(write.checkout);
+                });
+}
+
+TEST_F(CAttempts, AThreadThatHasEndedLeavesNoCheckoutBehind) {
+  abort_between([&](ea_phase*) { std::thread([&] { check_out(array, 0, EA_READ); }).join(); },
+                [](ea_phase*) {});
+}
+
+TEST_F(CAttempts, AnOldPhaseGivesNoItemOfTheRetry) {
+  ea_phase *old = nullptr, *ended = nullptr;
+  uint64_t begin = 0, end = 0;
+  const auto retry = [&](ea_phase* phase) {
+    EXPECT_EQ(ea_share_items(ended = phase, 90), EA_OK);
+    std::thread([&] { EXPECT_EQ(ea_next(old, &begin, &end), EA_EPOCH_ABORTED); }).join();
+    EXPECT_EQ(ea_share_items(old, 90), EA_EPOCH_ABORTED);
+    int64_t items = 0;
+    while (ea_next(phase, &begin, &end) == EA_OK && begin < end) ++items;
+    ea_reduce_integers(job, "items", EA_SUM, &items, 1);
+  };
+  abort_between([&](ea_phase* phase) { ea_share_items(old = phase, 90); }, retry);
+  int64_t items = 0;
+  EXPECT_EQ(ea_integers(job, "items", &items, 1, nullptr), EA_OK);
+  EXPECT_EQ(items, 90);
+  EXPECT_EQ(ea_next(ended, &begin, &end), EA_USAGE_ERROR);
 }
 
 TEST(Driven, FailsWithoutACause) {

@@ -1,0 +1,102 @@
+#include "api/c_checkouts.h"
+
+#include <algorithm>
+#include <list>
+#include <memory>
+#include <mutex>
+
+namespace {
+
+struct alignas(64) CacheLine {
+  std::byte bytes[64];
+};
+
+/// It lives for as long as its thread does.
+const std::shared_ptr<char>& thread_token() {
+  thread_local const auto token = std::make_shared<char>();
+  return token;
+}
+
+}  // namespace
+
+struct ea_checkout {
+  std::mutex mutex;  // For ending the two below, of which one is empty.
+  epocharray::Checkout<const std::byte> read;
+  epocharray::Checkout<std::byte> write;
+  std::unique_ptr<CacheLine[]> own_memory;
+  std::byte* data = nullptr;
+  std::weak_ptr<char> thread = thread_token();
+  std::list<ea_checkout>::iterator place;
+};
+
+namespace epocharray::detail {
+namespace {
+
+struct OpenCheckouts {
+  std::mutex mutex;
+  std::list<ea_checkout> all;
+};
+
+OpenCheckouts& open_checkouts() {
+  static auto* const checkouts = new OpenCheckouts;  // Never destroyed: they may outlive the job.
+  return *checkouts;
+}
+
+ea_checkout* add(const auto& fill) {
+  std::list<ea_checkout> added(1);
+  ea_checkout& checkout = added.front();
+  fill(checkout);
+  checkout.place = added.begin();
+  OpenCheckouts& open = open_checkouts();
+  const std::lock_guard lock(open.mutex);
+  open.all.splice(open.all.end(), added);
+  return &checkout;
+}
+
+}  // namespace
+
+ea_checkout* open_for_c(Checkout<const std::byte> read) {
+  return add([&](ea_checkout& checkout) {
+    checkout.data = const_cast<std::byte*>(read.data());
+    checkout.read = std::move(read);
+  });
+}
+
+ea_checkout* open_for_c(Checkout<std::byte> write) {
+  return add([&](ea_checkout& checkout) {
+    checkout.own_memory =
+        std::make_unique_for_overwrite<CacheLine[]>(write.size() / sizeof(CacheLine) + 1);
+    checkout.data = reinterpret_cast<std::byte*>(checkout.own_memory.get());
+    std::ranges::copy(write, checkout.data);
+    checkout.write = std::move(write);
+  });
+}
+
+void* data_of(const ea_checkout* checkout) { return checkout->data; }
+
+void end_for_c(ea_checkout* checkout, bool is_written) {
+  if (checkout == nullptr) return;
+  {
+    const std::lock_guard lock(checkout->mutex);
+    if (!is_written) checkout->write.cancel();
+    std::copy_n(checkout->data, checkout->write.size(), checkout->write.data());
+    checkout->write.release();
+    checkout->read.release();
+  }
+  OpenCheckouts& open = open_checkouts();
+  const std::lock_guard lock(open.mutex);
+  open.all.erase(checkout->place);
+}
+
+void cancel_checkouts_of_failed_body() {
+  OpenCheckouts& open = open_checkouts();
+  const std::lock_guard lock(open.mutex);
+  for (ea_checkout& checkout : open.all) {
+    const std::lock_guard ending(checkout.mutex);
+    checkout.write.cancel();
+    const std::shared_ptr<char> thread = checkout.thread.lock();
+    if (!thread || thread == thread_token()) checkout.read.cancel();
+  }
+}
+
+}  // namespace epocharray::detail

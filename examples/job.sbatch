@@ -38,6 +38,8 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 --output "$logs/%N.log" \
 
 # srun exits with its tasks' highest code, which may be that of a node that failed long ago.
 if ((status == 75)) || { ((status > 0)) && grep -qs '^epocharray: stopped by SIGUSR1' "$logs"/*.log; }; then
-  scontrol requeue "$SLURM_JOB_ID"
+  # One task of a job array has the id of the whole array.
+  task=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+  scontrol requeue "${task:-$SLURM_JOB_ID}"
 fi
 exit "$status"

@@ -101,3 +101,15 @@ def test_a_requeued_job_gets_as_far_as_srun_and_keeps_its_earlier_logs(folder):
                                        env=job | requeued, text=True)
         assert f"--output {logs}/%N.log" in said and "--checkpoint checkpoints-7 " in said
         assert f"--dir /tmp/{logs.replace('-', '-me-', 1)} " in said
+
+
+@pytest.mark.parametrize("array, requeued", [
+    ({}, "7"), ({"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "0"}, "7_0")])
+def test_a_task_of_a_job_array_requeues_only_itself(folder, array, requeued):
+    (folder / "srun").write_text("#!/bin/sh\nexit 75\n")
+    (folder / "srun").chmod(0o755)
+    (folder / "scontrol").symlink_to(shutil.which("echo"))
+    job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "SLURM_JOB_ID": "7"}
+    done = subprocess.run(["bash", ROOT / "examples/job.sbatch", "true"], cwd=folder, check=False,
+                          env=job | array, text=True, stdout=subprocess.PIPE)
+    assert (done.returncode, done.stdout) == (75, f"requeue {requeued}\n")

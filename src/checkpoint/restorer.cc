@@ -18,6 +18,7 @@ constexpr size_t kReadBytes = 1 << 20;
 
 /// Each worker owns one stretch of each array, since neighbouring records tend to be used together.
 OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copies) {
+  const Metadata metadata(manifest.block_bytes(), manifest.metadata());
   const std::string extents = extents_of(manifest);
   std::map<ArrayId, uint64_t> counts;
   for_each_in(extents, [&](uint64_t extent, uint32_t) { ++counts[array_of(ExtentId{extent})]; });
@@ -31,7 +32,7 @@ OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copi
     const uint64_t rank =
         counts[array] < workers ? dealt++ % workers : placed[array]++ * workers / counts[array];
     Placement placement{roster.members()[rank].id};
-    if (copies > 1) {
+    if (copies > 1 && !metadata.derived().includes(ExtentId{extent})) {
       std::vector<WorkerId>& others = partners[rank];
       if (others.empty()) others = roster.partners(placement.owner);
       placement.backup = others[(rank + map.tally().owned(placement.owner)) % others.size()];

@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 from harness import BUILD, wait_until
+from test_derived_arrays import NOISE, hold_after_deriving
 
 sys.path.insert(0, str(BUILD / "python"))
 ea = pytest.importorskip("epocharray")
@@ -228,3 +229,16 @@ def test_the_printed_command_goes_back_after_two_machines_are_lost(folder, start
     hold()
     advice = re.search(r"ckpt@4, .* gives up 4 later epochs .* Run: (.*)", job.stderr)
     finishes_from(2, start(*shlex.split(advice[1])[1:], env=ENVIRONMENT))
+
+
+def test_a_restore_gives_a_derived_array_one_copy(start, folder):
+    def copies(values):
+        return sum(path.read_bytes().count(values[100:104].tobytes())
+                   for path in folder.glob("store/machine-*/worker-*/blocks"))
+
+    for _ in "made", "restored":
+        job = hold_after_deriving(start, folder, "--checkpoint", "ckpt", "--run", "noise")
+        job.process.send_signal(signal.SIGUSR1)
+        assert job.wait() == STOPPED
+        assert (copies(~NOISE), copies(NOISE)) == (2, 1)
+        shutil.rmtree(folder / "store")

@@ -21,7 +21,7 @@ def make(rows):
     speed[rows] = np.linalg.norm(x[rows], axis=1)
 
 def check(phase):
-    if job.size == 3 and job.rank == busiest:
+    if job.size == 3 and job.rank == busiest and not os.path.exists("spare"):
         os.kill(os.getpid(), 9)
     assert (speed[:] == 7 * np.arange(len(x))).all()
     with pytest.raises(epocharray.UsageError, match="derived from it"):
@@ -60,7 +60,10 @@ def test_a_program_that_has_exited_early_gets_its_array_back(start, folder):
     run(start, "--resume").succeeds()
 
 
-def test_a_checkpoint_holds_a_derived_array_in_full(start, folder):
+@pytest.mark.parametrize("loses_a_machine", [False, True])
+def test_a_checkpoint_holds_a_derived_array_in_full(start, folder, loses_a_machine):
+    if not loses_a_machine:
+        (folder / "spare").touch()
     (folder / "hold").touch()
     job = run(start, "--checkpoint", "ckpt")
     job.wait_for_output("holding")
@@ -68,7 +71,8 @@ def test_a_checkpoint_holds_a_derived_array_in_full(start, folder):
     assert job.wait() == 75
     (folder / "hold").unlink()
     shutil.rmtree(folder / "store")
-    assert "remade False" in run(start, "--checkpoint", "ckpt", "--resume").succeeds().stdout
+    resumed = run(start, "--checkpoint", "ckpt", "--resume").succeeds()
+    assert f"remade {loses_a_machine}" in resumed.stdout
 
 
 NOISE = np.random.default_rng(1).integers(1 << 64, size=800_000, dtype="u8")

@@ -8,6 +8,7 @@ namespace epocharray::checkpoint {
 void ChangedExtents::note(Epoch commit, const wire::Changes& changes, const Metadata& metadata) {
   EA_CHECK(commit > since_);
   if (raw(commit) - raw(since_) > UINT32_MAX) *this = ChangedExtents(Epoch{raw(commit) - 1});
+  forget_arrays_not_in(metadata.map());
   const auto mark = [&](ExtentId extent, Placement = {}) {
     pages_[raw(extent) / kPageExtents][raw(extent) % kPageExtents] = raw(commit) - raw(since_);
   };
@@ -18,15 +19,21 @@ void ChangedExtents::note(Epoch commit, const wire::Changes& changes, const Meta
                             next(extent_of(BlockId{runs.peek()->end - 1})));
   }
   for_each_in(changes.moves(), [&](uint64_t extent, uint32_t) { mark(ExtentId{extent}); });
-  const auto first_page = [this](ArrayId array) {
-    return pages_.lower_bound(raw(extent_of(block_at(array, 0))) / kPageExtents);
-  };
   for (const wire::Edit& edit : changes.outcome().step().edits()) {
     const ArrayId id{edit.array().id()};
-    if (edit.kind() == wire::Edit::DROP) pages_.erase(first_page(id), first_page(next(id)));
     if (edit.kind() != wire::Edit::SHRINK) continue;
     const Geometry geometry(edit.array(), metadata.block_bytes());
     mark(extent_of(block_at(id, edit.array().size() / geometry.records_per_block)));
+  }
+}
+
+void ChangedExtents::forget_arrays_not_in(const OwnershipMap& committed) {
+  const auto first_of = [](ArrayId array) { return extent_of(block_at(array, 0)); };
+  for (auto page = pages_.begin(); page != pages_.end();) {
+    const ArrayId array = array_of(ExtentId{page->first * kPageExtents});
+    const ExtentId end = first_of(next(array));
+    const auto after = pages_.lower_bound(raw(end) / kPageExtents);
+    page = committed.next_owned(first_of(array)) < end ? after : pages_.erase(page, after);
   }
 }
 

@@ -16,7 +16,8 @@ class ChangedExtents {
   /// It must be told of every commit after `since`.
   explicit ChangedExtents(Epoch since) : since_(since) {}
 
-  /// Call it before the commit is made, with the metadata of the commit before.
+  /// Call it before the commit is made, with the metadata of the commit before. The commit may yet
+  /// be aborted, so its changes only add marks.
   void note(Epoch commit, const wire::Changes& changes, const Metadata& metadata);
   /// A run list of the map's extents that are known to be as they were at `ancestor`.
   std::string unchanged_since(Epoch ancestor, const OwnershipMap& map) const;
@@ -24,6 +25,8 @@ class ChangedExtents {
  private:
   static constexpr uint64_t kPageExtents = 64;
   using Page = std::array<uint32_t, kPageExtents>;  // The last changes, counted from `since_`.
+
+  void forget_arrays_not_in(const OwnershipMap& committed);
 
   Epoch since_;
   std::map<uint64_t, Page> pages_;

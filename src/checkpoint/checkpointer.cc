@@ -183,7 +183,7 @@ Task<> Checkpointer::make_plan(Part& plan) {
   co_await remove_unpublished();
   const SeriesEnd end = co_await read_end(*folder_);
   const std::optional<Manifest>& last = end.last_sound;
-  const bool has_base = last && end.damage.empty();
+  const bool has_base = end.has_base();
   if (!end.damage.empty()) member_.context.log(LogLevel::warning, end.damage);
   Manifest base;
   if (has_base) base = co_await with_whole_files(*folder_, *last);
@@ -206,6 +206,7 @@ Task<> Checkpointer::make_plan(Part& plan) {
   }
   manifest_.set_metadata(portable_metadata(portable));
   manifest_.set_sequence(end.next_sequence);
+  manifest_.set_may_be_shared(true);
   manifest_.set_run(metadata.run().id());
   manifest_.set_unix_seconds(schedule_.seams().unix_seconds());
   if (has_base) {

@@ -59,6 +59,7 @@ Manifest manifest_without_files(const OfflineStore& store, uint64_t sequence) {
   const Stamp commit{Generation{store.id().generation()}, Epoch{store.id().epoch()}};
   Manifest manifest = name_commit(store.store(), commit, store.metadata());
   manifest.set_sequence(sequence);
+  manifest.set_may_be_shared(true);
   manifest.set_unix_seconds(std::time(nullptr));
   manifest.set_metadata(portable_metadata(metadata_with_losses(store)));
   return manifest;
@@ -156,10 +157,11 @@ std::vector<DataFile> write_the_rest(const OfflineStore& store, const Manifest& 
 CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesystem::path& folder) {
   make_private_folder(folder);
   const std::unique_ptr<SharedFolder> shared = posix_folder(folder);
-  const auto [sequence, last, damage] = run_now(read_end(*shared));
-  Manifest manifest = manifest_without_files(store, sequence);
+  const SeriesEnd end = run_now(read_end(*shared));
+  const std::optional<Manifest>& last = end.last_sound;
+  Manifest manifest = manifest_without_files(store, end.next_sequence);
   if (last) check_descends(manifest, *last, folder);
-  if (last && damage.empty()) {
+  if (end.has_base()) {
     share_files(*last, find_unchanged(store, CheckpointReader(folder, *last)), manifest);
   }
   CheckpointBytes bytes;

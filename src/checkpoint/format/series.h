@@ -25,9 +25,12 @@ Task<std::optional<Manifest>> read_last(SharedFolder& folder);
 
 /// What a writer needs to know of the folder. It goes on beyond manifests that are damaged.
 struct SeriesEnd {
+  /// Whether the next checkpoint may share the files of `last_sound`.
+  bool has_base() const { return last_sound && damage.empty() && last_sound->may_be_shared(); }
+
   uint64_t next_sequence = 1;
   std::optional<Manifest> last_sound;
-  /// What is wrong with the last manifest, if anything. The next one then shares no files.
+  /// What is wrong with the last manifest, if anything.
   std::string damage;
 };
 Task<SeriesEnd> read_end(SharedFolder& folder);

@@ -1,63 +1,20 @@
 // Jobs that write and restore checkpoints. Whenever the folder changes, every checkpoint that a
 // loss of power would leave in it is compared with the oracle's commit.
-#include "base/run_list.h"
 #include "checkpoint/choice.h"
+#include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
 #include "platform/disk/posix_folder.h"
 #include "sim/directed/script.h"
-#include "storage/codec/encoded_block.h"
+#include "sim/job/checkpoint_audit.h"
 
 namespace epocharray::sim {
 namespace {
 
 using namespace std::chrono_literals;
 using checkpoint::Manifest;
-using Blocks = std::map<BlockId, std::string>;
 
 /// The last of them gives the array its first size again.
 constexpr uint64_t kPhases = 15;
-
-Blocks blocks_of(SharedFolder& folder, const Manifest& manifest) {
-  Blocks blocks;
-  const Buffer bytes = Buffer::of(std::string(zero_block()));
-  for (const checkpoint::DataFile& file : manifest.files()) {
-    const auto reader = run_now(checkpoint::DataFileReader::open(folder, file, kBlockBytes));
-    for_each_in(file.extents(), [&](uint64_t extent, uint32_t) {
-      const checkpoint::ExtentPlaces places = run_now(reader.locate(ExtentId{extent}));
-      for (uint32_t position = 0; position < kExtentBlocks; ++position) {
-        if (places[position].encoded_bytes == 0) continue;
-        run_now(reader.read({&places[position], 1}, bytes));
-        EXPECT_TRUE(expand(bytes.span(), places[position].encoded_bytes));
-        if (bytes.view() != zero_block())
-          blocks[block_at(ExtentId{extent}, position)] = bytes.view();
-      }
-    });
-  }
-  return blocks;
-}
-
-void audit_checkpoints(Cluster& cluster, std::set<uint64_t>& compared) try {
-  SimFolder durable = cluster.checkpoints.durable_part();
-  const auto folder = durable.look();
-  for (const uint64_t sequence : run_now(checkpoint::list_sequences(*folder))) {
-    const Manifest manifest = run_now(checkpoint::read_manifest(*folder, sequence)).value();
-    for (const checkpoint::DataFile& file : manifest.files()) {
-      run_now(checkpoint::DataFileReader::open(*folder, file, kBlockBytes));
-    }
-    if (!compared.insert(sequence).second) continue;
-    Blocks expected;
-    for (const auto& [block, bytes] :
-         cluster.oracle.commit_at(Epoch{manifest.commit().epoch()}).blocks) {
-      expected[block] = *bytes;
-    }
-    if (blocks_of(*folder, manifest) != expected) throw std::runtime_error("it has wrong bytes");
-    for (const checkpoint::DataFile& file : manifest.files()) {
-      ++cluster.report.counts[file.name().sequence() < sequence ? "shared_files" : "own_files"];
-    }
-  }
-} catch (const std::exception& error) {
-  cluster.report.fail(std::string("checkpoint: ") + error.what());
-}
 
 Task<> change_a_little(Client& client) {
   const uint64_t phase = client.phases_passed();
@@ -80,9 +37,7 @@ Task<> change_a_little(Client& client) {
 struct Job : Script {
   explicit Job(Scenario scenario, const Body& body = change_a_little)
       : Script(with_checkpoints(std::move(scenario)), program(body)) {
-    cluster.checkpoints.on_change = [this, compared = std::set<uint64_t>()]() mutable {
-      audit_checkpoints(cluster, compared);
-    };
+    audit_checkpoints(cluster);
   }
 
   static Scenario with_checkpoints(Scenario scenario) {
@@ -153,6 +108,44 @@ TEST(Checkpoints, SurviveFaultsWhileTheyAreWrittenAndRestored) {
   });
   EXPECT_GT(counts["checkpoint_bytes_restored"], 0);
   EXPECT_GT(counts["shared_files"], 0);
+}
+
+TEST(Checkpoints, HaveTheLastBytesOfAnArrayWhoseDropWasAborted) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.checkpoint.folder = "shared";
+    bool was_aborted = false;
+    const Body drop_once = [&](Client& client) -> Task<> {
+      const wire::Array array = client.arrays().at(kArray);
+      if (!was_aborted) co_await client.edit(wire::Edit::DROP, array);
+    };
+    Script job(scenario, {create_and_fill, computing_for(900ms), rewrite, drop_once, do_nothing});
+    audit_checkpoints(job.cluster);
+    job.run_to_epoch(1);
+    job.cluster.nodes.back().process->worker()->checkpoints().ask(1, /*stops=*/false);
+    job.run_to_epoch(3);
+    job.moments.at(Moment::prepare, 0, [&](Machine& sender) {
+      was_aborted = true;
+      job.faults.cut({sender.id}, job.faults.all_but(sender), 3 * job.timeout());
+    });
+    auto counts = job.finish();
+    counts["arrays_left"] = job.cluster.oracle.last_commit().arrays.size();
+    return counts;
+  });
+  EXPECT_GT(counts["arrays_left"], 0);
+}
+
+TEST(Checkpoints, OfAReleaseThatCouldMissAChangeAreNotShared) {
+  Job job({.seed = 1}, computing_for(1s));
+  job.run_until([&] { return job.last().commit().epoch() == 1; });
+  Manifest old = job.last();
+  old.clear_may_be_shared();
+  SimFolder::File& file =
+      *job.cluster.checkpoints.files.at(checkpoint::manifest_name(old.sequence()));
+  file.bytes = file.durable->bytes = checkpoint::encode_manifest(old);
+  job.run_until([&] { return job.last().sequence() > old.sequence(); });
+  EXPECT_EQ(job.last().commit().epoch(), 1);
+  EXPECT_EQ(job.cluster.report.counts["shared_files"], 0);
+  EXPECT_GT(job.finish_with_a_checkpoint()["shared_files"], 0);
 }
 
 TEST(Checkpoints, AFolderThatFailsHarmsNeitherTheJobNorAnEarlierOne) {

@@ -1,5 +1,5 @@
 # Whole jobs of real workers on the simulated seams.
-ea_library(sim_job SOURCES audit.cc client.cc client_overlap.cc client_phases.cc client_remake.cc cluster.cc fault_kinds.cc faults.cc
+ea_library(sim_job SOURCES audit.cc checkpoint_audit.cc client.cc client_overlap.cc client_phases.cc client_remake.cc cluster.cc fault_kinds.cc faults.cc
            ledger_loss.cc moments.cc nemesis.cc oracle.cc program.cc scenario.cc simulation.cc
            block_bytes.cc workload.cc
            DEPENDS ea_reopen ea_sim ea_worker)
@@ -21,9 +21,10 @@ if(EPOCHARRAY_SANITIZE) # It makes a seed ten times dearer.
 else()
   add_test(NAME simulate COMMAND simulate --seeds 2000 --processes 4 --require-rare-paths)
   add_test(NAME simulate_pages COMMAND simulate_pages --seeds 100 --processes 1 --quiet)
+  add_test(NAME simulate_checkpoints COMMAND simulate --checkpoints --seeds 200 --processes 1 --quiet)
   add_test(NAME simulate_replays
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay.sh $<TARGET_FILE:simulate>)
-  set_tests_properties(simulate_replays PROPERTIES LABELS computes)
+  set_tests_properties(simulate_checkpoints simulate_replays PROPERTIES LABELS computes)
 endif()
 set_tests_properties(simulate PROPERTIES LABELS computes PROCESSORS 4 COST 1000) # So it starts first.
 set_tests_properties(simulate_pages PROPERTIES LABELS computes)

@@ -57,9 +57,9 @@ void record(Desk& desk, const std::string& name, uint64_t value) {
   accumulate(name, count->value, value);
 }
 
-void print_failure(Board& board, uint64_t seed, std::string_view failure) {
+void print_failure(Board& board, const Scenario& scenario, std::string_view failure) {
   ++board.failed;
-  fmt::print("seed {}: {} [{}]\n", seed, failure, Scenario::of_seed(seed).describe());
+  fmt::print("seed {}: {} [{}]\n", scenario.seed, failure, scenario.describe());
   std::fflush(stdout);
 }
 
@@ -71,10 +71,11 @@ void work(const Campaign& campaign, Board& board, Desk& desk) {
     desk.seed = campaign.first_seed + index;
     const itimerval limit{{}, {kCpuSecondsPerSeed, 0}};
     setitimer(ITIMER_VIRTUAL, &limit, nullptr);
-    const Report report = simulate(Scenario::of_seed(desk.seed));
+    const Scenario scenario = campaign.scenario_of(desk.seed);
+    const Report report = simulate(scenario);
     for (const auto& [name, value] : report.counts) record(desk, name, value);
     if (report.failed()) {
-      print_failure(board, desk.seed, report.failure);
+      print_failure(board, scenario, report.failure);
     } else {
       ++board.passed;
     }
@@ -94,6 +95,15 @@ void start_child(const Campaign& campaign, Board& board, Desk& desk) {
 
 }  // namespace
 
+Scenario Campaign::scenario_of(uint64_t seed) const {
+  Scenario scenario = Scenario::of_seed(seed);
+  if (takes_checkpoints) {
+    scenario.checkpoint = {.folder = "shared",
+                           .interval = std::chrono::milliseconds(5 << scramble(seed) % 10)};
+  }
+  return scenario;
+}
+
 Totals run_campaign(const Campaign& campaign) {
   const auto boards = shared_between_processes<Board>(1);
   const auto desk_memory = shared_between_processes<Desk>(campaign.processes);
@@ -105,7 +115,7 @@ Totals run_campaign(const Campaign& campaign) {
   for (pid_t child = wait(&status); child > 0; child = wait(&status)) {
     if (status == 0) continue;
     Desk& desk = *std::ranges::find(desks, child, &Desk::child);
-    print_failure(board, desk.seed,
+    print_failure(board, campaign.scenario_of(desk.seed),
                   WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "a sanitizer objected");
     if (board.failed < campaign.max_failures) start_child(campaign, board, desk);
   }

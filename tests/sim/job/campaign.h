@@ -4,14 +4,19 @@
 #include <map>
 #include <string>
 
+#include "sim/job/scenario.h"
+
 namespace epocharray::sim {
 
 struct Campaign {
+  Scenario scenario_of(uint64_t seed) const;
+
   uint64_t first_seed = 1;
   uint64_t seeds = 1;
   unsigned processes = 1;
   /// No more seeds are started after this many have failed.
   uint64_t max_failures = 20;
+  bool takes_checkpoints = false;
 };
 
 struct Totals {

@@ -99,8 +99,7 @@ unsigned available_cores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-int replay(uint64_t seed, bool quiet) {
-  Scenario scenario = Scenario::of_seed(seed);
+int replay(Scenario scenario, bool quiet) {
   scenario.verbose = !quiet;
   fmt::print("{}\n", scenario.describe());
   const Report report = simulate(scenario);
@@ -138,8 +137,10 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", campaign.seeds, "How many to run");
   app.add_option("--processes", campaign.processes, "How many at once")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", campaign.max_failures, "Stop after this many");
+  app.add_flag("--checkpoints", campaign.takes_checkpoints, "Jobs take them, and each is audited");
   app.add_flag("--quiet", quiet, "Print only the verdicts");
   app.add_flag("--require-rare-paths", require_rare_paths, "Fail if one was never reached");
   CLI11_PARSE(app, argc, argv);
-  return seed ? sim::replay(*seed, quiet) : sim::search(campaign, quiet, require_rare_paths);
+  return seed ? sim::replay(campaign.scenario_of(*seed), quiet)
+              : sim::search(campaign, quiet, require_rare_paths);
 }

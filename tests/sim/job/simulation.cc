@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ledger/record/quorum.h"
+#include "sim/job/checkpoint_audit.h"
 #include "sim/job/nemesis.h"
 #include "sim/job/program.h"
 
@@ -22,7 +23,9 @@ class Simulation {
                        [this, &client] { return run_random_program(client, cluster_.scenario); },
                        [this](const Error& error) { on_error(error); });
                  }),
-        nemesis_(cluster_) {}
+        nemesis_(cluster_) {
+    audit_checkpoints(cluster_);
+  }
 
   Report run() {
     const auto is_over = [this] { return cluster_.report.failed() || cluster_.is_finished(); };

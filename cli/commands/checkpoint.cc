@@ -18,7 +18,7 @@ namespace {
 constexpr const char* kExamples =
     R"(It changes nothing in the store, and writes only what the folder's last checkpoint lacks.
 If a job is running in --dir, it is asked for one, and must have this folder as its --checkpoint.
-No run prunes the checkpoint of a stopped store.
+No run prunes this checkpoint. To remove it, delete the manifest that `ls` names.
 
 Examples:
   epocharray checkpoint /shared/run1 --dir store

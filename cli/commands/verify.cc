@@ -36,7 +36,7 @@ int conclude(const Findings& findings, const Options& options,
 
 int verify_checkpoint(const std::string& location, const Options& options) {
   if (options.repair) throw UsageError("a checkpoint is one copy, so --repair has none to use");
-  const CheckpointReader reader(checkpoint::parse_checkpoint_path(location));
+  const CheckpointReader reader(checkpoint::parse_checkpoint_path(location), Caching::bypassed);
   return conclude(audit_checkpoint(reader), options, "checkpoint");
 }
 

@@ -6,6 +6,6 @@ ea_protobuf(ea_checkpoint_format format/checkpoint.proto)
 
 ea_library(checkpoint
   SOURCES changed_extents.cc checkpointer.cc choice.cc member.cc part_writer.cc
-          restorer.cc schedule.cc
+          restorer.cc schedule.cc shared_files.cc
   DEPENDS ea_checkpoint_format ea_membership)
 ea_protobuf(ea_checkpoint rounds.proto)

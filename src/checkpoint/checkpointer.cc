@@ -6,12 +6,15 @@
 #include "checkpoint/choice.h"
 #include "checkpoint/format/descent.h"
 #include "checkpoint/format/names.h"
-#include "checkpoint/format/series.h"
+#include "checkpoint/shared_files.h"
 
 namespace epocharray::checkpoint {
 namespace {
 
 constexpr Duration kPollPeriod = std::chrono::milliseconds(200);
+constexpr Duration kCheckReportPeriod = std::chrono::seconds(1);
+/// A job that is asked to stop has only minutes left.
+constexpr Duration kLongestCheckAtStop = std::chrono::minutes(1);
 
 News news_of(const Part& plan, const Part& result, Duration took) {
   News news{.attempt = plan.attempt(),
@@ -25,17 +28,6 @@ News news_of(const Part& plan, const Part& result, Duration took) {
             .requests = {plan.requests().begin(), plan.requests().end()}};
   for (const DataFile& file : result.files()) news.written_bytes += file.bytes();
   return news;
-}
-
-/// Leaves out the files that are missing or have the wrong length, so that they are written again.
-Task<Manifest> with_whole_files(SharedFolder& folder, const Manifest& manifest) {
-  Manifest whole = manifest;
-  whole.clear_files();
-  for (const DataFile& file : manifest.files()) {
-    const std::unique_ptr<SharedFile> opened = co_await folder.open(data_file_name(file.name()));
-    if (opened && opened->bytes() == file.bytes()) *whole.add_files() = file;
-  }
-  co_return whole;
 }
 
 }  // namespace
@@ -69,10 +61,15 @@ Task<> Checkpointer::run(const Layout& layout, std::function<Task<>()> wait_for_
       result = co_await write(plan);
       if (result.is_due()) continue;
     }
+    if (result.error().empty()) {
+      const bool counts = co_await check_shared_files(plan);
+      if (!counts) continue;
+    }
     schedule_.hear(news_of(plan, result, loop.now() - began));
     has_stopped = plan.stops() && result.error().empty();
     if (is_last_) ended_run_.reset();
     from_backups_.clear();
+    has_just_checked_ = false;
     let_commits_go_on();
   }
 }
@@ -86,7 +83,8 @@ Task<Part> Checkpointer::write(const Part& plan) {
   Part mine;
   mine.set_stops(plan.stops());
   Task<Part> frozen = member_.exchange(mine, std::bind_front(&Checkpointer::note_all_frozen, this));
-  co_await frozen;
+  const Part begun = co_await frozen;
+  if (!begun.error().empty()) co_return begun;
 
   if (writer) {
     co_await noting_error(write_file(*writer, plan.name(), mine), mine);
@@ -123,6 +121,26 @@ Task<> Checkpointer::write_file(PartWriter& writer, FileName name, Part& mine) {
   name.set_part(member_.peers.roster().rank_of(member_.peers.self()));
   const DataFile file = co_await writer.write(*folder_, name);
   *mine.add_files() = file;
+}
+
+Task<bool> Checkpointer::check_shared_files(const Part& plan) {
+  if (!plan.stops()) let_commits_go_on();
+  Loop& loop = member_.context.loop;
+  const Time began = loop.now();
+  const Member::Decide judge = [&](Part& all) {
+    return judge_check(plan, loop.now() - began, all);
+  };
+  Part mine;
+  TaskGroup reading(loop);
+  reading.spawn(check_own_share(member_, plan, mine));
+  while (true) {
+    const bool has_read_all = co_await reading.wait_for(kCheckReportPeriod);
+    mine.set_is_reading(!has_read_all);
+    mine.set_stops(schedule_.wishes().stops());
+    Task<Part> judging = member_.exchange(mine, judge);
+    const Part verdict = co_await judging;
+    if (!verdict.is_reading()) co_return !verdict.is_due();
+  }
 }
 
 Task<> Checkpointer::noting_error(Task<> step, Part& part) const {
@@ -180,23 +198,64 @@ Task<> Checkpointer::decide(Part& wishes) {
 }
 
 Task<> Checkpointer::make_plan(Part& plan) {
-  co_await remove_unpublished();
   const SeriesEnd end = co_await read_end(*folder_);
-  const std::optional<Manifest>& last = end.last_sound;
-  const bool has_base = end.has_base();
-  if (!end.damage.empty()) member_.context.log(LogLevel::warning, end.damage);
-  Manifest base;
-  if (has_base) base = co_await with_whole_files(*folder_, *last);
+  std::optional<Manifest> base = co_await prepare_folder(end);
   holds_commits_ = true;
   while (is_committing_) co_await changed_.wait();
+  begin_manifest(plan, end.next_sequence);
+  if (plan.finished_run() != 0) {
+    // The program has yet to succeed after this end of its run.
+    const std::vector<std::string> mark{success_mark_name(plan.finished_run())};
+    Task<> removing = folder_->remove(mark);
+    co_await removing;
+  }
+  if (base) {
+    const bool needs_check = !has_just_checked_ && !schedule_.has_stopped();
+    const bool is_same = base->commit().epoch() == plan.epoch() &&
+                         base->files_size() == end.last_sound->files_size() &&
+                         (!is_last_ || run_of(*base).state() == run_of(manifest_).state()) &&
+                         (!plan.is_kept() || base->run() == 0);
+    if (is_same) {
+      if (needs_check) *plan.mutable_files_to_check() = base->files();
+      co_return;
+    }
+    const Metadata& metadata = member_.state.metadata();
+    if (!schedule_.changed) schedule_.changed.emplace(epoch());
+    // An extent that counts as lost must not come back with an older file.
+    if (layout_->lost() != metadata.derived().lost()) base->clear_files();
+    share_files(*base,
+                schedule_.changed->unchanged_since(Epoch{base->commit().epoch()}, metadata.map()),
+                manifest_);
+    if (needs_check) *plan.mutable_files_to_check() = manifest_.files();
+  }
+  plan.set_shared(extents_of(manifest_));
+  plan.set_from_backups(from_backups_);
+  plan.mutable_name()->set_sequence(manifest_.sequence());
+  plan.mutable_name()->set_attempt(attempt_);
+}
+
+Task<std::optional<Manifest>> Checkpointer::prepare_folder(const SeriesEnd& end) {
+  const std::optional<Manifest>& last = end.last_sound;
+  const Manifest store = member_.last_commit();
+  if (last && !descends_from(store, *last)) throw UsageError(why_diverged(*folder_, *last, store));
+  if (!end.damage.empty()) member_.context.log(LogLevel::warning, end.damage);
+  co_await tidy(remove_unpublished(*folder_, end.next_sequence));
+  // The last writer may have got no further than to name its manifest. This makes that durable.
+  Task<> syncing = folder_->remove({});
+  co_await syncing;
+  std::optional<Manifest> base;
+  if (end.has_base()) base = co_await with_whole_files(schedule_, *last);
+  // An abort may have come before the pruning. But an older checkpoint may be the only sound one.
+  const bool is_sound = base && base->files_size() == last->files_size();
+  co_await prune_for(is_sound ? own_run() : 0);
+  co_return base;
+}
+
+void Checkpointer::begin_manifest(Part& plan, uint64_t sequence) {
   EA_CHECK(member_.state.is_confirmed());
   plan.set_epoch(raw(epoch()));
-
-  const Metadata& metadata = member_.state.metadata();
-  manifest_ = member_.last_commit();
-  if (last && !descends_from(manifest_, *last))
-    throw UsageError(why_diverged(*folder_, *last, manifest_));
   if (!layout_->unavailable().empty()) throw DataUnavailable("some records have no copy");
+  const Metadata& metadata = member_.state.metadata();
   Metadata portable(metadata.block_bytes(), portable_metadata(metadata));
   portable.note_lost(layout_->lost());
   if (is_last_ && ended_run_ == metadata.run().id() &&
@@ -204,42 +263,21 @@ Task<> Checkpointer::make_plan(Part& plan) {
     portable.finish_run();
     if (!metadata.run().command().name().empty()) plan.set_finished_run(metadata.run().id());
   }
+  manifest_ = member_.last_commit();
   manifest_.set_metadata(portable_metadata(portable));
-  manifest_.set_sequence(end.next_sequence);
+  manifest_.set_sequence(sequence);
   manifest_.set_may_be_shared(true);
-  manifest_.set_run(metadata.run().id());
+  manifest_.set_run(plan.is_kept() ? 0 : own_run());
   manifest_.set_unix_seconds(schedule_.seams().unix_seconds());
-  if (has_base) {
-    const bool is_same =
-        base.commit().epoch() == plan.epoch() && base.files_size() == last->files_size();
-    if (is_same && (!is_last_ || run_of(base).state() == portable.run().state())) co_return;
-    if (!schedule_.changed) schedule_.changed.emplace(epoch());
-    // An extent that counts as lost must not come back with an older file.
-    if (layout_->lost() != metadata.derived().lost()) base.clear_files();
-    share_files(base,
-                schedule_.changed->unchanged_since(Epoch{base.commit().epoch()}, metadata.map()),
-                manifest_);
-  }
-  if (plan.finished_run() != 0) {
-    // A run that was given a later end has yet to succeed with that.
-    const std::vector<std::string> mark{success_mark_name(plan.finished_run())};
-    Task<> removing = folder_->remove(mark);
-    co_await removing;
-  }
-  plan.set_shared(extents_of(manifest_));
-  plan.set_from_backups(from_backups_);
-  FileName& name = *plan.mutable_name();
-  name.set_sequence(manifest_.sequence());
-  name.set_attempt(attempt_);
-  for (int rank = 0; rank < member_.peers.roster().size(); ++rank) {
-    name.set_part(rank);
-    schedule_.unpublished.push_back(data_file_name(name));
-  }
 }
 
 Task<> Checkpointer::note_all_frozen(Part& all) {
   if (!all.stops() && !member_.context.settings.checkpoint.blocks_commits) let_commits_go_on();
-  co_return;
+  co_await noting_error(begin_draft(), all);
+}
+
+Task<> Checkpointer::begin_draft() {
+  draft_ = co_await begin_attempt(*folder_, manifest_.sequence(), attempt_);
 }
 
 /// Sets `is_due` if the checkpoint is to be tried again at once.
@@ -252,29 +290,44 @@ Task<> Checkpointer::conclude(Part& all) {
         std::exchange(from_backups_, merge_runs(from_backups_, all.unreadable()));
     all.set_is_due(from_backups_ != before);
   }
-  if (all.error().empty()) co_await noting_error(publish_files(all), all);
-  Part tidying;
-  if (all.error().empty()) {
-    co_await noting_error(
-        prune(*folder_, manifest_.run(), member_.context.settings.checkpoint.keep), tidying);
-    if (tidying.error().empty()) co_return;
-    member_.context.log(LogLevel::warning, "old checkpoints were not pruned: " + tidying.error());
-  } else {
-    co_await noting_error(remove_unpublished(), tidying);  // Or else the next attempt does.
-  }
-}
-
-Task<> Checkpointer::publish_files(const Part& all) {
   manifest_.mutable_files()->MergeFrom(all.files());
-  schedule_.unpublished.clear();  // Even a call that throws may have published them.
-  co_await publish(*folder_, manifest_, attempt_);
+  if (all.error().empty()) co_await noting_error(publish(*folder_, manifest_, draft_), all);
+  draft_ = {};
+  if (all.error().empty()) co_return schedule_.damaged_files.clear();
+  co_await tidy(remove_unpublished(*folder_, manifest_.sequence(), attempt_));
 }
 
-Task<> Checkpointer::remove_unpublished() {
-  if (schedule_.unpublished.empty()) co_return;
-  Task<> removing = folder_->remove(schedule_.unpublished);
-  co_await removing;
-  schedule_.unpublished.clear();
+/// Likewise. A stop ends another checkpoint's check, since its own follows.
+Task<> Checkpointer::judge_check(const Part& plan, Duration took, Part& all) {
+  const bool gives_way = all.is_reading() && all.stops() && !plan.stops() && !plan.is_last();
+  if (all.is_reading() && !gives_way) {
+    if (!all.stops() || took < kLongestCheckAtStop) co_return;
+    member_.context.log(LogLevel::warning,
+                        "in order to stop in time, the job has read back only a part of the files "
+                        "that its checkpoint shares with earlier ones");
+  }
+  all.set_is_reading(false);
+  schedule_.damaged_files.insert(all.damaged_files().begin(), all.damaged_files().end());
+  has_just_checked_ = !gives_way;
+  all.set_is_due(gives_way || !all.damaged_files().empty());
+  if (!all.is_due() && plan.has_name()) co_await prune_for(own_run());
+}
+
+Task<> Checkpointer::prune_for(uint64_t run) {
+  return tidy(prune(*folder_, run, member_.context.settings.checkpoint.keep));
+}
+
+Task<> Checkpointer::tidy(Task<> step) {
+  Part outcome;
+  co_await noting_error(std::move(step), outcome);
+  if (outcome.error().empty()) co_return;
+  member_.context.log(LogLevel::warning, "old checkpoints were not pruned: " + outcome.error());
+}
+
+/// That need not be the run which has made the last commit.
+uint64_t Checkpointer::own_run() const {
+  return member_.context.settings.start == Start::visit ? 0
+                                                        : member_.state.metadata().ledger().run();
 }
 
 void Checkpointer::let_commits_go_on() {

@@ -1,6 +1,7 @@
 // Takes a job's checkpoints, in the background.
 #pragma once
 
+#include "checkpoint/format/series.h"
 #include "checkpoint/member.h"
 #include "checkpoint/part_writer.h"
 #include "cluster/ownership/layout.h"
@@ -8,12 +9,14 @@
 namespace epocharray::checkpoint {
 
 /// Lives for one generation. An abort ends the checkpoint that is under way, and the next
-/// generation begins it again. A checkpoint takes three rounds:
+/// generation begins it again. A checkpoint takes these rounds:
 ///
 /// 1. The workers say whether they want one. If so, the root holds back its next commit, and plans
 ///    a checkpoint of the last, which is confirmed.
 /// 2. Each worker has frozen the extents that it is to write. The root lets commits go on.
-/// 3. Each worker's file is durable. The root publishes the manifest, and prunes.
+/// 3. Each worker's file is durable. The root publishes the manifest.
+/// 4. The workers have read back the files that it shares with earlier checkpoints. If all are
+///    sound, the root prunes. If not, another checkpoint follows at once, without the damaged ones.
 ///
 /// An error of the folder fails only the checkpoint.
 class Checkpointer {
@@ -33,16 +36,26 @@ class Checkpointer {
   Task<Part> write(const Part& plan);
   std::vector<ExtentId> own_share(const Part& plan, std::set<ExtentId>& missing) const;
   Task<> write_file(PartWriter& writer, FileName name, Part& mine);
+  /// False if another checkpoint is to follow at once, in place of the news of this one.
+  Task<bool> check_shared_files(const Part& plan);
   Task<> noting_error(Task<> step, Part& part) const;
   Epoch epoch() const { return member_.state.store().committed().epoch; }
 
   // The root's steps.
   Task<> decide(Part& wishes);
   Task<> make_plan(Part& plan);
+  /// The checkpoint whose files may be shared, with only those.
+  Task<std::optional<Manifest>> prepare_folder(const SeriesEnd& end);
+  void begin_manifest(Part& plan, uint64_t sequence);
   Task<> note_all_frozen(Part& all);
+  Task<> begin_draft();
   Task<> conclude(Part& all);
-  Task<> publish_files(const Part& all);
-  Task<> remove_unpublished();
+  Task<> judge_check(const Part& plan, Duration took, Part& all);
+  Task<> prune_for(uint64_t run);
+  /// A step that only makes room fails no checkpoint.
+  Task<> tidy(Task<> step);
+  /// The run that may prune what this job takes by itself, or 0.
+  uint64_t own_run() const;
   void let_commits_go_on();
 
   Member& member_;
@@ -59,7 +72,9 @@ class Checkpointer {
   Signal has_ended_;
   Manifest manifest_;
   uint64_t attempt_ = 0;
+  Draft draft_;
   std::string from_backups_;
+  bool has_just_checked_ = false;  // The files that the next attempt can share.
 };
 
 }  // namespace epocharray::checkpoint

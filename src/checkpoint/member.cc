@@ -9,6 +9,9 @@ namespace {
 void merge(Part& into, const Part& other) {
   into.set_is_due(into.is_due() || other.is_due());
   into.set_stops(into.stops() || other.stops());
+  into.set_is_kept(into.is_kept() || other.is_kept());
+  into.set_is_reading(into.is_reading() || other.is_reading());
+  into.mutable_damaged_files()->MergeFrom(other.damaged_files());
   for (const uint64_t request : other.requests()) {
     if (std::ranges::count(into.requests(), request) == 0) into.add_requests(request);
   }

@@ -24,7 +24,7 @@ Part Schedule::wishes() const {
   part.set_is_due(has_stopped_ || !requests_.empty() || context_.loop.now() >= due_);
   for (const auto& [request, stops] : requests_) {
     part.add_requests(request);
-    if (stops) part.set_stops(true);
+    stops ? part.set_stops(true) : part.set_is_kept(true);
   }
   return part;
 }

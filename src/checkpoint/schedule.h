@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "checkpoint/changed_extents.h"
 #include "checkpoint/news.h"
@@ -39,8 +40,8 @@ class Schedule {
 
   /// Nothing unless this worker has been the root of every commit since it was made.
   std::optional<ChangedExtents> changed;
-  /// The files of an attempt that has not been published, and never will be once it has ended.
-  std::vector<std::string> unpublished;
+  /// Files of the folder's last checkpoint that have failed their check.
+  std::set<std::string> damaged_files;
   /// Whether the job is known to run on the right commit (checkpoint/choice.h).
   bool has_chosen = false;
   /// The epoch of the checkpoint that it has tried to restore.

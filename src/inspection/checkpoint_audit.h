@@ -6,7 +6,7 @@
 
 namespace epocharray {
 
-/// Reads every byte that the checkpoint needs.
+/// Reads every byte that the checkpoint needs. To judge the disk, the reader must bypass the cache.
 Findings audit_checkpoint(const CheckpointReader& checkpoint);
 
 }  // namespace epocharray

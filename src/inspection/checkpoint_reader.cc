@@ -26,12 +26,14 @@ Manifest manifest_at(const Location& location) {
 
 }  // namespace
 
-CheckpointReader::CheckpointReader(const Location& location)
-    : CheckpointReader(location.folder, manifest_at(location)) {}
+CheckpointReader::CheckpointReader(const Location& location, Caching caching)
+    : CheckpointReader(location.folder, manifest_at(location), caching) {}
 
-CheckpointReader::CheckpointReader(const std::filesystem::path& folder, Manifest manifest)
+CheckpointReader::CheckpointReader(const std::filesystem::path& folder, Manifest manifest,
+                                   Caching caching)
     : path_(folder),
       folder_(posix_folder(std::filesystem::absolute(folder))),
+      caching_(caching),
       manifest_(std::move(manifest)),
       metadata_(manifest_.block_bytes(), manifest_.metadata()),
       files_of_extents_(files_of_extents(manifest_)) {}
@@ -63,7 +65,7 @@ void CheckpointReader::read_from_file(BlockId block, std::span<std::byte> into) 
   const auto file = open_files_.get(run->value, [&] {
     const DataFile& entry = manifest_.files(static_cast<int>(run->value));
     return std::make_shared<DataFileReader>(
-        run_now(DataFileReader::open(*folder_, entry, manifest_.block_bytes())));
+        run_now(DataFileReader::open(*folder_, entry, manifest_.block_bytes(), caching_)));
   });
   const auto places = places_.get(
       raw(extent), [&] { return std::make_shared<ExtentPlaces>(run_now(file->locate(extent))); });

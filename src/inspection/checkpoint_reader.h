@@ -12,8 +12,10 @@ namespace epocharray {
 class CheckpointReader final : public SavedCommit {
  public:
   /// Throws as `find_manifest` does, and UsageError if the folder can't be read.
-  explicit CheckpointReader(const checkpoint::Location& location);
-  CheckpointReader(const std::filesystem::path& folder, checkpoint::Manifest manifest);
+  explicit CheckpointReader(const checkpoint::Location& location,
+                            Caching caching = Caching::allowed);
+  CheckpointReader(const std::filesystem::path& folder, checkpoint::Manifest manifest,
+                   Caching caching = Caching::allowed);
 
   const std::string& folder() const override { return path_; }
   StoreId store() const override { return StoreId{manifest_.store()}; }
@@ -30,6 +32,7 @@ class CheckpointReader final : public SavedCommit {
  private:
   std::string path_;
   std::unique_ptr<SharedFolder> folder_;
+  Caching caching_;
   checkpoint::Manifest manifest_;
   Metadata metadata_;
   std::vector<Run> files_of_extents_;

@@ -116,7 +116,7 @@ DataFile write_data_file(const OfflineStore& store, std::span<const ExtentId> ex
   return entry;
 }
 
-/// Writes the extents that the manifest lacks. If that fails, it gives their space back.
+/// Writes the extents that the manifest lacks.
 std::vector<DataFile> write_the_rest(const OfflineStore& store, const Manifest& manifest,
                                      SharedFolder& folder, uint64_t attempt) {
   const Metadata recorded(manifest.block_bytes(), manifest.metadata());
@@ -128,28 +128,25 @@ std::vector<DataFile> write_the_rest(const OfflineStore& store, const Manifest& 
   });
   const size_t count =
       std::min((extents.size() + kLeastExtentsPerFile - 1) / kLeastExtentsPerFile, kDiskThreads);
-  const auto name_of = [&](size_t part) {
+  std::vector<DataFile> files(count);
+  in_parallel(count, count, [&](size_t part) {
     FileName name;
     name.set_sequence(manifest.sequence());
     name.set_attempt(attempt);
     name.set_part(static_cast<uint32_t>(part));
-    return name;
-  };
-  std::vector<DataFile> files(count);
-  try {
-    in_parallel(count, count, [&](size_t part) {
-      const size_t begin = extents.size() * part / count;
-      const size_t end = extents.size() * (part + 1) / count;
-      files[part] = write_data_file(store, {&extents[begin], end - begin}, folder, name_of(part));
-    });
-  } catch (const std::exception&) {
-    std::error_code ignored;  // The first error is the one to report.
-    for (size_t part = 0; part < count; ++part) {
-      std::filesystem::remove(folder.path() + "/" + data_file_name(name_of(part)), ignored);
-    }
-    throw;
-  }
+    const size_t begin = extents.size() * part / count;
+    const size_t end = extents.size() * (part + 1) / count;
+    files[part] = write_data_file(store, {&extents[begin], end - begin}, folder, name);
+  });
   return files;
+}
+
+/// Removes the files that no checkpoint needs. `attempt` is as in `remove_unpublished`.
+void make_room(SharedFolder& folder, uint64_t next_sequence, std::optional<uint64_t> attempt) try {
+  run_now(remove_unpublished(folder, next_sequence, attempt));
+  run_now(prune(folder, /*run=*/0, /*keep=*/1));
+} catch (const std::system_error& error) {
+  fmt::print(stderr, "epocharray: files that no checkpoint needs are left: {}\n", error.what());
 }
 
 }  // namespace
@@ -162,18 +159,21 @@ CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesyste
   Manifest manifest = manifest_without_files(store, end.next_sequence);
   if (last) check_descends(manifest, *last, folder);
   if (end.has_base()) {
-    share_files(*last, find_unchanged(store, CheckpointReader(folder, *last)), manifest);
+    const CheckpointReader base(folder, *last, Caching::bypassed);
+    share_files(*last, find_unchanged(store, base), manifest);
   }
   CheckpointBytes bytes;
   for (const DataFile& file : manifest.files()) bytes.shared += file.bytes();
   std::random_device random;
   const uint64_t attempt = std::uniform_int_distribution<uint64_t>()(random);
+  make_room(*shared, manifest.sequence(), std::nullopt);
+  const Finally tidy([&] { make_room(*shared, manifest.sequence(), attempt); });
+  Draft draft = run_now(begin_attempt(*shared, manifest.sequence(), attempt));
   for (DataFile& file : write_the_rest(store, manifest, *shared, attempt)) {
     bytes.written += file.bytes();
     *manifest.add_files() = std::move(file);
   }
-  run_now(publish(*shared, manifest, attempt));
-  run_now(prune(*shared, /*run=*/0, /*keep=*/1));
+  run_now(publish(*shared, manifest, draft));
   return bytes;
 }
 

@@ -10,6 +10,9 @@
 
 namespace epocharray {
 
+/// Whether this host's cache may answer a read. It hides damage on the disk.
+enum class Caching { allowed, bypassed };
+
 /// An open file. Its tasks are like SharedFolder's. Nothing needs to be aligned.
 class SharedFile {
  public:
@@ -36,7 +39,10 @@ class SharedFolder {
   /// In no order. A name that comes or goes meanwhile may be left out.
   virtual Task<std::vector<std::string>> list() = 0;
   /// For reading. Null if there is no such file.
-  virtual Task<std::unique_ptr<SharedFile>> open(std::string name) = 0;
+  virtual Task<std::unique_ptr<SharedFile>> open(std::string name, Caching caching) = 0;
+  Task<std::unique_ptr<SharedFile>> open(std::string name) {
+    return open(std::move(name), Caching::allowed);
+  }
   /// For writing. It is an error if the name exists.
   virtual Task<std::unique_ptr<SharedFile>> create(std::string name) = 0;
   /// Durably gives a file another name, unless that exists. Of all hosts that try one name, only

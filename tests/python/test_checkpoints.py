@@ -4,10 +4,12 @@ import json
 import os
 import pathlib
 import re
+import resource
 import shlex
 import shutil
 import signal
 import socket
+import subprocess
 import sys
 import urllib.request
 
@@ -66,9 +68,9 @@ def finishes_from(step, job):
     return job
 
 
-def test_each_increment_is_small_and_right_and_old_ones_are_pruned(folder, start, run, hold):
+def test_each_increment_is_small_and_right_and_those_of_the_command_stay(folder, start, run, hold):
     hold(0)
-    job = run("store", "--keep-checkpoints", 3)
+    job = run("store", "--keep-checkpoints", 1)
     for step in range(7):
         hold(step)
         job.wait_for_output(f"step {step} runs")
@@ -80,12 +82,39 @@ def test_each_increment_is_small_and_right_and_old_ones_are_pruned(folder, start
     assert start("checkpoint", "other", "--dir", "store").wait() == 2
     hold()
     finishes_from(0, job)
-    assert len(list(folder.glob("ckpt/checkpoint-*"))) == 3
+    assert len(list(folder.glob("ckpt/checkpoint-*"))) == 8
     assert np.array_equal(ea.open(folder / "ckpt")["values"][:], checkpointed.model(12))
 
     finishes_from(5, run("branch", "--from", "ckpt@7", "--resume", workers=1, checkpoint=()))
     again = run("branch", "--from", "ckpt@8", workers=1, checkpoint=())
     assert again.wait() != 0 and "--from makes a new store" in again.cause
+
+
+def test_a_job_prunes_only_what_its_own_run_took_by_itself(folder, start, run, hold):
+    def epochs():
+        listing = start("ls", "--dir", "ckpt", "--json").succeeds().result()
+        return [each["epoch"] - first for each in listing["checkpoints"]]
+
+    cluster = ["--dir", "store", "--workers", 2, "--machines", 2, "--cache", "32MiB"]
+    start("generate", "uniform", "-n", 100, "--array", "points", *cluster, *SIZES[2:]).succeeds()
+    hold(0)
+    job = run("store", "--keep-checkpoints", 3, "--checkpoint-every", "100ms")
+    job.wait_for_output("step 0 runs")
+    saved = start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    first = int(re.search(r"epoch (\d+)", saved.stdout)[1])
+    for step in range(1, 7):
+        hold(step)
+        job.wait_for_output(f"ckpt@{first + step} is saved")
+        if step == 1:  # The folder has that commit already.
+            start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.wait(60) == STOPPED and epochs() == [0, 1, 4, 5, 6]
+    assert np.array_equal(ea.open(folder / f"ckpt@{first + 1}")["values"][:], checkpointed.model(1))
+
+    for words in (["knn", "points", "-k", 2, "-o", "near.npy"], ["verify", "--repair"],
+                  ["drop", "points"]):
+        start(*words, *cluster, "--checkpoint", "ckpt", "--keep-checkpoints", 1).succeeds()
+        assert epochs()[:5] == [0, 1, 4, 5, 6]
 
 
 def test_a_job_goes_on_from_whichever_descends_from_the_other(run, hold):
@@ -169,6 +198,43 @@ def test_a_file_that_was_cut_short_harms_no_later_checkpoint(folder, start, run,
     hold(3)
     stop_in(3, job)
     assert np.array_equal(ea.open(folder / "ckpt")["values"][:], checkpointed.model(3))
+
+
+@pytest.mark.parametrize("then", ["stop", "step and stop", "command", "end"])
+def test_a_flipped_bit_harms_no_later_checkpoint(folder, start, run, hold, then):
+    hold(10)
+    job = run("store")
+    job.wait_for_output("step 10 runs")
+    start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    for file in folder.glob("ckpt/data-*"):
+        np.memmap(file)[1000] ^= 1
+    if then == "command":
+        start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    elif then == "end":
+        hold()
+        finishes_from(0, job)
+    else:
+        hold(step := 10 if then == "stop" else 11)
+        stop_in(step, job)
+    start("verify", "--dir", "ckpt").succeeds()
+
+
+@pytest.mark.parametrize("reader", [["verify", "--dir", "ckpt"], ["checkpoint", "ckpt", "--dir", "store"]])
+def test_a_checkpoint_is_checked_on_its_disk_and_not_in_the_cache(folder, start, run, reader):
+    def bytes_from_disks(action):
+        before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_inblock
+        action()
+        return 512 * (resource.getrusage(resource.RUSAGE_CHILDREN).ru_inblock - before)
+
+    finishes_from(0, run("store", workers=1))
+    file, = folder.glob("ckpt/data-*")
+    direct = ["dd", f"if={file}", "of=/dev/null", "iflag=direct", "bs=1M"]
+    if bytes_from_disks(lambda: subprocess.run(direct, check=False)) < file.stat().st_size:
+        pytest.skip("this file system does not count its reads")
+    mapped = np.memmap(file, mode="r")  # So its pages stay in the cache.
+    assert mapped.sum() > 0
+    copies = 1 if reader[0] == "verify" else 2  # The store is read too.
+    assert bytes_from_disks(lambda: start(*reader).succeeds()) > (copies - 0.2) * len(mapped)
 
 
 def test_an_epoch_that_is_asked_for_is_never_ignored(folder, run, hold):

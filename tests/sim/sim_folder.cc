@@ -7,14 +7,14 @@ namespace {
 
 struct Connection {
   template <class Action, class Result = std::invoke_result_t<Action>>
-  Task<Result> call(Action action) const {
+  Task<Result> call(Action action, Duration delay = {}) const {
     if (world == nullptr) co_return action();
     const auto work = std::make_shared<std::packaged_task<Result()>>(std::move(action));
     std::future<Result> result = work->get_future();
     Future<bool> reply(*loop);
     const bool fails = world->random().percent(server->error_percent);
     const bool takes_effect = !fails || world->random().percent(30);
-    world->schedule(world->random().latency(server->latency),
+    world->schedule(delay + world->random().latency(server->latency),
                     [work, takes_effect, loop = loop, done = reply.callback()] {
                       if (takes_effect) (*work)();
                       loop->post({}, [done] { done(true); });
@@ -36,10 +36,12 @@ class OpenFile final : public SharedFile {
 
   uint64_t bytes() const override { return file_->bytes.size(); }
   Task<size_t> read(uint64_t offset, Buffer into) override {
-    return connection_.call([file = file_, offset, into] {
-      return file->bytes.copy(reinterpret_cast<char*>(into.data()), into.size(),
-                              std::min(offset, file->bytes.size()));
-    });
+    return connection_.call(
+        [file = file_, offset, into] {
+          return file->bytes.copy(reinterpret_cast<char*>(into.data()), into.size(),
+                                  std::min(offset, file->bytes.size()));
+        },
+        connection_.server->read_delay);
   }
   Task<> write(uint64_t offset, Buffer bytes) override {
     return connection_.call([file = file_, offset, bytes] {
@@ -71,7 +73,7 @@ class View final : public SharedFolder {
       return names;
     });
   }
-  Task<std::unique_ptr<SharedFile>> open(std::string name) override {
+  Task<std::unique_ptr<SharedFile>> open(std::string name, Caching /*caching*/) override {
     return connection_.call([to = connection_, name]() -> std::unique_ptr<SharedFile> {
       if (!to.server->files.contains(name)) return nullptr;
       return std::make_unique<OpenFile>(to, to.server->files.at(name));

@@ -24,6 +24,7 @@ class SimFolder {
 
   std::map<std::string, std::shared_ptr<File>> files;
   Duration latency = std::chrono::milliseconds(2);
+  Duration read_delay{};  ///< What each read takes in addition.
   int error_percent = 0;
   /// Called after each rename and each removal.
   std::function<void()> on_change = [] {};

@@ -13,6 +13,8 @@
 namespace epocharray::checkpoint {
 namespace {
 
+constexpr size_t kVerifyBytes = 2 << 20;
+
 uint32_t checksum_of(const std::string& bytes) { return checksum(std::as_bytes(std::span(bytes))); }
 
 }  // namespace
@@ -63,14 +65,14 @@ DataFile DataFileBuilder::finish(const FileName& name, std::string& out) {
 }
 
 Task<DataFileReader> DataFileReader::open(SharedFolder& folder, const DataFile& file,
-                                          uint32_t block_bytes) {
+                                          uint32_t block_bytes, Caching caching) {
   EA_CHECK(file.index_bytes() <= file.bytes());
   const std::string name = data_file_name(file.name());
   DataFileReader reader;
   reader.path_ = folder.path() + "/" + name;
   reader.block_bytes_ = block_bytes;
   try {
-    reader.file_ = co_await folder.open(name);
+    reader.file_ = co_await folder.open(name, caching);
   } catch (const std::system_error& error) {
     throw DataUnavailable(error.what());
   }
@@ -132,6 +134,15 @@ Task<> DataFileReader::read(std::span<const BlockPlace> blocks, Buffer into) con
     if (checksum(encoded) == block.checksum) continue;
     throw_damaged(fmt::format("bytes [{}, {}) fail their checksum", block.offset,
                               block.offset + block.encoded_bytes));
+  }
+}
+
+Task<> DataFileReader::verify(ExtentId extent) const {
+  const ExtentPlaces places = co_await locate(extent);
+  const size_t step = std::clamp<size_t>(kVerifyBytes / block_bytes_, 1, kExtentBlocks);
+  const Buffer bytes = Buffer::of(std::string(step * block_bytes_, '\0'));
+  for (size_t first = 0; first < kExtentBlocks; first += step) {
+    co_await read(std::span(places).subspan(first, step), bytes);
   }
 }
 

@@ -49,13 +49,15 @@ using ExtentPlaces = std::array<BlockPlace, kExtentBlocks>;
 /// may run side by side. The reader keeps the file open, and 24 bytes for each of its extents.
 class DataFileReader {
  public:
-  static Task<DataFileReader> open(SharedFolder& folder, const DataFile& file,
-                                   uint32_t block_bytes);
+  static Task<DataFileReader> open(SharedFolder& folder, const DataFile& file, uint32_t block_bytes,
+                                   Caching caching = Caching::allowed);
 
   Task<ExtentPlaces> locate(ExtentId extent) const;
   /// Reads and verifies consecutive blocks of one extent. They stay encoded, and lie back to back
   /// at the start of `into`.
   Task<> read(std::span<const BlockPlace> blocks, Buffer into) const;
+  /// Reads all of the extent, only to verify it.
+  Task<> verify(ExtentId extent) const;
 
   [[noreturn]] void throw_damaged(std::string_view why) const;
 

@@ -35,8 +35,9 @@ std::optional<ParsedName> parse_name(const std::string& name) {
   file.set_part(static_cast<uint32_t>(take_number(rest, 10)));
   const uint64_t sequence = file.sequence();
   if (name == manifest_name(sequence)) return ParsedName{sequence, FileKind::manifest};
-  if (name == draft_name(sequence, file.attempt())) return ParsedName{sequence, FileKind::draft};
-  if (name == data_file_name(file)) return ParsedName{sequence, FileKind::data};
+  const uint64_t attempt = file.attempt();
+  if (name == draft_name(sequence, attempt)) return ParsedName{sequence, FileKind::draft, attempt};
+  if (name == data_file_name(file)) return ParsedName{sequence, FileKind::data, attempt};
   return std::nullopt;
 }
 

@@ -17,6 +17,7 @@ enum class FileKind { manifest, draft, data };
 struct ParsedName {
   uint64_t sequence = 0;
   FileKind kind = FileKind::data;
+  uint64_t attempt = 0;  ///< Unless it is a manifest.
 };
 /// Nothing unless one of the calls above gives this name.
 std::optional<ParsedName> parse_name(const std::string& name);

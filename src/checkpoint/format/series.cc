@@ -21,6 +21,17 @@ std::vector<uint64_t> sequences_in(const std::vector<std::string>& names) {
   return sequences;
 }
 
+/// The files of all kinds whose number is `sequence` or a later one.
+Task<std::set<std::string>> list_from(SharedFolder& folder, uint64_t sequence) {
+  const std::vector<std::string> all = co_await folder.list();
+  std::set<std::string> names;
+  for (const std::string& name : all) {
+    const auto parsed = parse_name(name);
+    if (parsed && parsed->sequence >= sequence) names.insert(name);
+  }
+  co_return names;
+}
+
 /// A manifest, or why it can't be read. It has neither if it has been pruned.
 struct Reading {
   std::optional<Manifest> manifest;
@@ -113,7 +124,7 @@ Task<std::vector<uint64_t>> list_sequences(SharedFolder& folder) {
 Task<std::optional<Manifest>> read_manifest(SharedFolder& folder, uint64_t sequence) {
   const std::string name = manifest_name(sequence);
   const std::string path = folder.path() + "/" + name;
-  const std::unique_ptr<SharedFile> file = co_await folder.open(name);
+  const std::unique_ptr<SharedFile> file = co_await folder.open(name, Caching::bypassed);
   if (!file) co_return std::nullopt;
   if (file->bytes() > INT_MAX) throw DataUnavailable(path + " is damaged: it is too long");
   const Buffer bytes = Buffer::of(std::string(file->bytes(), '\0'));
@@ -166,15 +177,19 @@ Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch
   }
 }
 
+Task<Draft> begin_attempt(SharedFolder& folder, uint64_t sequence, uint64_t attempt) {
+  Draft draft{draft_name(sequence, attempt)};
+  draft.file = co_await folder.create(draft.name);
+  co_return draft;
+}
+
 // Pruning frees a number, which a writer that was paused for long must not take. So the draft is
 // made before the check that the number is new, and pruning removes drafts before manifests.
-Task<> publish(SharedFolder& folder, const Manifest& manifest, uint64_t attempt) {
-  const std::string draft = draft_name(manifest.sequence(), attempt);
-  const std::string name = manifest_name(manifest.sequence());
+Task<> publish(SharedFolder& folder, const Manifest& manifest, Draft& draft) {
   const Buffer bytes = Buffer::of(encode_manifest(manifest));
   decode_manifest(bytes.view(), "the new checkpoint");  // Never publish what no reader would take.
   {
-    const std::unique_ptr<SharedFile> file = co_await folder.create(draft);
+    const std::unique_ptr<SharedFile> file = std::move(draft.file);
     co_await file->write(0, bytes);
     co_await file->sync();
   }
@@ -182,14 +197,37 @@ Task<> publish(SharedFolder& folder, const Manifest& manifest, uint64_t attempt)
   const std::vector<uint64_t> sequences = sequences_in(names);
   if (!sequences.empty() && sequences.back() >= manifest.sequence()) throw_overtaken(folder);
   std::ranges::sort(names);
-  for (const DataFile& file : manifest.files()) {
-    if (std::ranges::binary_search(names, data_file_name(file.name()))) continue;
+  std::vector<std::string> needed{draft.name};
+  for (const DataFile& file : manifest.files()) needed.push_back(data_file_name(file.name()));
+  for (const std::string& name : needed) {
+    if (std::ranges::binary_search(names, name)) continue;
     throw DataUnavailable(
         fmt::format("{}/{} is missing: it was removed, or not all hosts share that folder",
-                    folder.path(), data_file_name(file.name())));
+                    folder.path(), name));
   }
-  const bool is_published = co_await folder.rename_if_free(draft, name);
+  const bool is_published =
+      co_await folder.rename_if_free(draft.name, manifest_name(manifest.sequence()));
   if (!is_published) throw_overtaken(folder);
+}
+
+Task<> remove_unpublished(SharedFolder& folder, uint64_t next_sequence,
+                          std::optional<uint64_t> attempt) {
+  const std::set<std::string> before = co_await list_from(folder, next_sequence);
+  std::set<std::string> drafts;
+  std::vector<std::string> data_files;
+  for (const std::string& name : before) {
+    const ParsedName parsed = parse_name(name).value();
+    if (parsed.kind == FileKind::manifest) co_return;
+    if (attempt && parsed.attempt != *attempt) continue;
+    drafts.insert(draft_name(parsed.sequence, parsed.attempt));  // The listing may have missed it.
+    if (parsed.kind == FileKind::data) data_files.push_back(name);
+  }
+  if (drafts.empty()) co_return;
+  Task<> ending = folder.remove({drafts.begin(), drafts.end()});
+  co_await ending;
+  // None of these attempts can publish any more, but one may just have done so.
+  const std::set<std::string> after = co_await list_from(folder, next_sequence);
+  if (std::ranges::includes(before, after)) co_await folder.remove(data_files);
 }
 
 Task<> prune(SharedFolder& folder, uint64_t run, size_t keep) {

@@ -5,6 +5,9 @@
 // writer can do. A checkpoint shares files only with the one just before it. So a file whose number
 // is taken, and which no manifest names, will never be needed again, whoever is still writing.
 //
+// An attempt makes its draft before any of its data files, and can publish only by renaming it. So
+// to remove the draft ends that attempt, even if its writer is only paused.
+//
 // All tasks may throw the folder's std::system_error.
 #pragma once
 
@@ -39,10 +42,23 @@ Task<SeriesEnd> read_end(SharedFolder& folder);
 /// if there is none, and DataUnavailable if it is damaged. Both name the epochs that can be read.
 Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch);
 
+/// An attempt's manifest, which is empty until it is published.
+struct Draft {
+  std::string name;
+  std::unique_ptr<SharedFile> file;
+};
+/// `attempt` is random.
+Task<Draft> begin_attempt(SharedFolder& folder, uint64_t sequence, uint64_t attempt);
+
 /// Makes the checkpoint exist, durably. Its data files must have been synced. Throws UsageError if
 /// another job has published under its number or a later one, and DataUnavailable if one of its
-/// files is not in the folder. `attempt` is random.
-Task<> publish(SharedFolder& folder, const Manifest& manifest, uint64_t attempt);
+/// files is not in the folder.
+Task<> publish(SharedFolder& folder, const Manifest& manifest, Draft& draft);
+
+/// Ends one attempt, or else all, from the number `next_sequence` on, and removes their files. If
+/// some writer gets on meanwhile, the data files are left to a later call or to `prune`.
+Task<> remove_unpublished(SharedFolder& folder, uint64_t next_sequence,
+                          std::optional<uint64_t> attempt = std::nullopt);
 
 /// Removes all but the last `keep` checkpoints of `run`, and then the files that no checkpoint
 /// needs, those of failed attempts included. It may be interrupted anywhere.

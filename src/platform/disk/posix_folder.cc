@@ -4,10 +4,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdio>
 #include <future>
 
 #include "base/files.h"
+#include "io/disk.h"
 
 namespace epocharray {
 namespace {
@@ -36,8 +39,23 @@ auto blocking(const RunBlocking& run, Call call) {
 
 struct OpenFile {
   size_t read(uint64_t offset, std::span<std::byte> into) const {
+    if (!is_direct) return read_as_given(offset, into);
+    struct alignas(kPageBytes) Page {
+      std::array<std::byte, kPageBytes> bytes;
+    };
+    const size_t before = offset % kPageBytes;
+    std::vector<Page> pages((before + into.size() + kPageBytes - 1) / kPageBytes);
+    const std::span<std::byte> aligned = std::as_writable_bytes(std::span(pages));
+    const size_t end =
+        std::clamp(read_as_given(offset - before, aligned), before, before + into.size());
+    std::ranges::copy(aligned.first(end).subspan(before), into.data());
+    return end - before;
+  }
+
+  size_t read_as_given(uint64_t offset, std::span<std::byte> into) const {
     size_t done = 0;
-    while (done < into.size()) {
+    // A direct read ends within a page only at the file's end.
+    while (done < into.size() && (!is_direct || done % kPageBytes == 0)) {
       const ssize_t count = pread(descriptor.get(), into.data() + done, into.size() - done,
                                   static_cast<off_t>(offset + done));
       if (count == 0) break;
@@ -64,8 +82,15 @@ struct OpenFile {
     sync_folder(path.parent_path());
   }
 
+  /// Either call alone would not do: mapped pages stay, and some file systems lack O_DIRECT.
+  void bypass_cache() {
+    forget_cached_pages(descriptor.get());
+    is_direct = fcntl(descriptor.get(), F_SETFL, O_DIRECT | O_NONBLOCK) == 0;
+  }
+
   fs::path path;
   Descriptor descriptor;
+  bool is_direct = false;
 };
 
 class PosixFile final : public SharedFile {
@@ -126,11 +151,11 @@ class PosixFolder final : public SharedFolder {
     });
   }
 
-  Task<std::unique_ptr<SharedFile>> open(std::string name) override {
-    return open_with(name, O_RDONLY);
+  Task<std::unique_ptr<SharedFile>> open(std::string name, Caching caching) override {
+    return open_with(name, O_RDONLY, caching);
   }
   Task<std::unique_ptr<SharedFile>> create(std::string name) override {
-    return open_with(name, O_WRONLY | O_CREAT | O_EXCL);
+    return open_with(name, O_WRONLY | O_CREAT | O_EXCL, Caching::allowed);
   }
 
   Task<bool> rename_if_free(std::string from, std::string to) override {
@@ -152,13 +177,15 @@ class PosixFolder final : public SharedFolder {
   }
 
  private:
-  Task<std::unique_ptr<SharedFile>> open_with(const std::string& name, int flags) {
-    return blocking(run_, [path = path_ / name, flags, run = run_] {
+  Task<std::unique_ptr<SharedFile>> open_with(const std::string& name, int flags, Caching caching) {
+    return blocking(run_, [path = path_ / name, flags, caching, run = run_] {
       // The folder's own mode, and the umask, decide who else may read.
       Descriptor file(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0644));
       std::unique_ptr<SharedFile> opened;
       if (file) {
-        opened = std::make_unique<PosixFile>(OpenFile{path, std::move(file)}, run);
+        OpenFile open_file{path, std::move(file)};
+        if (caching == Caching::bypassed) open_file.bypass_cache();
+        opened = std::make_unique<PosixFile>(std::move(open_file), run);
       } else if (errno != ENOENT || flags != O_RDONLY) {
         throw_errno(flags == O_RDONLY ? "open" : "make", path);
       }

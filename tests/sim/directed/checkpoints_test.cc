@@ -188,6 +188,75 @@ TEST(Checkpoints, AStopIsToldOnlyOnceTheLastCommitIsDurable) {
   });
 }
 
+/// Flips a bit in the first block of a data file.
+void rot_a_file(SimFolder& folder) {
+  SimFolder::File& file = *folder.files.lower_bound("data-")->second;
+  file.durable->bytes[9] = file.bytes[9] ^= 1;
+}
+
+TEST(Checkpoints, ASharedFileThatHasRottedIsWrittenAgain) {
+  with_many_seeds({2, 1}, [](const Scenario& scenario) {
+    Job job(scenario, computing_for(100ms));
+    job.run_until([&] { return job.last().commit().epoch() > 0; });
+    job.cluster.checkpoints.on_change = [] {};
+    rot_a_file(job.cluster.checkpoints);
+    job.strike_soon();
+    auto counts = job.finish_with_a_checkpoint();
+    const std::string last = checkpoint::manifest_name(job.last().sequence());
+    auto& files = job.cluster.checkpoints.files;
+    files.erase(files.begin(), files.find(last));
+    audit_checkpoints(job.cluster);
+    job.cluster.checkpoints.on_change();
+    EXPECT_EQ(job.cluster.report.failure, "");
+    return counts;
+  });
+}
+
+TEST(Checkpoints, ASlowCheckOfSharedFilesHoldsUpNeitherCommitsNorAStop) {
+  const Body create_large = [](Client& client) -> Task<> {
+    co_await create(client, 90 * kExtentBytes);
+    co_await rewrite(client);
+  };
+  std::vector<Body> bodies(100, computing_for(20s));
+  bodies.front() = create_large;
+  Script job({.machines = {1, 1},
+              .failure_timeout = 5s,
+              .checkpoint = {.folder = "shared", .interval = 5s}},
+             bodies);
+  job.run_to_epoch(2);
+  job.cluster.checkpoints.read_delay = 5s;  // So a whole check takes over seven minutes.
+  job.cluster.world.run_for(70s);
+  EXPECT_GE(job.cluster.oracle.ledger().commit_epoch(), 5);
+  job.cluster.nodes.back().process->worker()->checkpoints().ask(1, /*stops=*/true);
+  const Duration asked = job.cluster.world.now();
+  job.run_until([&] { return job.cluster.report.counts["sim.stops_told"] == 2; });
+  // A minute for the check, and the rest for reading manifests.
+  EXPECT_LT((job.cluster.world.now() - asked) / 1s, 120);
+}
+
+TEST(Checkpoints, TakeNoMoreRoomAfterAnInterruption) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Job job(scenario, rewrite);
+    job.cluster.checkpoints.latency = 20ms;
+    const auto unpublished_attempts = [&] {
+      std::set<uint64_t> attempts;
+      uint64_t last = 0;
+      for (const auto& [name, file] : job.cluster.checkpoints.files) {  // Manifests come first.
+        const checkpoint::ParsedName parsed = checkpoint::parse_name(name).value();
+        if (parsed.kind == checkpoint::FileKind::manifest) last = parsed.sequence;
+        if (parsed.sequence > last && !file->bytes.empty()) attempts.insert(parsed.attempt);
+      }
+      return attempts.size();
+    };
+    job.run_to_epoch(1);
+    job.run_until([&] { return unpublished_attempts() == 1; });
+    job.faults.destroy(job.machine(0));
+    job.run_until([&] { return unpublished_attempts() > 1 || job.cluster.is_finished(); });
+    EXPECT_EQ(unpublished_attempts(), 0);
+    return job.finish_with_a_checkpoint();
+  });
+}
+
 TEST(Checkpoints, OfAnotherHistoryAreNeitherSharedNorPruned) {
   Job other({.seed = 1000});
   other.run_to_epoch(5);

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <condition_variable>
 #include <random>
+#include <thread>
 
 #include "base/files.h"
 #include "base/hash.h"
@@ -58,7 +60,9 @@ class InterruptedFolder : public SharedFolder {
 
   std::string path() const override { return folder_.path(); }
   Task<std::vector<std::string>> list() override { return next().list(); }
-  Task<std::unique_ptr<SharedFile>> open(std::string name) override { return next().open(name); }
+  Task<std::unique_ptr<SharedFile>> open(std::string name, Caching caching) override {
+    return next().open(name, caching);
+  }
   Task<std::unique_ptr<SharedFile>> create(std::string name) override {
     return next().create(name);
   }
@@ -79,6 +83,11 @@ class InterruptedFolder : public SharedFolder {
   SharedFolder& folder_;
   std::function<void()> before_;
 };
+
+void draft_and_publish(SharedFolder& folder, const Manifest& manifest, uint64_t attempt) {
+  Draft draft = run_now(begin_attempt(folder, manifest.sequence(), attempt));
+  run_now(publish(folder, manifest, draft));
+}
 
 struct Series {
   /// Writes the data files of the next checkpoint. It shares what is the same as in the last.
@@ -114,7 +123,7 @@ struct Series {
 
   Manifest add(const Contents& contents, uint64_t run = kRun) {
     Manifest manifest = prepare(contents, run);
-    run_now(publish(*folder, manifest, ++attempts));
+    draft_and_publish(*folder, manifest, ++attempts);
     return manifest;
   }
 
@@ -244,7 +253,7 @@ bool pause_a_writer(int step, int others) {
     }
   });
   try {
-    run_now(publish(paused, mine, 0));
+    draft_and_publish(paused, mine, 0);
     run_now(prune(paused, kRun, 1));
   } catch (const std::runtime_error& error) {
     EXPECT_GT(others, 0) << error.what();
@@ -262,11 +271,56 @@ TEST(CheckpointFormat, AWriterThatDiesOrPausesAnywhereHarmsNoCheckpoint) {
   }
 }
 
+/// A writer publishes while another removes unpublished files. Bit N of `turns` says which of them
+/// makes call N to the folder. Returns whether the checkpoint was published.
+bool race_a_removal(unsigned turns) {
+  Series series;
+  series.add(contents_of(0, 2, "old"));
+  Draft draft = run_now(begin_attempt(*series.folder, 2, scramble(series.attempts + 1)));
+  const Manifest manifest = series.prepare(contents_of(0, 2, "new"));
+
+  std::mutex mutex;  // Whoever runs holds it.
+  std::condition_variable_any changed;
+  bool has_one_ended = false;
+  const auto take_turns = [&](unsigned own, const std::function<Task<>(SharedFolder&)>& task) {
+    const std::lock_guard lock(mutex);
+    InterruptedFolder folder(*series.folder, [&] {
+      changed.notify_all();
+      changed.wait(mutex, [&] { return has_one_ended || turns % 2 == own; });
+      turns /= 2;
+    });
+    try {
+      run_now(task(folder));
+    } catch (const std::runtime_error& error) {
+      EXPECT_EQ(own, 0) << error.what();
+    }
+    has_one_ended = true;
+    changed.notify_all();
+  };
+  std::thread remover(take_turns, 1,
+                      [](SharedFolder& folder) { return remove_unpublished(folder, 2); });
+  take_turns(0, [&](SharedFolder& folder) { return publish(folder, manifest, draft); });
+  remover.join();
+
+  const bool is_published = series.sequences().size() == 2;
+  EXPECT_EQ(series.read(), contents_of(0, 2, is_published ? "new" : "old"));
+  EXPECT_EQ(series.names().size(), is_published ? 4 : 2);
+  return is_published;
+}
+
+TEST(CheckpointFormat, AnAttemptIsPublishedWholeOrRemovedWhole) {
+  constexpr unsigned kOrders = 64;
+  unsigned published = 0;
+  for (unsigned turns = 0; turns < kOrders; ++turns) published += race_a_removal(turns) ? 1 : 0;
+  EXPECT_GT(published, 0);
+  EXPECT_LT(published, kOrders);
+}
+
 TEST(CheckpointFormat, OnlyOneOfTwoJobsPublishes) {
   Series series;
   const Manifest late = series.prepare(contents_of(0, 2, "late"));
   series.add(contents_of(0, 2, "early"));
-  EXPECT_THAT([&] { run_now(publish(*series.folder, late, 0)); },
+  EXPECT_THAT([&] { draft_and_publish(*series.folder, late, 0); },
               ThrowsMessage<UsageError>(HasSubstr("another job")));
   EXPECT_EQ(series.read(), contents_of(0, 2, "early"));
 }
@@ -275,7 +329,7 @@ TEST(CheckpointFormat, OneThatLacksAFileIsNotPublished) {
   Series series;
   const Manifest manifest = series.prepare(contents_of(0, 2, "a"));
   fs::remove(series.path(data_file_name(manifest.files(0).name())));
-  EXPECT_THROW(run_now(publish(*series.folder, manifest, 0)), DataUnavailable);
+  EXPECT_THROW(draft_and_publish(*series.folder, manifest, 0), DataUnavailable);
   EXPECT_TRUE(series.sequences().empty());
 }
 

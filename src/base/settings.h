@@ -106,6 +106,8 @@ struct Settings {
   /// How many workers the whole job starts with, and this worker's index among them.
   uint32_t expected_workers = 1;
   uint32_t start_order = 0;
+  /// How many workers this one's launcher starts.
+  uint32_t workers_on_host = 1;
   /// How many machines the job was asked for. With more than one, it never commits on one alone.
   uint32_t expected_machines = 1;
   /// Tells builds of the program apart. The worker fills it in itself.

@@ -71,6 +71,7 @@ void CommitConfirmation::pass_on_commit() {
 
 Task<> CommitConfirmation::confirm() {
   if (!is_confirmer(peers_.self())) co_return;
+  if (asked_.empty()) store_.confirm_commit();  // Its own record is all that it takes.
   TaskGroup steps(context_.loop);
   steps.spawn(record_locally());
   for (const WorkerId worker : asked_) steps.spawn(ask(worker));

@@ -3,7 +3,8 @@
 // The ledger's swap is the commit point, but a ledger ends with its job. So a sync returns only
 // once the commit is *confirmed*, which means recorded in a manifest on two machines, and on
 // several hosts by a quorum (ledger/record/quorum.h). Every opening then finds a disk which says
-// that the commit was made, and all other disks have its prepare record.
+// that the commit was made, and all other disks have its prepare record. Until then an opening may
+// undo the commit, so the records are tentative (Store::commit_tentatively).
 #pragma once
 
 #include "rpc/rounds.h"

@@ -20,6 +20,10 @@ std::optional<Metadata> metadata_in(const fs::path& data_folder, const wire::Led
 }
 
 wire::Incarnation incarnation_of(const StoreInspector& disk) {
+  if (!disk.metadata().deltas.empty()) {
+    const auto first = wire::parse<wire::Delta>(disk.metadata().deltas.front());
+    if (first.has_ledger()) return first.ledger().incarnation();
+  }
   return wire::parse<wire::Snapshot>(disk.metadata().snapshot).ledger().incarnation();
 }
 

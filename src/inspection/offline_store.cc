@@ -54,7 +54,8 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
   // The record goes into no ledger, so it needs no new incarnation and no lease.
   const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{}, back_to_epoch);
   for (const auto& [folder, commit] : plan.usable_disks) {
-    auto disk = std::make_unique<StoreInspector>(folder, commit);
+    auto disk = std::make_unique<StoreInspector>(folder);
+    disk->advance_to(commit);
     if (disk->committed() != commit) continue;
     std::optional<Metadata> metadata = metadata_of(*disk, plan.record);
     if (metadata && !commit_) commit_.emplace(LastCommit{plan.record, std::move(*metadata)});

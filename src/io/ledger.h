@@ -56,6 +56,11 @@ class Ledger {
   /// A hint that this swap is likely to follow. It changes nothing that a read could see.
   virtual void expect_swap(Version /*expected*/, const std::string& /*record*/) {}
 
+  /// For a caller that has seen the record go back to an older state. A site's etcd, which may have
+  /// been restored from a backup, then serves this caller no more, and has the launchers replace
+  /// it.
+  virtual void abandon() {}
+
   /// Workers register for a generation here. A registration replaces the last one of the same name.
   /// It need not survive a power loss.
   virtual void post(std::string name, std::string value,

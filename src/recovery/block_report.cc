@@ -155,6 +155,17 @@ std::string find_obstacle(const Layout& layout, const Metadata& metadata,
                      settings.expected_machines, settings.machine);
 }
 
+std::string why_too_few(const wire::LedgerRecord& record, const Settings& settings) {
+  const bool is_at_site = !settings.etcd_endpoints.empty() && settings.launcher_url.empty();
+  if (std::string why = why_no_quorum(record); !why.empty() || !is_at_site) return why;
+  MachineNames members;
+  for (const wire::Member& member : record.members())
+    members.insert(member_identity(record, member).machine());
+  const Quorums quorums(record.commit_machines());
+  if (quorums.is_only_quorum(members)) return "";
+  return fmt::format("{} without {}", kTooFewMachines, fmt::join(quorums.without(members), ", "));
+}
+
 Duties::Duties(const Layout& layout, DurableState& durable_state, WorkerId self) {
   // All other extents that the layout gives this worker are where the map says.
   const std::vector<ExtentId> held = durable_state.store().held();

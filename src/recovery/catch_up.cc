@@ -33,7 +33,10 @@ Task<std::optional<Metadata>> fetch_metadata(Context& context, Peers& peers,
 Task<> catch_up(Context& context, DurableState& durable_state, const wire::LedgerRecord& record,
                 std::optional<Metadata> fetched) {
   if (!fetched) {
-    co_await durable_state.give_back_inherited_space();
+    // The members have recorded the commit before they registered, and they are a quorum.
+    durable_state.store().confirm_commit();
+    if (!durable_state.has_undone_prepare(record))
+      co_await durable_state.give_back_inherited_space();
     co_await durable_state.copy_ledger(record);
     co_return;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace epocharray {
 namespace {
@@ -54,6 +55,17 @@ MachineList machines_of_members(const wire::LedgerRecord& record) {
   }
   drop_uneven_hints(machines);
   return machines;
+}
+
+bool is_down_to_one_rack(const wire::LedgerRecord& record) {
+  std::set<std::string_view> racks;
+  for (const wire::Member& member : record.members()) {
+    if (!member.is_leaving()) racks.insert(record.identities().at(int(member.worker()) - 1).rack());
+  }
+  if (racks.size() != 1 || racks.contains("")) return false;
+  const auto before =
+      std::ranges::count(record.commit_machines(), *racks.begin(), &wire::Machine::rack);
+  return before > 0 && before < record.commit_machines_size();
 }
 
 }  // namespace epocharray

@@ -19,5 +19,7 @@ void drop_uneven_hints(MachineList& machines);
 /// The machines that make the generation's commits: those of its members, less the leavers. They
 /// are in the members' order, with the racks that count.
 MachineList machines_of_members(const wire::LedgerRecord& record);
+/// Whether those machines lie in one rack, and the last commit's did not.
+bool is_down_to_one_rack(const wire::LedgerRecord& record);
 
 }  // namespace epocharray

@@ -197,7 +197,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   };
   lay_out(last_commit);
   std::string obstacle = find_obstacle(*layout_, last_commit, context_.settings);
-  if (obstacle.empty()) obstacle = why_no_quorum(record);
+  if (obstacle.empty()) obstacle = why_too_few(record, context_.settings);
   const int copies = !obstacle.empty() && layout_->unavailable().empty() ? 1 : 0;
   if (obstacle.empty()) {
     obstacle = co_await find_need_for_old_disks(context_, rounds_, *layout_, last_commit, holdings,
@@ -213,11 +213,20 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
                          observer_.free_disk_bytes());
   }
   co_await wait_until_all_have_caught_up(rounds_, lease_);
+  // Only now can no later opening choose an epoch that this ledger's opening has undone.
+  co_await durable_state_.give_back_inherited_space();
   co_await begin_work(record);
 }
 
 Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
   if (!rounds_.parent()) scope_.spawn(confirm_drains(ledger_, stamp().generation));
+  if (!rounds_.parent() && is_down_to_one_rack(record)) {
+    context_.log(
+        LogLevel::warning,
+        fmt::format(
+            "only rack {} is left. Until another joins, what is saved has both of its copies there",
+            context_.settings.rack));
+  }
   durable_state_.note_confirmed();
   context_.settings.is_marked = context_.settings.has_opening = true;
   const checkpoint::Restorer::Commit commit =

@@ -1,5 +1,9 @@
 """Jobs that lose a whole rack, with its disks."""
 import json
+import shutil
+import signal
+
+import pytest
 
 from harness import EPOCHARRAY, wait_until
 from probed import Committing
@@ -57,3 +61,48 @@ def test_a_rack_takes_the_ledger_with_it(make_hosts, folder):
     job.goes_on()
     job.goes_on()
     job.stop()
+
+
+@pytest.mark.parametrize("is_other_lost", [False, True])
+def test_a_rack_that_returns_keeps_its_old_copies_until_it_has_new_ones(make_hosts, folder, is_other_lost):
+    hosts = make_hosts(5)
+    job, rack = Fresh(hosts, folder), [3, 4]
+
+    def launch(*words, on=range(5)):
+        return [hosts.launch(host, "--rack", "aaabb"[host], "--failure-timeout", 2, *words, among=on) for host in on]
+
+    def export(name, *options, **where):
+        return launch(*options, "--", EPOCHARRAY, "export", "points", folder / name, **where)
+
+    def kept():
+        return [old for host in rack for old in hosts.launcher_folder(host).glob("set-aside/*/worker-0")]
+
+    for each in launch("--", EPOCHARRAY, "generate", "uniform", "-n", 1_000_000, "--array", "points"):
+        each.succeeds(90)
+    for each in export("before.npy"):
+        each.succeeds(90)
+    for host, name in enumerate("aaabb"):
+        job.launch(host, options=("--rack", name, "--unavailable-timeout", 20), failure_timeout_s=2)
+    job.goes_on()
+    for host in rack:
+        hosts.signal(host, signal.SIGSTOP)
+    for _ in range(4):
+        job.goes_on(0, 1, 2)
+    for host in rack:
+        hosts.narrow_link(host, 10)
+    for host in rack:
+        hosts.signal(host, signal.SIGCONT)
+    wait_until(kept, "an old folder", timeout_s=90)
+    assert "only rack a is left" in job.launchers[0].stderr
+    if not is_other_lost:
+        job.goes_on()
+        wait_until(lambda: not kept(), "the old folders to go")
+        return job.stop()
+
+    hosts.crash(*range(5))
+    for old in kept():
+        shutil.rmtree(old.parents[2] / old.name, ignore_errors=True)
+        old.rename(old.parents[2] / old.name)
+    for each in export("after.npy", "--rebuild-ledger", on=rack):
+        each.succeeds(90)
+    assert (folder / "after.npy").read_bytes() == (folder / "before.npy").read_bytes()

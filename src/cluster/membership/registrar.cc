@@ -82,6 +82,7 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.mutable_member()->set_shared_memory(settings.shared_memory);
   registration.mutable_member()->set_is_marked(settings.is_marked);
   registration.mutable_member()->set_has_opening(settings.has_opening);
+  registration.set_workers_on_host(settings.workers_on_host);
   registration.set_launch(settings.launch);
   registration.mutable_ended_processes()->Assign(settings.ended_processes.begin(),
                                                  settings.ended_processes.end());
@@ -154,7 +155,7 @@ Task<> Registrar::try_finishing() {
   const bool is_complete =
       all_registered(ledger_.record(), registrations, settings) ||
       all_registered_but(given_up_member(), ledger_.record(), registrations, settings);
-  if (!waited && !is_complete) co_return;
+  if (!waited && !is_complete) co_return tell_of_wait_for_rack(registrations);
 
   if (std::string why = why_wait(ledger_.record(), joining, settings); !why.empty()) {
     if (is_complete) co_return co_await turn_all_away(joining, std::move(why));
@@ -165,16 +166,29 @@ Task<> Registrar::try_finishing() {
     view_change_.obstacle = std::move(why);
     co_return;
   }
-  if (!continues_job(ledger_.record(), registrations, settings) &&
-      joining.size() < expected_workers(ledger_.record(), settings)) {
+  if (const size_t missing = count_missing_workers(ledger_.record(), joining, settings);
+      missing > 0 && !continues_job(ledger_.record(), registrations, settings)) {
     context_.log(LogLevel::warning,
                  fmt::format("only {} of {} workers joined within the start timeout",
-                             joining.size(), expected_workers(ledger_.record(), settings)));
+                             joining.size(), joining.size() + missing));
   }
   const std::string refusal = co_await finish(joining, std::set<uint64_t>());
   if (!refusal.empty()) co_return co_await finish_without_newcomers(joining, refusal);
   if (const std::string odd = describe_odd_builds(joining); !odd.empty())
     context_.log(LogLevel::warning, odd);
+}
+
+void Registrar::tell_of_wait_for_rack(std::span<const wire::Registration> registrations) {
+  if (view_change_.has_told_of_rack || context_.loop.now() - view_change_.since < 2 * window() ||
+      !continues_job(ledger_.record(), registrations, context_.settings) ||
+      !awaits_second_rack(ledger_.record(), registrations))
+    return;
+  view_change_.has_told_of_rack = true;
+  context_.log(
+      LogLevel::warning,
+      fmt::format(
+          "only rack {} is here. Waiting for the other, for up to half of --unavailable-timeout",
+          context_.settings.rack));
 }
 
 Task<std::string> Registrar::finish(std::vector<wire::Registration> registrations,

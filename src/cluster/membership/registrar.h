@@ -36,10 +36,12 @@ class Registrar {
     size_t arrivals = 0;
     std::string obstacle;
     bool is_launcher_gone = false;  ///< That of the member whose crash has started it.
+    bool has_told_of_rack = false;
   };
 
   wire::Registration own_registration(bool has_commit) const;
   Duration time_to_first_look() const;
+  void tell_of_wait_for_rack(std::span<const wire::Registration> registrations);
   Task<> watch_launcher_of(std::string address);
   const wire::Member* given_up_member() const;
   Task<> try_finishing();

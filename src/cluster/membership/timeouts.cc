@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <set>
 
 #include "ledger/record/drains.h"
+#include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
 
 namespace epocharray {
@@ -56,7 +58,12 @@ Duration recovery_window(const wire::LedgerRecord& record,
   // The job has lost its ledger, and all of its workers are starting again.
   if (record.members().empty()) return window + 2 * settings.failure_timeout;
   if (machines_with_missing_members(record, names_in(registrations)) <= 1) return window;
-  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
+  const Duration for_rack = awaits_second_rack(record, registrations)
+                                ? settings.unavailable_timeout / 2
+                                : Duration::zero();
+  return std::max(
+      for_rack,
+      window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers)));
 }
 
 }  // namespace
@@ -71,10 +78,50 @@ Duration shortest_window(const wire::LedgerRecord& record, const Settings& setti
   return silence_timeout(record, settings) * 3 / 5;
 }
 
+size_t count_missing_workers(const wire::LedgerRecord& record,
+                             std::span<const wire::Registration> registrations,
+                             const Settings& settings) {
+  std::map<std::string_view, int64_t> missing_by_host;
+  size_t present = 0;
+  for (const wire::Registration& each : registrations) {
+    if (is_of_job(record, each.launch())) continue;
+    ++present;
+    --missing_by_host.try_emplace(each.identity().machine(), each.workers_on_host()).first->second;
+  }
+  const auto lack = [](size_t wanted, size_t found) { return wanted - std::min(wanted, found); };
+  if (settings.listed_hosts == 0) return lack(expected_workers(record, settings), present);
+
+  const size_t listed_and_silent =
+      std::ranges::count_if(record.listed_hosts(), [&](const std::string& host) {
+        return !missing_by_host.contains(host) && !is_drained(record, host);
+      });
+  size_t missing = settings.workers_on_host *
+                   std::max(listed_and_silent,
+                            lack(expected_machines(record, settings), missing_by_host.size()));
+  for (const auto& [host, workers] : missing_by_host) missing += std::max<int64_t>(workers, 0);
+  return missing;
+}
+
+bool awaits_second_rack(const wire::LedgerRecord& record,
+                        std::span<const wire::Registration> registrations) {
+  MachineNames present;
+  std::set<std::string_view> racks;
+  for (const wire::Registration& each : registrations) {
+    if (each.identity().rack().empty() || each.identity().is_rack_a_hint()) return false;
+    present.insert(each.identity().machine());
+    racks.insert(each.identity().rack());
+  }
+  if (racks.size() != 1) return false;
+  for (const wire::Machine& machine : record.commit_machines()) racks.insert(machine.rack());
+  const Quorums quorums(record.commit_machines());
+  return racks.size() > 1 && quorums.without(present).size() > 1 &&
+         quorums.is_quorum(present, present);
+}
+
 bool all_registered(const wire::LedgerRecord& record,
                     std::span<const wire::Registration> registrations, const Settings& settings) {
   if (!continues_job(record, registrations, settings) &&
-      (registrations.size() < expected_workers(record, settings) ||
+      (count_missing_workers(record, registrations, settings) > 0 ||
        count_of_job(record, registrations) > 0)) {
     return false;
   }
@@ -142,7 +189,7 @@ Duration registration_window(const wire::LedgerRecord& record,
   // workers may be alive, and need time to notice the view change.
   const Duration to_registration = 2 * settings.failure_timeout;
   const size_t of_job = count_of_job(record, registrations);
-  const bool are_all_here = registrations.size() - of_job >= expected_workers(record, settings);
+  const bool are_all_here = count_missing_workers(record, registrations, settings) == 0;
   const Duration window = are_all_here ? to_registration + shortest_window(record, settings)
                                        : Duration(settings.start_timeout);
   if (of_job == 0) return window;

@@ -12,6 +12,16 @@ namespace epocharray {
 /// be overloaded, and each recovery adds to their load.
 Duration silence_timeout(const wire::LedgerRecord& record, const Settings& settings);
 
+/// How many workers a starting job has yet to hear from. Hosts may differ in their numbers of
+/// workers, so for a host of which none has registered this is a guess, but never 0.
+size_t count_missing_workers(const wire::LedgerRecord& record,
+                             std::span<const wire::Registration> registrations,
+                             const Settings& settings);
+/// Whether these workers could go on, but would keep both copies in one rack where the last commit
+/// had two. The view change then waits longer. The loss of a single machine never holds a job up.
+bool awaits_second_rack(const wire::LedgerRecord& record,
+                        std::span<const wire::Registration> registrations);
+
 /// Whether the view change has nobody left to wait for.
 bool all_registered(const wire::LedgerRecord& record,
                     std::span<const wire::Registration> registrations, const Settings& settings);

@@ -5,6 +5,22 @@
 #include "epocharray/errors.hpp"
 
 namespace epocharray {
+namespace {
+
+/// Whether racks count in this generation, and all copies of `commit` lie in one other than `rack`.
+bool lies_in_one_other_rack(const Metadata& commit, const wire::LedgerRecord& record,
+                            std::string_view rack) {
+  std::set<std::string_view> racks;
+  WorkerId worker = WorkerId::none;
+  for (const wire::Identity& identity : record.identities()) {
+    worker = next(worker);
+    if (commit.map().tally().held(worker) > 0) racks.insert(identity.rack());
+  }
+  return racks.size() == 1 && !racks.contains("") && !racks.contains(rack) &&
+         std::ranges::count(machines_of_members(record), *racks.begin(), &wire::Machine::rack) > 0;
+}
+
+}  // namespace
 
 DurableState::DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes,
                            Reached reached)
@@ -49,24 +65,34 @@ void DurableState::check_belongs_to(const wire::LedgerRecord& record) const {
 
 bool DurableState::reconcile(const wire::LedgerRecord& record) {
   if (store_->id() == StoreId::none) return false;
+  // This writes nothing, so a disk that is refused stays as it is.
+  if (store_->has_recorded_prepared() && !has_undone_prepare(record)) commit();
   check_belongs_to(record);
-  const std::optional<Stamp> prepared = store_->prepared();
-  if (prepared && commit_id(incarnation(), *prepared) == last_commit_id(record)) {
+  if (prepared() == last_commit_id(record)) {
     context_.counters.add(Counter::commits_learned_from_ledger);
     commit();
-  } else if (!prepared) {
+  } else if (!prepared()) {
     store_->rollback();
   } else if (!has_last_commit(record)) {
     // The prepared epoch may be one that was committed. A disk that is behind keeps all it has.
-  } else if ((raw(prepared->generation) < record.generation() && !is_inherited_) ||
-             is_undone(record.incarnation(), commit_id(incarnation(), *prepared))) {
+  } else if (raw(prepared()->stamp.generation) < record.generation() && !is_inherited_) {
     // Only now is it certain that the old root's swap will never land. But while no worker ran, the
-    // ledger may have been put back to before that swap, or replaced by a copy's, which only other
-    // disks can tell. So what an earlier process has prepared stays until `catch_up`, unless a
-    // reopening has undone just that.
+    // ledger may have been put back to before that swap, or replaced by a copy's, or by that of an
+    // opening which will be abandoned. So what an earlier process has prepared stays for now.
     drop_prepared();
   }
   return has_last_commit(record);
+}
+
+std::optional<CommitId> DurableState::prepared() const {
+  if (!store_->prepared()) return std::nullopt;
+  return commit_id(prepared_.has_ledger() ? prepared_.ledger().incarnation() : incarnation(),
+                   *store_->prepared());
+}
+
+bool DurableState::has_undone_prepare(const wire::LedgerRecord& record) const {
+  return prepared() && prepared() != last_commit_id(record) &&
+         is_undone(record.incarnation(), *prepared());
 }
 
 void DurableState::drop_prepared() {
@@ -79,12 +105,12 @@ bool DurableState::has_last_commit(const wire::LedgerRecord& record) const {
 }
 
 bool DurableState::keeps_blocks_for(const Metadata& later) {
-  const auto has_same_blocks = [&](Stamp stamp) {
-    return std::ranges::count(later.same_blocks_as(), commit_id(incarnation(), stamp), decode) > 0;
+  const auto has_same_blocks = [&](CommitId commit) {
+    return std::ranges::count(later.same_blocks_as(), commit, decode) > 0;
   };
   if (store_->id() == StoreId::none) return false;
-  if (store_->prepared() && has_same_blocks(*store_->prepared())) commit();
-  return has_same_blocks(store_->committed());
+  if (prepared() && has_same_blocks(*prepared())) commit();
+  return has_same_blocks(committed());
 }
 
 Epoch DurableState::note_job_began_by(Epoch epoch) {
@@ -94,27 +120,46 @@ Epoch DurableState::note_job_began_by(Epoch epoch) {
 /// Any other old folder may be the original of which this store is a copy, or the reverse. It has
 /// the very bytes of a disk that has only missed some commits.
 bool DurableState::is_written_by_present_job(const wire::LedgerRecord& record) const {
+  if (store_->has_recorded_prepared()) return false;  // It is undone, or `reconcile` had made it.
   // `check_belongs_to` has found this commit in the ledger's history, unless a reopening undid it.
   const CommitId commit = committed();
   return !is_undone(record.incarnation(), commit) && commit.stamp.epoch > job_began_at_;
 }
 
-Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {
-  // An interrupted checkpoint would make the replay forget an outcome that is not yet recorded.
-  if (keeps_blocks_for(metadata)) co_await store_->record_commit();
-  // After this wait the store goes on with its part even if this task is cancelled, so the metadata
-  // and the store change together.
-  co_await store_->quiesce();
-  const bool keeps_blocks = keeps_blocks_for(metadata);
-  Store::KeepOldFiles keep;
+Store::KeepOldFiles DurableState::keeper_of_old_files(const wire::LedgerRecord& record,
+                                                      const Metadata& later) {
   if (!is_written_by_present_job(record)) {
-    keep = [&context = context_](const std::string& path) {
+    return [&context = context_](const std::string& path) {
       context.log(LogLevel::warning,
                   fmt::format("this job did not write the old folder {}, so it is set aside in {}. "
                               "If no copy of the store needs it, `epocharray discard` frees it",
                               context.settings.data_folder, path));
     };
   }
+  if (!lies_in_one_other_rack(later, record, context_.settings.rack)) return nullptr;
+  // What an unfinished refill has brought is no whole commit, unlike the folder before it.
+  if (!kept_for_refill_.empty() && store_->committed().epoch == refilled_from_) return nullptr;
+  return [this](const std::string& path) {
+    kept_for_refill_ = path;
+    context_.log(LogLevel::warning,
+                 fmt::format("one rack has both copies of everything. So the old folder {} is set "
+                             "aside in {}, until this host is refilled",
+                             context_.settings.data_folder, path));
+  };
+}
+
+Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {
+  // An interrupted checkpoint would make the replay forget an outcome that is not yet recorded.
+  if (keeps_blocks_for(metadata)) {
+    store_->confirm_commit();
+    co_await store_->record_commit();
+  }
+  // After this wait the store goes on with its part even if this task is cancelled, so the metadata
+  // and the store change together.
+  co_await store_->quiesce();
+  const bool keeps_blocks = keeps_blocks_for(metadata);
+  Store::KeepOldFiles keep = keeper_of_old_files(record, metadata);
+  refilled_from_ = Epoch{record.commit_epoch()};
   metadata.set_ledger(copy_for_disk(record, context_.settings.machine));
   std::string snapshot = metadata.snapshot();  // First, since there may be no memory for it.
   metadata_ = std::move(metadata);
@@ -136,8 +181,10 @@ Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {
   wire::LedgerCopy copy = copy_for_disk(record, context_.settings.machine);
   if (is_ledger_copy_durable_ && !differ(copy, metadata_.ledger())) co_return tell_position();
   is_ledger_copy_durable_ = false;
+  if (prepared() && !prepared_.has_ledger()) *prepared_.mutable_ledger() = metadata_.ledger();
   metadata_.set_ledger(std::move(copy));
-  co_await store_->replace_snapshot(metadata_.snapshot());
+  std::string prepared_delta = prepared() ? prepared_.SerializeAsString() : "";
+  co_await store_->replace_snapshot(metadata_.snapshot(), std::move(prepared_delta));
   is_ledger_copy_durable_ = true;
   tell_position();
 }
@@ -145,7 +192,7 @@ Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {
 void DurableState::tell_position() const {
   if (!reached_) return;
   reached_({incarnation().number(), metadata_.ledger().generation(), raw(store_->committed().epoch),
-            store_->prepared().has_value()});
+            store_->prepared() && !prepared_.has_ledger()});
 }
 
 Task<> DurableState::give_back_inherited_space() {
@@ -158,7 +205,9 @@ Task<> DurableState::give_back_inherited_space() {
 Task<> DurableState::finish_run() {
   if (metadata_.run().state() == wire::Run::FINISHED) co_return;
   metadata_.finish_run();
-  co_await store_->replace_snapshot(metadata_.snapshot());
+  EA_CHECK(!prepared());
+  Task<> replacing = store_->replace_snapshot(metadata_.snapshot(), "");
+  co_await replacing;
 }
 
 Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
@@ -178,7 +227,7 @@ Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<Extent
 
 void DurableState::commit() {
   finish_or_die("applying a commit", [this] {
-    store_->commit();
+    store_->commit_tentatively();
     metadata_.apply(prepared_);
     last_outcome_ = std::move(*prepared_.mutable_outcome());
     prepared_ = {};
@@ -186,7 +235,14 @@ void DurableState::commit() {
   ++commits_;
   is_confirmed_ = false;
   context_.counters.add(Counter::syncs);
-  checkpoint_if_wanted();
+}
+
+void DurableState::note_confirmed() {
+  store_->confirm_commit();
+  if (!std::exchange(is_confirmed_, true) && commits_ > 0) checkpoint_if_wanted();
+  if (!kept_for_refill_.empty() && store_->committed().epoch > refilled_from_ &&
+      metadata_.same_blocks_as().empty())
+    store_->discard_old_files(std::exchange(kept_for_refill_, {}));
 }
 
 void DurableState::checkpoint_if_wanted() {

@@ -34,16 +34,20 @@ class DurableState {
   /// If they will be so once what is prepared is committed, this commits it.
   bool keeps_blocks_for(const Metadata& later);
   /// Moves to the record's last commit, with that commit's metadata. No blocks are left, unless
-  /// `keeps_blocks_for` says so. The old files are erased only if `is_written_by_present_job`, and
-  /// otherwise set aside.
+  /// `keeps_blocks_for` says so. The old files are erased only if `is_written_by_present_job` and
+  /// that commit lies in two racks, and otherwise set aside.
   Task<> install_snapshot(const wire::LedgerRecord& record, Metadata metadata);
   /// Says that the present job has made every commit after `epoch`, and returns the earliest such
   /// epoch so far. Only processes remember it, and tell each other. It is on no disk and in no
   /// ledger, because a job on a copy of those would inherit it.
   Epoch note_job_began_by(Epoch epoch);
   /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
-  /// After a reopening, this is what moves the disk to the new incarnation.
+  /// After a reopening, this is what moves the disk to the new incarnation. What is prepared
+  /// stays so.
   Task<> copy_ledger(const wire::LedgerRecord& record);
+  /// Whether an opening has undone the prepared epoch. Until a quorum's disks have recorded that
+  /// opening, the next one may choose the epoch after all.
+  bool has_undone_prepare(const wire::LedgerRecord& record) const;
   /// For a disk at the last commit, in a generation that can run: frees what an earlier process
   /// left unused. That is its last epoch, prepared or not, and holes that would otherwise be filled
   /// without a look at the free space.
@@ -53,6 +57,7 @@ class DurableState {
 
   Task<> prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                  std::vector<ExtentId> dropped);
+  /// The disk can go back to the commit before, until this one is confirmed.
   void commit();
   /// Replaces the manifest's log by a checkpoint, in the background, if the store wants that.
   void checkpoint_if_wanted();
@@ -62,7 +67,7 @@ class DurableState {
   const wire::Outcome& last_outcome() const { return last_outcome_; }
   /// Whether that commit is known to be recorded on enough machines (commit_confirmation.h).
   bool is_confirmed() const { return is_confirmed_; }
-  void note_confirmed() { is_confirmed_ = true; }
+  void note_confirmed();
   /// What the old and the new blocks took together, when this process last prepared an epoch.
   uint64_t bytes_at_last_prepare() const { return bytes_at_last_prepare_; }
   /// Calls `Reached`. For whoever has had the store record its commit.
@@ -70,8 +75,10 @@ class DurableState {
 
  private:
   const wire::Incarnation& incarnation() const { return metadata_.ledger().incarnation(); }
+  std::optional<CommitId> prepared() const;
   void check_belongs_to(const wire::LedgerRecord& record) const;
   bool is_written_by_present_job(const wire::LedgerRecord& record) const;
+  Store::KeepOldFiles keeper_of_old_files(const wire::LedgerRecord& record, const Metadata& later);
   void drop_prepared();
 
   Context& context_;
@@ -83,6 +90,9 @@ class DurableState {
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
   Epoch job_began_at_{context_.settings.job_began_at};
+  /// An old folder that is kept only until a commit after `refilled_from_` has made the repairs.
+  std::string kept_for_refill_;
+  Epoch refilled_from_{};
   bool is_confirmed_ = false;
   bool is_inherited_ = true;  ///< Until the disk has first caught up with a generation.
   bool is_ledger_copy_durable_ = true;

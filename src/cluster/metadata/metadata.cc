@@ -153,6 +153,7 @@ void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const
 }
 
 void Metadata::apply(const wire::Delta& delta) {
+  if (delta.has_ledger()) ledger_ = delta.ledger();
   if (!delta.restored().empty()) {
     Metadata restored(block_bytes_, delta.restored());
     // The store may be opened before the ledger is copied again, so the copy changes as the ledger

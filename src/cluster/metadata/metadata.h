@@ -26,7 +26,7 @@ class Metadata {
   /// The catalogue for anybody but the run: without the derived arrays that its end has dropped.
   Catalogue shown_catalogue() const;
 
-  /// The copy of the ledger's record, which changes between commits and not by a delta.
+  /// The copy of the ledger's record, which as a rule changes between commits and not by a delta.
   const wire::LedgerCopy& ledger() const { return ledger_; }
   void set_ledger(wire::LedgerCopy copy) { ledger_ = std::move(copy); }
 

@@ -84,6 +84,7 @@ Settings settings_for_launch(const JobOptions& options, int workers_here) {
   settings.spares_saved_run = settings.start != Start::over;
   if (asks_only_by_name(settings)) settings.start = Start::named;
   if (settings.secret.empty()) settings.secret = generate_secret();
+  settings.workers_on_host = workers_here;
   const HostShare host{usable_cores(), usable_memory_bytes()};
   if (settings.threads == 0) settings.threads = host.threads(workers_here);
   if (options.fits_cache_to_host) {

@@ -50,7 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
     etcd_key_file, host, port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
     machine_sharing, scrub_bytes_per_s, failure_timeout, save_interval, start_timeout,
     unavailable_timeout, leaves_two_copies, ask_after_epoch, is_marked, has_opening, job_began_at,
-    ended_processes, adapts_timeouts, launcher_port)
+    ended_processes, adapts_timeouts, launcher_port, workers_on_host)
 
 namespace {
 

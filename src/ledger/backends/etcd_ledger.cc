@@ -126,6 +126,9 @@ class EtcdLedger final : public Ledger {
     calls_.start(catching(swap(expected, split_.split(expected, record, loop_.random()))),
                  std::move(done));
   }
+  void abandon() override {
+    if (!is_ours() && !std::exchange(is_abandoned_, true)) background_.spawn(erase_status());
+  }
   void post(std::string name, std::string value, std::function<void(std::string)> done) override {
     calls_.start<Registrations>(
         catching(post(etcd::put(registration_prefix_ + name, value))),
@@ -151,7 +154,27 @@ class EtcdLedger final : public Ledger {
   /// Whether the launchers keep this etcd, and not the site.
   bool is_ours() const { return !launcher_url_.empty(); }
 
+  /// A launcher that finds no status leaves the ledger, and opens the store from its disks.
+  Task<> erase_status() {
+    const Json request = etcd::get(prefix_ + kStatusKey);
+    for (;;) {
+      try {
+        co_await etcd_.call("kv/deleterange", request);
+        co_return;
+      } catch (const std::runtime_error&) {
+        etcd_.distrust_answers();
+      }
+      co_await sleep(loop_, kEndpointsRefreshPause);
+    }
+  }
+
+  /// Its revisions repeat, so a version no longer names one record.
+  void check_is_not_abandoned() const {
+    if (is_abandoned_) throw std::runtime_error("it has gone back to an older state");
+  }
+
   Task<Reading> read(Version known) {
+    check_is_not_abandoned();
     for (const bool with_base : {known == 0 && !route_.fetch, true}) {
       const ConfirmedReads::Found found =
           co_await confirmed_.read(record_ranges(prefix_, with_base));
@@ -188,6 +211,7 @@ class EtcdLedger final : public Ledger {
 
   /// A swap that is said to have lost needs no second member, because its caller reads next.
   Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
+    check_is_not_abandoned();
     const Json request = swap_request(prefix_, expected, parts);
     Json reply;
     try {
@@ -318,6 +342,7 @@ class EtcdLedger final : public Ledger {
   /// The registrations as of a revision, by key, so that only newer ones have to travel.
   std::map<std::string, std::string> registry_;
   uint64_t registry_revision_ = 0;
+  bool is_abandoned_ = false;
   Scope background_;
   Calls calls_{loop_};
 };

@@ -43,6 +43,10 @@ class RelayedLedger final : public Ledger {
   void expect_swap(Version /*expected*/, const std::string& /*record*/) override {
     if (std::exchange(shares_reads_, false)) etcd_->read(0, [](const Reading&) {});
   }
+  void abandon() override {
+    shares_reads_ = false;
+    etcd_->abandon();
+  }
   void ping(std::function<void(bool)> done) override { etcd_->ping(std::move(done)); }
   void avoid(const std::string& machine) override {
     etcd_->avoid(machine);

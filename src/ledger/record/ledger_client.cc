@@ -54,14 +54,22 @@ Task<bool> LedgerClient::try_refresh() {
   ledger_.read(known, future.callback());
   const Ledger::Reading reading = co_await future.get();
   trouble_ = reading.error;
-  if (trouble_.empty() && reading.version < known) trouble_ = "it has gone back to an older state";
   if (!trouble_.empty()) co_return false;
+  bool has_gone_back = reading.version < known;
   if (reading.version > version_) {
     wire::LedgerRecord record = parse_ledger_record(reading.record);
     if (exists() && record.incarnation().id() != record_.incarnation().id()) {
       throw Fenced("the store has been reopened since worker " + context_.settings.name + " began");
     }
-    take(std::move(record), reading.version);
+    // A restored etcd's revisions may have passed the known one already.
+    has_gone_back = record.commit_epoch() < record_.commit_epoch() ||
+                    record.generation() < record_.generation();
+    if (!has_gone_back) take(std::move(record), reading.version);
+  }
+  if (has_gone_back) {
+    trouble_ = "it has gone back to an older state";
+    ledger_.abandon();
+    co_return false;
   }
   if (context_.loop.now() - asked <= longest_delay_) {
     longest_delay_ = Duration::max();

@@ -86,6 +86,12 @@ bool Quorums::may_go_on(const MachineNames& members, const MachineNames& holders
   return is_quorum(holders, marked) || (without(members).empty() && is_all_but_one_rack(holders));
 }
 
+bool Quorums::is_only_quorum(const MachineNames& members) const {
+  const MachineNames absent = without(members);
+  if (!is_sturdy(absent) || 2 * absent.size() < rack_of_.size()) return true;
+  return 2 * absent.size() == rack_of_.size() && members.contains(rack_of_.begin()->first);
+}
+
 bool Quorums::outlast_any_rack(const MachineList& members) const {
   MachineNames all;
   for (const wire::Machine& machine : members) all.insert(machine.name());

@@ -25,6 +25,8 @@ class Quorums {
   bool contains(const std::string& machine) const { return rack_of_.contains(machine); }
   /// The commit's machines that are not among `present`.
   MachineNames without(const MachineNames& present) const;
+  /// Whether losing all of `machines` is one failure.
+  bool is_one_rack(const MachineNames& machines) const;
 
   /// Whether no opening can have done without all of `holders`, who have the commit. A sync
   /// returns, and a lease is renewed, on the word of a quorum.
@@ -32,6 +34,9 @@ class Quorums {
   /// Whether a generation of `members` may follow the commit.
   bool may_go_on(const MachineNames& members, const MachineNames& holders,
                  const MachineNames& marked) const;
+  /// Of two quorums that share no machine, this holds for one at most: the one with most of the
+  /// machines, or with half of them and the first by name.
+  bool is_only_quorum(const MachineNames& members) const;
   /// Whether `members`, who hold the commit and are marked, keep a quorum without any one rack.
   bool outlast_any_rack(const MachineList& members) const;
 
@@ -46,7 +51,6 @@ class Quorums {
  private:
   MachineNames among(const MachineNames& machines) const;
   size_t count_outside_fullest_rack(const MachineNames& machines) const;
-  bool is_one_rack(const MachineNames& machines) const;
   bool is_sturdy(const MachineNames& machines) const;
   bool is_all_but_one_rack(const MachineNames& machines) const;
 

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/set_aside.h"
 #include "io/huge_pages.h"
 #include "platform/disk/contiguous_area.h"
 #include "platform/disk/data_folder.h"
@@ -117,6 +118,18 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     run_on_thread(
         move, [result, done = std::move(done)](std::error_code) { done(std::move(*result)); },
         /*runs_alone=*/true);
+  }
+
+  void discard(const std::string& path) {
+    const auto remove = [path] {
+      try {
+        epocharray::discard({path});
+        return std::error_code();
+      } catch (const std::system_error& error) {
+        return error.code();
+      }
+    };
+    run_on_thread(remove, [](std::error_code) {});
   }
 
   void examine(std::function<void(Disk::Examined)> done) {
@@ -468,6 +481,7 @@ class FileDisk final : public Disk {
   void set_aside(uint64_t epoch, std::function<void(SetAside)> done) override {
     scheduler_->set_aside(epoch, std::move(done));
   }
+  void discard(const std::string& path) override { scheduler_->discard(path); }
   void start(DiskRequest request, Done done) override {
     scheduler_->start(std::move(request), std::move(done));
   }

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "base/run_list.h"
+#include "base/set_aside.h"
 #include "cluster/metadata/metadata.h"
 #include "ledger/record/incarnation.h"
 #include "platform/disk/data_folder.h"
@@ -11,7 +12,14 @@
 namespace epocharray {
 namespace {
 
-DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& metadata) {
+bool is_whole(const store::ExtentBlocks& blocks, const std::set<uint64_t>& lost_offsets) {
+  const auto is_lost = [&](const auto& place) { return lost_offsets.contains(place.offset()); };
+  return std::ranges::none_of(blocks.locations(), is_lost, &store::Location::slot) &&
+         std::ranges::none_of(blocks.deltas(), is_lost);
+}
+
+DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& metadata,
+                            const std::set<uint64_t>& lost_offsets) {
   DiskSummary::State state;
   *state.mutable_commit() = encode(commit_id(metadata.ledger().incarnation(), manifest.committed));
   state.set_map_digest(metadata.map().digest());
@@ -26,7 +34,8 @@ DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& met
   state.set_written(written.finish());
   RunWriter held;
   for (const auto& [extent, blocks] : manifest.held) {
-    if (!metadata.derived().includes(extent)) held.add(raw(extent));
+    if (!metadata.derived().includes(extent) && is_whole(blocks, lost_offsets))
+      held.add(raw(extent));
   }
   state.set_held(held.finish());
 
@@ -47,13 +56,12 @@ std::set<std::string> machines_with_blocks(const Metadata& metadata) {
 
 }  // namespace
 
-DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
+DiskSummary summarize_manifest(store::Replayed manifest, std::string name,
+                               const std::set<uint64_t>& lost_offsets) {
   DiskSummary summary;
   summary.set_name(std::move(name));
   summary.set_damage(manifest.damage);
-  // The spare file may have the only record of the prepare's outcome.
-  if (manifest.prepared == manifest.latest_named) store::resolve_prepared(manifest, true);
-  if (manifest.latest_named.epoch > manifest.committed.epoch) {
+  if (manifest.latest_named.epoch > manifest.committed.epoch && !manifest.has_recorded_prepared()) {
     summary.set_lost_epoch(raw(manifest.latest_named.epoch));
   }
   if (manifest.id == StoreId::none) return summary;
@@ -64,17 +72,26 @@ DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
   for (const std::string& delta : manifest.metadata.deltas) {
     metadata.apply(wire::parse<wire::Delta>(delta));
   }
+  const auto commit_prepared = [&] {
+    metadata.apply(wire::parse<wire::Delta>(manifest.metadata.prepared_delta));
+    store::resolve_prepared(manifest, true);
+  };
+  if (manifest.has_recorded_prepared()) {
+    *summary.mutable_parent() = state_of(manifest, metadata, lost_offsets);
+    commit_prepared();
+  }
   *summary.mutable_ledger() = metadata.ledger();
-  *summary.mutable_committed() = state_of(manifest, metadata);
+  *summary.mutable_committed() = state_of(manifest, metadata, lost_offsets);
   for (const std::string& machine : machines_with_blocks(metadata)) summary.add_machines(machine);
-  if (manifest.last_prepared.epoch > manifest.committed.epoch) {
+  // A prepare that is older than the copy of the ledger is one that this ledger has undone.
+  if (manifest.last_prepared.epoch > manifest.committed.epoch &&
+      raw(manifest.last_prepared.generation) >= metadata.ledger().generation()) {
     *summary.mutable_under_way() =
         encode(commit_id(metadata.ledger().incarnation(), manifest.last_prepared));
   }
   if (manifest.prepared) {
-    metadata.apply(wire::parse<wire::Delta>(manifest.metadata.prepared_delta));
-    store::resolve_prepared(manifest, true);
-    *summary.mutable_prepared() = state_of(manifest, metadata);
+    commit_prepared();
+    *summary.mutable_prepared() = state_of(manifest, metadata, lost_offsets);
   }
   return summary;
 }
@@ -101,6 +118,7 @@ DiskSummary in_brief(DiskSummary summary) {
   summary.mutable_ledger()->clear_guest_run();
   shorten(*summary.mutable_committed());
   if (summary.has_prepared()) shorten(*summary.mutable_prepared());
+  if (summary.has_parent()) shorten(*summary.mutable_parent());
   return summary;
 }
 
@@ -111,8 +129,12 @@ DiskSummary summarize_folder(const std::filesystem::path& folder, std::string na
   // In a store with one copy, no other disk could make up for a lost block. So a lost block must
   // not prevent the reopening.
   if (summary.ledger().copies() < 2) return summary;
-  disk.forget_lost_extents();
-  return summarize_manifest(disk.manifest(), std::move(name));
+  summary = summarize_manifest(disk.manifest(), std::move(name), disk.find_lost_offsets());
+  for (const SetAsideFolder& old : find_set_aside(folder.parent_path())) {
+    if (std::filesystem::path(old.path).filename() == folder.filename())
+      summary.set_set_aside(old.path);
+  }
+  return summary;
 }
 
 }  // namespace epocharray

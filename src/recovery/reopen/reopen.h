@@ -20,6 +20,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -43,8 +44,10 @@ using DiskSummary = wire::DiskSummary;
 /// worker is running in the folder, if its files can't be read, or if their format is unknown.
 DiskSummary summarize_folder(const std::filesystem::path& folder, std::string name);
 
-/// The same, for a manifest that has been read already. It does no I/O.
-DiskSummary summarize_manifest(store::Replayed manifest, std::string name);
+/// The same, for a manifest that has been read already. It does no I/O. An extent counts as held
+/// in a commit unless that commit needs one of the `lost_offsets` of the blocks file for it.
+DiskSummary summarize_manifest(store::Replayed manifest, std::string name,
+                               const std::set<uint64_t>& lost_offsets = {});
 
 /// The summary without its lists of all the store's workers, extents and arrays. A plan needs those
 /// of one or two disks only, and thousands of copies would take gigabytes.
@@ -78,7 +81,8 @@ struct ReopenPlan {
 };
 
 /// Chooses the commit to go on from: the highest that any disk of the store's latest incarnation
-/// has recorded. Disks that have only prepared that commit count as holding it.
+/// has recorded. Disks that have only prepared that commit count as holding it, and so do
+/// those that can still go back to it.
 ///
 /// It is a pure function, and the order of `disks` does not matter. `random` must be new for each
 /// call, because it becomes the incarnation's id. `lease` is the failure timeout of the coming job.

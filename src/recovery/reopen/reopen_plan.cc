@@ -116,9 +116,10 @@ const DiskSummary& with_latest_ledger(const Disks& disks, const Disks& chosen) {
   return *latest;
 }
 
-/// The disk as of `commit`, if it has recorded or prepared that very commit.
+/// The disk as of `commit`, if it has recorded or prepared that very commit, or can go back to it.
 const DiskSummary::State* state_at(const DiskSummary& disk, CommitId commit) {
   if (committed(disk) == commit) return &disk.committed();
+  if (disk.has_parent() && decode(disk.parent().commit()) == commit) return &disk.parent();
   const bool has_prepared = disk.has_prepared() && decode(disk.prepared().commit()) == commit;
   return has_prepared ? &disk.prepared() : nullptr;
 }
@@ -304,21 +305,44 @@ std::string describe_damage(std::span<const DiskSummary> summaries) {
   return damaged.empty() ? "" : fmt::format(" These are damaged: {}.", fmt::join(damaged, ", "));
 }
 
+std::string describe_set_aside(const Disks& disks) {
+  for (const DiskSummary* disk : disks) {
+    if (disk->set_aside().empty()) continue;
+    return fmt::format(
+        " An earlier epoch may be whole in the folders that are set aside, such as {}. To go back "
+        "to it, move each worker's folder away, and put its old one in its place.",
+        disk->set_aside());
+  }
+  return "";
+}
+
+/// Whether one failure can have kept all of `recorders` from an opening. They have one commit.
+bool may_have_failed_together(std::span<const DiskSummary> summaries, const Disks& recorders) {
+  MachineNames machines;
+  for (const DiskSummary* disk : recorders) machines.insert(disk->ledger().own_machine());
+  if (machines.size() == 1) return true;
+  const DiskSummary& first = *recorders.front();
+  if (first.is_brief()) throw NeedsWholeSummary(&first - summaries.data());
+  return Quorums(machines_of_commit(first.ledger(), first.committed().commit()))
+      .is_one_rack(machines);
+}
+
 /// Gives up the commits that are one beyond an earlier reopening. That is harmless if they were
-/// under way then. But one that the reopening knew nothing of, or that two machines have recorded,
+/// under way then. But one that the reopening knew nothing of, or that two racks have recorded,
 /// or whose run has finished, was saved: the reopening was made on a copy of the store, or without
 /// any of those machines. For such a commit this returns the words with which to refuse the plan.
-std::string give_up_missed_commits(const Disks& disks, const DiskSummary& leader,
-                                   wire::LedgerRecord& record) {
+std::string give_up_missed_commits(std::span<const DiskSummary> summaries, const Disks& disks,
+                                   const DiskSummary& leader, wire::LedgerRecord& record) {
   std::string refusal;
-  std::map<uint64_t, std::set<std::string>> machines_by_incarnation;
+  std::map<uint64_t, Disks> recorders_by_incarnation;
   for (const DiskSummary* disk : disks) {
     const CommitId commit = committed(*disk);
     const auto* ancestor = find_ancestor(record.incarnation(), commit.incarnation);
     if (ancestor == nullptr || raw(commit.stamp.epoch) != ancestor->last_epoch() + 1) continue;
-    std::set<std::string>& machines = machines_by_incarnation[commit.incarnation];
-    machines.insert(disk->ledger().own_machine());
-    const bool was_saved = !is_undone(record.incarnation(), commit) || machines.size() > 1 ||
+    Disks& recorders = recorders_by_incarnation[commit.incarnation];
+    recorders.push_back(disk);
+    const bool was_saved = !is_undone(record.incarnation(), commit) ||
+                           !may_have_failed_together(summaries, recorders) ||
                            disk->committed().run().state() == wire::Run::FINISHED;
     add_undone(*record.mutable_incarnation(), commit);
     if (!was_saved || !refusal.empty()) continue;
@@ -363,7 +387,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
   }
   ReopenPlan plan{first_record(disks, chosen, random, lease), size_t(&leader - summaries.data()),
                   size_t(&latest_ledger - summaries.data())};
-  const std::string missed_commit = give_up_missed_commits(disks, leader, plan.record);
+  const std::string missed_commit = give_up_missed_commits(summaries, disks, leader, plan.record);
 
   std::set<std::string> absent;
   for (const wire::Identity& identity : plan.record.identities()) absent.insert(identity.machine());
@@ -391,7 +415,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
     throw DataUnavailable(
         fmt::format("the store is at epoch {}, and these disks have no copy of {}.{} If no other "
                     "disk is left, `run --rebuild-ledger --allow-missing-data` saves the rest",
-                    epoch, missing, left_out));
+                    epoch, missing, left_out + describe_set_aside(disks)));
   }
   plan.description = fmt::format("The store goes on from epoch {}{}{}.{}", epoch,
                                  missing.empty() ? "" : ", without a copy of ", missing, left_out);

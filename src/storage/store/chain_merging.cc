@@ -23,7 +23,8 @@ Task<bool> ShadowStore::replace_chain(BlockId block, Buffer encoded) {
       [&] { for_each_slot(fresh, [this](Slot slot) { slots_.free(slot); }); });
   co_await write_block(fresh, block, encoded, checksum(encoded.span()));
   // The epoch's end cancels a caller that waits here, and the scrubber then tries again.
-  while (is_epoch_ending() && attempt == attempt_) co_await epoch_ended_.wait();
+  while ((is_epoch_ending() || recorder_.withholds_outcome()) && attempt == attempt_)
+    co_await epoch_ended_.wait();
   co_return co_await record_replacements(fresh, attempt);
 }
 

@@ -169,6 +169,7 @@ bool ShadowStore::needs_check_for_delta(BlockId block) const {
 Task<bool> ShadowStore::stage_delta(BlockId block, IntervalSet changed, Buffer contents) {
   disk_.throw_if_failed();
   EA_CHECK(!is_epoch_ending());
+  confirm_commit();
   if (changed.empty() || !may_have_delta(block)) co_return false;
   Chain chain = staged_chain(block);
   // An epoch gives a block one delta, so one that is staged already is always joined with the new.

@@ -78,7 +78,12 @@ StoreInspector::StoreInspector(const fs::path& folder, std::optional<Stamp> ledg
         fmt::format("can't read {}. To do without this worker's disk, move its folder away",
                     (folder / store::name_of(file)).string()));
   }
-  if (ledger_commit && found_->prepared == ledger_commit) store::resolve_prepared(*found_, true);
+  if (ledger_commit)
+    advance_to(found_->has_recorded_prepared() ? *found_->prepared : *ledger_commit);
+}
+
+void StoreInspector::advance_to(Stamp commit) {
+  if (found_->prepared == commit) store::resolve_prepared(*found_, true);
 }
 
 StoreInspector::~StoreInspector() = default;
@@ -138,27 +143,23 @@ bool StoreInspector::has_suspect_blocks_file() {
          !store::has_label(bytes, found_->blocks_label);
 }
 
-void StoreInspector::forget_lost_extents() {
-  if (!has_suspect_blocks_file()) return;
+std::set<uint64_t> StoreInspector::find_lost_offsets() {
+  std::set<uint64_t> lost;
+  if (!has_suspect_blocks_file()) return lost;
   std::vector<std::byte> bytes(block_bytes());
-  const auto is_intact = [&](store::Location location) {
-    const auto encoded = std::span(bytes).first(location.slot.bytes);
-    return read_bytes(location.slot.offset(), encoded) && checksum(encoded) == location.checksum;
-  };
-  const auto is_lost = [&](const store::BlockDelta& delta) { return read_delta(delta).empty(); };
-  std::vector<ExtentId> lost;
   for (const store::BlockTable* table : {&found_->held, &found_->changes.staged}) {
     for (const auto& [extent, blocks] : *table) {
-      if (!std::ranges::all_of(blocks.locations(), is_intact) ||
-          std::ranges::any_of(blocks.deltas(), is_lost)) {
-        lost.push_back(extent);
+      for (const auto& [slot, expected] : blocks.locations()) {
+        const auto encoded = std::span(bytes).first(slot.bytes);
+        if (!read_bytes(slot.offset(), encoded) || checksum(encoded) != expected)
+          lost.insert(slot.offset());
+      }
+      for (const store::BlockDelta& delta : blocks.deltas()) {
+        if (read_delta(delta).empty()) lost.insert(delta.offset());
       }
     }
   }
-  for (const ExtentId extent : lost) {
-    found_->held.erase(extent);
-    std::erase(found_->changes.gained, extent);
-  }
+  return lost;
 }
 
 Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {

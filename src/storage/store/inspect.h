@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -32,10 +33,13 @@ class StoreInspector {
 
   /// A folder that is missing or empty has the id `none`. A worker that was killed may not have
   /// recorded its last commit. So if `ledger_commit` is the commit that it had prepared, that
-  /// commit counts as made. Throws UsageError for an unknown format, or for files that can't be
+  /// commit counts as made. Given any `ledger_commit`, so does a tentative commit, which may show
+  /// that the ledger is old. Throws UsageError for an unknown format, or for files that can't be
   /// read.
   explicit StoreInspector(const std::filesystem::path& folder,
                           std::optional<Stamp> ledger_commit = std::nullopt);
+  /// Lets the prepared epoch count as committed, if it is `commit`.
+  void advance_to(Stamp commit);
   ~StoreInspector();
 
   /// These mean what they do in Store.
@@ -49,8 +53,8 @@ class StoreInspector {
   /// All of the above, and what a prepared epoch would change.
   const store::Replayed& manifest() const { return *found_; }
   /// If the blocks file is short or does not belong to the manifest, this reads all of it, and
-  /// forgets each extent of which it has lost a block.
-  void forget_lost_extents();
+  /// returns the offsets of the blocks and deltas that it has lost, committed or prepared.
+  std::set<uint64_t> find_lost_offsets();
 
   /// Empty if the block is zeros, or its extent not held.
   std::optional<FileRange> place_of(BlockId block) const;

@@ -140,6 +140,17 @@ void ManifestRecorder::record_outcome_soon() {
   outcome_timer_ = loop_.after(kOutcomeDelay, [this] { record_outcome_now(); });
 }
 
+void ManifestRecorder::withhold_outcome() {
+  outcome_ = Outcome::withheld;
+  slots_.withhold_retired();
+}
+
+void ManifestRecorder::release_outcome() {
+  if (!withholds_outcome()) return;
+  record_outcome_soon();
+  slots_.stop_withholding();
+}
+
 void ManifestRecorder::record_outcome_now() {
   if (outcome_ != Outcome::can_wait) return;
   outcome_ = Outcome::wanted;
@@ -149,22 +160,24 @@ void ManifestRecorder::record_outcome_now() {
 Task<> ManifestRecorder::record_outcome_and_wait() {
   record_outcome_now();
   disk_.throw_if_failed();
-  while (outcome_ != Outcome::recorded) {
+  while (outcome_ != Outcome::recorded && !withholds_outcome()) {
     co_await recorded_.wait();
     disk_.throw_if_failed();
   }
 }
 
 Task<> ManifestRecorder::record_commit() {
+  const bool was_tentative = withholds_outcome();
   while (repeated_ != contents_.committed) {
     if (!repeating_) repeating_ = std::make_shared<Job>();
     co_await result_of(repeating_);
   }
-  co_await record_outcome_and_wait();
+  if (!was_tentative) co_await record_outcome_and_wait();
 }
 
 bool ManifestRecorder::wants_checkpoint() const {
-  return !checkpoint_snapshot_ && manifest_.wants_checkpoint(contents_.held.size());
+  return !checkpoint_snapshot_ && !withholds_outcome() &&
+         manifest_.wants_checkpoint(contents_.held.size());
 }
 
 void ManifestRecorder::checkpoint(std::string snapshot) {
@@ -173,8 +186,9 @@ void ManifestRecorder::checkpoint(std::string snapshot) {
   wake();
 }
 
-Task<> ManifestRecorder::checkpoint_and_wait(std::string snapshot) {
+Task<> ManifestRecorder::checkpoint_and_wait(std::string snapshot, std::string prepared_delta) {
   co_await quiesce();
+  checkpoint_delta_ = std::move(prepared_delta);
   const uint64_t snapshot_bytes = snapshot.size();
   checkpoint(std::move(snapshot));
   co_await quiesce();
@@ -208,8 +222,8 @@ Task<> ManifestRecorder::run() {
   is_running_ = true;
   try {
     while (true) {
-      if (named_only_in_spare_ && named_only_in_spare_ != contents_.prepared) {
-        co_await retract_from_spare();
+      if (inherited_commit_ && (!has_recorded_prepared() || checkpoint_snapshot_)) {
+        co_await retract_commit();
       } else if (installing_) {
         co_await finish(*installing_, record_install(*installing_));
         installing_.reset();
@@ -289,8 +303,12 @@ Task<> ManifestRecorder::record_install(const InstallJob& job) {
 }
 
 Task<> ManifestRecorder::record_checkpoint() {
-  const ManifestWriter::Checkpoint now{contents_.id,   contents_.block_bytes, contents_.committed,
-                                       contents_.held, *checkpoint_snapshot_, guard_.label()};
+  ManifestWriter::Checkpoint now{contents_.id,   contents_.block_bytes, contents_.committed,
+                                 contents_.held, *checkpoint_snapshot_, guard_.label()};
+  if (contents_.prepared) {
+    now.prepare = prepare_record(*contents_.prepared, contents_.changes, contents_.held,
+                                 std::exchange(checkpoint_delta_, {}));
+  }
   last_checkpoint_had_room_ = co_await manifest_.write_checkpoint(now);
   if (last_checkpoint_had_room_) outcome_is_recorded();
   checkpoint_snapshot_.reset();
@@ -372,7 +390,9 @@ Task<> ManifestRecorder::repeat_commit() {
   bool has_spare = false;
   if (contents_.id != StoreId::none) has_spare = co_await manifest_.make_room(0);
   const Stamp commit = contents_.committed;
-  if (outcome_ == Outcome::recorded) {
+  if (withholds_outcome()) {
+    co_await record_tentatively(has_spare);
+  } else if (outcome_ == Outcome::recorded) {
     if (has_spare) co_await manifest_.repeat_in_spare(commit);
   } else if (has_spare) {
     record::Record record;
@@ -386,14 +406,21 @@ Task<> ManifestRecorder::repeat_commit() {
   repeated_ = commit;
 }
 
-/// An opening may have undone that commit. If the spare went on naming it, the log would seem to
+Task<> ManifestRecorder::record_tentatively(bool has_spare) {
+  record::Record record;
+  record.mutable_outcome()->set_is_tentative(true);
+  record.set_blocks_label(guard_.label());
+  if (!has_spare) co_return co_await manifest_.append(contents_.committed, record);
+  co_await manifest_.append_and_repeat(contents_.committed, record);
+}
+
+/// An opening may have undone that commit. If a frame went on naming it, the log would seem to
 /// have lost records.
-Task<> ManifestRecorder::retract_from_spare() {
-  const bool is_committed =
-      std::exchange(named_only_in_spare_, std::nullopt) == contents_.committed;
+Task<> ManifestRecorder::retract_commit() {
+  const bool is_committed = std::exchange(inherited_commit_, std::nullopt) == contents_.committed;
   if (is_committed || contents_.id == StoreId::none) co_return;
   const bool has_spare = co_await manifest_.make_room(0);
-  if (has_spare) co_await manifest_.repeat_in_spare(contents_.committed);
+  co_await record_tentatively(has_spare);
 }
 
 Task<> ManifestRecorder::make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve) {

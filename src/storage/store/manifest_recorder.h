@@ -23,8 +23,7 @@ class ManifestRecorder {
     repeated_ = found.committed;
     // Any write to a damaged manifest would cut off what lies past the damage.
     inherits_one_record_ = found.is_named_once && found.damage.empty();
-    if (found.prepared == found.latest_named && found.damage.empty())
-      named_only_in_spare_ = found.prepared;
+    if (found.has_recorded_prepared() && found.damage.empty()) inherited_commit_ = found.prepared;
     return manifest_.resume(found, file_bytes, files);
   }
   FolderGuard& guard() { return guard_; }
@@ -61,6 +60,14 @@ class ManifestRecorder {
   /// Call it when the prepared epoch has been committed or rolled back. The slots that this retired
   /// are freed once a record gives that *outcome*. Usually that record is the next prepare.
   void record_outcome_soon();
+  /// In its place, for a tentative commit: the log gets no outcome, and so no slot is freed, before
+  /// `release_outcome`.
+  void withhold_outcome();
+  void release_outcome();
+  bool withholds_outcome() const { return outcome_ == Outcome::withheld; }
+  bool has_recorded_prepared() const {
+    return inherited_commit_ && inherited_commit_ == contents_.prepared;
+  }
   /// Starts to record a pending outcome, instead of leaving it to the next prepare.
   void record_outcome_now();
   Task<> record_outcome_and_wait();
@@ -77,7 +84,7 @@ class ManifestRecorder {
   /// Works in the background. Does nothing while another checkpoint is under way.
   void checkpoint(std::string snapshot);
   /// Waits for any other checkpoint, and then for this one.
-  Task<> checkpoint_and_wait(std::string snapshot);
+  Task<> checkpoint_and_wait(std::string snapshot, std::string prepared_delta);
 
   /// Waits until nothing is left to record.
   Task<> quiesce();
@@ -109,7 +116,7 @@ class ManifestRecorder {
     Stamp commit;
     std::string delta;
   };
-  enum class Outcome { recorded, can_wait, wanted };
+  enum class Outcome { recorded, withheld, can_wait, wanted };
 
   std::shared_ptr<SealJob> seal_job_of(ExtentId extent) const;
   Task<> result_of(std::shared_ptr<const Job> job);
@@ -127,7 +134,8 @@ class ManifestRecorder {
   Task<> append_with_staged_blocks(record::Record& record);
   Task<> record_outcome();
   Task<> repeat_commit();
-  Task<> retract_from_spare();
+  Task<> record_tentatively(bool has_spare);
+  Task<> retract_commit();
   Task<> make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve);
   Task<> sync_blocks();
   Task<> append(record::Record& record);
@@ -146,12 +154,14 @@ class ManifestRecorder {
   bool has_mended_blocks_ = false;
   bool inherits_one_record_ = false;
   Stamp repeated_;  ///< The last commit that needs no record in the spare file.
-  /// A prepared epoch whose commit an earlier process has recorded only in the spare file.
-  std::optional<Stamp> named_only_in_spare_;
+  /// A prepared epoch whose commit an earlier process has recorded tentatively, or only in the
+  /// spare file.
+  std::optional<Stamp> inherited_commit_;
 
   // The work, in the order in which it is taken up.
   std::shared_ptr<InstallJob> installing_;
   std::optional<std::string> checkpoint_snapshot_;
+  std::string checkpoint_delta_;  ///< That of a prepared epoch, which outlasts the checkpoint.
   std::shared_ptr<Job> repeating_;
   std::shared_ptr<SealJob> sealing_;
   std::shared_ptr<SealJob> next_sealing_;  ///< Gathers seals while the disk is busy.

@@ -191,13 +191,20 @@ Task<bool> ManifestWriter::write_checkpoint(const Checkpoint& checkpoint) {
     if (!co_await reserve_up_to(fresh.end_offset + frame_bytes(part))) co_return false;
     co_await write_frame(fresh, checkpoint.store, checkpoint.commit, part);
   } while (extent != checkpoint.held.end() || !snapshot.empty());
+  fresh.log_offset = fresh.end_offset;
+  if (const std::optional<record::Record>& prepare = checkpoint.prepare) {
+    // One page more, for the outcome.
+    if (!co_await reserve_up_to(fresh.end_offset + frame_bytes(*prepare) + kPageBytes))
+      co_return false;
+    co_await write_frame(fresh, checkpoint.store, checkpoint.commit, *prepare);
+  }
   co_await disk_.sync(fresh.file);
 
-  fresh.log_offset = std::exchange(fresh.end_offset, 0);
+  const uint64_t end_offset = std::exchange(fresh.end_offset, 0);
   const record::Record head = head_of(fresh, checkpoint);
   co_await write_frame(fresh, checkpoint.store, checkpoint.commit, head);
   co_await disk_.sync(fresh.file);
-  fresh.end_offset = fresh.log_offset;
+  fresh.end_offset = end_offset;
   position_ = fresh;
   read_back_from_ = 0;
   store_ = checkpoint.store;
@@ -235,6 +242,9 @@ Task<> ManifestWriter::cut(FileId file, uint64_t bytes) {
 
 Task<> ManifestWriter::write_frame(ManifestPosition& position, StoreId store, Stamp stamp,
                                    const record::Record& record) {
+  // No frame may go on naming a commit that is undone.
+  if (position.ends_tentatively && record.has_outcome()) position.end_offset = position.last_offset;
+  position.ends_tentatively = record.outcome().is_tentative();
   const uint64_t offset = position.end_offset;
   const uint64_t end = offset + frame_bytes(record);
   uint64_t& written = written_bytes_[raw(position.file)];
@@ -324,7 +334,7 @@ Task<bool> ManifestWriter::reserve_up_to(uint64_t offset) {
 /// Allocates room for the whole of the coming log now. The files' size is left alone while it is
 /// roughly right, so that a store in a steady state does not resize them.
 Task<> ManifestWriter::fit_capacity(size_t held_extents) {
-  const uint64_t wanted = round_up_to_page(position_.log_offset + log_allowance_bytes() +
+  const uint64_t wanted = round_up_to_page(position_.end_offset + log_allowance_bytes() +
                                            kNextEpochBytes + drop_reserve_bytes(held_extents));
   if (capacity_bytes_ < wanted - log_allowance_bytes() / 2) {
     co_await grow_to(wanted);

@@ -23,6 +23,8 @@ class ManifestWriter {
     const BlockTable& held;
     std::string_view snapshot;
     uint64_t blocks_label;
+    /// The new log's first record. It takes effect together with the checkpoint.
+    std::optional<record::Record> prepare = std::nullopt;
   };
 
   ManifestWriter(Loop& loop, WatchedDisk& disk, Quota& quota, uint64_t min_log_bytes);

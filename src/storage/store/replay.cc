@@ -124,6 +124,7 @@ class FileReplay {
     const Stamp stamp = frame.label.stamp;
     if (!record || (stamp != store_.committed && stamp != store_.prepared)) return false;
     if (!take_record(stamp, *record)) return false;
+    store_.position.ends_tentatively = record->outcome().is_tentative();
     if (record->blocks_label() != 0) store_.blocks_label = record->blocks_label();
     return true;
   }
@@ -132,7 +133,7 @@ class FileReplay {
     if (record.has_prepare()) return take_prepare(stamp, *record.mutable_prepare());
     if (record.has_seals()) return take_seals(stamp, record.seals());
     if (record.has_heals()) return take_heals(stamp, record.heals());
-    if (record.has_outcome()) move_to(stamp);
+    if (record.has_outcome() && !record.outcome().is_tentative()) move_to(stamp);
     return record.has_outcome();
   }
 

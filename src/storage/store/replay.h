@@ -25,6 +25,8 @@ struct ManifestPosition {
   /// That of the log's next frame. An older reader looks at the head's format, and would take a
   /// frame of a later one for a torn tail. So only a checkpoint raises it.
   uint32_t format_version = kFormatVersion;
+  /// Whether the last frame is a tentative outcome.
+  bool ends_tentatively = false;
 };
 
 /// A store as its manifest describes it. No two of its blocks share a page.
@@ -42,6 +44,9 @@ struct Replayed : Contents {
   bool repeats_commits = false;  ///< As in the head.
   ManifestPosition position;
   uint64_t blocks_label = 0;
+
+  /// Whether a tentative outcome, or the spare file, names the prepared epoch as committed.
+  bool has_recorded_prepared() const { return prepared == latest_named; }
 };
 
 using ManifestBytes = std::array<std::string_view, kManifestFiles>;

@@ -289,6 +289,7 @@ Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer encoded
 
 Task<> ShadowStore::stage(BlockId block, Buffer encoded, uint32_t checksum) {
   EA_CHECK(!is_epoch_ending());
+  confirm_commit();
   ++stages_under_way_;
   const Finally count_out([this] { --stages_under_way_; });
   const uint64_t attempt = attempt_;
@@ -416,7 +417,7 @@ Task<> ShadowStore::close() {
   co_await slots_.quiet();
 }
 
-void ShadowStore::commit() {
+void ShadowStore::commit_tentatively() {
   for (const ExtentId extent : contents_.changes.dropped) corrupt_.erase(extent);
   corrupt_chains_.clear();
   EA_CHECK(contents_.prepared.has_value() && !recorder_.is_preparing());
@@ -431,8 +432,14 @@ void ShadowStore::commit() {
   const uint64_t freed_pages = slots_.retired_pages() - retired_before;
   contents_.committed = *contents_.prepared;
   forget_attempt();
-  recorder_.record_outcome_soon();
+  recorder_.withhold_outcome();
   slots_.after_commit(written_pages, freed_pages);
+}
+
+void ShadowStore::confirm_commit() {
+  if (!recorder_.withholds_outcome()) return;
+  recorder_.release_outcome();
+  epoch_ended_.notify_all();
 }
 
 void ShadowStore::rollback() {
@@ -477,9 +484,9 @@ void ShadowStore::checkpoint(std::string snapshot) {
     recorder_.checkpoint(std::move(snapshot));
 }
 
-Task<> ShadowStore::replace_snapshot(std::string snapshot) {
-  EA_CHECK(contents_.id != StoreId::none && !is_epoch_ending());
-  return recorder_.checkpoint_and_wait(std::move(snapshot));
+Task<> ShadowStore::replace_snapshot(std::string snapshot, std::string prepared_delta) {
+  EA_CHECK(contents_.id != StoreId::none && !recorder_.is_preparing());
+  return recorder_.checkpoint_and_wait(std::move(snapshot), std::move(prepared_delta));
 }
 
 }  // namespace epocharray::store

@@ -22,6 +22,7 @@ class ShadowStore final : public Store {
   uint32_t block_bytes() const override { return contents_.block_bytes; }
   Stamp committed() const override { return contents_.committed; }
   std::optional<Stamp> prepared() const override { return contents_.prepared; }
+  bool has_recorded_prepared() const override { return recorder_.has_recorded_prepared(); }
   std::string damage() const override { return damage_; }
   bool is_suspect() const override { return recorder_.guard().is_suspect(); }
   void clear_suspicion() override { recorder_.guard().clear_suspicion(); }
@@ -58,13 +59,19 @@ class ShadowStore final : public Store {
 
   Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot,
                           KeepOldFiles keep) override;
+  void discard_old_files(const std::string& path) override { disk_.discard(path); }
   Task<> skip_to(Stamp commit, std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
   void stage_restored(ExtentId extent) override;
   Task<> prepare(Prepare prepare) override;
   Task<> confirm_copies() override;
   Task<> quiesce() override { return recorder_.quiesce(); }
-  void commit() override;
+  void commit() override {
+    commit_tentatively();
+    confirm_commit();
+  }
+  void commit_tentatively() override;
+  void confirm_commit() override;
   void adopt_commit() override { recorder_.adopt_commit(); }
   Task<> record_commit() override {
     co_await recorder_.record_commit();
@@ -75,7 +82,7 @@ class ShadowStore final : public Store {
   Task<ManifestCheck> check_manifest_record() override { return recorder_.check_next_record(); }
   bool wants_checkpoint() const override;
   void checkpoint(std::string snapshot) override;
-  Task<> replace_snapshot(std::string snapshot) override;
+  Task<> replace_snapshot(std::string snapshot, std::string prepared_delta) override;
   DiskMeter& disk_meter() override { return disk_.meter(); }
   Task<> write_for_test(uint64_t bytes) override {
     return read_back_.write_and_sync(bytes, block_bytes());

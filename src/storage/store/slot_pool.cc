@@ -84,7 +84,7 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
   bool has_released_gaps = false;
   while (!unused_.best_fit(pages)) {
     disk_.throw_if_failed();
-    if (!retired_.empty()) {
+    if (!retired_.empty() && !withholds_retired_) {
       record_soon_();
     } else if (resizing_ || freed_but_pinned_pages_ > 0) {
       // Either may bring a run that is long enough.
@@ -144,7 +144,13 @@ void SlotPool::retire(Slot slot) {
   retired_pages_ += slot.run().pages;
 }
 
+void SlotPool::stop_withholding() {
+  withholds_retired_ = false;
+  if (!retired_.empty() && pages_to_keep_) record_soon_();
+}
+
 void SlotPool::free_retired() {
+  withholds_retired_ = false;
   for (const Slot slot : std::exchange(retired_, {})) free(slot);
   retired_pages_ = 0;
   start_releasing();
@@ -250,7 +256,7 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
   least_refused_pages_.reset();
   if (excess == 0) return;
   if (retired_.empty()) return start_releasing();
-  record_soon_();
+  if (!withholds_retired_) record_soon_();
 }
 
 Task<> SlotPool::release_unused(uint64_t bytes) {

@@ -113,6 +113,9 @@ class SlotPool {
   void free(Slot slot);
   /// For a slot that a durable record may still name.
   void retire(Slot slot);
+  /// While the retired slots are withheld, nothing asks or waits for them.
+  void withhold_retired() { withholds_retired_ = true; }
+  void stop_withholding();
   size_t retired_count() const { return retired_.size(); }
   uint64_t retired_pages() const { return retired_pages_; }
   /// What the calls of `take` that are still waiting have asked for.
@@ -180,6 +183,7 @@ class SlotPool {
   PageRuns holes_;
   std::vector<Slot> retired_;
   uint64_t retired_pages_ = 0;
+  bool withholds_retired_ = false;
   absl::flat_hash_map<uint32_t, Pin> pins_;  ///< By first page.
   uint64_t freed_but_pinned_pages_ = 0;
   absl::flat_hash_map<uint32_t, bool> frozen_;  ///< By first page: whether it has been freed.

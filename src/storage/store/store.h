@@ -78,6 +78,8 @@ class Store {
   virtual uint32_t block_bytes() const = 0;
   virtual Stamp committed() const = 0;
   virtual std::optional<Stamp> prepared() const = 0;
+  /// Whether an earlier process has recorded `prepared()` as a tentative commit.
+  virtual bool has_recorded_prepared() const = 0;
   virtual std::string damage() const = 0;
   /// Whether `open` found that the blocks file is empty, short, older than the manifest, or another
   /// worker's. The disk must then not count as a copy before every block has been read, and mended
@@ -94,6 +96,8 @@ class Store {
   /// files are erased if `keep` is null.
   virtual Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
                                   std::string snapshot, KeepOldFiles keep) = 0;
+  /// Removes old files that were kept, in the background.
+  virtual void discard_old_files(const std::string& path) = 0;
   /// Durably moves to a later commit that has the same blocks, and forgets what is prepared. Call
   /// `quiesce` first.
   virtual Task<> skip_to(Stamp commit, std::string snapshot) = 0;
@@ -218,6 +222,10 @@ class Store {
   /// has recorded the commit and no read of them is under way. A `stage` that needs those slots
   /// waits for them, rather than fail or grow the file.
   virtual void commit() = 0;
+  /// For a commit that an opening may yet undo. The disk keeps the old versions too, and `open`
+  /// would find the epoch prepared, until `confirm_commit` is called or the next epoch writes.
+  virtual void commit_tentatively() = 0;
+  virtual void confirm_commit() = 0;
   /// Returns once the manifest durably records that the store is at `committed()`. A new commit
   /// is then named in both of its files, so the loss of a last record does not undo it. Without
   /// this call, the next prepare records the commit, or else a separate record a moment later.
@@ -248,8 +256,9 @@ class Store {
   virtual bool wants_checkpoint() const = 0;
   virtual void checkpoint(std::string snapshot) = 0;
   /// A checkpoint that must be made, because the metadata has changed without a commit. Returns
-  /// once it is durable. Nothing may be prepared.
-  virtual Task<> replace_snapshot(std::string snapshot) = 0;
+  /// once it is durable. A prepared epoch stays so, with `prepared_delta`, but is no longer
+  /// recorded as a tentative commit.
+  virtual Task<> replace_snapshot(std::string snapshot, std::string prepared_delta) = 0;
 
   /// Finishes the work in the background, so that the files show the last commit and have given
   /// back their space. Destroying a store without this is as safe as a crash.

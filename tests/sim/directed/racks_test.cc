@@ -49,6 +49,19 @@ TEST(Racks, ASyncThatHasReturnedSurvivesTheLedgerAndAnyRack) {
   });
 }
 
+TEST(Racks, NothingIsCommittedInOneOfTwoWhileTheOtherIsBrieflyAway) {
+  with_many_seeds(std::vector(5, 1), [](const Scenario& scenario) {
+    Script script(with_racks(scenario, "aaabb"),
+                  {create_and_fill, computing_for(1s), rewrite, read_all});
+    script.run_until([&] { return script.attempts[{"m4/0", 1}] == 1; });
+    for (const size_t away : {3, 4})
+      script.faults.pause(script.machine(away).nodes, 8 * script.timeout());
+    script.cluster.world.run_for(8 * script.timeout());
+    EXPECT_EQ(script.cluster.oracle.last_commit().stamp.epoch, Epoch{1});
+    return script.finish();
+  });
+}
+
 TEST(Racks, AStoreThatGetsThemLaterHasItsCopiesMoved) {
   with_many_seeds(std::vector(6, 1), [](const Scenario& scenario) {
     Script script(with_racks(scenario, ""),

@@ -164,6 +164,31 @@ TEST(ReopenPlan, SoIsOneThatWasNotUnderWayAtTheReopening) {
   EXPECT_EQ(why_not_replaceable({}, missed, reopened_from(disk("c", 9, on_request))), "");
 }
 
+TEST(ReopenPlan, AnUndoneCommitThatOnlyOneRackHasRecordedWasNotSaved) {
+  const auto with_racks = [](std::string_view racks) {
+    std::vector disks{disk("0", 4), disk("1", 4), disk("2", 4)};
+    for (DiskSummary& each : disks) {
+      each.mutable_ledger()->set_own_machine(each.name());
+      for (size_t index = 0; index < racks.size(); ++index) {
+        wire::Machine& machine = *each.mutable_ledger()->add_machines();
+        machine.set_name(std::to_string(index));
+        machine.set_rack(std::string(1, racks[index]));
+      }
+    }
+    disks.push_back(disk("3", 9, reopened_from(disk("3", 3))));
+    return disks;
+  };
+  EXPECT_THAT(plan(with_racks("aaabc")).stale_disks, ElementsAre("0", "1", "2"));
+  // These are no quorum either, but the rest of one may be silent.
+  EXPECT_THAT([&] { plan(with_racks("aabbcc")); }, is_refused_as("2 has saved epoch 4"));
+  // Of two racks, one can save a commit alone.
+  EXPECT_THAT([&] { plan(with_racks("aaabb")); }, is_refused_as("1 has saved epoch 4"));
+
+  std::vector brief = with_racks("aaabc");
+  brief[0] = in_brief(brief[0]);
+  EXPECT_THROW(plan(brief), NeedsWholeSummary);
+}
+
 TEST(ReopenPlan, AbandonedReopeningsNeverOutrankOneThatHasCommitted) {
   DiskSummary abandoned = disk("a", 4);
   for (int times = 0; times < 3; ++times) abandoned = disk("a", 4, reopened_from(abandoned));

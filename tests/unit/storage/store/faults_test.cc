@@ -307,7 +307,7 @@ TEST_F(StoreFaults, AnotherWriterThatChangesNothingDoesNoHarm) {
 
 // As in seeds 2108489 and 2188165. A refill begins the heads' sequence numbers again.
 TEST_F(StoreFaults, AnOldSpareManifestIsFoundAndDoesNotOutrankTheLiveOne) {
-  wait(store->replace_snapshot("in manifest.1"));
+  wait(store->replace_snapshot("in manifest.1", ""));
   commit_numbered(2);
   const sim::SimDisk old = disk;
   wait(store->install_snapshot(kTestStore, kTestBlockBytes, store->committed(), "refilled",
@@ -322,7 +322,7 @@ TEST_F(StoreFaults, AnOldSpareManifestIsFoundAndDoesNotOutrankTheLiveOne) {
 
 TEST_F(StoreFaults, ABlankedHeadIsDamageIfItsFileTellsOfLaterCommits) {
   commit_numbered(1);
-  wait(store->replace_snapshot("in manifest.1"));
+  wait(store->replace_snapshot("in manifest.1", ""));
   commit_numbered(2);
   disk.punch_hole("manifest.1", 0, kPageBytes);
   restart();
@@ -393,7 +393,7 @@ TEST_F(StoreFaults, NoFlippedBitTurnsARollbackIntoACommit) {
 
 TEST_F(StoreFaults, AStoreOpensWithoutItsSpareManifestButNotWithoutTheOneInUse) {
   commit_numbered(1);
-  wait(store->replace_snapshot("in manifest.1"));
+  wait(store->replace_snapshot("in manifest.1", ""));
   commit_numbered(1);
   wait(store->record_commit());
   disk.faults.unreadable_file = "manifest.1";
@@ -406,7 +406,7 @@ TEST_F(StoreFaults, AStoreOpensWithoutItsSpareManifestButNotWithoutTheOneInUse) 
 // As ac2ff59 left it: nothing in manifest.0 tells that manifest.1 has taken over.
 TEST_F(StoreFaults, AnOlderVersionsSpareIsNotTakenForAnUnreadableManifestInUse) {
   commit_numbered(1);
-  wait(store->replace_snapshot("in manifest.1"));
+  wait(store->replace_snapshot("in manifest.1", ""));
   commit_numbered(2);
   const std::string spare(disk.contents("manifest.0"));
   const Frame frame = decode_frame(spare, 0).value();

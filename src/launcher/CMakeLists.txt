@@ -3,7 +3,7 @@ ea_library(launcher_link
   SOURCES link/checked_json.cc link/command.cc link/folder_checks.cc link/host_resources.cc
           link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/starts.cc
           link/checkpoint_requests.cc link/lease_holder.cc link/rollback_mark.cc link/store_folder.cc
-          link/drain_request.cc
+          link/drain_request.cc link/linked_folders.cc
   DEPENDS ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch

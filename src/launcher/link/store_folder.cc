@@ -16,6 +16,7 @@
 #include "launcher/link/checked_json.h"
 #include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
+#include "launcher/link/linked_folders.h"
 #include "launcher/link/secret.h"
 #include "monitoring/status/status.h"
 #include "storage/store/files.h"
@@ -190,19 +191,43 @@ bool is_a_hosts_part(const fs::path& folder) {
   if (!fs::exists(folder / kShapeFile, unreadable)) return false;
   if (fs::is_directory(ledger_folder_of(folder) / "record", unreadable) ||
       !numbered_folders(folder, "machine-").empty()) {
-    return std::ranges::any_of(numbered_folders(folder, "worker-"),
-                               [](const auto& each) { return has_written_files(each.second); });
+    return has_workers_data(folder);
   }
   return fs::exists(folder / "worker-0", unreadable) ||
          fs::exists(folder / "ledger.json", unreadable);
 }
 
+bool was_written_since(const fs::path& data_folder, fs::file_time_type time) {
+  return std::ranges::any_of(store::kFileNames, [&](const char* name) {
+    std::error_code not_there;
+    return fs::last_write_time(data_folder / name, not_there) >= time;
+  });
+}
+
 }  // namespace
 
-StoreFolder::StoreFolder(const fs::path& path)
-    : temporary_(path.empty()), path_(temporary_ ? make_temporary_folder() : prepare_folder(path)) {
+StoreFolder::StoreFolder(const fs::path& dir, const std::string& host)
+    : temporary_(dir.empty()),
+      path_(temporary_ ? make_temporary_folder() : prepare_folder(host.empty() ? dir : dir / host)),
+      dir_(temporary_ ? path_ : fs::canonical(dir)),
+      host_(temporary_ ? "" : host) {
   lock(std::chrono::seconds(5));
+  std::vector<fs::path> linked = workers_folders();
+  std::erase_if(linked, [this](const fs::path& worker) { return !is_linked(dir_, worker); });
+  for (const fs::path& worker : linked) check_belongs_to(dir_, worker);
+  for (const fs::path& worker : linked) note_belongs_to(dir_, worker);
   reserve_.emplace(path_);
+}
+
+std::vector<fs::path> StoreFolder::workers_folders() const {
+  std::vector<fs::path> parents{host_}, found;
+  for (const auto& [number, machine] : numbered_folders(path_, "machine-"))
+    parents.push_back(host_ / machine.filename());
+  for (const fs::path& parent : parents) {
+    for (const auto& [number, worker] : numbered_folders(dir_ / parent, "worker-"))
+      found.push_back(parent / worker.filename());
+  }
+  return found;
 }
 
 void StoreFolder::lock(std::chrono::seconds timeout) const {
@@ -242,6 +267,14 @@ void StoreFolder::restore_own_files() const {
 StoreFolder::~StoreFolder() {
   std::error_code ignored;
   if (temporary_) fs::remove_all(path_, ignored);
+  try {
+    // Any of them may be moved to another disk, and linked, before the next job.
+    for (const fs::path& worker : workers_folders()) {
+      if (was_written_since(dir_ / worker, opened_at_)) note_belongs_to(dir_, worker);
+    }
+  } catch (const std::system_error&) {
+    // The disk has failed, which the workers have reported.
+  }
 }
 
 uint32_t StoreFolder::place() const {
@@ -331,8 +364,7 @@ void check_is_for_one_host(const fs::path& folder) {
                     "`epocharray run --hosts` as its program, or choose another --dir",
                     folder.string()));
   }
-  for (const auto& [worker, data] : numbered_folders(folder, "worker-")) {
-    if (!has_written_files(data)) continue;
+  if (has_workers_data(folder)) {
     throw UsageError(fmt::format("{} is one machine's part of a store. Give the folder above it",
                                  folder.string()));
   }
@@ -344,6 +376,11 @@ bool has_written_files(const fs::path& data_folder) {
     const uintmax_t bytes = fs::file_size(data_folder / name, error);
     return error ? error != std::errc::no_such_file_or_directory : bytes > 0;
   });
+}
+
+bool has_workers_data(const fs::path& folder) {
+  return std::ranges::any_of(numbered_folders(folder, "worker-"),
+                             [](const auto& each) { return has_written_files(each.second); });
 }
 
 void check_has_no_blocks(const Settings& worker, std::string_view store) {

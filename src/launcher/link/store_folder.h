@@ -23,8 +23,9 @@ class StoreFolder {
  public:
   /// Makes it if need be. An empty path gives a temporary folder, which is removed in the end.
   /// Throws UsageError if other users could change it, if it has files of the user's that are named
-  /// like a store's, or if it is in use, and still is five seconds later.
-  explicit StoreFolder(const std::filesystem::path& path);
+  /// like a store's, if it is in use, and still is five seconds later, or if it links to another
+  /// store's data. With a `host`, it is that host's folder in `dir`.
+  explicit StoreFolder(const std::filesystem::path& dir, const std::string& host = "");
   StoreFolder(const StoreFolder&) = delete;
   StoreFolder& operator=(const StoreFolder&) = delete;
   ~StoreFolder();
@@ -53,9 +54,14 @@ class StoreFolder {
 
  private:
   void lock(std::chrono::seconds timeout) const;
+  /// Those that exist, relative to `dir_`.
+  std::vector<std::filesystem::path> workers_folders() const;
 
   bool temporary_;
   std::filesystem::path path_;
+  std::filesystem::path dir_;  ///< Canonical, as `path_` is.
+  std::string host_;
+  std::filesystem::file_time_type opened_at_ = std::filesystem::file_time_type::clock::now();
   /// Both the folder and a file in it are locked. Cleaning scripts remove old files, and not every
   /// file system can lock a folder.
   mutable Descriptor folder_lock_;
@@ -91,6 +97,8 @@ void check_is_for_one_host(const std::filesystem::path& folder);
 
 /// Whether a worker has written anything in its folder, be it readable or not.
 bool has_written_files(const std::filesystem::path& data_folder);
+/// The same for any worker's folder directly in that of a host or a machine.
+bool has_workers_data(const std::filesystem::path& folder);
 
 /// For a store that has neither a ledger nor a manifest, and so looks new. Throws UsageError if the
 /// worker has blocks all the same. `store` is the store's folder, as the message should spell it.

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/set_aside.h"
 #include "commands.h"
 #include "epocharray/errors.hpp"
 #include "launcher/hosts/host_list.h"
@@ -17,17 +18,34 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kExamples =
-    R"(Run it on each host that is to leave, while the job runs. It exits with 0 once the host can be
-switched off and wiped. That takes the job's next two commits, and aborts no epoch.
+    R"(Run it on each host that is to leave, while the job runs. It exits with 0 once the store needs
+nothing more of that host, and names the host's folder in --dir, which can then be removed.
+That takes the job's next two commits, and aborts no epoch.
 The host then joins a job of this store only with `epocharray run --rejoin`.
 
 Example:
-  epocharray drain --dir /scratch/store && rm -r /scratch/store)";
+  epocharray drain --dir /scratch/store)";
 
 struct Options {
   std::string folder;
   std::string host;
 };
+
+/// A host that has had several names has a folder for each. This returns the one that a launcher is
+/// using, or else one that has copies, before one that was merely left behind.
+std::string choose_own_folder(const fs::path& store, const std::vector<std::string>& hosts) {
+  const auto weight = [&](const std::string& host) {
+    const fs::path folder = store / host;
+    return std::pair(is_in_use(folder),
+                     has_workers_data(folder) && !DrainRequest(folder).is_granted());
+  };
+  const std::string named = find_own_host(hosts);
+  std::vector<std::string> rivals;
+  std::ranges::copy_if(hosts, std::back_inserter(rivals), [&](const std::string& host) {
+    return weight(host) > weight(named) && has_local_address(host);
+  });
+  return rivals.empty() ? named : find_own_host(rivals);
+}
 
 /// --dir has a folder for each host, if the hosts share it.
 fs::path find_host_folder(const Options& options) {
@@ -48,11 +66,21 @@ fs::path find_host_folder(const Options& options) {
                                  options.host.empty() ? "a host" : options.host));
   }
   try {
-    return store / (hosts.size() == 1 ? hosts.front() : find_own_host(hosts));
+    return store / (hosts.size() == 1 ? hosts.front() : choose_own_folder(store, hosts));
   } catch (const UsageError&) {
     throw UsageError(options.folder +
                      " has the folders of several hosts: name this one with --host");
   }
+}
+
+/// The rest of --dir may be the user's, or other hosts'.
+std::string describe_outcome(const fs::path& folder) {
+  std::string text =
+      fmt::format("{} is drained: it can be switched off, and the store needs nothing in {}",
+                  folder.filename().string(), folder.string());
+  for (const SetAsideFolder& each : find_set_aside(folder))
+    text += fmt::format("\n{} was set aside earlier, and the drain has not copied it", each.path);
+  return text;
 }
 
 int drain(const Options& options) {
@@ -77,7 +105,7 @@ int drain(const Options& options) {
     if (!is_open && !request.is_granted()) request.post();
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  report_result(fmt::format("{} is drained: it can be switched off and wiped", host));
+  report_result(describe_outcome(folder));
   return 0;
 }
 

@@ -98,6 +98,9 @@ class Hosts:
         listing = subprocess.check_output(["ip", "netns", "pids", self.namespace(host)], text=True)
         return [pid for pid in map(int, listing.split()) if not program or program_of(pid) == program]
 
+    def has_launcher(self, host):
+        return bool(subprocess.check_output([*self.wrapper(host), "ss", "-Hlt", "sport", "14700"]))
+
     def signal(self, host, number):
         """To everything on the host: SIGSTOP is a pause."""
         for pid in self.pids(host):

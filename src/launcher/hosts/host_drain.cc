@@ -63,11 +63,18 @@ Task<bool> HostDrain::while_ledger_lasts(Task<> task) {
 }
 
 Task<> HostDrain::rejoin() {
-  for (bool is_done = false; !is_done && !request_.is_open();) {
-    co_await agent_.wait_until_ready();
-    Link link(loop_, settings_());
-    is_done = co_await while_ledger_lasts(end_own_drain(link.ledger(), link.host()));
-  }
+  for (bool is_done = false; !is_done && !request_.is_open();)
+    is_done = co_await try_to_end_drain();
+}
+
+Task<> HostDrain::disown_drain() {
+  for (bool is_done = false; !is_done;) is_done = co_await try_to_end_drain();
+}
+
+Task<bool> HostDrain::try_to_end_drain() {
+  co_await agent_.wait_until_ready();
+  Link link(loop_, settings_());
+  co_return co_await while_ledger_lasts(end_own_drain(link.ledger(), link.host()));
 }
 
 /// A new ledger knows of no drain that was under way, so a request stays open until it is answered.

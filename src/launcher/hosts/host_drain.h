@@ -18,6 +18,9 @@ class HostDrain {
   /// For --rejoin, before the workers start: lets this host into the job, if it was drained.
   /// Call it for each new ledger, since the disks may not know yet. A later request overrides it.
   Task<> rejoin();
+  /// The same for a host that has got a new name, which may be that of a drained machine. No
+  /// request overrides it, since that drain has moved none of this host's copies.
+  Task<> disown_drain();
   /// From now on, acts on the requests of `epocharray drain`.
   void serve_requests() { scope_.spawn(serve_forever()); }
   /// For when the workers of a drained host have ended. Returns once nothing needs the host, and
@@ -29,7 +32,8 @@ class HostDrain {
 
   Task<> serve_forever();
   Task<> drain(Link& link);
-  /// Returns false if the ledger is lost first.
+  /// These return false if the ledger is lost first.
+  Task<bool> try_to_end_drain();
   Task<bool> while_ledger_lasts(Task<> task);
 
   RealLoop& loop_;

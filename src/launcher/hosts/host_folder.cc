@@ -14,7 +14,7 @@
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
 #include "platform/disk/data_folder.h"
-#include "recovery/reopen/reopen.h"
+#include "recovery/reopen/opening.h"
 #include "storage/store/files.h"
 
 namespace epocharray {
@@ -97,6 +97,8 @@ wire::Offer HostFolder::examine_disks() {
   }
   for (HeldMark& mark : position_marks_)
     mark.set(is_marked() ? mark.read().value_or(DiskPosition()) : DiskPosition());
+  offer.set_host(workers_.front().machine);
+  was_renamed_ = is_renamed(offer);
   offer.set_is_marked(is_marked());
   offer.set_folder_place(workers_.front().folder_place);
   offer.set_rack(workers_.front().rack);
@@ -163,8 +165,7 @@ Task<> HostFolder::keep_marking() {
 void take_folder_of_former_name(const fs::path& dir, const HostList& hosts, bool is_shared) {
   const auto has_data = [](const fs::path& part) {
     // Another user's folder, such as lost+found at the top of a disk, can't be looked into.
-    return access(part.c_str(), X_OK) == 0 && fs::is_directory(part) &&
-           has_written_files(part / "worker-0");
+    return access(part.c_str(), X_OK) == 0 && fs::is_directory(part) && has_workers_data(part);
   };
   std::set<fs::path> parts;
   std::error_code not_there;

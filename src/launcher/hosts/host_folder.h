@@ -40,6 +40,8 @@ class HostFolder {
   /// Writes ledger.json again if someone has removed or emptied it.
   void restore();
   wire::Offer examine_disks();
+  /// As in recovery/reopen/opening.h, when the disks were last examined.
+  bool was_renamed() const { return was_renamed_; }
 
   /// As in Settings.
   bool is_marked() const { return !marking_.empty(); }
@@ -62,6 +64,7 @@ class HostFolder {
   const std::filesystem::path path_;
   const std::vector<Settings>& workers_;
   HostRecord record_;
+  bool was_renamed_ = false;
   RollbackMark mark_;
   std::vector<HeldMark> position_marks_;  ///< By worker.
   Scope marking_;

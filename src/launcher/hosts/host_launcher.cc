@@ -191,7 +191,6 @@ class HostLauncher final : LedgerAgent::Workers {
   Task<> run() {
     if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
     co_await wait_for_ledger();
-    if (options_.rejoins) co_await drain_.rejoin();
     drain_.serve_requests();
     for (const fs::path folder : agent_.folders_of_hosts()) {
       if (!folder.empty()) recall_starts(folder / first_worker_.host, first_worker_);
@@ -235,7 +234,13 @@ class HostLauncher final : LedgerAgent::Workers {
   }
 
   Task<> wait_for_ledger() {
-    return agent_.wait_until_ready([this] { return other_hosts_.is_worth_waiting(); });
+    const std::function<Task<bool>()> is_worth_waiting = [this] {
+      return other_hosts_.is_worth_waiting();
+    };
+    co_await agent_.wait_until_ready(is_worth_waiting);
+    // An opening that had this host's offer has done so already.
+    if (folder_.was_renamed() && !agent_.remembers_opening()) co_await drain_.disown_drain();
+    if (options_.rejoins) co_await drain_.rejoin();
   }
 
   bool are_running() const override { return supervisor_.is_in_working_generation(); }
@@ -254,7 +259,6 @@ class HostLauncher final : LedgerAgent::Workers {
   Task<> resume_with_new_ledger() {
     try {
       co_await wait_for_ledger();
-      if (options_.rejoins) co_await drain_.rejoin();
       supervisor_.resume();
     } catch (const std::exception& error) {
       supervisor_.give_up(error.what());
@@ -478,6 +482,7 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
   noting_refusal(options, folder.path(), [&] {
     if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
     if (hosts.hosts != std::vector{hosts.self}) check_is_on_a_volume(folder.path());
+    if (!options.worker.shared_disk && !options.folder.empty()) revoke_grants_in(options.folder);
     workers = lay_out_host(folder, hosts, options);
     if (!options.folder.empty())
       has_run_succeeded = note_start(folder.path(), options.program, workers);
@@ -528,7 +533,7 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   }
   // A folder for each host, in case --dir is on a file system that they share.
   if (!options.folder.empty()) take_folder_of_former_name(options.folder, hosts, site.shared_disk);
-  const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
+  const StoreFolder folder(options.folder, hosts.self);
   std::vector<Settings> workers;
   return conclude(run_in(folder, hosts, options, workers));
 }

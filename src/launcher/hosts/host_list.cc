@@ -93,6 +93,8 @@ std::string hosts_from_pmix() {
   return hosts;
 }
 
+}  // namespace
+
 bool has_local_address(const std::string& host) {
   boost::asio::io_context context;
   boost::system::error_code error;
@@ -104,8 +106,6 @@ bool has_local_address(const std::string& host) {
   }
   return false;
 }
-
-}  // namespace
 
 size_t HostList::order() const { return std::ranges::find(hosts, self) - hosts.begin(); }
 

@@ -38,6 +38,9 @@ std::vector<std::string> hosts_from_scheduler();
 /// The switch or block above this node in Slurm's topology. Empty if there is none.
 std::string rack_from_scheduler();
 
+/// Whether the name stands for an address of this host.
+bool has_local_address(const std::string& host);
+
 /// The one of `hosts` that is this host, by name or else by address. Throws UsageError.
 std::string find_own_host(const std::vector<std::string>& hosts);
 

@@ -16,10 +16,10 @@ namespace epocharray {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
                                    has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, rack, launcher, job, order, state, store,
-                                   binding, member, offer_id, offer, listed, empty_since, proposal,
-                                   promised, obstacle, has_failed, busy, is_at_work, lacks_ledger,
-                                   generation, epoch, is_welcome, job_is_over, is_leaving, age_ms,
-                                   workers_age_ms)
+                                   binding, member, offer_id, offer, listed, callers, empty_since,
+                                   proposal, promised, obstacle, has_failed, busy, is_at_work,
+                                   lacks_ledger, generation, epoch, is_welcome, job_is_over,
+                                   is_leaving, age_ms, workers_age_ms)
 
 namespace {
 
@@ -45,8 +45,11 @@ Tls tls_for_etcd(const Settings& settings) {
 }
 
 std::string path_of(const LedgerEnv::PollOptions& poll) {
-  Json json{
-      {"with_offer", poll.with_offer}, {"with_list", poll.with_list}, {"proposer", poll.proposer}};
+  Json json{{"with_offer", poll.with_offer},
+            {"with_list", poll.with_list},
+            {"proposer", poll.proposer},
+            {"caller", poll.caller},
+            {"callers_store", poll.callers_store}};
   if (poll.whole_disk) json["whole_disk"] = *poll.whole_disk;
   return std::string(kPollPath) + etcd::encode(json.dump());
 }
@@ -58,7 +61,9 @@ LedgerEnv::PollOptions parse_poll(std::string_view path) {
   const Json json = Json::parse(etcd::decode(path.substr(kPollPath.size())));
   LedgerEnv::PollOptions poll{.with_offer = json.at("with_offer"),
                               .with_list = json.at("with_list"),
-                              .proposer = json.at("proposer")};
+                              .proposer = json.at("proposer"),
+                              .caller = json.value("caller", ""),
+                              .callers_store = json.value("callers_store", uint64_t{0})};
   if (json.contains("whole_disk")) poll.whole_disk = json["whole_disk"].get<size_t>();
   return poll;
 }

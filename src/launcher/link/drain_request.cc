@@ -47,4 +47,11 @@ void DrainRequest::forget() const {
   if (fs::remove(folder_ / kGrantFile)) sync_folder(folder_);
 }
 
+void revoke_grants_in(const fs::path& dir) {
+  std::error_code unreadable;
+  for (const fs::path& folder : fs::directory_iterator(dir, unreadable)) {
+    if (fs::exists(folder / kGrantFile, unreadable)) DrainRequest(folder).forget();
+  }
+}
+
 }  // namespace epocharray

@@ -31,4 +31,8 @@ class DrainRequest {
   std::filesystem::path folder_;
 };
 
+/// For a launcher that starts on a disk of its own. The folders that its host has left in that
+/// --dir under other names must no longer say that the host may be wiped.
+void revoke_grants_in(const std::filesystem::path& dir);
+
 }  // namespace epocharray

@@ -24,6 +24,10 @@ constexpr Duration kGrace = 10s;
 constexpr Duration kTurnToOpen = 2s;
 /// The controller asks the hosts that could take a member more often than this.
 constexpr Duration kTimeToBeHeard = 400ms;
+/// How often an added host calls while it misses the listed hosts, and how long those wait for
+/// that.
+constexpr Duration kCallPeriod = 100ms;
+constexpr Duration kTimeToBeCalled = 4 * kCallPeriod;
 /// The first hosts of the list are the *seeds*, and poll each other. Every other host polls one
 /// seed and a few neighbours, because polls between all pairs would swamp a job of hundreds of
 /// hosts.
@@ -88,6 +92,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
       changed_(loop) {
   opener_.make_offer();
   scope_.spawn(consult_peers_forever());
+  if (self_.order == options_.hosts.size()) scope_.spawn(call_listed_hosts_forever());
 }
 
 Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waiting) {
@@ -127,7 +132,11 @@ LauncherStatus LedgerAgent::answer(const LedgerEnv::PollOptions& poll) {
     if (std::exchange(proposer_, poll.proposer) != poll.proposer) taking_part_.clear();
     if (taking_part_.empty()) taking_part_.spawn(take_part_in_opening());
   }
+  if (!poll.caller.empty() && poll.caller != self_.host &&
+      std::ranges::count(options_.hosts, poll.caller) == 0)
+    callers_.note(poll.caller, poll.callers_store, loop_.now());
   LauncherStatus status = self_;
+  if (self_.offer_id != 0) status.callers = callers_.stores(loop_.now());
   status.age_ms = age() / 1ms;
   if (member_) status.member = member_->state();
   if (poll.with_offer && self_.offer_id != 0) status.offer = opener_.offer(poll.whole_disk);
@@ -175,13 +184,28 @@ Task<> LedgerAgent::consult_peers_forever() {
   }
 }
 
+/// Listed hosts that come back empty or old would not ask for this one. Without their disks' word
+/// they open nothing until all of them answer, so it is enough to call the first few.
+Task<> LedgerAgent::call_listed_hosts_forever() {
+  std::vector<std::string> hosts = options_.hosts;
+  hosts.resize(std::min(hosts.size(), kNeighbours));
+  for (Duration pause = kCallPeriod;;) {
+    co_await sleep(loop_, pause);
+    if (self_.has_failed || workers_.is_job_over()) co_return;
+    const LedgerEnv::PollOptions options = as_caller();
+    const Answers answers = co_await env_.poll(hosts, options);
+    const bool is_known = std::ranges::count(answers, self_.store, &LauncherStatus::store) >= 2;
+    pause = is_known ? kIdlePoll : kCallPeriod;
+  }
+}
+
 Task<LedgerAgent::Answers> LedgerAgent::ask(std::vector<std::string> hosts) {
   std::ranges::sort(hosts);
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   const Duration asked_at = age();
   // If hundreds of hosts gave up their handshakes and began again, that would only add to the
   // seeds' load.
-  LedgerEnv::PollOptions options;
+  LedgerEnv::PollOptions options = as_caller();
   if (self_.order >= kSeedHosts) options.timeout = kSlowestPoll;
   Answers answers = co_await env_.poll(hosts, options);
   some_were_silent_ = answers.size() < hosts.size();
@@ -329,6 +353,9 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   hosts.push_back(options_.self);
   Answers offering = co_await ask(hosts);
   if (store == 0) store = peers_.best_known_store();
+  const std::vector<std::string> callers = co_await ask_callers(store, offering);
+  std::ranges::copy(callers, std::back_inserter(hosts));
+  if (store == 0) store = peers_.best_known_store();
   if (self_.offer_id == 0 || is_held_by_another_store(store)) co_return;
   if (std::ranges::any_of(offering, is_opening)) co_return able_since_.reset();
   const LauncherStatus* at_work = with_newest_ledger(offering, store);
@@ -342,6 +369,7 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   std::set<std::string> others(hosts.begin(), hosts.end());
   for (const LauncherStatus& each : offering) others.erase(each.host);
   const OpeningTerms terms{.listed = options_.hosts,
+                           .callers = callers,
                            .silent_are_empty = options_.may_be_new && age() >= kGrace &&
                                                peers_.sign_of_a_store(others).empty(),
                            .unlisted_are_gone = options_.rebuild};
@@ -349,16 +377,7 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   try {
     plan = co_await opener_.plan(offering, terms);
   } catch (const Error& refusal) {
-    OpeningPlan refused;
-    for (const std::string& host : options_.hosts) {
-      if (others.contains(host)) refused.silent.insert(host);
-    }
-    // What a rebuild lacks may be on the listed hosts that are silent.
-    self_.obstacle =
-        options_.rebuild && !refused.silent.empty()
-            ? describe(refused)
-            : fmt::format("the store is not opened, and nothing was changed: {}", refusal.what());
-    if (options_.rebuild && refused.silent.empty()) fail(self_.obstacle);
+    explain_refusal(refusal, others);
   }
   if (!plan || self_.offer_id == 0) co_return;
   const size_t missed = missed_hosts_.size();
@@ -368,12 +387,47 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
     co_await open(*plan);
 }
 
+/// Returns the hosts of `store`, or of any if that is 0, which have called those that gave the
+/// `answers`. It adds their own answers.
+Task<std::vector<std::string>> LedgerAgent::ask_callers(uint64_t store, Answers& answers) {
+  std::set<std::string> unasked;
+  for (const LauncherStatus& answer : answers) {
+    for (const auto& [host, its_store] : answer.callers) {
+      if ((store == 0 || its_store == store) && find_host(answers, host) == nullptr)
+        unasked.insert(host);
+    }
+  }
+  std::vector<std::string> callers(unasked.begin(), unasked.end());
+  if (callers.empty()) co_return callers;
+  Answers more = co_await ask(callers);
+  std::ranges::move(more, std::back_inserter(answers));
+  std::erase_if(callers,
+                [this](const std::string& host) { return peers_.is_of_another_job(host); });
+  co_return callers;
+}
+
+void LedgerAgent::explain_refusal(const Error& refusal,
+                                  const std::set<std::string>& without_offer) {
+  OpeningPlan refused;
+  for (const std::string& host : options_.hosts) {
+    if (without_offer.contains(host)) refused.silent.insert(host);
+  }
+  // What a rebuild lacks may be on the listed hosts that are silent.
+  self_.obstacle =
+      options_.rebuild && !refused.silent.empty()
+          ? describe(refused)
+          : fmt::format("the store is not opened, and nothing was changed: {}", refusal.what());
+  if (options_.rebuild && refused.silent.empty()) fail(self_.obstacle);
+}
+
 /// A host that is merely late would cost the job a wait for its leases, or all of its ledger.
 bool LedgerAgent::is_due(const OpeningPlan& plan, const Answers& offering) {
   const Time now = loop_.now();
   if (!plan.record) able_since_.reset();
   if (!plan.record) return false;
   if (!able_since_) able_since_ = now;
+  // Of two witnesses, one knows of the added hosts. Otherwise those get the time to call.
+  if (plan.record->commit_machines_size() < 2 && age() < kTimeToBeCalled) return false;
   const bool may_be_alive = heard_of_.ledger != 0 && heard_of_.ledger != left_ledger_;
   const Duration patience = may_be_alive ? kGrace : std::min(options_.failure_timeout, kGrace);
   const auto earlier = std::ranges::count_if(offering, [this](const LauncherStatus& other) {

@@ -3,6 +3,8 @@
 // runs it against a model of etcd.
 #pragma once
 
+#include "epocharray/errors.hpp"
+#include "ledger/agent/callers.h"
 #include "ledger/agent/opener.h"
 #include "ledger/agent/own_member.h"
 #include "ledger/agent/peer_table.h"
@@ -86,6 +88,10 @@ class LedgerAgent {
 
   // Asking other launchers.
   Task<> consult_peers_forever();
+  Task<> call_listed_hosts_forever();
+  LedgerEnv::PollOptions as_caller() const {
+    return {.caller = self_.host, .callers_store = self_.store};
+  }
   Task<Answers> ask(std::vector<std::string> hosts);
   std::vector<std::string> a_few_hosts();
   bool is_held_by_another_store(uint64_t store);
@@ -99,6 +105,8 @@ class LedgerAgent {
   void look_for_ledger(const Answers& answers, uint64_t store);
   bool should_coordinate(const Answers& answers) const;
   Task<> coordinate(uint64_t store);
+  Task<std::vector<std::string>> ask_callers(uint64_t store, Answers& answers);
+  void explain_refusal(const Error& refusal, const std::set<std::string>& without_offer);
   bool is_due(const OpeningPlan& plan, const Answers& offering);
   std::string describe(const OpeningPlan& refused) const;
   Task<> open(OpeningPlan plan);
@@ -136,6 +144,7 @@ class LedgerAgent {
   LauncherStatus self_;
   HostRecord record_;
   PeerTable peers_;
+  Callers callers_;
   bool some_were_silent_ = false;
   /// How far it has gone through the list of hosts, and at what age it may go on.
   size_t hosts_swept_ = 0;

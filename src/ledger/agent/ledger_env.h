@@ -89,6 +89,8 @@ struct LauncherStatus {
   /// That offer and its --hosts, if it was asked for them.
   wire::Offer offer;
   std::vector<std::string> listed;
+  /// While it makes an offer: the store of each unlisted host that has called it (callers.h).
+  std::map<std::string, uint64_t> callers;
   /// With the offer: its workers' folders have been empty ever since then. Zeros if that is
   /// unknown.
   PointInHistory empty_since;
@@ -158,8 +160,10 @@ class EtcdApi {
 struct OpeningTerms {
   /// The hosts in the --hosts of any launcher that makes an offer.
   std::vector<std::string> listed;
-  /// Those that every such launcher lists. Only there is each of them sure to look later.
+  /// Those on which each of them is sure to look later.
   std::vector<std::string> listed_by_all;
+  /// The other hosts that have the store, and have called one of them. They count as listed.
+  std::vector<std::string> callers;
   /// The operator's word: --new, and --rebuild-ledger.
   bool silent_are_empty = false;
   bool unlisted_are_gone = false;
@@ -203,6 +207,9 @@ class LedgerEnv {
     bool with_list = false;
     /// If not empty, this host has a proposal that the launchers should come and read.
     std::string proposer;
+    /// If not empty, the host that asks, with the store of its ledger or disks.
+    std::string caller;
+    uint64_t callers_store = 0;
   };
   /// The status of those launchers that answer, in the order of `hosts`.
   virtual Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,

@@ -40,6 +40,7 @@ uint64_t next_number(std::span<const wire::Offer> offers) {
 
 MachineNames silent_hosts(const Offers& offers, const OpeningTerms& terms) {
   MachineNames silent(terms.listed.begin(), terms.listed.end());
+  if (!terms.unlisted_are_gone) silent.insert(terms.callers.begin(), terms.callers.end());
   for (const wire::Offer* offer : offers) silent.erase(offer->host());
   return silent;
 }
@@ -95,9 +96,12 @@ class Opening {
 
   OpeningPlan plan() try {
     // Unless the operator overrides them, the rules find the last commit whatever data is missing.
-    const ReopenPlan base =
+    ReopenPlan base =
         plan_reopening(disks_, options_.random, options_.lease, options_.back_to_epoch,
                        options_.allows_missing_data || !terms_.unlisted_are_gone);
+    for (const wire::Offer* offer : offers_) {
+      if (is_renamed(*offer)) end_drain(base.record, offer->host());
+    }
     OpeningPlan plan{.silent = silent_hosts(offers_, terms_)};
     // A drained host counts for nothing, whether it is silent, wiped or still has its folder.
     const bool must_answer = may_have_rejoined(disks_[base.latest_ledger]);
@@ -339,6 +343,13 @@ OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms
   for (wire::Drain& drain : *plan.record->mutable_drains())
     drain.set_is_listed(std::ranges::count(terms.listed_by_all, drain.machine()) != 0);
   return plan;
+}
+
+bool is_renamed(const wire::Offer& offer) {
+  return std::ranges::any_of(offer.disks(), [&](const DiskSummary& disk) {
+    const std::string& machine = disk.ledger().own_machine();
+    return !machine.empty() && machine != offer.host();
+  });
 }
 
 wire::Ending ending_of(const wire::LedgerRecord& record) {

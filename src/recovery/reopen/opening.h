@@ -28,6 +28,10 @@ struct OpeningOptions {
 OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms,
                          const OpeningOptions& options);
 
+/// Whether the host's disks were last used under another name. A drain of its present name was then
+/// another machine's, and has moved none of their copies.
+bool is_renamed(const wire::Offer& offer);
+
 /// What a host keeps of a record whose job has ended, for its next offer.
 wire::Ending ending_of(const wire::LedgerRecord& record);
 

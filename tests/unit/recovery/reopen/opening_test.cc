@@ -136,6 +136,30 @@ TEST_F(Opening, RenamedHostsStandForTheirDisks) {
   EXPECT_EQ(plan("xyz", "xyz").record.value().old_lease_ms(), 0);
 }
 
+TEST_F(Opening, ADrainEndsWhenAnotherMachinesDisksAnswerUnderItsName) {
+  record("abef", 5, "abef");
+  for (auto& [host, offer] : offers_) {
+    for (const char* name : {"c", "d", "g"})
+      offer.mutable_disks(0)->mutable_ledger()->add_drained(name);
+  }
+  offers_['c'] = offers_['e'];
+  offers_['d'] = offers_['f'];
+  const wire::LedgerRecord opened = plan("abcd", "abcd").record.value();
+  EXPECT_EQ(opened.commit_machines_size(), 4);
+  ASSERT_EQ(opened.drains_size(), 1);
+  EXPECT_EQ(opened.drains(0).machine(), "g");
+}
+
+TEST_F(Opening, AHostThatHasCalledCountsAsListed) {
+  terms_.callers = {"x"};
+  EXPECT_FALSE(plan("ab", "ab").record) << "a new store";
+  record("a", 5, "ab");
+  EXPECT_FALSE(plan("ab", "ab").record);
+  EXPECT_THAT(plan("ab", "ab").silent, ElementsAre("x"));
+  terms_.unlisted_are_gone = true;
+  EXPECT_TRUE(plan("ab", "ab").record);
+}
+
 TEST_F(Opening, OneDiskMayBeOldButNotTwo) {
   record("abcd", 5, "abcd");
   record("a", 2, "abcd");

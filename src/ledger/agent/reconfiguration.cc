@@ -94,7 +94,7 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
   if (leaver != nullptr && down == nullptr && staying > 0 && (voters > 3 || !can_grow))
     return next(Step::remove, leaver->member);
   if (spread.has_one_too_many()) return next(Step::remove, spread.crowded());
-  return can_grow ? next(Step::add, {.host = spares[0]}) : next(Step::none);
+  return can_grow && !spares.empty() ? next(Step::add, {.host = spares[0]}) : next(Step::none);
 }
 
 }  // namespace epocharray

@@ -544,7 +544,12 @@ class Faults {
     options_.store = 1 - options_.store;
     options_.listed = machines_;
     // The other store may have had its members on machines that are gone by now.
-    if (store().epoch != 0 && machines_ != hosts_.names()) return rebuild_after_a_blackout();
+    if (store().epoch != 0 && machines_ != hosts_.names()) {
+      // For a store at rest they were all lost between two commits, and only one loss is promised.
+      if (machines_.size() + 1 < hosts_.names().size())
+        hosts_.give_up_commit_unknown_to(machines_, options_.store);
+      return rebuild_after_a_blackout();
+    }
     hosts_.stop_launcher(order[0]);
     hosts_.launch(order[0], options_);
     wait(800ms);

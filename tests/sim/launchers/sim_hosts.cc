@@ -408,6 +408,17 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     co_return doubted.has_value();
   }
 
+  /// A real view change is in the ledger before its members prepare. So a second try at a commit
+  /// has another generation if a machine was lost since the first.
+  uint64_t next_generation(const wire::LedgerRecord& record) const {
+    const wire::CommitId& tried = folder_.disk.under_way();
+    const bool is_repeat = tried.incarnation() == record.incarnation().id() &&
+                           tried.epoch() == record.commit_epoch() + 1 &&
+                           std::ranges::equal(folder_.disk.ledger().machines(), record.identities(),
+                                              {}, &wire::Machine::name, &wire::Identity::machine);
+    return is_repeat ? tried.generation() : record.generation() + 1 + hosts_.losses_;
+  }
+
   /// As a view change does it, and the workers then. Returns false if they have no quorum.
   bool prepare(wire::LedgerRecord& record) {
     const CommitId last = last_commit_id(record);
@@ -426,7 +437,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
       member.set_has_opening(other->agent_->has_opening());
     }
     if (record.members_size() < 2 || !why_no_quorum(record).empty()) return false;
-    record.set_generation(record.generation() + 1);
+    record.set_generation(next_generation(record));
     const CommitId next{
         record.incarnation().id(),
         {epocharray::Generation{record.generation()}, Epoch{record.commit_epoch() + 1}}};
@@ -616,7 +627,18 @@ void Hosts::heal() {
   }
 }
 
-void Hosts::note_loss() { recovering_until_ = world_.now() + kFailureTimeout * 3 / 2; }
+void Hosts::give_up_commit_unknown_to(const std::vector<std::string>& left, int number) {
+  Store& store = stores_.at(number);
+  const auto has_recorded = [&](const std::string& host) {
+    return at(host).folders.at(number).disk.committed().commit().epoch() >= store.epoch;
+  };
+  if (std::ranges::none_of(left, has_recorded)) store.epochs.erase(store.epoch--);
+}
+
+void Hosts::note_loss() {
+  ++losses_;
+  recovering_until_ = world_.now() + kFailureTimeout * 3 / 2;
+}
 
 bool Hosts::reaches(const std::string& from, const std::string& to) const {
   return !hosts_.at(from).is_paused && !hosts_.at(to).is_paused &&

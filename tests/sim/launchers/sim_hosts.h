@@ -91,6 +91,8 @@ class Hosts {
     std::set<uint64_t> ledgers;
   };
   const Store& store(int number) const { return stores_.at(number); }
+  /// For a rebuild without the other hosts: the last commit may be undone if only they recorded it.
+  void give_up_commit_unknown_to(const std::vector<std::string>& left, int number);
   /// The first promise that was broken, or empty.
   const std::string& breach() const { return breach_; }
   void report(std::string breach);
@@ -107,6 +109,7 @@ class Hosts {
   std::set<std::pair<std::string, std::string>> cuts_;
   EtcdModel etcd_;
   std::array<Store, 2> stores_;
+  uint64_t losses_ = 0;
   /// Workers take this long to notice a loss, and to wait for its leases.
   Duration recovering_until_{};
   std::string breach_;

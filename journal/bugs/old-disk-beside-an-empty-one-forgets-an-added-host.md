@@ -9,4 +9,4 @@ A and B opened the store at that old commit and exited with 0, although D's laun
 
 **Fix and cost.** As for [replaced-hosts-begin-a-second-store](replaced-hosts-begin-a-second-store.md).
 
-**Test.** `test_an_old_disk_beside_an_empty_one_hears_of_an_added_host` in tests/cluster/test_added_hosts.py.
+**Test.** `test_an_old_disk_beside_an_empty_one_hears_of_an_added_host` in tests/cluster/test_added_hosts.py. For a D that is silent, tests/sim/launchers/added_hosts_test.cc, and the model, which has lost its exemption.

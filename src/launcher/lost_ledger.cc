@@ -41,6 +41,7 @@ constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
      "machines are back with their disks"},
     {"but only machine", kMachinesAreBack},
     {kTooFewMachines, kMachinesAreBack},
+    {kTooFewListedHosts, "Otherwise, once those hosts are back"},
     {"can neither work with", kMachinesAreBack},
     {"has the store's last commit", kMachinesAreBack},
     {"out of disk", "Once there is room"},

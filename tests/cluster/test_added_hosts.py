@@ -1,8 +1,18 @@
 """A store must be found from --hosts, although hosts that are not listed have joined its job."""
+import re
+
+import pytest
 from harness import copy_folder, wait_until
 from probed import Committing
 
 LISTED = [0, 1]
+
+
+class Patient(Committing):
+    """On a busy machine, a shorter timeout could leave a host out of the list that is advised."""
+
+    def launch(self, *which, **options):
+        super().launch(*which, failure_timeout_s=5, **options)
 
 
 def add(job, *hosts, among=LISTED):
@@ -27,6 +37,21 @@ def test_empty_listed_hosts_begin_no_store_beside_added_ones_that_ask_for_them(m
     job.stop()
 
 
+def test_the_only_listed_host_comes_back_empty_beside_added_ones_at_work(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, among=[0])
+    job.goes_on()
+    add(job, 1, 2, among=[0])
+    job.goes_on()
+    job.wait_for_voters([0, 1, 2])
+    job.destroy(0)
+    for _ in range(3):
+        job.goes_on()
+    job.launch(0, among=[0])
+    wait_until(lambda: "won" in job.launchers[0].stdout, "its first commit", 90)
+    job.stop()
+
+
 def test_an_old_disk_beside_an_empty_one_hears_of_an_added_host(make_hosts, folder):
     job = Committing(make_hosts(4), folder)
     job.launch(*LISTED, among=LISTED)
@@ -42,4 +67,68 @@ def test_an_old_disk_beside_an_empty_one_hears_of_an_added_host(make_hosts, fold
     copy_folder(folder / "backup", job.hosts.folder(0))
     add_before_the_listed_hosts(job, 2, 3)
     job.goes_on()
+    job.stop()
+
+
+def job_with_two_added_hosts(hosts, folder):
+    job = Patient(hosts, folder)
+    job.launch(*LISTED, among=LISTED)
+    job.goes_on()
+    add(job, 2, 3)
+    job.goes_on()
+    return job
+
+
+def follow_advice(job, text):
+    listed = [job.hosts.addresses.index(each) for each in re.search(r"start it with --hosts ([\d.,]+)", text)[1].split(",")]
+    for launcher in job.launchers.values():
+        launcher.process.terminate()
+    for launcher in job.launchers.values():
+        launcher.wait(90)
+    job.launch(*listed, among=listed)
+    job.goes_on()
+
+
+def test_a_listed_host_that_a_later_start_needs_is_not_drained(make_hosts, folder):
+    job = job_with_two_added_hosts(make_hosts(4), folder)
+    refused = job.hosts.drain(0)
+    assert refused.wait(90) == 1
+    job.goes_on()
+    follow_advice(job, refused.stderr)
+    for host in LISTED:
+        job.hosts.drain(host).succeeds(90)
+    job.goes_on(2, 3)
+    job.stop()
+
+
+@pytest.mark.parametrize("remedy", ["an empty disk", "the printed list"])
+def test_added_hosts_commit_nothing_that_only_one_listed_host_knows_of(make_hosts, folder, remedy):
+    job = job_with_two_added_hosts(make_hosts(4), folder)
+    job.wait_for_voters([0, 1, 2, 3])
+    job.destroy(1)
+    staying = ",".join(job.hosts.addresses[host] for host in job.launchers)
+    advice = f"start it with --hosts {staying})"
+    wait_until(lambda: advice in job.launchers[0].stderr, "the advice")
+    if remedy == "an empty disk":
+        job.launch(1, among=LISTED)
+        job.goes_on()
+    else:
+        follow_advice(job, advice)
+    job.stop()
+
+
+def test_a_host_that_was_added_with_a_short_list_shortens_nobody_elses(make_hosts, folder):
+    job = Committing(make_hosts(4), folder)
+    # With another --dir as well as another --hosts, it would be of another job.
+    job.hosts.folder = lambda host: folder / "store"
+    for _ in range(2):
+        job.hosts.crash(*range(4))
+        job.launch(0, 1, 2, among=[0, 1, 2], options=("--shared-disk",))
+        job.launch(3, among=LISTED, options=("--shared-disk", "--host", job.hosts.addresses[3]))
+        job.goes_on()
+    job.wait_for_voters([0, 1, 2, 3])
+    job.hosts.crash(0)
+    del job.launchers[0]
+    for _ in range(3):
+        job.goes_on()
     job.stop()

@@ -86,8 +86,10 @@ LATER_GROUPS = {
     "overlaps": (["passes", "passes_five", "passes_lean"], [
         "overlap_saves", *PASSES["suspended"], "kill_beside_a_suspended_item", "pause_long"]),
     "backups": (["crowded", "five"], ["place_backups", *["wipe"] * 3, "wipe_two_in_turn"]),
-    "voters": (["four"], ["pause_a_member_and_lose_another_for_good"] * 3
-               + ["blackout_and_a_member_stays_away"]),
+    "voters": (["four"], ["pause_a_member_and_lose_another_for_good"] * 2
+               # Only two of the first hosts are left, so the job must be started with the new list.
+               + ["stop_and_resume", "pause_a_member_and_lose_another_for_good",
+                  "blackout_and_a_member_stays_away"]),
     "joins": (["four", "passes_lean"], ["pause_two_members_after_a_join"]),
     "twice": (["passes", "passes_five"],
               ["overlap_saves", *["pause_an_item_while_another_worker_runs_it"] * 2]),

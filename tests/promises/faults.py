@@ -31,6 +31,8 @@ def fault(method):
 
 
 class Faults(Means):
+    _added = frozenset()  # The hosts that may be missing from some launcher's --hosts.
+
     def possible(self, kind):
         if kind in ("lose_machine", "lose_etcd_leader", "wipe_two_a_commit_apart",
                     "crash_during_drain"):
@@ -425,6 +427,7 @@ class Faults(Means):
     @fault
     def lose_machine(self, host=None):
         host = self._host() if host is None else host
+        self._list_added_hosts_unless(spare=2)  # The next fault may take out another.
         self._job.crash(host)
         self._job.wipe(host)
         self._job.machines.remove(host)
@@ -439,6 +442,15 @@ class Faults(Means):
         host = self._job.spares.pop(0)
         self._job.launch(host)
         self._job.machines.append(host)
+        self._added |= {host}
+
+    def _list_added_hosts_unless(self, spare):
+        """Added hosts go on only beside two listed ones. This is what a job that lacks those advises."""
+        added = self._added & set(self._job.machines)
+        if added and len(self._job.machines) - len(added) < 2 + spare:
+            self.crash_everything()
+            self._job.is_whole()
+            self._added = frozenset()
 
     @fault
     def stranger(self):
@@ -520,6 +532,7 @@ class Faults(Means):
     def _drain(self, hosts, meanwhile=lambda: None):
         """Their folders go as soon as the command allows it. The operator then takes them back."""
         job = self._job
+        self._list_added_hosts_unless(spare=len(hosts) + 1)
         drains = {host: self._hosts.drain(host) for host in hosts}
         meanwhile()
         for host, drain in drains.items():

@@ -427,7 +427,9 @@ bool LedgerAgent::is_due(const OpeningPlan& plan, const Answers& offering) {
   if (!plan.record) return false;
   if (!able_since_) able_since_ = now;
   // Of two witnesses, one knows of the added hosts. Otherwise those get the time to call.
-  if (plan.record->commit_machines_size() < 2 && age() < kTimeToBeCalled) return false;
+  // Beside a single listed host they may even be at work, so it allows for a call that was lost.
+  const Duration time_to_call = kTimeToBeCalled + (options_.hosts.size() > 1 ? 0s : kIdlePoll);
+  if (plan.record->commit_machines_size() < 2 && age() < time_to_call) return false;
   const bool may_be_alive = heard_of_.ledger != 0 && heard_of_.ledger != left_ledger_;
   const Duration patience = may_be_alive ? kGrace : std::min(options_.failure_timeout, kGrace);
   const auto earlier = std::ranges::count_if(offering, [this](const LauncherStatus& other) {

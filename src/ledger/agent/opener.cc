@@ -15,6 +15,22 @@ constexpr Duration kTimeToSendOffer = 10s;
 constexpr Duration kTimeToPromise = 10s;
 constexpr Duration kPromisePoll = 20ms;
 
+using Names = std::set<std::string>;
+
+/// The hosts that an opening waits for, whichever of these hosts coordinates it: those in its list,
+/// and in their lists. So a host that is added with a short list takes none away.
+std::vector<std::string> asked_by_all(const std::map<Names, Names>& hosts_by_list, Names hosts) {
+  for (const auto& [list, owners] : hosts_by_list) {
+    Names asked = list;
+    for (const auto& [other, its_owners] : hosts_by_list) {
+      if (std::ranges::find_first_of(its_owners, list) != its_owners.end())
+        asked.insert(other.begin(), other.end());
+    }
+    std::erase_if(hosts, [&](const std::string& host) { return !asked.contains(host); });
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
 }  // namespace
 
 void Opener::make_offer() {
@@ -102,17 +118,18 @@ Task<std::optional<OpeningPlan>> Opener::plan(std::vector<LauncherStatus> offeri
     const LedgerEnv::PollOptions options{.with_list = with_list};
     co_await fetch(hosts, options);
   }
-  std::set<std::string> listed(terms.listed.begin(), terms.listed.end());
-  terms.listed_by_all = terms.listed;
+  Names listed(terms.listed.begin(), terms.listed.end());
+  std::map<Names, Names> hosts_by_list;
+  Names& with_own_list = hosts_by_list[listed];
   for (const auto& [host, each] : offers_) {
     // A launcher is asked for its list only if that differs from this one's.
-    if (const std::set<std::string> its(each.listed.begin(), each.listed.end()); !its.empty()) {
-      listed.insert(its.begin(), its.end());
-      std::erase_if(terms.listed_by_all, [&](const auto& name) { return !its.contains(name); });
-    }
+    const Names its(each.listed.begin(), each.listed.end());
+    (its.empty() ? with_own_list : hosts_by_list[its]).insert(host);
+    listed.insert(its.begin(), its.end());
     if (each.empty_since.first != 0) terms.empty_since[host] = each.empty_since;
   }
   if (!terms.unlisted_are_gone) terms.listed.assign(listed.begin(), listed.end());
+  terms.listed_by_all = asked_by_all(hosts_by_list, {terms.listed.begin(), terms.listed.end()});
 
   while (offers_.size() == offering.size()) {
     std::vector<wire::Offer> offers;

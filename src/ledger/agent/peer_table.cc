@@ -54,6 +54,13 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
   return believed;
 }
 
+bool PeerTable::is_of_another_job(const std::string& host) const {
+  const auto found = entries_.find(host);
+  if (found == entries_.end() || found->second.is_believed()) return false;
+  const Entry& entry = found->second;
+  return entry.job == Entry::Job::another || entry.status.job_is_over || !entry.status.busy;
+}
+
 size_t PeerTable::count_believed() const {
   return std::ranges::count_if(entries_,
                                [](const auto& entry) { return entry.second.is_believed(); });

@@ -22,10 +22,8 @@ class PeerTable {
                                      std::vector<LauncherStatus> answers, Duration age,
                                      const LauncherStatus& self, uint64_t own_ledger);
 
-  /// Whether that host's last answer was from another job, or from the previous one.
-  bool is_of_another_job(const std::string& host) const {
-    return entries_.contains(host) && !entries_.at(host).is_believed();
-  }
+  /// Whether that host's last answer was from another job, or from a previous one that is over.
+  bool is_of_another_job(const std::string& host) const;
   /// Whether enough hosts have answered to tell which store most of them belong to.
   bool has_sample() const { return count_believed() >= sample_size(); }
   /// The store that most hosts belong to, or 0.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/record/listed_hosts.h"
+
 namespace epocharray {
 namespace {
 
@@ -41,6 +43,25 @@ size_t count_staying_machines(const Record& record, const Members& members) {
     if (drain.state() != Drain::REFUSED) machines.erase(drain.machine());
   }
   return machines.size();
+}
+
+/// Refuses the drain of a listed host that the record's members need, to be found later.
+void keep_if_listed_and_needed(const Record& record, Drain& drain) {
+  const MachineNames listed = listed_hosts(record);
+  const auto is_listed = [&](const wire::Member& member) {
+    return listed.contains(member_identity(record, member).machine());
+  };
+  if (!listed.contains(drain.machine()) || std::ranges::all_of(record.members(), is_listed)) return;
+  Record after = record;
+  for (wire::Member& member : *after.mutable_members()) {
+    const Drain* its = find_drain(record, member_identity(record, member).machine());
+    member.set_is_leaving(its != nullptr && its->state() != Drain::REFUSED);
+  }
+  if (can_be_found(machines_of_members(after), record) &&
+      (listed.size() > 1 || !drain.is_for_good()))
+    return;
+  refuse(drain,
+         "too few of the listed hosts would stay: " + advice_to_list(machines_of_members(record)));
 }
 
 }  // namespace
@@ -105,6 +126,8 @@ bool ask_to_drain(Record& record, const std::string& machine, Leave leave) {
   if (record.state() == Record::RUNNING &&
       count_staying_machines(record, record.members()) < kFewestMachines) {
     refuse(drain, kTooFewWouldStay);
+  } else if (record.state() == Record::RUNNING) {
+    keep_if_listed_and_needed(record, drain);
   }
   return true;
 }
@@ -133,6 +156,11 @@ void apply_drains(Record& record, std::vector<wire::Member>& members) {
     if (count_staying_machines(record, members) >= kFewestMachines) break;
     if (is_under_way(*drain) || !drain->is_for_good()) refuse(*drain, kTooFewWouldStay);
   }
+  record.mutable_members()->Assign(members.begin(), members.end());
+  for (auto drain = drains.rbegin(); drain != drains.rend(); ++drain) {
+    if (is_under_way(*drain) || (has_moved(*drain) && !drain->is_for_good()))
+      keep_if_listed_and_needed(record, *drain);
+  }
   for (Drain& drain : drains) {
     if (drain.state() == Drain::ASKED) drain.set_state(Drain::MOVING);
   }
@@ -152,8 +180,9 @@ void note_copies_moved(Record& record) {
     drain.set_state(Drain::MOVED);
     if (!drain.is_for_good()) continue;
     // No opening will look for the store there.
-    erase_from(*record.mutable_listed_hosts(),
-               [&](const std::string& host) { return host == drain.machine(); });
+    const auto is_it = [&](const std::string& host) { return host == drain.machine(); };
+    if (erase_from(*record.mutable_listed_hosts(), is_it))
+      record.add_once_drained_hosts(drain.machine());
   }
 }
 

@@ -36,7 +36,7 @@ uint32_t expected_workers(const wire::LedgerRecord& record, const Settings& sett
 
 // These three return whether the record has changed.
 
-/// The drain is REFUSED at once if too few machines would stay.
+/// The drain is REFUSED at once if too few machines would stay, or too few listed ones.
 bool ask_to_drain(wire::LedgerRecord& record, const std::string& machine, Leave leave);
 /// Lets a machine that is drained join again, or forgets a refusal.
 bool end_drain(wire::LedgerRecord& record, std::string_view machine);

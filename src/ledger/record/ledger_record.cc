@@ -23,6 +23,7 @@ std::string serialize(wire::LedgerRecord record) {
   lists.set_allocated_incarnation(record.release_incarnation());
   lists.mutable_commit_machines()->Swap(record.mutable_commit_machines());
   lists.mutable_listed_hosts()->Swap(record.mutable_listed_hosts());
+  lists.mutable_once_drained_hosts()->Swap(record.mutable_once_drained_hosts());
   lists.mutable_identities()->Swap(record.mutable_identities());
   lists.mutable_members()->Swap(record.mutable_members());
   lists.mutable_exclusions()->Swap(record.mutable_exclusions());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/record/ledger_record.h"
+#include "ledger/record/listed_hosts.h"
 
 namespace epocharray {
 namespace {
@@ -19,14 +20,23 @@ MachineNames in_both(const MachineNames& one, const MachineNames& other) {
 
 /// A machine that is left out looks for later commits only on the hosts that it knows of. Two
 /// members must be among those, since one may lose its disk. Added hosts may have other lists.
-bool can_be_found(const MachineNames& members, const Quorums& commit,
-                  const wire::LedgerRecord& record) {
+bool are_known_to_the_absent(const MachineNames& members, const Quorums& commit,
+                             const wire::LedgerRecord& record) {
   const MachineNames listed(record.listed_hosts().begin(), record.listed_hosts().end());
   const bool has_listed_machine =
       std::ranges::any_of(listed, [&](const std::string& host) { return commit.contains(host); });
   return std::ranges::count_if(members, [&](const std::string& machine) {
            return commit.contains(machine) || (has_listed_machine && listed.contains(machine));
          }) >= 2;
+}
+
+std::string why_too_few_are_listed(const wire::LedgerRecord& record) {
+  const MachineList machines = machines_of_members(record);
+  if (can_be_found(machines, record)) return "";
+  MachineNames absent = listed_hosts(record);
+  for (const wire::Machine& machine : machines) absent.erase(machine.name());
+  return fmt::format("{} without {} (an empty disk will do there, but {})", kTooFewListedHosts,
+                     fmt::join(absent, ", "), advice_to_list(machines));
 }
 
 }  // namespace
@@ -129,7 +139,8 @@ std::string why_no_quorum(const wire::LedgerRecord& record) {
   if (!quorums.may_go_on(members, holders, marked))
     return fmt::format("{} without {}", kTooFewMachines, fmt::join(quorums.without(holders), ", "));
   const MachineNames absent = quorums.without(members);
-  if (absent.empty() || can_be_found(members, quorums, record)) return "";
+  if (absent.empty() || are_known_to_the_absent(members, quorums, record))
+    return why_too_few_are_listed(record);
   return fmt::format(
       "{} without {} (an added host replaces it only in a new start, with --rebuild-ledger and a "
       "new --hosts)",

@@ -135,8 +135,10 @@ class Opening {
   }
 
   /// Whether a later opening may have listed a host that `latest` has as drained, so that the job
-  /// could move there. Two hosts that remember that opening would have shown it.
+  /// could move there. Two hosts that remember that opening would have shown it. A lone witness
+  /// that may have been put back can't even tell whether such a host has rejoined its own job.
   bool may_have_rejoined(const DiskSummary& latest) const {
+    if (answers_.witnesses.size() == 1 && answers_.marked.empty()) return true;
     std::map<uint64_t, int> hosts_by_opening;
     for (const wire::Offer* offer : offers_) {
       for (const wire::Promise& promise : offer->promises()) {
@@ -338,7 +340,8 @@ OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms
   if (!plan.record) return plan;
   plan.record->mutable_incarnation()->set_number(next_number(offers));
   for (const std::string& host : terms.listed_by_all) {
-    if (!is_drained(*plan.record, host)) plan.record->add_listed_hosts(host);
+    is_drained(*plan.record, host) ? plan.record->add_once_drained_hosts(host)
+                                   : plan.record->add_listed_hosts(host);
   }
   for (wire::Drain& drain : *plan.record->mutable_drains())
     drain.set_is_listed(std::ranges::count(terms.listed_by_all, drain.machine()) != 0);

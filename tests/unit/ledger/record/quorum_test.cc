@@ -85,12 +85,12 @@ TEST(Quorums, WhoMayOpen) {
   }
 }
 
-/// The members have the commit if they made it. The hosts a, b and c are listed.
-bool goes_on(std::string_view commit, std::string_view members) {
+/// The members have the commit if they made it.
+bool goes_on(std::string_view commit, std::string_view members, std::string_view listed = "abc") {
   wire::LedgerRecord record;
   record.mutable_incarnation()->set_number(1);
   record.set_commit_epoch(1);
-  for (const std::string& host : named("abc")) record.add_listed_hosts(host);
+  for (const std::string& host : named(listed)) record.add_listed_hosts(host);
   for (const std::string& host : named(commit)) record.add_commit_machines()->set_name(host);
   for (const std::string& host : named(members)) {
     record.add_identities()->set_machine(host);
@@ -108,8 +108,17 @@ TEST(Quorums, AMachineIsLeftOutOnlyIfItKnowsOfTwoThatGoOn) {
   EXPECT_TRUE(goes_on("ab", "ac"));
   EXPECT_FALSE(goes_on("xy", "xc")) << "x and y need not list c";
   EXPECT_TRUE(goes_on("ab", "abx"));
-  EXPECT_TRUE(goes_on("abx", "ax"));
-  EXPECT_TRUE(goes_on("a", "ax"));
+  EXPECT_TRUE(goes_on("abx", "ax", "a"));
+  EXPECT_TRUE(goes_on("a", "ax", "a"));
+  EXPECT_FALSE(goes_on("ax", "xy", "a"));
+}
+
+TEST(Quorums, AddedHostsGoOnOnlyBesideTwoListedOnes) {
+  EXPECT_FALSE(goes_on("abx", "ax"));
+  EXPECT_FALSE(goes_on("a", "ax"));
+  EXPECT_FALSE(goes_on("xyz", "xyz"));
+  EXPECT_TRUE(goes_on("abx", "acx"));
+  EXPECT_TRUE(goes_on("xyz", "abxyz"));
 }
 
 }  // namespace

@@ -114,7 +114,10 @@ TEST_F(Opening, AnEmptyHostIsExcusedOnlyByTheBasesOwnLedger) {
 TEST_F(Opening, ADrainedHostIsHeardIfAnOpeningMayHaveTakenItBack) {
   record("b", 5, "ab");
   offers_['b'].mutable_disks(0)->mutable_ledger()->add_drained("c");
+  EXPECT_FALSE(plan("ab", "abc").record) << "b may have been put back";
+  offers_['b'].set_is_marked(true);
   EXPECT_TRUE(plan("ab", "abc").record);
+  offers_['b'].set_is_marked(false);
   const wire::Offer before_the_opening = offers_['b'];
   wire::Promise& promise = *offers_['b'].add_promises();
   promise.set_number(2);

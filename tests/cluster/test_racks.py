@@ -64,20 +64,24 @@ def test_a_rack_takes_the_ledger_with_it(make_hosts, folder):
 
 
 @pytest.mark.parametrize("is_other_lost", [False, True])
-def test_a_rack_that_returns_keeps_its_old_copies_until_it_has_new_ones(make_hosts, folder, is_other_lost):
+def test_a_rack_that_returns_keeps_its_old_copies_until_it_has_new_ones(
+        make_hosts, folder, is_other_lost):
     hosts = make_hosts(5)
     job, rack = Fresh(hosts, folder), [3, 4]
 
     def launch(*words, on=range(5)):
-        return [hosts.launch(host, "--rack", "aaabb"[host], "--failure-timeout", 2, *words, among=on) for host in on]
+        return [hosts.launch(host, "--rack", "aaabb"[host], "--failure-timeout", 2, *words,
+                             among=on) for host in on]
 
     def export(name, *options, **where):
         return launch(*options, "--", EPOCHARRAY, "export", "points", folder / name, **where)
 
     def kept():
-        return [old for host in rack for old in hosts.launcher_folder(host).glob("set-aside/*/worker-0")]
+        return [old for host in rack
+                for old in hosts.launcher_folder(host).glob("set-aside/*/worker-0")]
 
-    for each in launch("--", EPOCHARRAY, "generate", "uniform", "-n", 1_000_000, "--array", "points"):
+    generate = "generate", "uniform", "-n", 1_000_000, "--array", "points"
+    for each in launch("--", EPOCHARRAY, *generate):
         each.succeeds(90)
     for each in export("before.npy"):
         each.succeeds(90)

@@ -19,7 +19,8 @@ def test_hosts_that_were_away_do_not_go_on_from_the_backup(make_hosts, folder):
         job.launch(*range(6), among=range(6), options=site, failure_timeout_s=2)
         job.goes_on()
         (folder / "stop.hold").touch()
-        wait_until(lambda: sum(each.stdout.count("holding") for each in job.launchers.values()) > 12, "a long phase")
+        wait_until(lambda: sum(each.stdout.count("holding")
+                               for each in job.launchers.values()) > 12, "a long phase")
         send([6], signal.SIGSTOP)
         shutil.copytree(folder / "site", folder / "backup", ignore=shutil.ignore_patterns("*.tmp"))
         send(away, signal.SIGSTOP)
@@ -31,8 +32,8 @@ def test_hosts_that_were_away_do_not_go_on_from_the_backup(make_hosts, folder):
 
     with empty_etcd(hosts, folder / "backup"):
         send(away, signal.SIGCONT)
-        wait_until(lambda: any("too few of the last commit's" in job.launchers[host].stderr for host in away),
-                   "the hosts to refuse", timeout_s=60)
+        wait_until(lambda: any("too few of the last commit's" in job.launchers[host].stderr
+                               for host in away), "the hosts to refuse", timeout_s=60)
         send(stayed, signal.SIGCONT)
         job.goes_on()
         job.stop()

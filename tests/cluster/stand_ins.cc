@@ -108,6 +108,7 @@ Task<> run(RealLoop& loop, Settings real, int hosts, int each, int view_changes)
   std::deque<PretendLauncher> launchers;
   std::list<StandIn> stand_ins;
   Settings settings = real;
+  settings.listed_hosts = 0;  // The job is not to wait for the real hosts by name.
   settings.expected_machines = hosts;
   settings.expected_workers = hosts * each;
   for (int host = int(real.start_order); host < hosts; host += int(real.expected_workers)) {

@@ -12,6 +12,7 @@ If they were still at work, two jobs of one name ran side by side.
 learns of the callers from every host that it asks. It asks them too, and they count as listed for 10 s after their last call, unless they are of another job.
 They are forgotten then, since the last call of a job that has just ended must not keep the next job from making its store.
 My first try also dropped a caller whose job *might* be ending, which in a launcher's first second is every running job. So a second store still began beside added hosts that were at work.
+It also forgot a caller that answered but made no offer, as one does that waits for its ledger. I first blamed that on slow calls, which are now always quicker than the wait for them.
 
 **Fix, for one that is late or silent.** A commit that includes an added host also includes two listed ones, in two racks if the list and the job have two (`ledger/record/listed_hosts.h`).
 A drain that would break that is refused. After a loss that breaks it the job waits, until a listed host is back, if only with an empty disk. Both print the `--hosts` that names the added hosts too.
@@ -28,7 +29,7 @@ The job could also go on, if every opening that can't rule out an added host ask
 
 **Cost.** A job with added hosts no longer outlives its last but one listed host, and replacing more than all but two of the listed hosts takes a restart. The ledger's record has one more list.
 A new store, or an opening with a single witness, waits until its coordinator has run for 0.4 s, or 1.4 s with a list of one host, so that added hosts can call.
-The launchers' status has a new field, so a launcher of 0.2.0 counts as silent beside a newer one.
+Each added host sends about seven small requests a second to the first three listed hosts. The launchers' status has a new field, so a launcher of 0.2.0 counts as silent beside a newer one.
 
 **Test.** `test_empty_listed_hosts_begin_no_store_beside_added_ones_that_ask_for_them` in tests/cluster/test_added_hosts.py, and `AHostThatHasCalledCountsAsListed` in tests/unit/recovery/reopen/opening_test.cc.
 The rest of test_added_hosts.py follows the printed advice. In tests/sim/launchers/added_hosts_test.cc an operator only repeats one command: 4 of its 100 seeds lost a commit with the first fix alone, and none of 3,000 with both.

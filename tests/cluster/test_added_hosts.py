@@ -1,5 +1,6 @@
 """A store must be found from --hosts, although hosts that are not listed have joined its job."""
 import re
+import time
 
 import pytest
 from harness import copy_folder, wait_until
@@ -20,11 +21,19 @@ def add(job, *hosts, among=LISTED):
         job.launch(host, among=among, options=("--host", job.hosts.addresses[host]))
 
 
+def launch_listed_hosts(job):
+    """One after the other, so that even on a busy machine the added hosts have called by then."""
+    job.launch(1, among=LISTED)
+    wait_until(lambda: job.hosts.has_launcher(1), "its port")
+    time.sleep(2)
+    job.launch(0, among=LISTED)
+
+
 def add_before_the_listed_hosts(job, *hosts):
     add(job, *hosts)
     for host in hosts:
         wait_until(lambda: job.hosts.has_launcher(host), "its port")
-    job.launch(*LISTED, among=LISTED)
+    launch_listed_hosts(job)
 
 
 def test_empty_listed_hosts_begin_no_store_beside_added_ones_that_ask_for_them(make_hosts, folder):
@@ -115,6 +124,16 @@ def test_added_hosts_commit_nothing_that_only_one_listed_host_knows_of(make_host
     else:
         follow_advice(job, advice)
     job.stop()
+
+
+def test_listed_hosts_that_are_all_wiped_at_once_begin_no_store_beside_their_job(make_hosts, folder):
+    job = job_with_two_added_hosts(make_hosts(4), folder)
+    for host in LISTED:
+        job.destroy(host)
+    launch_listed_hosts(job)
+    first = job.launchers[0]
+    wait_until(lambda: "won" in first.stdout or "waiting for a ledger" in first.stderr, "its word", 90)
+    assert "won" not in first.stdout
 
 
 def test_a_host_that_was_added_with_a_short_list_shortens_nobody_elses(make_hosts, folder):

@@ -24,10 +24,9 @@ constexpr Duration kGrace = 10s;
 constexpr Duration kTurnToOpen = 2s;
 /// The controller asks the hosts that could take a member more often than this.
 constexpr Duration kTimeToBeHeard = 400ms;
-/// How often an added host calls while it misses the listed hosts, and how long those wait for
-/// that.
-constexpr Duration kCallPeriod = 100ms;
-constexpr Duration kTimeToBeCalled = 4 * kCallPeriod;
+/// How often an added host calls the listed hosts, and how long those wait for that.
+constexpr Duration kCallPeriod = 150ms;
+constexpr Duration kTimeToBeCalled = 400ms;
 /// The first hosts of the list are the *seeds*, and poll each other. Every other host polls one
 /// seed and a few neighbours, because polls between all pairs would swamp a job of hundreds of
 /// hosts.
@@ -189,13 +188,11 @@ Task<> LedgerAgent::consult_peers_forever() {
 Task<> LedgerAgent::call_listed_hosts_forever() {
   std::vector<std::string> hosts = options_.hosts;
   hosts.resize(std::min(hosts.size(), kNeighbours));
-  for (Duration pause = kCallPeriod;;) {
-    co_await sleep(loop_, pause);
+  while (true) {
+    co_await sleep(loop_, kCallPeriod);
     if (self_.has_failed || workers_.is_job_over()) co_return;
     const LedgerEnv::PollOptions options = as_caller();
-    const Answers answers = co_await env_.poll(hosts, options);
-    const bool is_known = std::ranges::count(answers, self_.store, &LauncherStatus::store) >= 2;
-    pause = is_known ? kIdlePoll : kCallPeriod;
+    co_await env_.poll(hosts, options);
   }
 }
 
@@ -390,17 +387,19 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
 /// Returns the hosts of `store`, or of any if that is 0, which have called those that gave the
 /// `answers`. It adds their own answers.
 Task<std::vector<std::string>> LedgerAgent::ask_callers(uint64_t store, Answers& answers) {
-  std::set<std::string> unasked;
+  std::set<std::string> named;
   for (const LauncherStatus& answer : answers) {
     for (const auto& [host, its_store] : answer.callers) {
-      if ((store == 0 || its_store == store) && find_host(answers, host) == nullptr)
-        unasked.insert(host);
+      if (store == 0 || its_store == store) named.insert(host);
     }
   }
-  std::vector<std::string> callers(unasked.begin(), unasked.end());
-  if (callers.empty()) co_return callers;
-  Answers more = co_await ask(callers);
-  std::ranges::move(more, std::back_inserter(answers));
+  std::vector<std::string> callers(named.begin(), named.end()), unasked = callers;
+  std::erase_if(unasked,
+                [&](const std::string& host) { return find_host(answers, host) != nullptr; });
+  if (!unasked.empty()) {
+    Answers more = co_await ask(unasked);
+    std::ranges::move(more, std::back_inserter(answers));
+  }
   std::erase_if(callers,
                 [this](const std::string& host) { return peers_.is_of_another_job(host); });
   co_return callers;

@@ -11,4 +11,4 @@ which covers `--host OLD_NAME`, and names that `drain` can't look up.
 
 **Cost.** On a shared disk, a `drain` whose own launcher has ended looks up the other folders' names.
 
-**Test.** `test_a_folder_that_is_left_from_another_name_does_not_answer_for_its_host` in tests/cluster/test_drain.py.
+**Test.** `test_a_folder_that_is_left_from_another_name_is_not_believed` in tests/cluster/test_drain.py.

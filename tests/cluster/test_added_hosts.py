@@ -32,7 +32,7 @@ def launch_listed_hosts(job):
 def add_before_the_listed_hosts(job, *hosts):
     add(job, *hosts)
     for host in hosts:
-        wait_until(lambda: job.hosts.has_launcher(host), "its port")
+        wait_until(lambda host=host: job.hosts.has_launcher(host), "its port")
     launch_listed_hosts(job)
 
 
@@ -89,7 +89,8 @@ def job_with_two_added_hosts(hosts, folder):
 
 
 def follow_advice(job, text):
-    listed = [job.hosts.addresses.index(each) for each in re.search(r"start it with --hosts ([\d.,]+)", text)[1].split(",")]
+    advised = re.search(r"start it with --hosts ([\d.,]+)", text)[1]
+    listed = [job.hosts.addresses.index(each) for each in advised.split(",")]
     for launcher in job.launchers.values():
         launcher.process.terminate()
     for launcher in job.launchers.values():
@@ -126,13 +127,14 @@ def test_added_hosts_commit_nothing_that_only_one_listed_host_knows_of(make_host
     job.stop()
 
 
-def test_listed_hosts_that_are_all_wiped_at_once_begin_no_store_beside_their_job(make_hosts, folder):
+def test_listed_hosts_that_are_all_wiped_begin_no_store_beside_their_job(make_hosts, folder):
     job = job_with_two_added_hosts(make_hosts(4), folder)
     for host in LISTED:
         job.destroy(host)
     launch_listed_hosts(job)
     first = job.launchers[0]
-    wait_until(lambda: "won" in first.stdout or "waiting for a ledger" in first.stderr, "its word", 90)
+    wait_until(lambda: "won" in first.stdout or "waiting for a ledger" in first.stderr,
+               "its word", 90)
     assert "won" not in first.stdout
 
 

@@ -115,14 +115,16 @@ def test_a_job_that_ends_first_keeps_the_host(make_hosts, folder):
 def use_names(hosts, start, folder, names):
     """`names` are those of the next job, by host. A name with -ib is of a host's second network."""
     (folder / "names").write_text("".join(
-        f"{hosts.addresses[host]} {name.removesuffix('-ib')} {name}\n" for host, name in names.items()))
+        f"{hosts.addresses[host]} {name.removesuffix('-ib')} {name}\n"
+        for host, name in names.items()))
     hosts.wrapper = lambda host: [
         "ip", "netns", "exec", hosts.namespace(host), "unshare", "--uts", "sh", "-c",
         'mount --bind "$0" /etc/hosts && hostname "$1" && shift && exec "$@"',
         folder / "names", names[host].removesuffix("-ib")]
     hosts.launch = lambda host, *words, among, env: start(
-        "run", "--hosts", ",".join(names.values()), "--host", names[host], "--dir", hosts.folder(host),
-        "--secret-file", hosts.secret_file, "--run", "job", *words, wrapper=hosts.wrapper(host))
+        "run", "--hosts", ",".join(names.values()), "--host", names[host],
+        "--dir", hosts.folder(host), "--secret-file", hosts.secret_file, "--run", "job", *words,
+        wrapper=hosts.wrapper(host))
 
 
 def drain_and_wipe(job, *hosts):
@@ -148,12 +150,13 @@ def test_a_host_that_gets_a_drained_hosts_name_is_not_drained(make_hosts, start,
         job.goes_on(0, 1, 2)
     job.launch(4, failure_timeout_s=2)
     renamed = job.launchers[4]
-    wait_until(lambda: "won" in renamed.stdout or renamed.process.poll() is not None, "its fate", 90)
+    wait_until(lambda: "won" in renamed.stdout or renamed.process.poll() is not None,
+               "its fate", 90)
     assert "drained" not in renamed.stderr
     job.stop()
 
 
-def test_a_folder_that_is_left_from_another_name_does_not_answer_for_its_host(make_hosts, start, folder):
+def test_a_folder_that_is_left_from_another_name_is_not_believed(make_hosts, start, folder):
     job = Committing(make_hosts(3), folder)
     use_names(job.hosts, start, folder, dict(enumerate("abc")))
     job.launch(0, 1, 2, failure_timeout_s=5)
@@ -178,10 +181,11 @@ def test_the_example_of_drain_spares_the_users_files_and_the_other_hosts(make_ho
     job.launch(0, 1, 2, options=["--shared-disk"], failure_timeout_s=5)
     job.goes_on()
     (store / "notes.txt").touch()
-    example = re.search(r"^ +epocharray (drain .*)$",
-                        subprocess.check_output([EPOCHARRAY, "drain", "--help"], text=True), re.M)[1]
+    usage = subprocess.check_output([EPOCHARRAY, "drain", "--help"], text=True)
+    example = re.search(r"^ +epocharray (drain .*)$", usage, re.M)[1]
     command = f"{EPOCHARRAY} {example.replace('/scratch/store', str(store))}"
-    said = subprocess.check_output([*job.hosts.wrapper(2), "sh", "-c", command], text=True, timeout=90)
+    said = subprocess.check_output([*job.hosts.wrapper(2), "sh", "-c", command],
+                                   text=True, timeout=90)
     assert (store / "notes.txt").exists()
     shutil.rmtree(re.search(r"needs nothing in (.*)", said)[1])
     assert {each.name for each in store.iterdir()} == {"notes.txt", *job.hosts.addresses[:2]}

@@ -14,14 +14,16 @@ def link_elsewhere(folder, pattern):
 
 
 def generate(start, array, store):
-    return start("generate", "uniform", "-n", 1000, "--array", array, "--dir", store, "--workers", 2)
+    return start("generate", "uniform", "-n", 1000, "--array", array, "--dir", store,
+                 "--workers", 2)
 
 
 def is_refused(job):
     return job.wait() == 2 and "cp -aL" in job.stderr
 
 
-@pytest.mark.parametrize("linked", ["store/machine-*/worker-*", "store/machine-*/worker-1", "store/machine-*"])
+@pytest.mark.parametrize(
+    "linked", ["store/machine-*/worker-*", "store/machine-*/worker-1", "store/machine-*"])
 def test_a_copy_that_shares_the_originals_folders_is_refused(start, folder, linked):
     generate(start, "kept", "store").succeeds()
     link_elsewhere(folder, linked)

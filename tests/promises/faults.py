@@ -445,7 +445,7 @@ class Faults(Means):
         self._added |= {host}
 
     def _list_added_hosts_unless(self, spare):
-        """Added hosts go on only beside two listed ones. This is what a job that lacks those advises."""
+        """Added hosts go on only beside two listed ones. A job that lacks those advises this."""
         added = self._added & set(self._job.machines)
         if added and len(self._job.machines) - len(added) < 2 + spare:
             self.crash_everything()

@@ -254,6 +254,11 @@ void ChunkGrid::read(const Selection& selection, std::byte* into, const Getter& 
   }).run();
 }
 
+void ChunkGrid::visit(const Selection& selection,
+                      const std::function<void(std::span<const Range>)>& look) const {
+  Walk(*this, selection, [&](Batch& batch) { look(batch.records); }).run();
+}
+
 void ChunkGrid::write(const Selection& selection, const std::byte* from, const Putter& put) const {
   Walk(*this, selection, [&](Batch& batch) {
     copy_batch(batch, selection.back().stride_bytes, element_bytes_,

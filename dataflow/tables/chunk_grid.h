@@ -41,6 +41,9 @@ class ChunkGrid {
   /// element. If an index repeats, its last value is put last.
   void read(const Selection& selection, std::byte* into, const Getter& get) const;
   void write(const Selection& selection, const std::byte* from, const Putter& put) const;
+  /// The same walk, with no bytes moved.
+  void visit(const Selection& selection,
+             const std::function<void(std::span<const Range>)>& look) const;
 
  private:
   class Walk;

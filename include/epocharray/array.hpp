@@ -108,6 +108,11 @@ class RawArray {
   /// CacheExhausted, a put of many blocks may have written the first ones.
   void get(std::uint64_t first, std::span<std::byte> into) const;
   void put(std::uint64_t first, std::span<const std::byte> from) const;
+  /// These two are for a write that takes several calls. `claim` takes all of the ranges for this
+  /// worker, or throws Overlap and takes none. If a later call fails all the same,
+  /// `note_torn_write` makes the epoch's phase or sync fail with UsageError.
+  void claim(std::span<const Range> ranges) const;
+  void note_torn_write(std::string_view cause) const;
   /// Copies one record for each index. Indices may come in any order, and may repeat. Other workers
   /// send only the records asked for, unless a block is read so often that it is worth caching. One
   /// call fetches its missing records concurrently, so give it thousands of indices if you have

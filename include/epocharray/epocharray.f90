@@ -31,6 +31,10 @@ module epocharray
       import
       type(c_ptr), value :: job
     end function
+    integer(c_int) function ea_leave_without_saving(job) bind(c)
+      import
+      type(c_ptr), value :: job
+    end function
     integer(c_int) function ea_fail(job, cause) bind(c)
       import
       type(c_ptr), value :: job
@@ -76,6 +80,10 @@ module epocharray
       import
       type(c_ptr), value :: phase
       integer(c_int64_t), intent(out) :: begin, end
+    end function
+    integer(c_int) function ea_skip_remaining_items(phase) bind(c)
+      import
+      type(c_ptr), value :: phase
     end function
     integer(c_int) function ea_sync(job) bind(c)
       import

@@ -42,8 +42,10 @@ typedef struct ea_reductions ea_reductions;
 /* ---- The job */
 
 ea_status ea_join(ea_job** job);
-/* Both free the job, whatever they return. First close its arrays and release its checkouts. */
+/* All three free the job, whatever they return. First close its arrays and release its checkouts.
+ * ea_leave fails the job if there are writes that no sync has saved. */
 ea_status ea_leave(ea_job* job);
+ea_status ea_leave_without_saving(ea_job* job);
 ea_status ea_fail(ea_job* job, const char* cause);
 
 int ea_rank(const ea_job* job);
@@ -74,6 +76,8 @@ ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t record
 /* Gives this worker's next item or chunk, or an empty range if none is left. Any thread may call
  * it. One that the program has started writes the item through a handle from ea_on. */
 ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end);
+/* A body that stops asking before the loop's end must say so, or its phase fails. */
+ea_status ea_skip_remaining_items(ea_phase* phase);
 
 ea_status ea_sync(ea_job* job);
 ea_status ea_recover(ea_job* job);

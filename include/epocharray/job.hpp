@@ -65,13 +65,16 @@ struct Items {
 /// callback. Thread-safe. Valid until the phase begins its next loop, or ends.
 class Share {
  public:
-  /// Returns the next item to run, or nothing once there is no more to do. Keep asking until then,
-  /// or some items may never be run. Throws UsageError if the phase has begun another loop since
-  /// this one: loops don't nest.
+  /// Returns the next item to run, or nothing once there is no more to do. Keep asking until then:
+  /// a phase that leaves items unrun fails with UsageError. So does this call if the phase has
+  /// begun another loop since this one: loops don't nest.
   ///
   /// A thread that the program has started may call it too. Like any such thread, it then writes
   /// and contributes through handles: see Accumulating::on.
   std::optional<std::uint64_t> next() const;
+  /// Gives up the items that are waiting for this worker, as a search may once it has its answer.
+  /// Call it when no thread asks for items any more. The other workers go on with theirs.
+  void skip_remaining_items() const;
 
  private:
   friend class Phase;
@@ -220,13 +223,16 @@ class Job : public Accumulating {
   /// If the program calls exit() while the Job lives, a code of 0 leaves the job, and any other
   /// code fails the job with that code.
   ~Job();
-  /// Collective. Goes on serving the other workers' requests until all have called it. Writes since
-  /// the last sync are dropped.
+  /// Collective. Goes on serving the other workers' requests until all have called it. Throws
+  /// UsageError, and does not leave, if this worker has written or set an attribute since the last
+  /// sync.
   ///
   /// A program that has done nothing but change the catalogue, with no sync or phase, saves those
   /// changes here. A caller that can't tell whether the program has succeeded passes false: they
   /// are then saved only if they drop and resize nothing.
   void leave(bool saves_drops = true);
+  /// As `leave(false)`, but it drops what was written since the last sync.
+  void leave_without_saving();
   /// Ends the job as failed: the other workers get JobFailed, and the launcher names `cause`.
   /// Without a launcher, an exit code of 0 becomes 1, unless `denies_success` is false or the
   /// process joins another job.

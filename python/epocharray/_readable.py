@@ -82,7 +82,7 @@ class Readable:
 
     def __array__(self, dtype: DTypeLike = None, copy: Optional[bool] = None) -> NDArray[Any]:
         if copy is False:
-            raise ValueError("only read() and write() give rows without a copy")
+            raise ValueError("the rows of a store can't be had without a copy")
         return np.asarray(self[:], dtype)
 
     def __getitem__(self, key: Any) -> Any:

@@ -1,4 +1,6 @@
 """Arrays with a shape, a dtype and slicing."""
+import contextlib
+import math
 import operator
 import uuid
 from typing import Any, ContextManager, Optional, Sequence, Union
@@ -6,12 +8,13 @@ from typing import Any, ContextManager, Optional, Sequence, Union
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _native, _views
+from . import _attempts, _native, _views
 from ._native import Intent
+from ._places import Place, locked
 from ._readable import PLAIN_INDICES, Readable, Rows, fields_of
-from ._records import as_values
-from ._selection import Axis, are_whole, run_starts, select, starts_by_axis
-from .errors import UsageError
+from ._records import Records, Row, as_values
+from ._selection import Axis, Selection, are_whole, is_run, run_starts, select, starts_by_axis
+from .errors import UsageError, _describe
 
 
 class Array(Readable):
@@ -27,6 +30,11 @@ class Array(Readable):
     """
 
     _native: _native.Array
+
+    def __init__(self, native: Records, row: Row,
+                 attempt: Optional[_attempts.Attempt] = None) -> None:
+        super().__init__(native, row)
+        self._attempt = attempt
 
     @property
     def is_derived(self) -> bool:
@@ -44,53 +52,78 @@ class Array(Readable):
         """`x[indices] = values` is a scatter: of repeated indices the last wins, as in NumPy.
         Fields are matched by name, as in h5py.
 
-        If this raises Overlap, nothing has been written, provided that `value` is a C-contiguous
-        array of this dtype that fills whole rows, or that a list or a mask chooses up to 64 MiB of
-        rows. Otherwise a part may have been written. Rows that are larger than a block are written
-        one by one, unless they are consecutive. In an array with `chunks`, a part may always have
-        been written.
+        If this raises, it has written nothing. Failing that, as when a value far into a large
+        assignment can't be converted, the phase or the next sync fails too, and is rolled back.
         """
+        _attempts.check(self._attempt)
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
-            _views.release_for_write(self._place(range(key, key + 1)))
-            return self._native.put([key], np.asarray(value, self.dtype).reshape(1))
-        chosen = select(key.copy() if _views.is_view_or_slice(key) else key, self.shape)
+            self._native.put([key], np.asarray(value, self.dtype).reshape(1))
+            return _views.show_write(lambda: Place(self.name, key, key + 1))
+        chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
-        place = self._place(chosen.axes[0])
-        values = _views.detached(as_values(value, dtype.base), place)
+        values = as_values(value, dtype.base)
         if self._row.chunks:
             values = np.asarray(values, dtype.base)  # Before broadcasting makes it large.
         values = np.broadcast_to(values, chosen.shape + dtype.shape)
         values = values.reshape(chosen.lengths + dtype.shape)
         if values.size == 0:
-            return
-        _views.release_for_write(place, (key, value))
-        if self._row.chunks and not chosen.fields:
-            return self._native.put_chunks(starts_by_axis(chosen.axes), values)
-        if self._is_one_run(chosen) and values.dtype == dtype and values.flags.c_contiguous:
-            return self._native.put([chosen.axes[0][0] * self._records_per_row], values)
+            return None
+        parts_before = _native.parts_written()
+        try:
+            self._assign(chosen, values, values.dtype == dtype and values.flags.c_contiguous)
+        except BaseException as error:
+            if _native.parts_written() != parts_before:
+                self._native.note_torn_write(_describe(error))
+            raise
+        return _views.show_write(lambda: Place.covering(self.name, chosen.axes[0]))
+
+    def _assign(self, chosen: Selection, values: NDArray[Any], needs_no_copy: bool) -> None:
         outer = self._record_axes
         replaces_records = not chosen.fields and are_whole(chosen.axes[outer:], self.shape[outer:])
-        if replaces_records and outer == 1 and values.dtype == dtype and values.flags.c_contiguous:
-            return self._native.put(run_starts(chosen.axes[:1], self.shape), values)
+        if self._row.chunks and not chosen.fields:
+            self._native.put_chunks(starts_by_axis(chosen.axes), values)
+        elif self._is_one_run(chosen) and needs_no_copy:
+            self._native.put([chosen.axes[0][0] * self._records_per_row], values)
+        elif replaces_records and outer == 1 and needs_no_copy:
+            self._native.put(run_starts(chosen.axes[:1], self.shape), values)
+        else:
+            self._assign_in_pieces(chosen, values, replaces_records)
+
+    def _assign_in_pieces(self, chosen: Selection, values: NDArray[Any], replaces: bool) -> None:
         for part, axes in self._pieces(chosen):
-            records = self._blank_records(axes) if replaces_records else self._get_records(axes)
-            fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
-            if self._row.chunks:
-                self._native.put_chunks(starts_by_axis(axes), records)
-            else:
-                self._native.put(run_starts(axes, self.shape), records)
+            if part.start == 0 and part.stop < len(values):
+                self._claim(chosen.axes[:self._record_axes])
+            lock = contextlib.nullcontext() if replaces else locked(Place.covering(self.name, axes[0]))
+            with lock:
+                records = self._blank_records(axes) if replaces else self._get_records(axes)
+                fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
+                if self._row.chunks:
+                    self._native.put_chunks(starts_by_axis(axes), records)
+                else:
+                    self._native.put(run_starts(axes, self.shape), records)
+
+    def _claim(self, axes: list[Axis]) -> None:
+        """Takes those records at once, so that no piece of an assignment but the first is refused."""
+        lengths = [len(axis) for axis in axes]
+        records, each = math.prod(lengths), lengths[-1] if is_run(axes[-1]) else 1
+        if self._row.chunks:
+            self._native.claim_chunks(starts_by_axis(axes),
+                                      np.broadcast_to(np.zeros((), self.dtype), lengths))
+        elif is_run(axes[0]) and are_whole(axes[1:], self.shape[1:]):
+            self._native.claim([axes[0][0] * self._records_per_row], records)
+        elif records // each <= _native.MOST_RANGES_TO_CLAIM:
+            self._native.claim(run_starts(axes, self.shape), each)
 
     def read(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
-        """`with x.read(rows) as view:` gives a read-only view of the cache, within one block.
+        """`with x.read(rows) as view:` gives a read-only copy of rows within one block.
 
-        Within the block, the view shows this worker's later writes too. No view can dangle: one
-        that is used after the block still has its values. But what is kept beyond the epoch, or
-        beyond a write of its rows, must be a copy.
+        Within the `with` block, the view shows this worker's later writes too. Afterwards it keeps
+        its values.
         """
         begin, end = self._records(start, stop)
-        shape = self._shape_of(end - begin)
         return _views.Read(self._place_of_records(begin, end),
-                           lambda: self._native.read(begin, end, self.dtype, shape))
+                           lambda: self._native.read(begin, end),
+                           self._shape_of(end - begin), self.dtype)
 
     def write(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
         """As `read`, but the view is private, and is written when the `with` block ends. If the
@@ -112,14 +145,19 @@ class Array(Readable):
     def discard(self, start: Rows, stop: Optional[int] = None) -> None:
         """Writes zeros, and frees the rows' disk at the commit."""
         begin, end = self._records(start, stop)
-        _views.release_for_write(self._place_of_records(begin, end))
+        _attempts.check(self._attempt)
         per_row, band = self._records_per_row, self._band_rows * self._records_per_row
         first = min(end, begin + -begin % band)
         last = end if end == self._native.size else max(first, end - end % band)
-        for low, high in (begin, first), (last, end):  # These rows share their chunks with others.
-            if low < high:
-                self[low // per_row:high // per_row] = np.zeros((), self.dtype)
+        # These rows share their chunks with others. An Overlap must come before any write.
+        edges = [range(low // per_row, high // per_row)
+                 for low, high in ((begin, first), (last, end)) if low < high]
+        for rows in edges:
+            self._claim([rows, *map(range, self.shape[1:])])
         self._native.discard(first, last)
+        for rows in edges:
+            self[rows.start:rows.stop] = np.zeros((), self.dtype)
+        _views.show_write(lambda: self._place_of_records(begin, end))
 
     def resize(self, rows: Union[int, Sequence[int]]) -> None:
         """Collective. Only the first axis can change. New rows are zeros.
@@ -131,30 +169,30 @@ class Array(Readable):
             raise ValueError(f"{self!r} can't take the shape {shape}")
         if self._band_rows > 1 and shape[0] != len(self):
             self._check_is_whole_chunks(min(shape[0], len(self)), "the rows that a resize keeps")
-        _views.release_leftovers()
+        _attempts.check(self._attempt)
         self._native.resize(operator.index(shape[0]) * self._records_per_row)
 
     def drop(self) -> None:
         """Collective. Removes the array from the store."""
-        _views.release_leftovers()
+        _attempts.check(self._attempt)
         self._native.drop()
 
     def _write(self, start: Rows, stop: Optional[int], intent: Intent) -> _views.Write:
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
-        return _views.Write(self._place_of_records(begin, end),
-                            lambda: self._native.write(begin, end, intent, self.dtype, shape))
+
+        def take() -> _native.OpenWrite:
+            _attempts.check(self._attempt)
+            return self._native.write(begin, end, intent, self.dtype, shape)
+        return _views.Write(self._place_of_records(begin, end), take)
 
     def _check_is_whole_chunks(self, rows: int, what: str) -> None:
         if rows % self._band_rows:
             raise ValueError(f"{self!r} has chunks of {self._band_rows} rows, so {what} must be a "
                              f"multiple of that, and not {rows}")
 
-    def _place(self, rows: Axis) -> _views.Place:
-        return _views.Place(self.name, rows)
-
-    def _place_of_records(self, begin: int, end: int) -> _views.Place:
-        return self._place(range(begin // self._records_per_row, end // self._records_per_row))
+    def _place_of_records(self, begin: int, end: int) -> Place:
+        return Place(self.name, begin // self._records_per_row, end // self._records_per_row)
 
     def _shape_of(self, records: int) -> tuple[int, ...]:
         """The shape of a view."""

@@ -1,8 +1,8 @@
 """Small named values that are saved with the store."""
 import json
-from typing import Any, Iterator, Mapping, MutableMapping, Union
+from typing import Any, Iterator, Mapping, MutableMapping, Optional, Union
 
-from . import _native, _units
+from . import _attempts, _native, _units
 
 
 class SavedAttributes(Mapping[str, Any]):
@@ -33,9 +33,10 @@ class Attributes(SavedAttributes, MutableMapping[str, Any]):
     Workers that set the same attribute in one epoch must agree.
     """
 
-    def __init__(self, native: _native.Job, receiver: _native.Reductions) -> None:
+    def __init__(self, native: _native.Job, receiver: _native.Reductions,
+                 attempt: Optional[_attempts.Attempt]) -> None:
         super().__init__(native)
-        self._receiver = receiver
+        self._receiver, self._attempt = receiver, attempt
 
     def __setitem__(self, name: str, value: Any) -> None:
         self._set(name, json.dumps(value, sort_keys=True, default=_from_numpy))
@@ -48,6 +49,7 @@ class Attributes(SavedAttributes, MutableMapping[str, Any]):
             del self[name]
 
     def _set(self, name: str, text: str) -> None:
+        _attempts.check(self._attempt)
         self._receiver.set_attribute(name, text)
 
 

@@ -15,7 +15,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _deadlock, _native, _units, _views
+from . import _attempts, _deadlock, _native, _units
 from ._records import Chunks, Row, row_of
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -35,7 +35,6 @@ def join() -> "Job":
     """
     global _joined
     if _joined is None or not _joined._job.is_open():
-        _views.release_leftovers()
         if _has_launcher() and isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
@@ -72,6 +71,8 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
     try:
         job.leave()
     except BaseException as failure:  # Raising would leave the exit code at 0.
+        if isinstance(failure, UsageError) and not _has_launcher():
+            return job._job.fail(_describe(failure), True)  # It keeps a code other than 0.
         job._fail_for(failure)
         with contextlib.suppress(Exception):
             sys.stdout.flush()
@@ -142,6 +143,19 @@ def _wait_for_calls(job: "Job") -> None:
         time.sleep(0.001)
 
 
+def _call_in_phase(name: str, function: Callable[[Value], object], argument: Value) -> object:
+    """An exit rolls the phase back, so the process must not claim success. A forked child may."""
+    process = os.getpid()
+    try:
+        return function(argument)
+    except SystemExit as end:
+        is_success = end.code is None or (isinstance(end.code, int) and end.code % 256 == 0)
+        if not is_success or os.getpid() != process:
+            raise
+        raise UsageError(f"{_describe(end)} ended phase '{name}' before it was saved. Call sys.exit "
+                         "after the phase, or catch SystemExit in its body") from end
+
+
 def _as_json(value: object) -> object:
     _units.check_is_plain(value, "a parameter")
     if isinstance(value, (np.ndarray, np.generic)) and not isinstance(value, np.longdouble):
@@ -165,12 +179,13 @@ class Job(Reductions):
 
     def __init__(self, native: _native.Job) -> None:
         super().__init__(native)
-        self._seen_generation = self.generation
+        self._begin_own_attempt()
 
-    def _notice_abort(self) -> None:
-        before, self._seen_generation = self._seen_generation, self.generation
-        if before != self._seen_generation and not _is_at_prompt():
-            _views.old_work.note_abort()
+    def _begin_own_attempt(self) -> None:
+        """For a program that calls `sync` itself. A notebook's cells each have their own context."""
+        self._own_attempt, self._own_generation = _attempts.Attempt(self._job), self.generation
+        if not _is_at_prompt():
+            self._own_attempt.enter()
 
     def parameter(self, name: str, value: Value) -> Value:
         """Declares an outside input that must be the same for the whole run, and returns it.
@@ -196,7 +211,6 @@ class Job(Reductions):
             raise ValueError(f"an array can't have {rows} rows")
         row = Row.of(np.dtype(dtype), tuple(rest)).in_chunks(chunks, rows)
         record_bytes = row.record_bytes(self.block_bytes)
-        _views.release_leftovers()
         return Array(self._job.array(name, rows * row.nbytes // record_bytes, record_bytes,
                                      row.text()), row)
 
@@ -238,11 +252,10 @@ class Job(Reductions):
             array._check_is_whole_chunks(step, "the rows of a slice")
 
         def make_slice(index: int) -> None:
-            if make(slice(index * step, min((index + 1) * step, length))) is not None:
+            part = slice(index * step, min((index + 1) * step, length))
+            if _call_in_phase(f"make {array.name}", make, part) is not None:
                 raise UsageError("a recipe must write its slice of the array, and return nothing")
-            _views.release_leftovers()
 
-        _views.release_leftovers()
         self._job.derive(array._native, [source._native for source in sources],
                          step * array._records_per_row, make_slice)
 
@@ -252,14 +265,20 @@ class Job(Reductions):
         So `body` must pass its findings on only through arrays and reductions. If it raises on one
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
-        def attempt(native: _native.Phase) -> None:
-            self._notice_abort()
-            body(Phase(self._job, native))
-            _views.release_for_sync()
+        attempt = _attempts.Attempt(self._job)
 
-        if _is_at_prompt():  # A sync may come before the phase.
-            _views.release_for_sync()
-        return Results(self._job.phase(name, attempt))
+        def run_body(native: _native.Phase) -> None:
+            nonlocal attempt
+            attempt.is_aborted = True  # The one before may have been aborted in its sync.
+            attempt = _attempts.Attempt(self._job)
+            try:
+                with attempt.entered():
+                    _call_in_phase(name, body, Phase(self._job, native, attempt))
+            except BaseException:
+                attempt.is_aborted = True  # The others may do the retry without this worker.
+                raise
+
+        return Results(self._job.phase(name, run_body))
 
     def loop(self, name: str, state: State, goes_on: Callable[[State], object],
              step: Callable[[State], State]) -> State:
@@ -276,9 +295,7 @@ class Job(Reductions):
         def advance() -> None:
             nonlocal state
             state = step(state)
-            _views.release_for_sync()
 
-        _views.release_for_sync()
         self._job.loop(name, lambda: pickle.dumps(state), restore, lambda: bool(goes_on(state)),
                        advance)
         return state
@@ -289,20 +306,28 @@ class Job(Reductions):
 
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
-        _views.release_for_sync()
-        return Results(self._job.sync())
+        results = Results(self._job.sync())
+        self._begin_own_attempt()
+        return results
 
     def recover(self) -> None:
         """After EpochAborted, Fenced or a sync that was refused: waits until the job runs again,
         at its last commit. The reductions given since then are forgotten."""
-        _views.release_leftovers()
         self._job.recover()
-        self._notice_abort()
+        if self.generation != self._own_generation:
+            self._own_attempt.is_aborted = True
+            self._begin_own_attempt()
+        elif not _is_at_prompt():
+            self._own_attempt.enter()  # Another task may have seen to the last abort.
 
     def leave(self) -> None:
-        """Collective. Serves the others until all have left. Unsynced writes are dropped."""
-        _views.release_leftovers()
+        """Collective. Serves the others until all have left. Raises UsageError instead if this
+        worker has written, or set an attribute, since the last sync."""
         self._job.leave()
+
+    def leave_without_saving(self) -> None:
+        """As `leave`, but it drops what was written since the last sync."""
+        self._job.leave_without_saving()
 
     def fail(self, cause: str) -> None:
         """Ends the job as failed: the others get JobFailed, and the launcher names `cause`."""

@@ -7,7 +7,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _native, _units
+from . import _attempts, _native, _units
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -50,10 +50,15 @@ class Reductions:
     A masked value contributes nothing, and an array that is masked in part is refused.
     """
 
-    def __init__(self, native: _native.Job, *, names_attempt: bool = False) -> None:
-        self._job = native
-        self._receiver = native.reductions(names_attempt)
-        self.attrs = Attributes(native, self._receiver)
+    def __init__(self, native: _native.Job, attempt: Optional[_attempts.Attempt] = None) -> None:
+        self._job, self._attempt = native, attempt
+        self._receiver = native.reductions(attempt is not None)
+        self.attrs = Attributes(native, self._receiver, attempt)
+
+    def _attempt_for_handle(self) -> _attempts.Attempt:
+        """Old work must not get a new handle. The library itself checks the handle's later uses."""
+        _attempts.check(self._attempt)
+        return _attempts.Attempt(self._job)
 
     def on(self, array: Array) -> Array:
         """A handle of the array that names the running attempt. Threads that the program starts
@@ -63,11 +68,12 @@ class Reductions:
         count in the retry. A write without it raises UsageError, and so does the phase or the next
         sync. Call it in the body, in an item of `for_each`, or on the thread that calls `sync`.
         """
-        return Array(self._job.on(array._native), array._row)
+        attempt = self._attempt_for_handle()
+        return Array(self._job.on(array._native), array._row, attempt)
 
     def reductions(self) -> "Reductions":
         """As `on`, for reductions and `attrs`. A Phase is such a handle already."""
-        return Reductions(self._job, names_attempt=True)
+        return Reductions(self._job, self._attempt_for_handle())
 
     def sum(self, name: str, value: ArrayLike) -> None:
         self._reduce(name, _native.Reduce.sum, value)
@@ -81,6 +87,7 @@ class Reductions:
     def gather(self, name: str, key: int, value: object) -> None:
         """Collects whatever can be pickled, in the order of the keys."""
         pickled = pickle.dumps(value)
+        _attempts.check(self._attempt)
         self._receiver.gather(name, key, pickled)
 
     def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
@@ -91,11 +98,13 @@ class Reductions:
         """
         if operator not in ("sum", "min", "max"):
             raise ValueError(f"the operator must be 'sum', 'min' or 'max', not {operator!r}")
+        _attempts.check(self._attempt)
         native = self._job.accumulate(array._native, getattr(_native.Reduce, operator),
                                       array.dtype.str)
         return Accumulator(native, array)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
+        _attempts.check(self._attempt)
         _units.check_is_plain(value, f"the reduction '{name}'")
         value = _with_masks(value)
         mask = np.ma.getmask(value)  # type: ignore
@@ -142,8 +151,11 @@ class _SharedItems(Iterator[int]):
 class Phase(Reductions):
     """One attempt at a phase. Valid inside its body only, where any thread may contribute."""
 
-    def __init__(self, job: _native.Job, native: _native.Phase) -> None:
-        super().__init__(job, names_attempt=True)
+    _attempt: _attempts.Attempt
+
+    def __init__(self, job: _native.Job, native: _native.Phase, attempt: _attempts.Attempt) -> None:
+        super().__init__(job, attempt)
+        self._share: Optional[_native.Share] = None
         self._native = native
 
     @overload
@@ -157,15 +169,27 @@ class Phase(Reductions):
         Each item goes to exactly one worker. It is first assigned to the worker that has its data,
         but a worker that has run out steals from the others. The end of the loop is not a barrier.
         The next `share` or `for_each` ends this one, so nesting or zipping them is a UsageError.
+        A phase also fails if a `break` or an exception leaves items to nobody.
         """
         count, over, item_at = self._plan(items, rows)
-        return map(item_at, _SharedItems(self._native.share(count, over)))
+        self._share = self._native.share(count, over)
+        return map(item_at, _SharedItems(self._share))
+
+    def skip_remaining_items(self) -> None:
+        """Call it after a loop over a `share` that was left early on purpose, as by a search that
+        has its answer. Nobody runs the items that were waiting for this worker."""
+        if self._share is not None:
+            self._share.skip_remaining_items()
 
     def for_each(self, items: Union[int, Array], body: Callable[[Any], object],
                  rows: Optional[int] = None) -> None:
         """Collective. As `share`, but calls `body` from all of this worker's threads."""
         count, over, item_at = self._plan(items, rows)
-        self._native.for_each(count, over, lambda index: body(item_at(index)))
+
+        def run_item(index: int) -> None:
+            with self._attempt.entered():
+                body(item_at(index))
+        self._native.for_each(count, over, run_item)
 
     def _plan(self, items: Union[int, Array], rows: Optional[int]
               ) -> tuple[int, Optional[_native.Array], Callable[[Any], Any]]:

@@ -1,17 +1,12 @@
 #include "chunks.h"
 #include "session.h"
 #include "trees/files/saved_tree_parts.h"
+#include "write_parts.h"
 
 namespace epocharray::python {
 namespace {
 
 using Starts = std::vector<std::uint64_t>;
-
-/// The `base` of a view, and so alive for as long as any NumPy array can reach the cache's memory.
-struct Pin {
-  std::shared_ptr<Job> job;
-  Checkout<const std::byte> checkout;
-};
 
 /// A write checkout ends with its `with` block, so Python never gets a pointer to its memory. The
 /// view is a copy, which `release` copies back.
@@ -37,14 +32,13 @@ struct OpenWrite {
   }
 };
 
-py::object read(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end,
-                const py::object& dtype, const py::tuple& shape) {
-  Pin pin{handle.session->job(), handle.call([&](const RawArray& array) {
-            return array.read({begin, end});
-          })};
-  py::object result = array_over(py::cast(std::move(pin)), dtype, shape);
-  result.attr("setflags")(/*write=*/false);
-  return result;
+/// A copy of the records, which must lie within one block.
+py::object read(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end) {
+  const std::shared_ptr<Job> job = handle.session->job();  // It must outlive the checkout.
+  const Checkout<const std::byte> checkout = handle.call([&](const RawArray& array) {
+    return array.read({begin, end});
+  });
+  return copy_of(checkout.span());
 }
 
 OpenWrite write(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end, Intent intent,
@@ -54,17 +48,6 @@ OpenWrite write(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t en
   });
   py::object view = array_over(copy_of(checkout.span()), dtype, shape);
   return {handle.session->job(), std::move(checkout), std::move(view)};
-}
-
-/// Assigns to a variable of a running frame, as a debugger does. Before Python 3.13, `f_locals` is
-/// a snapshot that must be written back, and no other thread may run between the two steps.
-void set_local(const py::object& frame, const py::object& name, const py::object& value) {
-  if (!PyFrame_Check(frame.ptr())) throw py::type_error("that is no frame");
-  const py::object variables = frame.attr("f_locals");
-  variables[name] = value;
-#if PY_VERSION_HEX < 0x030D0000
-  PyFrame_LocalsToFast(reinterpret_cast<PyFrameObject*>(frame.ptr()), /*clear=*/0);
-#endif
 }
 
 /// Fills `into` from equally long runs of records.
@@ -87,24 +70,33 @@ void get(const ArrayHandle& handle, const py::object& first_records, const py::b
   });
 }
 
-/// Writes `from` to equally long runs of records. Runs within a block's length are claimed as one.
+/// Writes `from` to equally long runs of records.
 void put(const ArrayHandle& handle, const py::object& first_records, const py::buffer& from) {
   const Starts starts = numbers_of<std::uint64_t>(first_records);
   const Buffer buffer(from);
   const std::span bytes = buffer.bytes();
   if (bytes.size() == starts.size() * handle.array.info().record_bytes) {
-    return handle.call([&](const RawArray& array) { array.scatter(starts, bytes); });
+    return handle.call([&](const RawArray& array) { scatter_part(array, starts, bytes); });
   }
   const std::vector<Range> runs = runs_of(handle.array.info(), starts, bytes.size());
   const std::size_t run_bytes = bytes.size() / runs.size();
   handle.call([&](const RawArray& array) {
     if (runs.size() > 1 && runs[0].size() < array.records_per_block()) {
-      return array.scatter(indices_in(runs), bytes);
+      return scatter_part(array, indices_in(runs), bytes);
     }
+    if (runs.size() > 1 && runs.size() <= kMostRangesToClaim) array.claim(runs);
     for (std::size_t i = 0; i < runs.size(); ++i) {
-      array.put(runs[i].begin, bytes.subspan(i * run_bytes, run_bytes));
+      put_part(array, runs[i].begin, bytes.subspan(i * run_bytes, run_bytes));
     }
   });
+}
+
+void claim(const ArrayHandle& handle, const py::object& first_records, std::uint64_t records_each) {
+  std::vector<Range> runs;
+  for (const std::uint64_t first : numbers_of<std::uint64_t>(first_records)) {
+    runs.push_back({first, first + records_each});
+  }
+  handle.call([&](const RawArray& array) { array.claim(runs); });
 }
 
 template <class T>
@@ -146,16 +138,12 @@ void bind_arrays(py::module_& module) {
       .value("read", Intent::read)
       .value("write", Intent::write)
       .value("overwrite", Intent::overwrite);
-  py::class_<Pin>(module, "Pin", py::buffer_protocol()).def_buffer([](const Pin& self) {
-    return py::buffer_info(reinterpret_cast<const std::uint8_t*>(self.checkout.data()),
-                           std::ssize(self.checkout));
-  });
   py::class_<OpenWrite>(module, "OpenWrite")
       .def_readonly("view", &OpenWrite::view)
       .def("release", &OpenWrite::release)
       .def("cancel", &OpenWrite::cancel);
-  module.def("set_local", set_local);
-  module.def("move_to_copy", move_to_copy);
+  module.def("parts_written", [] { return t_parts_written; });
+  module.attr("MOST_RANGES_TO_CLAIM") = kMostRangesToClaim;
 
   using Handle = const ArrayHandle&;
   using Raw = const RawArray&;
@@ -169,6 +157,9 @@ void bind_arrays(py::module_& module) {
       .def("records_per_extent", [](Handle self) { return self.array.records_per_extent(); })
       .def("get", get)
       .def("put", put)
+      .def("claim", claim)
+      .def("note_torn_write",
+           [](Handle self, const std::string& cause) { self.array.note_torn_write(cause); })
       .def("read", read)
       .def("write", write)
       .def("prefetch",

@@ -75,8 +75,4 @@ py::object copy_of(std::span<const std::byte> bytes);
 /// An array over all the bytes of `owner`, which becomes its `base`.
 py::object array_over(const py::handle& owner, const py::handle& dtype, const py::handle& shape);
 
-/// Makes `view` show a copy of its base, which `array_over` has returned. It goes on holding the
-/// owner, since a memoryview or another thread may still have the old address.
-void move_to_copy(const py::object& view);
-
 }  // namespace epocharray::python

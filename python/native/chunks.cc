@@ -1,6 +1,7 @@
 #include "chunks.h"
 
 #include "session.h"
+#include "write_parts.h"
 
 namespace epocharray::python {
 namespace {
@@ -27,16 +28,34 @@ void get_ranges(const RawArray& array, std::span<const Range> ranges, std::span<
   }
 }
 
+bool is_one_scatter(const RawArray& array, std::size_t ranges, std::size_t bytes) {
+  return bytes / array.info().record_bytes < ranges * kLeastRecordsToPut;
+}
+
 void put_ranges(const RawArray& array, std::span<const Range> ranges,
                 std::span<const std::byte> from) {
-  const std::size_t record_bytes = array.info().record_bytes;
-  if (from.size() / record_bytes < ranges.size() * kLeastRecordsToPut) {
-    return array.scatter(indices_in(ranges), from);
+  if (is_one_scatter(array, ranges.size(), from.size())) {
+    return scatter_part(array, indices_in(ranges), from);
   }
+  const std::size_t record_bytes = array.info().record_bytes;
   for (const Range range : ranges) {
-    array.put(range.begin, from.first(range.size() * record_bytes));
+    put_part(array, range.begin, from.first(range.size() * record_bytes));
     from = from.subspan(range.size() * record_bytes);
   }
+}
+
+void claim_selection(const RawArray& array, const ChunkSelection& chosen) {
+  std::vector<Range> all;
+  chosen.visit([&](std::span<const Range> ranges) {
+    if (all.size() <= kMostRangesToClaim) all.insert(all.end(), ranges.begin(), ranges.end());
+  });
+  if (all.size() <= kMostRangesToClaim) array.claim(all);
+}
+
+/// `like` gives only the selection's shape.
+void claim_chunks(const ArrayHandle& handle, const py::list& starts, const py::buffer& like) {
+  const ChunkSelection chosen(handle.existing().info(), starts, like, /*is_written=*/false);
+  handle.call([&](const RawArray& array) { claim_selection(array, chosen); });
 }
 
 void get_chunks(const ArrayHandle& handle, const py::list& starts, const py::buffer& into) {
@@ -46,7 +65,16 @@ void get_chunks(const ArrayHandle& handle, const py::list& starts, const py::buf
 
 void put_chunks(const ArrayHandle& handle, const py::list& starts, const py::buffer& from) {
   const ChunkSelection chosen(handle.existing().info(), starts, from, /*is_written=*/false);
-  handle.call([&](const RawArray& array) { chosen.write(std::bind_front(put_ranges, array)); });
+  handle.call([&](const RawArray& array) {
+    bool is_first = true;
+    chosen.write([&](std::span<const Range> ranges, std::span<const std::byte> bytes) {
+      const bool is_one_part =
+          bytes.size() == chosen.bytes() &&
+          (ranges.size() == 1 || is_one_scatter(array, ranges.size(), bytes.size()));
+      if (std::exchange(is_first, false) && !is_one_part) claim_selection(array, chosen);
+      put_ranges(array, ranges, bytes);
+    });
+  });
 }
 
 py::object records_of(const ArrayHandle& handle, const py::object& elements) {
@@ -78,6 +106,7 @@ ChunkSelection::ChunkSelection(const ArrayInfo& array, const py::list& starts,
 void bind_chunks(py::module_& module) {
   py::class_<ArrayHandle>(module.attr("Array"))
       .def("get_chunks", get_chunks)
+      .def("claim_chunks", claim_chunks)
       .def("put_chunks", put_chunks)
       .def("records_of", records_of);
 }

@@ -22,6 +22,10 @@ class ChunkSelection {
   void write(const dataflow::ChunkGrid::Putter& put) const {
     grid_.write(selection_, static_cast<const std::byte*>(memory_.buf), put);
   }
+  void visit(const std::function<void(std::span<const Range>)>& look) const {
+    grid_.visit(selection_, look);
+  }
+  std::size_t bytes() const { return memory_.len; }
 
  private:
   dataflow::ChunkGrid grid_;

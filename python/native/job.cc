@@ -134,9 +134,14 @@ auto ask(auto method) {
 
 /// A loop is over `count` items, or over an array's chunks of `count` records.
 void bind_phase(py::module_& module) {
-  py::class_<ShareHandle>(module, "Share").def("next", [](const ShareHandle& self) {
-    return self.session->call([&](Job&) { return self.share.next(); });
-  });
+  py::class_<ShareHandle>(module, "Share")
+      .def("next",
+           [](const ShareHandle& self) {
+             return self.session->call([&](Job&) { return self.share.next(); });
+           })
+      .def("skip_remaining_items", [](const ShareHandle& self) {
+        self.session->call([&](Job&) { self.share.skip_remaining_items(); });
+      });
   py::class_<PhaseHandle, PhasePtr>(module, "Phase")
       .def("large_chunk_records",
            [](const PhaseHandle& self, const ArrayHandle& over) {
@@ -226,6 +231,12 @@ void bind_job(py::module_& module) {
              return self.call([&](Job&) { return detail::own_client().allow_scratch(is_allowed); });
            })
       .def("leave", &Session::leave)
+      .def("leave_without_saving", &Session::leave_without_saving)
+      .def("refuse_old_work",
+           [](Session& self, const std::string& message) {
+             self.call(
+                 [&](Job&) { detail::own_client().runtime().attempts().refuse_old_work(message); });
+           })
       .def("fail", &Session::fail)
       .def("phase", run_phase)
       .def("loop", run_loop)

@@ -44,6 +44,12 @@ void Session::leave() {
   job_.reset();
 }
 
+void Session::leave_without_saving() {
+  if (!is_open()) return;
+  call([](Job& job) { job.leave_without_saving(); });
+  job_.reset();
+}
+
 void Session::fail(const std::string& cause, bool denies_success) {
   if (is_forked()) return;
   if (denies_success) deny_success();

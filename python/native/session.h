@@ -53,6 +53,7 @@ class Session {
   int calls() const { return calls_; }
 
   void leave();
+  void leave_without_saving();
   void fail(const std::string& cause, bool denies_success = false);
 
  private:

@@ -115,6 +115,7 @@ void RawAccumulator::add(std::span<const uint64_t> indices,
   auto& shard = state.shards[Phase::thread_index() % state.shards.size()];
   const std::lock_guard lock(shard.mutex);
   if (!shard.is_open) state.throw_ended();
+  if (!indices.empty()) state.client->rules().note_write();
   const std::byte* value = values.data();
   for (const uint64_t index : indices) {
     shard.buffer.add(index, value);

@@ -53,6 +53,7 @@ void Attempts::begin_next_locked() {
   running_ = latest_ = AttemptId{++g_last_number};
   has_thrown_abort_ = false;
   unnamed_change_.clear();
+  half_done_work_.clear();
 }
 
 void Attempts::close() {
@@ -68,6 +69,21 @@ void Attempts::reopen() {
 void Attempts::check_all_were_named() {
   const std::lock_guard lock(mutex_);
   if (!unnamed_change_.empty()) throw UsageError(std::exchange(unnamed_change_, {}));
+}
+
+void Attempts::check_is_complete() {
+  check_all_were_named();
+  if (const std::string work = half_done_work(); !work.empty()) throw UsageError(work);
+}
+
+std::string Attempts::half_done_work() {
+  const std::lock_guard lock(mutex_);
+  return half_done_work_;
+}
+
+void Attempts::note_half_done(AttemptId attempt, std::string_view cause) {
+  const std::lock_guard lock(mutex_);
+  if (is_running(attempt) && half_done_work_.empty()) half_done_work_ = cause;
 }
 
 AttemptId Attempts::of_change(AttemptId handle, std::string_view array) {
@@ -106,10 +122,14 @@ void Attempts::check(AttemptId attempt) {
 
 void Attempts::check_not_aborted(AttemptId attempt) {
   if (attempt > last_aborted_) return;
-  has_thrown_abort_ = true;
-  throw EpochAborted(
+  refuse_old_work(
       "this work belongs to an attempt that was aborted, so it can change nothing more. Each "
       "attempt takes its own handles");
+}
+
+void Attempts::refuse_old_work(const std::string& message) {
+  has_thrown_abort_ = true;
+  throw EpochAborted(message);
 }
 
 std::unique_lock<std::mutex> Attempts::hold(AttemptId attempt) {

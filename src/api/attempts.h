@@ -44,6 +44,10 @@ class Attempts {
   /// Throws UsageError, once, if a change has named no attempt while this one ran. Nobody may have
   /// seen that thread's exception, and the attempt must not commit without the change.
   void check_all_were_named();
+  /// The same, but it also throws for half-done work, and does so every time.
+  void check_is_complete();
+  /// The first cause that `note_half_done` was given in this attempt, if any.
+  std::string half_done_work();
   /// Whether a thread has got EpochAborted from `check` while this attempt ran.
   bool has_thrown_abort() const { return has_thrown_abort_; }
 
@@ -57,12 +61,19 @@ class Attempts {
   /// has named no attempt.
   AttemptId for_handle(std::string_view call);
 
+  /// Some work has stopped halfway, so the attempt must never commit, whatever the program catches.
+  /// It does nothing if the attempt has ended.
+  void note_half_done(AttemptId attempt, std::string_view cause);
+
   bool is_running(AttemptId attempt) const {
     return attempt == running_ || attempt == kWhicheverRuns;
   }
   /// Throws EpochAborted if the attempt was aborted, and UsageError if it has ended otherwise.
   void check(AttemptId attempt);
   void check_not_aborted(AttemptId attempt);
+  /// Throws EpochAborted as `check` does, for work that its caller knows to be an aborted
+  /// attempt's.
+  [[noreturn]] void refuse_old_work(const std::string& message);
   /// Checks the attempt, which then can't end until the result is destroyed.
   [[nodiscard]] std::unique_lock<std::mutex> hold(AttemptId attempt);
 
@@ -79,6 +90,7 @@ class Attempts {
   std::mutex mutex_;         // For changing `running_`, and for the members below.
   AttemptId latest_{};
   std::string unnamed_change_;  // The message of the first.
+  std::string half_done_work_;
 };
 
 }  // namespace epocharray::detail

@@ -154,6 +154,11 @@ ea_status ea_leave(ea_job* job) {
   return guarded([&] { job->job.leave(); });
 }
 
+ea_status ea_leave_without_saving(ea_job* job) {
+  const std::unique_ptr<ea_job> owned(job);
+  return guarded([&] { job->job.leave_without_saving(); });
+}
+
 ea_status ea_fail(ea_job* job, const char* cause) {
   const std::unique_ptr<ea_job> owned(job);
   return guarded([&] { job->job.fail(cause != nullptr ? cause : "ea_fail was given no cause"); });
@@ -207,6 +212,13 @@ ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end) {
     }
     *begin = range.begin;
     *end = range.end;
+  });
+}
+
+ea_status ea_skip_remaining_items(ea_phase* phase) {
+  return guarded([&] {
+    const auto body = running_body().get(phase);
+    if (body->share) body->share->skip_remaining_items();
   });
 }
 

@@ -1,15 +1,14 @@
 #include "api/c_checkouts.h"
 
 #include <algorithm>
+#include <bit>
 #include <list>
 #include <memory>
 #include <mutex>
 
 namespace {
 
-struct alignas(64) CacheLine {
-  std::byte bytes[64];
-};
+constexpr uintptr_t kMostAlignment = 4096;
 
 /// It lives for as long as its thread does.
 const std::shared_ptr<char>& thread_token() {
@@ -23,7 +22,7 @@ struct ea_checkout {
   std::mutex mutex;  // For ending the two below, of which one is empty.
   epocharray::Checkout<const std::byte> read;
   epocharray::Checkout<std::byte> write;
-  std::unique_ptr<CacheLine[]> own_memory;
+  std::unique_ptr<std::byte[]> own_memory;
   std::byte* data = nullptr;
   std::weak_ptr<char> thread = thread_token();
   std::list<ea_checkout>::iterator place;
@@ -64,9 +63,12 @@ ea_checkout* open_for_c(Checkout<const std::byte> read) {
 
 ea_checkout* open_for_c(Checkout<std::byte> write) {
   return add([&](ea_checkout& checkout) {
-    checkout.own_memory =
-        std::make_unique_for_overwrite<CacheLine[]>(write.size() / sizeof(CacheLine) + 1);
-    checkout.data = reinterpret_cast<std::byte*>(checkout.own_memory.get());
+    const size_t alignment =
+        size_t{1} << std::countr_zero(reinterpret_cast<uintptr_t>(write.data()) | kMostAlignment);
+    size_t room = write.size() + alignment;
+    checkout.own_memory = std::make_unique_for_overwrite<std::byte[]>(room);
+    void* start = checkout.own_memory.get();
+    checkout.data = static_cast<std::byte*>(std::align(alignment, write.size(), start, room));
     std::ranges::copy(write, checkout.data);
     checkout.write = std::move(write);
   });

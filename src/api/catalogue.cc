@@ -264,13 +264,15 @@ void detail::Client::begin_change() {
 }
 
 /// A program that only edits the catalogue has no sync or phase to commit that, so its end does.
-/// But a commit holds all of an epoch or none, and writes since the last sync are dropped.
+/// But a commit holds all of an epoch or none, so nothing is saved if any worker has written.
 void detail::Client::save_edits_at_end() {
-  if (rules_.style() != Style::undecided || !has_unsaved_edits_) return;
-  if (needs_sync_for_drops_ && !unsaved_drop_.empty()) {
+  if (rules_.style() == Style::phases || !has_unsaved_edits_) return;
+  const bool has_own_loop = rules_.style() == Style::own_loop;
+  if ((needs_sync_for_drops_ || has_own_loop) && !unsaved_drop_.empty()) {
     return write_log_line(LogLevel::warning,
                           fmt::format("'{}' was not saved: no sync followed it", unsaved_drop_));
   }
+  if (has_own_loop) return;
   wire::Changes mine;
   mine.mutable_outcome()->mutable_step()->set_name("the end of the program");
   mine.mutable_poll()->set_has_work(rules_.has_changes());

@@ -187,8 +187,9 @@ void detail::end_write(HeldWrite* write, WriteEnd end) noexcept {
     // to free.
     Attempt* attempt = worker.attempt();
     if (attempt == nullptr || attempt->number() != held->attempt) return;
-    if (end == WriteEnd::release) return attempt->access().release(std::move(open));
-    attempt->access().cancel(std::move(open));
+    if (end == WriteEnd::cancel) return attempt->access().cancel(std::move(open));
+    attempt->access().release(std::move(open));
+    held->client->rules().note_write();
   });
 }
 
@@ -289,6 +290,7 @@ void RawArray::discard(Range range) const {
   target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
     return attempt.access().discard(target.array.id, range);
   });
+  if (!range.empty()) target.array.client->rules().note_write();
 }
 
 }  // namespace epocharray

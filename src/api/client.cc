@@ -172,6 +172,7 @@ void Client::begin_phases(std::string_view call) {
 /// Only its reductions wait for that phase, which has Results to put them in.
 void Client::save_interactive_epoch() {
   if (!rules_.is_interactive() || !(rules_.has_changes() || has_unsaved_edits_)) return;
+  abort_if_half_done();
   wire::Outcome attributes = contribution_.close(), reductions;
   reductions.mutable_reductions()->Swap(attributes.mutable_reductions());
   commit_last_of_attempt(std::move(attributes), Reads::stop);
@@ -196,9 +197,9 @@ wire::Outcome Client::phase(std::string_view name, const std::function<void(Phas
       runtime_.attempts().check_all_were_named();
       throw;
     }
+    end_latest_loop(*this);
     runtime_.attempts().close();
-    runtime_.attempts().check_all_were_named();
-    rules_.check_no_items_skipped();
+    runtime_.attempts().check_is_complete();
     return contribution_.close();
   };
   return run_phase(name, attempt, Uses::contents);
@@ -210,7 +211,8 @@ void Client::end_phase() {
 }
 
 wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
-  runtime_.attempts().check_all_were_named();
+  end_latest_loop(*this);
+  runtime_.attempts().check_is_complete();
   runtime_.record([](Recorder& recorder) { recorder.works_through_sync(); });
   wire::Outcome outcome = commit_phase(name, contribution_.close(), reads);
   contribution_.clear();
@@ -460,7 +462,8 @@ Results Client::commit_own_epoch(Reads reads) {
   if (rules_.is_in_setup()) begin_change();
   rules_.choose(Style::own_loop, "sync");
   runtime_.attempts().lead();
-  runtime_.attempts().check_all_were_named();
+  abort_if_half_done();
+  runtime_.attempts().check_is_complete();
   make_setup();
   wire::Outcome mine = contribution_.close();
   mine.set_setup_edits(replay_.deferred().size());
@@ -471,6 +474,17 @@ Results Client::commit_own_epoch(Reads reads) {
   wire::Outcome outcome = commit_last_of_attempt(std::move(mine), reads);
   contribution_.clear();
   return results_of(std::move(outcome));
+}
+
+/// Outside phases, only a rollback gets rid of half-done work.
+void Client::abort_if_half_done() {
+  const std::string work = runtime_.attempts().half_done_work();
+  if (work.empty()) return;
+  const Cause mine{ErrorKind::usage,
+                   fmt::format("worker {}: {}. The epoch is rolled back: call `recover`",
+                               runtime_.settings().name, work)};
+  const Cause cause = runtime_.wait([&](Worker& worker) { return worker.abort(mine); });
+  throw_error(cause.kind, cause.message);
 }
 
 void Client::recover() {
@@ -522,10 +536,23 @@ void Client::roll_back_or_retire() { roll_back(recover_or_retire); }
 
 // ---- The end
 
+/// A worker that the others have finished without has nothing to save.
+void Client::check_all_is_saved() {
+  if (may_drop_writes_ || rules_.style() == Style::phases || job_succeeded(runtime_)) return;
+  runtime_.attempts().check_is_complete();
+  if (!rules_.has_writes() && contribution_.outcome().attributes().empty()) return;
+  throw UsageError(
+      "the program is leaving its job with writes that no sync has saved. Call job.sync() first, "
+      "or "
+      "job.leave_without_saving() to drop them. In C and Fortran those are ea_sync and "
+      "ea_leave_without_saving");
+}
+
 void Client::leave() {
   check_not_forked();
   if (rules_.is_in_phase()) throw UsageError("leave was called inside a phase");
   if (rules_.has_left()) return;
+  check_all_is_saved();
   save_edits_at_end();
   rules_.note_leaving();
   std::fflush(stdout);  // Once the barrier is passed, nobody prints it again.

@@ -132,6 +132,8 @@ class Client {
   void defer(const wire::Edit& creation);
   /// See Job::leave.
   void require_sync_for_drops() { needs_sync_for_drops_ = true; }
+  /// See Job::leave_without_saving.
+  void allow_dropping_writes() { may_drop_writes_ = true; }
   /// Runs `action`. After an abort it recovers and runs `action` again, provided that the rollback
   /// has taken nothing from the program (Rules::has_nothing_to_lose).
   void retry_between_phases(const std::function<void()>& action);
@@ -180,6 +182,8 @@ class Client {
   void roll_back(Worker::RankInfo (*wait)(Runtime&));
   void roll_back_or_retire();
   void abort_if_a_handle_said_so();
+  void abort_if_half_done();
+  void check_all_is_saved();
 
   std::string lost_extents();
   bool is_remake_due();
@@ -231,6 +235,7 @@ class Client {
   bool has_unsaved_edits_ = false;
   std::string unsaved_drop_;
   bool needs_sync_for_drops_ = false;
+  bool may_drop_writes_ = false;
   bool has_committed_ = false;
   std::map<std::string, std::function<void(int, int)>> checks_after_replay_;
   const Epoch stored_epoch_ = rank_info_.stamp.epoch;  // When this worker joined.

@@ -57,7 +57,8 @@ void put_in_block(Target target, uint64_t first, const BlockPart& part,
 /// Takes a frame for each block at once.
 void put_records(Target target, Range range, std::span<const std::byte> from) {
   if (const auto part = as_block_part(target.array, range)) {
-    return put_in_block(target, range.begin, *part, from);
+    put_in_block(target, range.begin, *part, from);
+    return target.array.client->rules().note_write();
   }
   for (const auto& bytes : open_writes(target, {&range, 1}, Intent::overwrite)) {
     std::memcpy(bytes.data(), from.data(), bytes.size());
@@ -200,6 +201,23 @@ void RawArray::scatter(std::span<const uint64_t> indices,
   array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
     return attempt.access().scatter(array.id, order, records);
   });
+  array.client->rules().note_write();
+}
+
+void RawArray::claim(std::span<const Range> ranges) const {
+  const Target target = for_writing(state_, attempt_);
+  target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
+    return attempt.access().claim(target.array.id, ranges);
+  });
+}
+
+void RawArray::note_torn_write(std::string_view cause) const {
+  if (!state_ || !state_->exists) return;
+  // Without a handle, only a thread that works for the running attempt can have written.
+  state_->client->runtime().attempts().note_half_done(
+      attempt_ != detail::AttemptId{} ? attempt_ : detail::Attempts::kWhicheverRuns,
+      fmt::format("an assignment to array '{}' failed after a part of it was written ({})",
+                  state_->info.name, cause));
 }
 
 void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
@@ -210,9 +228,8 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   if (array.end_of_blocks(first, 1, range.end) == range.end)
     return put_records(target, range, from);
   // A put of several blocks claims all its bytes first, so that a refusal changes nothing.
+  claim({&range, 1});
   Runtime& runtime = array.client->runtime();
-  runtime.change<void>(target.attempt,
-                       [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
   std::vector<std::byte> copied;
   from = outside_cache(array, from, copied);
   const size_t scratch =

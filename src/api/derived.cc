@@ -76,6 +76,7 @@ ArrayId Client::id_of(const RawArray& array) { return existing(array.state_).id;
 
 void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all) {
   begin_phases("derive");
+  save_interactive_epoch();
   const std::vector<ArrayId> arrays = ids_of(recipe.arrays);
   if (arrays.empty() || !recipe.records_of || !recipe.make) {
     throw UsageError("a recipe needs an array, and both of its functions");
@@ -188,7 +189,7 @@ void Client::run_recipes(const std::string& lost) {
     });
   }
   runtime_.attempts().close();
-  runtime_.attempts().check_all_were_named();
+  runtime_.attempts().check_is_complete();
 }
 
 void Client::check_has_matched(const RawArray& array) {

@@ -33,12 +33,32 @@ void note_records_per_item(detail::Client& client, const RawArray& array, uint64
   });
 }
 
+constexpr std::string_view kEndedByException =
+    "an exception ended a for_each before all of its items had run, and the phase went on. To go "
+    "on "
+    "after an exception, catch it inside the loop's body, or inside the hook that threw";
+constexpr std::string_view kLeftEarly =
+    "a loop over a share was left before its end, so some items went to nobody. Catch exceptions "
+    "inside the loop. To stop early on purpose, call `skip_remaining_items` after the loop (in C "
+    "and Fortran, ea_skip_remaining_items)";
+
+/// For the leader and the threads of for_each, which work for the running attempt.
+void note_skipped_items(detail::Client& client, std::string_view cause = kEndedByException) {
+  client.runtime().attempts().note_half_done(detail::Attempts::kWhicheverRuns, cause);
+}
+
+bool has_items_left(detail::Client& client) {
+  return client.runtime().enter([](Worker& worker) {
+    return worker.attempt() != nullptr && worker.attempt()->work().size() > 0;
+  });
+}
+
 /// The phase must then not commit, even if the program catches the exception.
-auto losing_items_if_it_throws(detail::Client& client, const auto& action) {
+auto losing_items_if_it_throws(detail::Client& client, detail::AttemptId id, const auto& action) {
   try {
     return action();
   } catch (...) {
-    client.rules().note_skipped_items();
+    client.runtime().attempts().note_half_done(id, kEndedByException);
     throw;
   }
 }
@@ -59,7 +79,8 @@ std::exception_ptr run_items(detail::Client& client, const Share& share,
       if (!has_failed.exchange(true)) error = std::current_exception();
     }
   };
-  losing_items_if_it_throws(client, [&] { detail::run_on_threads(client, work); });
+  losing_items_if_it_throws(client, detail::Attempts::kWhicheverRuns,
+                            [&] { detail::run_on_threads(client, work); });
   return error;
 }
 
@@ -107,6 +128,10 @@ uint64_t detail::open_loop(Client& client, Assignment assignment) {
   return client.runtime().in_attempt<uint64_t>(monitoring::Use::others, open);
 }
 
+void detail::end_latest_loop(Client& client) {
+  if (has_items_left(client)) note_skipped_items(client, kLeftEarly);
+}
+
 std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t loop,
                                           const std::function<void(uint64_t)>& ahead) {
   const auto take = [loop](Attempt& attempt) {
@@ -121,7 +146,7 @@ std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t
       client.runtime().change<std::optional<WorkQueue::Taken>>(id, take, monitoring::Use::others);
   if (!taken) return std::nullopt;
   if (ahead && taken->following)
-    losing_items_if_it_throws(client, [&] { ahead(*taken->following); });
+    losing_items_if_it_throws(client, id, [&] { ahead(*taken->following); });
   return taken->item;
 }
 
@@ -130,13 +155,23 @@ std::optional<uint64_t> Share::next() const {
   return detail::take_item(*client_, attempt_, loop_, ahead_);
 }
 
+void Share::skip_remaining_items() const {
+  const auto skip = [this](Attempt& attempt) -> Task<> {
+    if (attempt.work().loop() == loop_) attempt.work().abandon();
+    co_return;
+  };
+  client_->runtime().change<void>(attempt_, skip, monitoring::Use::others);
+}
+
 Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->begin_access();
   const detail::AttemptId attempt = client_->runtime().attempts().for_handle("share or for_each");
+  detail::end_latest_loop(*client_);
   const Worker::RankInfo& rank_info = client_->rank_info();
-  Assignment assignment = losing_items_if_it_throws(
-      *client_, [&] { return assignment_for(items, rank_info.rank, rank_info.machine_starts); });
+  Assignment assignment = losing_items_if_it_throws(*client_, attempt, [&] {
+    return assignment_for(items, rank_info.rank, rank_info.machine_starts);
+  });
   return {client_, attempt, detail::open_loop(*client_, std::move(assignment)), items.ahead};
 }
 
@@ -154,10 +189,7 @@ Chunks Phase::large_chunks(const RawArray& array) const {
 void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& body) {
   const std::exception_ptr error = run_items(*client_, share(items), body);
   if (!error) return;
-  const bool has_items_left = client_->runtime().enter([](Worker& worker) {
-    return worker.attempt() != nullptr && worker.attempt()->work().size() > 0;
-  });
-  if (has_items_left) client_->rules().note_skipped_items();
+  if (has_items_left(*client_)) note_skipped_items(*client_);
   std::rethrow_exception(error);
 }
 
@@ -174,7 +206,7 @@ void Phase::for_each(const Chunks& chunks, const std::function<void(Range)>& bod
     try {
       while (next < end) body(chunks[next++]);
     } catch (...) {
-      if (next < end) client_->rules().note_skipped_items();
+      if (next < end) note_skipped_items(*client_);
       throw;
     }
   });

@@ -11,6 +11,10 @@ bool is_in_loop();
 /// Begins the epoch's next loop, and returns its number.
 uint64_t open_loop(Client& client, Assignment assignment);
 
+/// Call it when a body returns, or begins another loop. If items are still waiting here, nobody
+/// will run them, and so the attempt can't commit.
+void end_latest_loop(Client& client);
+
 /// As Share::next.
 std::optional<uint64_t> take_item(Client& client, AttemptId id, uint64_t loop,
                                   const std::function<void(uint64_t)>& ahead);

@@ -61,6 +61,11 @@ void Job::leave(bool saves_drops) {
   client_->leave();
 }
 
+void Job::leave_without_saving() {
+  client_->allow_dropping_writes();
+  leave(/*saves_drops=*/false);
+}
+
 void Job::fail(const std::string& cause, bool denies_success) {
   detail::check_not_forked();
   report_failure(cause);

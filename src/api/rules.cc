@@ -26,16 +26,7 @@ bool Rules::choose(Style style, std::string_view call) {
 
 void Rules::enter_phase() {
   is_in_phase_ = true;
-  has_skipped_items_ = false;
   is_between_phases_ = false;
-}
-
-void Rules::check_no_items_skipped() const {
-  if (has_skipped_items_) {
-    throw UsageError(
-        "an exception ended a for_each before all of its items had run, and the phase went on. To "
-        "go on after an exception, catch it inside the loop's body, or inside the hook that threw");
-  }
 }
 
 void Rules::exit_phase() {

@@ -14,8 +14,8 @@ inline constexpr char kContributedOutsidePhase[] =
 /// gives the same result only if the program keeps to some rules, which this class enforces: each
 /// `check` and `begin` throws UsageError for a breach.
 ///
-/// Any thread may call the const methods, `begin_access`, `note_try_to_change` and
-/// `note_change`. The rest are for collective calls.
+/// Any thread may call the const methods, `begin_access`, `note_try_to_change`,
+/// `note_change` and `note_write`. The rest are for collective calls.
 class Rules {
  public:
   /// How a program deals with failures. Its first call of `phase`, `sync` or `recover` decides
@@ -29,10 +29,6 @@ class Rules {
   bool choose(Style style, std::string_view call);
   void enter_phase();
   void exit_phase();
-  /// Any thread may note that an exception has left items of a for_each unrun. The phase must then
-  /// not commit, even if its body catches the exception.
-  void note_skipped_items() { has_skipped_items_ = true; }
-  void check_no_items_skipped() const;
   void note_leaving() { has_left_ = true; }
 
   /// Call it before any use of an array's contents, except a cache hit.
@@ -48,8 +44,13 @@ class Rules {
   bool allows_hits() const { return !is_between_phases_ && !is_watching_; }
   /// The running epoch holds a write or a contribution, until `forget_changes`.
   void note_change() { has_changes_ = true; }
-  void forget_changes() { has_changes_ = false; }
+  /// A write has succeeded.
+  void note_write() {
+    if (!has_writes_) has_writes_ = true;
+  }
+  void forget_changes() { has_changes_ = has_writes_ = false; }
   bool has_changes() const { return has_changes_; }
+  bool has_writes() const { return has_writes_; }
 
   Style style() const { return style_; }
   bool is_interactive() const { return is_interactive_; }
@@ -73,11 +74,11 @@ class Rules {
   std::atomic<bool> is_in_phase_ = false;
   std::atomic<bool> has_left_ = false;
   std::atomic<bool> has_changes_ = false;
+  std::atomic<bool> has_writes_ = false;
   std::atomic<bool> is_between_phases_ = false;
   std::atomic<bool> is_watching_ = false;
   std::atomic<bool> has_seen_change_ = false;
   std::atomic<bool> has_accessed_early_ = false;
-  std::atomic<bool> has_skipped_items_ = false;
 };
 
 }  // namespace epocharray::detail

@@ -123,6 +123,7 @@ def test_what_can_hold_only_numbers_refuses_a_unit(alone):
             records[:] = astropy.table.Table({"a": [1, 2] * u.kpc})
         assert not x[:].any()
         x[:] = [1, 2] * u.one
+        job.sync()
         assert x[:].tolist() == [1, 2]
         """)
 

@@ -25,7 +25,7 @@ def run(start):
     return run_program
 
 
-@pytest.mark.parametrize("program", ["indexing", "views", "views_whatever_the_reference_counts",
+@pytest.mark.parametrize("program", ["indexing", "views", "views_leave_variables_alone",
                                      "cancelled_writes", "scatters", "accumulating", "errors",
                                      "assignments_from_views", "views_keep_their_values",
                                      "views_that_are_written_back_keep_their_values",

@@ -9,6 +9,7 @@ import signal
 import sys
 import threading
 import time
+import weakref
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from multiprocessing.pool import ThreadPool
 
@@ -117,17 +118,14 @@ def views(job):
         written[0] = 9
     job.sync()
     with x.read(mine) as first, x.read(mine) as second:
-        assert np.shares_memory(first, second)
         with raises(ValueError):
-            first.setflags(write=True)
+            first[0] = 9
 
     for derive in (lambda view: view[1:], memoryview, np.lib.stride_tricks.as_strided):
         with x.read(mine) as view:
             view = derive(view)
-        with raises(ea.UsageError, match="copy"):
-            job.sync()
+        job.sync()
         assert (np.asarray(view) == job.rank + 1).all()
-        del view
     job.sync()
 
     if job.rank == 0:
@@ -139,7 +137,7 @@ def views(job):
         job.leave()
     gc.collect()
     assert (written == mark).all() and (first == mark).all() and (last == -1).all()
-    with raises(ea.UsageError, match="left"):
+    with raises(ea.UsageError, match="outlived its Job"):
         x[0]
 
 
@@ -189,6 +187,7 @@ def assignments_from_views(job):
         with x.read(0, 10) as view:
             x[key] = view[rows]
         assert_array_equal(x[:], model)
+    job.sync()
 
 
 def views_keep_their_values(job):
@@ -204,17 +203,17 @@ def views_keep_their_values(job):
         with x.read(0, 5) as before:
             kept = [before[1:]]
         x[6] = 3
-        with raises(ea.UsageError, match="copy"):
-            write()
-        assert (kept.pop() == 1).all()
-        with x.read(0, 5) as before:
-            pass
         write()
-        assert (before == 1).all() and x[2] != 1
+        assert (kept.pop() == 1).all() and (before == 1).all() and x[2] != 1
+        x[:] = 1
+        with x.read(0, 5) as during:
+            write()
+            assert during[2] == x[2] != 1
     with x.read(0, 5) as before:
         x[:] = np.arange(9)
     x[4::-1] = before
     assert before.tolist() == [0, 1, 2, 3, 4] and x[:5].tolist() == [4, 3, 2, 1, 0]
+    job.sync()
 
 
 def views_that_are_written_back_keep_their_values(job):
@@ -225,19 +224,18 @@ def views_that_are_written_back_keep_their_values(job):
             kept = [before if rows is ... else before[rows]]
         x[1:6] = kept[0]
         assert kept[0].tolist() == x[1:6].tolist() == np.arange(5)[rows].tolist()
-        with raises(ea.UsageError, match="copy"):
-            job.sync()
-        kept.clear()
+        job.sync()
     x[:] = np.arange(9)
     with x.read(0, 5) as before:
         kept = [before[1:]]
-    with raises(ea.UsageError, match="copy"):
-        x[1:6] = before
-    assert kept.pop().tolist() == x[1:5].tolist() == [1, 2, 3, 4]
+    x[1:6] = before
+    assert kept.pop().tolist() == x[2:6].tolist() == [1, 2, 3, 4]
+    x[:] = np.arange(9)
     with x.read(0, 5) as before:
         kept = [before]
     x[kept[0]] = 7
     assert kept.pop().tolist() == [0, 1, 2, 3, 4] and x[:6].tolist() == [7] * 5 + [5]
+    job.sync()
 
 
 def other_kinds_of_view_of_one_that_is_written_back_keep_their_values(job):
@@ -246,16 +244,9 @@ def other_kinds_of_view_of_one_that_is_written_back_keep_their_values(job):
         x[:] = np.arange(9)
         with x.read(0, 5) as before:
             wrapped = wrap(before)
-        with raises(ea.UsageError, match="copy"):
-            x[1:6] = before
-        with x.read(0, 5) as before:
-            wrapped = wrap(before)
-        with raises(ea.UsageError, match="copy"):
-            x.__setitem__(slice(1, 6), before)
-        with raises(ea.UsageError, match="copy"):
-            x[1] = 7
-        assert wrapped.tolist() == x[:5].tolist() == [0, 1, 2, 3, 4]
-        del wrapped
+        x[1:6] = before
+        assert wrapped.tolist() == x[1:6].tolist() == [0, 1, 2, 3, 4]
+    x[:] = np.arange(9)
     with x.read(0, 5) as before:
         pass
     x[before] = before
@@ -263,6 +254,7 @@ def other_kinds_of_view_of_one_that_is_written_back_keep_their_values(job):
         part = before[1:]
     x[:4] = part
     assert part.tolist() == x[:4].tolist() == [1, 2, 3, 4]
+    job.sync()
 
 
 def fields_by_name(job):
@@ -276,6 +268,7 @@ def fields_by_name(job):
     with raises(ValueError, match="fields"):
         x["place"] = np.array((7, 8), [("DEC", "f8"), ("alpha", "f8")])
     assert x[0].tolist() == (1, (5, 6))
+    job.sync()
 
 
 def accumulating_at_a_tuple(job):
@@ -305,19 +298,24 @@ def cancelled_writes(job):
     assert (x[mine] == 1).all()
 
 
-def views_whatever_the_reference_counts(job):
-    """Python 3.14 counts fewer references than 3.11 does for the same program."""
+def views_leave_variables_alone(job):
     x = job.array("x", 500_000, "i8")
-    count = sys.getrefcount
-    for error in range(-3, 1):
-        sys.getrefcount = lambda value: count(value) + error
-        for derive in (lambda view: view[1:], memoryview):
-            with x.read(0, 9) as view:
-                derived = derive(view)
-            with raises(ea.UsageError, match="copy"):
-                job.sync()
-            del derived
-            job.sync()
+    with x.read(job.rank) as view:
+        view_id = id(view)
+    count = 0
+
+    class Counts:
+        def __del__(self):
+            nonlocal count
+            count += 1
+
+    # If the write freed the view, this would assign meanwhile, as another thread may.
+    weakref.finalize(view, id, Counts())
+    x[job.rank] = 0
+    job.sync()
+    is_the_same = id(view) == view_id
+    view = view.copy()
+    assert count == 1 and is_the_same
 
     def in_a_closure():
         with x.read(0, 9) as shared:
@@ -333,7 +331,7 @@ def views_whatever_the_reference_counts(job):
         x[:] = -1
     job.sync()
     assert (x[:] == -1).all()  # That has reused every frame of the cache.
-    assert not np.any(kept)
+    assert not np.concatenate(kept).any()
 
 
 def stale_handles(job):
@@ -369,7 +367,7 @@ def phases(job):
         for item in phase.share(20):
             phase.gather("items", item, {"item": item})
         with raises(ea.UsageError, match="nested"):
-            next(zip(phase.share(30), phase.share(30)))
+            next(zip(phase.share(0), phase.share(0)))
         phase.attrs["units"] = {"length": "kpc", "h": np.float32(0.5)}
         kept.append(phase)
     assert job.phase("fill", fill)["items"] == [{"item": item} for item in range(20)]
@@ -409,8 +407,10 @@ def errors(job):
         assert "'x'" in str(error)
         job.sum("refused", 1)
     assert job.sync()["refused"] == job.size - 1
-    with raises(ea.CacheExhausted):
-        [x.read(rows).__enter__() for rows in x.blocks()]
+    with raises(ea.CacheExhausted), contextlib.ExitStack() as writes:
+        for rows in list(x.blocks())[job.rank::job.size]:
+            writes.enter_context(x.write(rows))
+    job.sync()
     with raises(ea.UsageError, match="records"):
         job.array("x", 5, "u8")
     if os.fork() == 0:

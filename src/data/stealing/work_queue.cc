@@ -91,6 +91,11 @@ void WorkQueue::close() {
   changed_.notify_all();
 }
 
+void WorkQueue::abandon() {
+  items_.clear();
+  exhausted_ = true;
+}
+
 std::deque<Range> WorkQueue::withdraw() {
   EA_CHECK(!stealing_);
   withdrawn_ = size();

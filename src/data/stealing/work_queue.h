@@ -23,6 +23,8 @@ class WorkQueue {
   void note_accumulation();
   /// There will be no more loops in this epoch.
   void close();
+  /// Gives up the items that are waiting here, and begins no further steal in this loop.
+  void abandon();
   /// Takes out the items that are waiting here, for a later epoch. No `take` may be under way.
   std::deque<Range> withdraw();
   uint64_t digest() const { return digest_; }

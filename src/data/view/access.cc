@@ -134,6 +134,10 @@ Task<> Access::pin(Segment& segment) {
 
 Task<> Access::claim(ArrayId array, Range range) {
   const std::span<const Range> ranges(&range, 1);
+  co_await claim(array, ranges);
+}
+
+Task<> Access::claim(ArrayId array, std::span<const Range> ranges) {
   const ArrayShape shape = shape_of(array, ranges);
   co_await claim_all(shape, ranges);
 }

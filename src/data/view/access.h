@@ -69,6 +69,7 @@ class Access {
 
   /// Claims the range as a whole, so that checkouts within it can't be refused.
   Task<> claim(ArrayId array, Range range);
+  Task<> claim(ArrayId array, std::span<const Range> ranges);
   /// `discard`, `prefetch` and `place` are as in RawArray.
   Task<> discard(ArrayId array, Range range);
   /// Returns true if it prefetches only a part of a block.

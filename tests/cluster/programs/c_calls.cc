@@ -88,6 +88,7 @@ class CAttempts : public testing::Test {
     EXPECT_EQ(ea_check_out(handle, block * kPerBlock, (block + 1) * kPerBlock, intent,
                            &held.checkout, &data),
               EA_OK);
+    EXPECT_EQ(reinterpret_cast<uintptr_t>(data) % 256, 0U);
     held.words = static_cast<uint64_t*>(data);
     return held;
   }
@@ -163,6 +164,26 @@ TEST_F(CAttempts, AnOldPhaseGivesNoItemOfTheRetry) {
   EXPECT_EQ(ea_integers(job, "items", &items, 1, nullptr), EA_OK);
   EXPECT_EQ(items, 90);
   EXPECT_EQ(ea_next(ended, &begin, &end), EA_USAGE_ERROR);
+}
+
+TEST(CCalls, ALoopThatIsLeftEarlyMustSaySo) {
+  ea_job* job = nullptr;
+  ASSERT_EQ(ea_join(&job), EA_OK);
+  const ea_phase_body body = [](ea_phase* phase, void* says_so) {
+    const ea_status status = ea_share_items(phase, 1000);
+    return status == EA_OK && says_so != nullptr ? ea_skip_remaining_items(phase) : status;
+  };
+  EXPECT_EQ(ea_run_phase(job, "search", body, job), EA_OK);
+  EXPECT_NE(ea_run_phase(job, "count", body, nullptr), EA_OK);
+  EXPECT_THAT(ea_last_error(), testing::HasSubstr("ea_skip_remaining_items"));
+  EXPECT_EQ(ea_leave(job), EA_OK);
+}
+
+TEST(CCalls, WritesMayBeDroppedOnPurpose) {
+  ea_job* job = nullptr;
+  ASSERT_EQ(ea_join(&job), EA_OK);
+  EXPECT_EQ(ea_set_attribute(job, "unit", "kpc"), EA_OK);
+  EXPECT_EQ(ea_leave_without_saving(job), EA_OK);
 }
 
 TEST(Driven, FailsWithoutACause) {

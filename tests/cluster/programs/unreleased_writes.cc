@@ -16,6 +16,9 @@ struct Setting {
     job.sync();
     flood_cache();
   }
+  Setting(const Setting&) = delete;
+  Setting& operator=(const Setting&) = delete;
+  ~Setting() { job.leave_without_saving(); }
   void flood_cache() { fill(other, part_of(other, job.rank(), job.size()), 9); }
 
   /// A whole block or a part of one, in the `index`th block of this worker's own.
@@ -230,6 +233,7 @@ TEST(UnreleasedWrites, RecordsKeepTheirAlignment) {
   const auto odd = bytes.write({3 * index, 3 * index + 3});
   EXPECT_EQ(reinterpret_cast<uintptr_t>(odd.data()) % 64, 3 * index);
   EXPECT_EQ(reinterpret_cast<uintptr_t>(wide.write({index, index + 1}).data()) % 256, 0U);
+  job.leave_without_saving();
 }
 
 TEST(UnreleasedWrites, AWholeBlockThatIsHeldRefusesTheSync) {

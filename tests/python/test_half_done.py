@@ -1,0 +1,57 @@
+"""Aborted work changes nothing, and half-done work neither commits nor exits with 0."""
+import os
+import pathlib
+import subprocess
+import sys
+
+import pytest
+
+from test_python import ENVIRONMENT
+
+PREAMBLE = """
+import sys, epocharray as ea
+job = ea.join()
+x = job.array("x", 1000)
+"""
+
+
+def run(start, *arguments):
+    return start("run", "--workers", 2, "--threads", 2, "--cache", "16MiB", "--dir", "store", "--",
+                 sys.executable, *arguments, env=ENVIRONMENT)
+
+
+@pytest.mark.parametrize("program", [
+    "shares_that_are_left_early", "refused_assignments", "torn_assignments",
+    "torn_assignment_in_a_phase", "threads_that_write_columns", "old_coroutines",
+    "old_coroutines_before_recover"])
+def test_program(start, program):
+    run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
+
+
+@pytest.mark.parametrize("source, code", [
+    ("x[:] = 2", 1),
+    ("with job: x[:] = 2", 1),
+    ("job.sync(); x[:] = 2", 1),
+    ("job.attrs['unit'] = 'kpc'", 1),
+    ("x[:] = 2; sys.exit(3)", 3),
+    ("x[:] = 2; job.leave_without_saving()", 0),
+    ("x[:] = 2; job.sync(); job.sum('unused', 1)", 0),
+    ("x[:] = 2\ntry: job.leave()\nexcept ea.UsageError: job.sync()\nassert x[0] == 2", 0)])
+def test_a_program_that_ends_with_unsaved_writes_fails(folder, source, code):
+    done = subprocess.run([sys.executable, "-c", PREAMBLE + source], cwd=folder, text=True,
+                          env=os.environ | ENVIRONMENT, capture_output=True, timeout=120)
+    assert done.returncode == code and ("job.sync()" in done.stderr) == (code != 0), done.stderr
+
+
+def test_so_does_a_job_in_which_one_worker_has_some(start):
+    job = run(start, "-c", PREAMBLE + "if job.rank == 1: x[:] = 2")
+    assert job.wait(60) == 1 and "job.sync()" in job.cause
+
+
+@pytest.mark.parametrize("source", [
+    "job.phase('make x', lambda _: sys.exit())",
+    "with job: job.phase('make x', lambda phase: phase.for_each(99, lambda _: sys.exit(0)))",
+    "job.derive(x, [], lambda _: sys.exit(), rows=10)"])
+def test_an_exit_inside_a_phase_fails_the_job(start, source):
+    job = run(start, "-c", PREAMBLE + source)
+    assert job.wait(60) == 1 and "'make x'" in job.cause and "sys.exit after the phase" in job.cause

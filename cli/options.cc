@@ -118,6 +118,18 @@ CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& ep
       ->check(not_negative());
 }
 
+void refuse_checkpoint_options(const CLI::App& app) {
+  if (const CLI::Option* from = app.get_option("--from"); from->count() != 0) {
+    throw UsageError(fmt::format(
+        "--from makes a new store, but this command only reads. Leave it out, and give --dir {}",
+        from->as<std::string>()));
+  }
+  if (app.count("--checkpoint") == 0) return;
+  throw UsageError(
+      "this command starts no job on that --dir, so leave out --checkpoint. To save a stopped "
+      "store, use `epocharray checkpoint`");
+}
+
 void refuse_back_to_epoch(const std::optional<uint64_t>& epoch) {
   if (!epoch) return;
   throw UsageError(

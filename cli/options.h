@@ -47,4 +47,8 @@ CLI::Option* add_back_to_epoch_option(CLI::App& app, std::optional<uint64_t>& ep
 /// For a store with a ledger, where that option can do nothing. Throws UsageError if it was given.
 void refuse_back_to_epoch(const std::optional<uint64_t>& epoch);
 
+/// For a command that reads --dir without a job, where --from and --checkpoint can do nothing.
+/// Throws UsageError if either was given.
+void refuse_checkpoint_options(const CLI::App& app);
+
 }  // namespace epocharray::cli

@@ -143,15 +143,17 @@ int export_in_this_process(const SavedCommit& commit, const Options& options,
   }
 }
 
-int export_array(const Options& options, JobOptions cluster) {
+int export_array(const CLI::App& app, const Options& options, JobOptions cluster) {
   const bool is_checkpoint = is_checkpoint_to_read(cluster.folder);
   if (!is_checkpoint && !settings_from_launcher() && has_only_disks(cluster.folder)) {
+    refuse_checkpoint_options(app);
     const OfflineStore store(cluster.folder, options.back_to_epoch);
     fmt::print(stderr, "epocharray: {}\n", store.description());
     return export_in_this_process(store, options, cluster.worker);
   }
   refuse_back_to_epoch(options.back_to_epoch);
   if (is_checkpoint) {
+    refuse_checkpoint_options(app);
     const CheckpointReader reader(checkpoint::parse_checkpoint_path(cluster.folder));
     return export_in_this_process(reader, options, cluster.worker);
   }
@@ -225,8 +227,8 @@ Action define_export(CLI::App& app) {
       "may also be that host's. Its disks are then read as they are, and not changed.\n\n"
       "Examples: epocharray export stars stars.npy --dir store\n"
       "          epocharray export stars stars.h5 --dir checkpoints@120");
-  return [options, cluster = add_job_options(app, {.needs_store = true})] {
-    return export_array(*options, *cluster);
+  return [&app, options, cluster = add_job_options(app, {.needs_store = true})] {
+    return export_array(app, *options, *cluster);
   };
 }
 

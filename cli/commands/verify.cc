@@ -3,6 +3,7 @@
 #include "inspection/checkpoint_audit.h"
 #include "inspection/listing.h"
 #include "launcher/link/launcher_link.h"
+#include "options.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {
@@ -53,11 +54,13 @@ Action define_verify(CLI::App& app) {
   const Action as_job = worker_program(app, {.threads = 1, .needs_store = true}, [options] {
     return conclude(audit_as_worker(*settings_from_launcher(), options->repair), *options);
   });
-  return [options, as_job, folder = app.get_option("--dir")] {
-    const auto path = folder->as<std::string>();
-    if (is_checkpoint_to_read(path)) return verify_checkpoint(path, *options);
-    if (options->repair || settings_from_launcher()) return as_job();
-    return conclude(audit_folder(path), *options);
+  return [&app, options, as_job] {
+    const auto path = app.get_option("--dir")->as<std::string>();
+    const bool is_checkpoint = is_checkpoint_to_read(path);
+    if (!is_checkpoint && (options->repair || settings_from_launcher())) return as_job();
+    refuse_checkpoint_options(app);
+    return is_checkpoint ? verify_checkpoint(path, *options)
+                         : conclude(audit_folder(path), *options);
   };
 }
 

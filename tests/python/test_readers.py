@@ -216,6 +216,14 @@ def test_a_machine_that_is_behind_the_ledger_does_not_pass_for_the_store(origina
         ea.open(copy / "store")
 
 
+def test_a_command_that_starts_no_job_refuses_from_and_checkpoint(copy, start):
+    export = ["export", "x", "x.npy", "--dir", "saved"]
+    for words in export, ["verify", "--dir", "saved"], ["verify", "--dir", "store"]:
+        assert "give --dir other@1" in refusal(start(*words, "--from", "other@1"))
+        assert "leave out --checkpoint" in refusal(start(*words, "--checkpoint", "other"))
+    assert not (copy / "x.npy").exists()
+
+
 def test_other_histories_are_kept_out_of_a_folder_and_out_of_a_pickle(copy, start, change):
     for twin in "twin", "behind":
         shutil.copytree(copy / "store", copy / twin)

@@ -45,7 +45,8 @@ Task<> heed_success_mark(SharedFolder& folder, Manifest& manifest) {
   manifest.set_metadata(snapshot.SerializeAsString());
 }
 
-Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifest, bool is_source) {
+Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifest, bool is_source,
+                  uint64_t own_run) {
   const Settings& settings = context.settings;
   if (manifest.commit().epoch() == 0) {
     context.log(LogLevel::warning,
@@ -80,6 +81,8 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
     origin.mutable_authors()->RemoveLast();
   }
   origin.set_from(from);
+  if (is_source) origin.set_from_epoch(origin.epoch());
+  origin.set_run(own_run);
   manifest.set_metadata(snapshot.SerializeAsString());
   context.log(LogLevel::info,
               fmt::format("restoring the checkpoint {}@{}", folder.path(), origin.epoch()));
@@ -98,18 +101,58 @@ void check_is_made_from_source(const Settings& settings, uint64_t epoch,
       epoch));
 }
 
+/// The same text may name another checkpoint by now. A run goes on with the one that it began from,
+/// but a new run must not get that in place of the present one. `start` and `metadata` are of the
+/// commit that the job is about to run on.
+Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
+                                 const Manifest& start, const Metadata& metadata,
+                                 uint64_t own_run) {
+  const wire::Origin& origin = metadata.origin();
+  const std::string& from = settings.checkpoint.from;
+  const auto has_our_name = [&](const wire::EarlierRun& run) {
+    return run.command().name() == settings.command.name;
+  };
+  if (seams.source == nullptr || origin.from() != from || origin.run() == own_run ||
+      resumes(settings, metadata.run()) ||
+      std::ranges::any_of(metadata.run().earlier(), has_our_name)) {
+    co_return;
+  }
+  const Location location = parse_checkpoint_path(from);
+  Manifest source;
+  try {
+    source = co_await find_manifest(*seams.source, location.epoch);
+  } catch (const UsageError&) {
+    co_return;  // It was pruned, so the text names no other.
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_such_file_or_directory) co_return;
+    throw;
+  }
+  const uint64_t epoch =
+      origin.from_epoch() != 0 ? origin.from_epoch() : location.epoch.value_or(origin.epoch());
+  if (source.commit().epoch() == epoch && descends_from(start, source)) co_return;
+  throw UsageError(fmt::format(
+      "--from {} now names a checkpoint of epoch {}, but this store was made from another one, of "
+      "epoch {}. Nothing was changed. Choose another --dir{}, or leave out --from to use that "
+      "store",
+      from, source.commit().epoch(), epoch, seams.folder != nullptr ? " and --checkpoint" : ""));
+}
+
 }  // namespace
 
 Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& store,
                         const Metadata& metadata) {
   const Settings& settings = context.settings;
   const uint64_t epoch = store.commit().epoch();
+  const uint64_t own_run = metadata.ledger().run();
   std::optional<Manifest> last;
   if (seams.folder != nullptr) last = co_await read_last(*seams.folder);
   if (last && !descends_from(store, *last)) {
     if (!descends_from(*last, store)) throw UsageError(why_diverged(*seams.folder, *last, store));
+    const Metadata saved(last->block_bytes(), last->metadata());
+    co_await check_source_is_unchanged(settings, seams, *last, saved, own_run);
     co_await heed_success_mark(*seams.folder, *last);
-    if (goes_on(settings)) co_return plan_restore(context, *seams.folder, std::move(*last), false);
+    if (goes_on(settings))
+      co_return plan_restore(context, *seams.folder, std::move(*last), false, own_run);
     throw UsageError(fmt::format(
         "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
         "changed. Add --resume to go on from that checkpoint, or give --checkpoint another folder",
@@ -119,9 +162,10 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
     const Location location = parse_checkpoint_path(settings.checkpoint.from);
     Manifest source = co_await find_manifest(*seams.source, location.epoch);
     co_await heed_success_mark(*seams.source, source);
-    co_return plan_restore(context, *seams.source, std::move(source), true);
+    co_return plan_restore(context, *seams.source, std::move(source), true, own_run);
   }
   if (seams.source != nullptr) check_is_made_from_source(settings, epoch, metadata.origin());
+  co_await check_source_is_unchanged(settings, seams, store, metadata, own_run);
   if (epoch != 0) {
     context.log(
         LogLevel::info,

@@ -248,6 +248,47 @@ def test_an_epoch_that_is_asked_for_is_never_ignored(folder, run, hold):
         assert job.wait(60) not in (0, STOPPED) and words in job.cause
 
 
+def test_from_never_stands_for_a_checkpoint_that_it_no_longer_names(folder, start, run, hold):
+    def look(*options):
+        program = "import os, time, epocharray as ea; print('at', ea.join().epoch, flush=True)\n" \
+                  "while os.path.exists('looking'): time.sleep(0.02)"
+        return start("run", "--from", "ckpt", "--dir", "analysis", "--workers", 1, *SIZES, *options,
+                     "--", sys.executable, "-c", program, env=ENVIRONMENT)
+
+    def branch(store, name):
+        return run(store, "--from", "ckpt", "--run", name, workers=1, checkpoint=("--checkpoint", "own"))
+
+    def is_refused(job):
+        return job.wait(60) != 0 and "was made from another one, of epoch 4" in job.cause
+
+    hold(2)
+    source = run("store", "--run", "a", workers=1)
+    source.wait_for_output("step 2 runs")
+    start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    stopped = branch("branch", "a")
+    stopped.wait_for_output("step 2 runs")
+    stopped.process.send_signal(signal.SIGUSR1)
+    assert stopped.wait(60) == STOPPED
+    for _ in range(2):
+        assert "at 4" in look().succeeds().stdout
+
+    shutil.rmtree(folder / "analysis")
+    (folder / "looking").touch()
+    looking = look()
+    looking.wait_for_output("at 4")
+    hold(3)
+    stop_in(3, source)
+    looking.signal_machine("machine-0", signal.SIGKILL)
+    looking.wait_for_output("at 4", times=2)  # Its replacement is of the same job.
+    (folder / "looking").unlink()
+    looking.succeeds()
+    assert is_refused(look()) and is_refused(look("--run", "new"))
+
+    hold()
+    finishes_from(2, branch("branch", "a"))
+    assert is_refused(branch("wiped", "b"))
+
+
 def test_a_signal_while_the_store_is_opened_stops_the_job(folder, run, hold):
     hold(0)
     job = run("store", workers=1)

@@ -13,5 +13,5 @@ the warning that one before the first sync already got.
 
 **Tests.** `test_a_program_that_ends_with_unsaved_writes_fails` and the next in tests/python/test_half_done.py.
 
-**Cost.** A program that means to drop its last writes must say so. Several of our own test programs did, and now sync at their end.
+**Cost.** A program that means to drop its last writes must say so. Several of our own test programs did, and now sync or say so at their end. So did the script that first showed view-changes-after-its-block.
 A first version counted every attempt to write, and so refused programs whose only write was empty, cancelled or refused.

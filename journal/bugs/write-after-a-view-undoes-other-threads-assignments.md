@@ -2,7 +2,8 @@
 
 **Found by** an independent check of the programs' interfaces at 0.2.0.
 
-**How it showed.** Items of `for_each` looked at a view, assigned its row, and raised a shared counter under a lock. 4000 items counted 3966.
+**How it showed.** Items of `for_each` looked at a view, assigned its row, and raised a shared counter under a lock. 4000 items counted 3966. A second check found
+the same in two more forms, one of them a write on a background thread that rebound another thread's next view.
 
 **Cause.** A read's view pointed into the cache, so a write or a sync had to end it. The package rebound the program's variable to a copy, with
 `PyFrame_LocalsToFast`. That writes back a snapshot of all variables, and the GIL could pass in the middle.

@@ -234,14 +234,13 @@ std::shared_ptr<const TableReader> open_one(const std::string& part,
 
 /// "PartType1,PartType4" names several kinds. An empty part stands for the collisionless kinds, or
 /// for all kinds if none is collisionless.
-std::vector<std::string> parts_named(std::string part, const Snapshot& snapshot) {
+std::vector<std::string> parts_named(std::string part, const KindsOfFiles& known) {
   part.erase(0, part.find_first_not_of('/'));
   part.erase(part.find_last_not_of('/') + 1);
-  std::vector<std::string> groups = snapshot.groups();
+  std::vector<std::string> groups = known.groups;
   if (part == kAllKinds && !groups.empty()) return groups;
-  if (part.empty() && !groups.empty()) {
-    return snapshot.collisionless_groups().empty() ? groups : snapshot.collisionless_groups();
-  }
+  if (part.empty() && !groups.empty())
+    return known.collisionless_groups.empty() ? groups : known.collisionless_groups;
   groups = absl::StrSplit(part, ',');
   if (!std::ranges::all_of(groups, is_kind)) return {part};
   std::ranges::sort(groups, {}, type_of);
@@ -250,10 +249,10 @@ std::vector<std::string> parts_named(std::string part, const Snapshot& snapshot)
 }
 
 /// An output of ours may record a kind's softening where the codes have no place for it.
-ParticleKind kind_of(const std::string& part, const TableReader& table, const Snapshot& snapshot) {
+ParticleKind kind_of(const std::string& part, const TableReader& table, const KindsOfFiles& known) {
   const auto type = static_cast<int>(type_of(part));
   const auto recorded = std::ranges::find(table.header.kinds, type, &ParticleKind::type);
-  ParticleKind kind = snapshot.kind(type);
+  ParticleKind kind = known.kind(type);
   // `nbody` leaves no length in the header that it did not use, so another one is the user's edit.
   if (recorded != table.header.kinds.end() && !(table.header.run && kind.softening > 0)) {
     kind.softening = recorded->softening;
@@ -263,10 +262,6 @@ ParticleKind kind_of(const std::string& part, const TableReader& table, const Sn
   if (recorded == table.header.kinds.end() && !table.header.kinds.empty() && kind.softening == 0 &&
       table.header.run)
     kind.softening_doubt = "it was added after nbody had written the file";
-  const Handle file = open_for_reading(table.snapshot_file);
-  const std::vector<std::string> names =
-      names_in(*Handle(H5Oopen(*file, group_of(type).c_str(), H5P_DEFAULT)));
-  if (std::ranges::count(names, kMasses, usual_name) > 0) kind.common_mass = 0;
   return kind;
 }
 
@@ -280,7 +275,8 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
   const Snapshot snapshot(*file);
   const std::vector<std::string> paths =
       location.paths.size() == 1 ? snapshot.files(first) : location.paths;
-  const std::vector<std::string> parts = parts_named(location.part, snapshot);
+  const KindsOfFiles known(paths);
+  const std::vector<std::string> parts = parts_named(location.part, known);
   std::vector<std::shared_ptr<const TableReader>> tables;
   std::vector<ParticleKind> kinds;
   std::vector<std::string> taken;
@@ -310,7 +306,7 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without coordinates.
     if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;
-    kinds.push_back(kind_of(part, *table, snapshot));
+    kinds.push_back(kind_of(part, *table, known));
     taken.push_back(group_of(kinds.back().type));
     tables.push_back(std::move(table));
   }
@@ -318,7 +314,7 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
   TableHeader header = tables[0]->header;
   header.kinds = std::move(kinds);
   // An output of ours records the kinds that its own input had, and it has not.
-  add_new_names(snapshot.groups(), header.other_particles);
+  add_new_names(known.groups, header.other_particles);
   for (const std::string& name : taken) std::erase(header.other_particles, name);
   std::string origin = tables[0]->origin;
   if (tables.size() > 1) {

@@ -461,7 +461,8 @@ ParticleKind Snapshot::kind(int type) const {
 bool Snapshot::is_elsewhere(std::string_view part) const {
   if (part.empty()) return false;
   if (const std::size_t type = type_of(part); type != SIZE_MAX) {
-    return type < here_.size() && here_[type] == 0 &&
+    const std::vector<double>& counts = here_.empty() ? total_ : here_;
+    return !counts.empty() && value_at(counts, type) == 0 &&
            !has_rows(file_, group_of(int(type)) + "/" + kCoordinates);
   }
   // A file of a catalogue that has no haloes has an empty group for them.

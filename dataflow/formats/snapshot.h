@@ -48,6 +48,8 @@ class Snapshot {
   bool is_from_swift() const { return is_from_swift_; }
   /// Whether the header counts the files or the particles of a whole.
   bool is_counted() const { return file_count_ > 1 || !total_.empty(); }
+  /// Whether the file is one of several that make up a snapshot.
+  bool is_piece() const { return file_count_ != 1; }
   /// Whether the file itself names its units.
   bool has_units() const { return has_units_; }
   /// Leaves `first_row` and `rows` at 0. The file must still be open.

@@ -72,6 +72,11 @@ bool join_null(const Column& own, const std::byte* from, const Column& joined, s
   return true;
 }
 
+bool has_masses(hid_t file, const std::string& group) {
+  const hid_t opened = H5Gopen2(file, group.c_str(), H5P_DEFAULT);
+  return opened >= 0 && std::ranges::count(names_in(*Handle(opened)), kMasses, usual_name) > 0;
+}
+
 class Stack : public TableReader {
  public:
   Stack(std::string name, TableHeader with_kinds,
@@ -191,6 +196,46 @@ class Stack : public TableReader {
 };
 
 }  // namespace
+
+KindsOfFiles::KindsOfFiles(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    const Handle file = open_for_reading(path);
+    const Snapshot snapshot(*file);
+    std::vector<std::string> described = snapshot.groups();
+    add_new_names(described, groups);
+    add_new_names(snapshot.collisionless_groups(), collisionless_groups);
+    for (const std::string& name : names_in(*file)) {  // The header may count no particles.
+      if (is_kind(name) && (paths.size() == 1 || !snapshot.is_elsewhere(name)))
+        add_new_names({name}, described);
+    }
+    for (const std::string& group : described) {
+      ParticleKind kind = snapshot.kind(static_cast<int>(type_of(group)));
+      if (has_masses(*file, group)) kind.common_mass = 0;
+      add(kind, snapshot.is_piece());
+    }
+  }
+  std::ranges::sort(groups, {}, type_of);
+  std::ranges::sort(collisionless_groups, {}, type_of);
+}
+
+void KindsOfFiles::add(const ParticleKind& kind, bool is_from_piece) {
+  const auto [place, is_first] = kinds_.emplace(kind.type, kind);
+  if (is_first) return;
+  ParticleKind& all = place->second;
+  if (kind.common_mass != all.common_mass) all.common_mass = 0;
+  if (all.softening_doubt.empty()) all.softening_doubt = kind.softening_doubt;
+  if (is_from_piece && kind.softening == 0) return;  // The first piece speaks for it.
+  if (kind.softening != all.softening ||
+      kind.max_physical_softening != all.max_physical_softening) {
+    all.softening_doubt = "the joined files differ in it";
+    all.softening = std::max(all.softening, kind.softening);
+  }
+}
+
+ParticleKind KindsOfFiles::kind(int type) const {
+  const auto found = kinds_.find(type);
+  return found == kinds_.end() ? ParticleKind{.type = type} : found->second;
+}
 
 std::shared_ptr<const TableReader> stack_kinds(
     std::string origin, TableHeader header,

@@ -1,6 +1,7 @@
 #include "dataflow/formats/csv_head.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -35,18 +36,31 @@ bool are_column_numbers(std::span<const std::string_view> fields) {
   return !fields.empty();
 }
 
-/// The names in the last line of the comments, as numpy.savetxt writes its header. Returns no names
-/// unless that line has one word for each column.
-std::vector<std::string> names_in_comment(const Head& head) {
+/// The length of the comments at the start of `text`, with any blank lines above and among them.
+std::size_t length_of_comments(std::string_view text) {
+  std::size_t length = 0;
+  for (std::size_t at = 0; at < text.size();) {
+    const std::size_t end = std::min(text.find('\n', at), text.size() - 1) + 1;
+    if (is_comment(text.substr(at))) {
+      length = end;
+    } else if (text.substr(at, end - at).find_first_not_of(" \t\r\n") != std::string_view::npos) {
+      break;
+    }
+    at = end;
+  }
+  return length;
+}
+
+/// Returns no names unless this line of a comment has one word for each column.
+std::vector<std::string> names_in_line(std::string line, const Head& head) {
   const std::size_t count = head.columns.size();
-  const std::vector<std::string> lines = absl::StrSplit(head.comments, '\n', absl::SkipEmpty());
-  if (lines.empty() || count < 2) return {};
-  std::string last = lines.back().substr(1);
-  std::ranges::replace(last, '\r', ' ');
-  std::ranges::replace(last, '\t', ',');
-  if (head.dialect.separator == ';') std::ranges::replace(last, ';', ',');
-  const char separator = last.find(',') != std::string::npos ? ',' : ' ';
-  std::vector<std::string> names = absl::StrSplit(last, separator, absl::SkipWhitespace());
+  if (count < 2) return {};
+  line.erase(0, line.find_first_not_of('#'));
+  std::ranges::replace(line, '\r', ' ');
+  std::ranges::replace(line, '\t', ',');
+  if (head.dialect.separator == ';') std::ranges::replace(line, ';', ',');
+  const char separator = line.find(',') != std::string::npos ? ',' : ' ';
+  std::vector<std::string> names = absl::StrSplit(line, separator, absl::SkipWhitespace());
   for (std::string& name : names) {
     absl::StripAsciiWhitespace(&name);
     const bool has_unit = name.ends_with(']') || name.ends_with(')');
@@ -54,6 +68,40 @@ std::vector<std::string> names_in_comment(const Head& head) {
   }
   const bool are_distinct = std::set(names.begin(), names.end()).size() == names.size();
   return names.size() == count && are_distinct ? names : std::vector<std::string>();
+}
+
+/// Whether the two give one name to different columns.
+bool contradict(const std::vector<std::string>& names, const std::vector<std::string>& others) {
+  for (std::size_t i = 0; i < std::min(names.size(), others.size()); ++i) {
+    const auto is_same = [&](const std::string& name) {
+      return absl::EqualsIgnoreCase(name, others[i]);
+    };
+    if (!is_same(names[i]) && std::ranges::any_of(names, is_same)) return true;
+  }
+  return false;
+}
+
+/// The names in the last line of a block of comments, as numpy.savetxt writes its header. Other
+/// programs put the names first, and remarks below. So there are none if another line contradicts.
+std::vector<std::string> names_in_comment(const Head& head) {
+  const std::vector<std::string> lines = absl::StrSplit(head.comments, '\n');
+  std::vector<std::string> names;
+  for (std::size_t end = lines.size(); end > 0 && names.empty(); --end) {
+    if (end == lines.size() || !is_comment(lines[end])) names = names_in_line(lines[end - 1], head);
+  }
+  for (const std::string& line : lines) {
+    if (contradict(names, names_in_line(line, head))) return {};
+  }
+  return names;
+}
+
+/// Whether a line that is not ours has letters, and so may say what the columns are.
+bool has_remarks(const std::string& comments) {
+  const std::vector<std::string> lines = absl::StrSplit(comments, '\n');
+  const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); };
+  return std::ranges::any_of(lines, [&](const std::string& line) {
+    return !line.starts_with("# epocharray") && std::ranges::any_of(line, is_letter);
+  });
 }
 
 char separator_of_ecsv(const std::string& comments) {
@@ -194,12 +242,10 @@ Head read_head(const InputFile& file) {
     throw UsageError(path + ": its lines end in CR alone; they must end in LF, or in CR and LF");
   }
   const std::size_t start = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  std::size_t comments_end = start;
-  while (is_comment(std::string_view(text).substr(comments_end))) {
-    comments_end = std::min(text.find('\n', comments_end), text.size() - 1) + 1;
-  }
+  const std::size_t comments_end = start + length_of_comments(std::string_view(text).substr(start));
   Head head{.comments = text.substr(start, comments_end - start), .data = {start, file.size()}};
-  const bool is_ecsv = head.comments.starts_with("# %ECSV");
+  const bool is_ecsv =
+      absl::StartsWith(absl::StripLeadingAsciiWhitespace(head.comments), "# %ECSV");
   head.dialect = is_ecsv ? Dialect{separator_of_ecsv(head.comments)}
                          : find_separator(path, std::string_view(text).substr(start));
   const std::string original = text;  // `lines` rewrites quoted fields.
@@ -230,6 +276,8 @@ Head read_head(const InputFile& file) {
                     "is a row, put "
                     "a line of names above it. If not, put names in its place",
                     path, lines.count()));
+  } else {
+    head.has_unread_names = has_remarks(head.comments);
   }
   head.may_span_lines = is_named && !head.text_columns.empty();
   read_astropy_units(head.comments, head.columns);

@@ -20,6 +20,7 @@ struct Head {
   std::vector<std::string> text_columns;
   /// Whether its quoted fields may hold newlines: see Dialect.
   bool may_span_lines = false;
+  bool has_unread_names = false;  ///< See TableHeader.
 };
 
 /// Whether the first line, after any comments, holds names rather than values.

@@ -24,6 +24,7 @@ struct Comments : TableReader {
   Comments(const std::string& path, const Head& head) {
     origin = path;
     columns = head.columns;
+    header.has_unread_names = head.has_unread_names;
     decode_annotations(annotations_in_astropy(head.comments), *this);
     decode_annotation_comment(head.comments, *this);
     forget_stacked_kinds({head.comments}, header);

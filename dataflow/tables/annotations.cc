@@ -118,6 +118,7 @@ Json json_of(const TableHeader& header, const Columns& columns) {
   put(json, "run", header.run);
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
   if (!header.left_out.empty()) json["left_out"] = header.left_out;
+  if (header.has_unread_names) json["unread_names"] = true;
   const bool has_units = header.units_of_constant.value_or(std::array<std::string, 3>()) !=
                          std::array<std::string, 3>();
   if (has_units && !columns.empty() && !is_plain(columns)) json["bare"] = bare_names(columns);
@@ -176,6 +177,7 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   get(json, "run", header.run);
   header.other_particles = json.value("other_particles", header.other_particles);
   add_new_names(json.value("left_out", std::vector<std::string>()), header.left_out);
+  header.has_unread_names = json.value("unread_names", header.has_unread_names);
   const Json units = json.value("units", Json::object()),
              nulls = json.value("nulls", Json::object());
   std::optional<std::set<std::string>> bare;
@@ -256,7 +258,8 @@ std::vector<std::string> astropy_property(const std::string& description, const 
   // The list under `datatype:` has an item for each column, which may go on in indented lines.
   std::vector<std::string> items;
   bool is_in_list = false;
-  for (std::string line : std::vector<std::string>(absl::StrSplit(description, '\n'))) {
+  for (std::string line :
+       std::vector<std::string>(absl::StrSplit(description, '\n', absl::SkipWhitespace()))) {
     if (line.starts_with("# ")) line.erase(0, 2);
     if (is_in_list && line.starts_with('-')) {
       items.push_back(line.substr(1));

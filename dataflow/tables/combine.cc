@@ -194,11 +194,13 @@ void merge_runs(const std::optional<RunRecord>& part, TableHeader& whole) {
 
 void merge_annotations(const TableReader& file, TableReader& whole) {
   add_new_names(file.header.left_out, whole.header.left_out);
+  whole.header.has_unread_names |= file.header.has_unread_names;
   merge_runs(file.header.run, whole.header);
   TableHeader header = file.header;
   header.run = whole.header.run;
   if (header.lost_softening.empty()) header.lost_softening = whole.header.lost_softening;
   header.left_out = whole.header.left_out;
+  header.has_unread_names = whole.header.has_unread_names;
   if (header != whole.header) {
     throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",
                                  file.origin, whole.origin));

@@ -124,6 +124,8 @@ struct TableHeader {
   std::vector<std::string> other_particles;
   /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.
   std::vector<std::string> left_out;
+  /// The columns are only numbered, and their file had a comment that may say what they are.
+  bool has_unread_names = false;
 
   /// Empties `kinds`, and notes their lengths in `lost_softening`.
   void forget_kinds();

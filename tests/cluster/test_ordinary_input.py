@@ -184,3 +184,53 @@ def test_many_threads_in_the_least_cache(start, result, folder, words):
     got, expected = np.load(folder / "tight.npy"), result(*words.split(), "points.npy")
     name = "position" if "nbody" in words else got.dtype.names[0]
     assert_allclose(got[name], expected[name], rtol=0, atol=1e-6)
+
+
+# On the sky the first two are 0.2 degrees apart. As x, y and z they are 359.8 apart.
+GALAXIES = "359.9 0.0 0.11\n0.1 0.0 0.12\n358.0 0.0 0.13\n"
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "# Galaxies of the southern field\n\n# ra dec z\n",
+        "# Some southern galaxies\r\n \r\n# ra dec z\r\n",
+        "\n# ra dec z\n\n",
+        "## ra dec z\n",
+        "# ra dec z\n\n# Those of the first night\n",
+    ],
+)
+def test_blank_lines_do_not_hide_the_names_in_a_comment(result, folder, head):
+    (folder / "in.txt").write_text(head + GALAXIES)
+    assert result("knn", "in.txt", "-k", 1)["ids"].ravel().tolist() == [1, 0, 0]
+
+
+def test_blank_lines_do_not_hide_the_units_of_ecsv(result, folder):
+    path = folder / "in.ecsv"
+    Table({"ra": [0, 0.1], "dec": [0.0, 0]}, units=["rad", "rad"]).write(path)
+    path.write_text("\n" + path.read_text().replace("# datatype:", "\n# datatype:\n"))
+    assert_allclose(result("knn", "in.ecsv", "-k", 1)["distances"], np.degrees(0.1))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# ra dec z\n# Galaxies of the southern field\n" + GALAXIES,
+        "# ra dec z\n# --------\n" + GALAXIES,
+        "# ra dec z\n# RA and Dec\n" + GALAXIES,
+        "# 1 ALPHA_J2000\n# 2 DELTA_J2000\n# 3 MAG\n" + GALAXIES,
+        "# ra [deg] dec [deg]\n359.9 0\n0.1 0\n358 0\n",
+    ],
+)
+def test_unnamed_columns_below_a_comment_are_not_guessed(result, refusal, folder, text):
+    (folder / "in.txt").write_text(text)
+    assert "--sky col1,col2" in refusal("knn", "in.txt", "-k", 1)
+    found = result("knn", "in.txt", "-k", 1, "--sky", "col1,col2")
+    assert found["ids"].ravel().tolist() == [1, 0, 0]
+
+
+def test_an_import_remembers_a_comment_that_was_not_understood(start, refusal, folder):
+    (folder / "in1.txt").write_text(GALAXIES)
+    (folder / "in2.txt").write_text("# columns: ra dec z\n" + GALAXIES)
+    start("import", "in*.txt", "all", "--dir", "store", *SMALL).succeeds()
+    assert "--sky col1,col2" in refusal("knn", "all", "-k", 1, "--dir", "store")

@@ -308,6 +308,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool h
   is_periodic = opened.space.periodic();
   if (is_periodic) header.box = opened.space.lengths();
   header.left_out.clear();  // The output has masses and velocities, whatever the input lacked.
+  header.has_unread_names = false;
 
   // Without PartType, nothing shows that the rows are still in the order of the kinds. A length for
   // each kind is the user's word for that.

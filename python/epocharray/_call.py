@@ -13,6 +13,7 @@ from .array import Array
 from .errors import UsageError
 from .job import Job, _has_launcher, _is_at_prompt, join
 from .phase import Phase
+from .store import SavedArray
 
 # The options that may have units: lengths, and others with their powers of length,
 # velocity and mass.
@@ -196,8 +197,10 @@ class Call(contextlib.ExitStack):
         given = [name for name in (prefix + "position", prefix + "sky") if name in self.options]
         named = [column for name in given for column in _plain(name, self.options[name])]
         table = self.options[role]
+        if isinstance(table, SavedArray):
+            table = _tables.of_saved(table)
         if "reference" in self.options:
-            table = _tables.with_single_point_as_row(table)
+            table = _tables.with_single_point_as_row(table, named)
         rows = _tables.Rows(table, keeps_text=self.command == "nbody", named=named)
         for option, columns in rows.choice.items():
             del self.options[given[0]]

@@ -13,7 +13,8 @@ BYTES_PER_POINT = 200
 MOST_POINTS = 2**30
 _OF_POINTS = {"input", "position", "sky", "units", "box", "open", "skip_bad", "length_unit",
               "threads"}
-_OF_REFERENCE = {"reference", "reference_position", "reference_sky", "reference_units"}
+_OF_REFERENCE = {"reference", "reference_position", "reference_sky", "reference_units",
+                 "refuses_two_readings"}
 # A call with any other option, such as `workers`, goes to the command.
 OPTIONS = {"knn": {*_OF_POINTS, *_OF_REFERENCE, "k", "kth_only"},
            "match": {*_OF_POINTS, *_OF_REFERENCE, "radius"},

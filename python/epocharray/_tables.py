@@ -15,13 +15,16 @@ from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
 from . import _arrow, _coordinates, _units
+from ._readable import Readable
 from .errors import UsageError
+from .store import SavedArray
 
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
 # When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So that
 # gets a line for each softening, as from `softening_marks` in dataflow/tables/annotations.h.
 SOFTENING_MARK = "epocharray-softening={}/{}"
 MASK = ".mask"  # The column `a.mask` is the mask of `a`, as in astropy's files.
+AXES = ({"x", "y", "z"}, {"ra", "dec"})
 BYTES_PER_WRITE = 16 << 20
 # The columns that nbody writes itself.
 COMPUTED = ("position", "velocity", "mass", "acceleration", "potential")
@@ -121,7 +124,7 @@ class Rows:
         self.annotations = _header_in(meta)
         self.given_units: dict[str, Any] = {}
         self._keeps_text = keeps_text
-        columns = {str(name): column for name, column in _columns_of(table).items()}
+        columns = {str(name): column for name, column in columns_of(table).items()}
         places = [name for name, column in columns.items() if _coordinates.are_coordinates(column)]
         plain = {name: _as_column(column) for name, column in columns.items() if name not in places}
         # Whether the positions have other axes, or another origin, than the user's own.
@@ -272,26 +275,66 @@ class Rows:
                 file.write(self[first:first + step].data)
 
 
-def with_single_point_as_row(table: Any) -> Any:
+def stored_header(array: Readable, attrs: Mapping[str, Any]) -> dict[str, Any]:
+    """Of an array in a store. There the one column of a plain array has no name."""
+    header: dict[str, Any] = attrs.get(array.name + ":header", {})
+    for by_column in header.get("units", {}), header.get("nulls", {}):
+        if "" in by_column and not array.dtype.names:
+            by_column["position"] = by_column.pop("")
+    return header
+
+
+def of_saved(array: SavedArray) -> NDArray[Any]:
+    """All of its rows, with their header."""
+    header = stored_header(array, array._store_attrs())
+    return Bodies.of(array[:], {HEADER_KEY: json.dumps(header)} if header else {})
+
+
+def _table_of_row(row: Any, named: Sequence[str]) -> Any:
+    """That row of its own table, which has the units, the masks and the header. None for no row."""
+    if hasattr(type(row), "as_void"):  # astropy's Row.
+        return row.table[[row.index]]
+    if _is_row_of_fits(row):
+        return _columns_of_fits_rows([row])
+    if isinstance(row, np.void) and row.dtype.names:
+        whole: Any = row.base
+        return Bodies.of(np.array([row]), whole.meta if isinstance(whole, Bodies) else {})
+    if isinstance(row, tuple) and hasattr(row, "_asdict") and 0 in map(np.ndim, row):
+        fields = row._asdict()
+        has_axes = any(axes <= set(map(str.lower, fields)) for axes in AXES)
+        if _units.comes_from("pandas", row):
+            fields.pop("Index", None)
+        elif len(row) <= 3 and not named and not has_axes:
+            return None  # Its names say nothing, so it is two or three numbers.
+        return {name: [value] for name, value in fields.items()}
+    return None
+
+
+def with_single_point_as_row(table: Any, named: Sequence[str]) -> Any:
     """Two or three numbers, or one row of a table, become a table of one row."""
     if _coordinates.are_coordinates(table):
         return table
+    if (of_row := _table_of_row(table, named)) is not None:
+        return of_row
     if _units.comes_from("pandas", table) and table.ndim == 1 and table.index.dtype.kind == "O":
         table = dict(table.items())
-    columns = _columns_of(table)
+    columns = columns_of(table)
     if columns.get("position") is table:
         is_short = len(table) <= 3 if isinstance(table, (list, tuple)) else np.ndim(table) == 1
         is_single = is_short and _as_column(table).values.shape in ((2,), (3,))
     else:
-        is_single = (isinstance(table, np.void) or hasattr(type(table), "as_void")  # astropy's Row.
-                     or all(np.isscalar(value) or getattr(value, "shape", None) == ()
-                            for value in columns.values()))
+        is_single = all(np.isscalar(value) or getattr(value, "shape", None) == ()
+                        for value in columns.values())
     return {name: [value] for name, value in columns.items()} if is_single else table
 
 
 def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given
+    if isinstance(given, SavedArray) and not given.dtype.names:
+        header, saved = stored_header(given, given._store_attrs()), given[:]
+        return Column(saved, header.get("units", {}).get("position"),
+                      _marked_as_missing({"position": saved}, "position", header.get("nulls", {})))
     if _arrow.is_column(given):
         values, nulls = _arrow.split(given)
         return Column(values, None, nulls)
@@ -365,12 +408,14 @@ def _unused_null(values: NDArray[Any], mask: NDArray[Any]) -> Any:
     return None if np.equal(values, null, signature="dd->?")[~mask].any() else null
 
 
-def _columns_of(table: Any) -> Mapping[Any, Any]:
+def columns_of(table: Any) -> Mapping[Any, Any]:
     if isinstance(table, Mapping):
         return table
     if _arrow.is_table(table):
         return {name: _as_column(column)._replace(unit=unit)
                 for name, column, unit in _arrow.columns_of(table)}
+    if isinstance(table, (list, tuple)) and table and all(map(_is_row_of_fits, table)):
+        return _columns_of_fits_rows(table)
     if hasattr(table, "colnames"):
         return {name: table[name] for name in table.colnames}
     if _coordinates.are_coordinates(table):
@@ -390,6 +435,19 @@ def _column_of_fits(records: Any, column: Any) -> Column:
     is_text = stored.dtype.kind == "S"  # As in an ASCII table.
     mask = np.char.strip(stored) == str(column.null).strip().encode() if is_text else stored == column.null
     return Column(values, column.unit or None, mask)
+
+
+def _is_row_of_fits(value: Any) -> bool:
+    return _units.comes_from("astropy", value) and hasattr(value, "array") and hasattr(value, "row")
+
+
+def _columns_of_fits_rows(rows: Sequence[Any]) -> dict[str, Column]:
+    """NumPy would take such rows for lists of numbers, without names or units."""
+    first = rows[0]
+    if len({(id(row.array), row.start, row.end, row.step) for row in rows}) > 1:
+        raise UsageError("these rows come from different tables of FITS: join them into one table")
+    columns = columns_of(first.array[[row.row for row in rows]])
+    return dict(list(columns.items())[first.start:first.end:first.step])
 
 
 def _header_in(meta: Any) -> dict[str, Any]:
@@ -431,25 +489,23 @@ def for_user(raw: RawTable, as_astropy: Optional[bool], given_units: Mapping[str
     units, nulls = annotations.pop("units", {}), annotations.pop("nulls", {})
     tables = importlib.import_module("astropy.table")
     table = tables.QTable(records, copy=False)
-    masks = {name: records[name] == np.int64(null).astype(records[name].dtype)
-             for name, null in nulls.items()}
-    for name in table.colnames:
-        if name.endswith(MASK) and _is_mask_of(records, name, name.removesuffix(MASK)):
-            masks[name.removesuffix(MASK)] = records[name] | masks.get(name.removesuffix(MASK), False)
-            del table[name]
+    columns = columns_of(records)
+    table.remove_columns([name + MASK for name in columns if _has_mask_column(columns, name)])
     for name in table.colnames:
         unit = astropy_unit(name, units) if name in units else None
         if name in units and name not in COMPUTED:
             alike = {key: each for key, each in given_units.items()
                      if _units.text_of(each) == units[name]}
             unit = alike.get(name, next(iter(alike.values()), unit))
-        mask = masks.get(name)
+        mask = _marked_as_missing(columns, name, nulls)
         if unit is not None and records[name].dtype.kind in "iuf":
             values = importlib.import_module("astropy.units").Quantity(
                 records[name], unit, dtype=records[name].dtype, copy=False, subok=True)
-            table[name] = values if mask is None else importlib.import_module("astropy.utils.masked").Masked(values, mask)
+            if mask is not False:
+                values = importlib.import_module("astropy.utils.masked").Masked(values, mask)
+            table[name] = values
             continue
-        if mask is not None:
+        if mask is not False:
             table[name] = tables.MaskedColumn(records[name], mask=mask)
         table[name].unit = unit
     if annotations:
@@ -480,9 +536,28 @@ def with_columns(table: Any, columns: Mapping[str, Any]) -> Any:
     return Bodies.of(records, getattr(table, "meta", {}))
 
 
-def _is_mask_of(records: NDArray[Any], mask: str, name: str) -> bool:
-    return (name in (records.dtype.names or ()) and records[mask].dtype == bool
-            and records[mask].shape == records[name].shape)
+def _has_mask_column(columns: Mapping[str, Any], name: str) -> bool:
+    mask = columns.get(name + MASK)
+    return mask is not None and mask.dtype == bool and mask.shape == columns[name].shape
+
+
+def _marked_as_missing(columns: Mapping[str, Any], name: str, nulls: Mapping[str, int],
+                       rows: Any = slice(None)) -> Any:
+    """By the column's null, or by the column that is its mask. False if it has neither."""
+    mask: Any = columns[name + MASK][rows] if _has_mask_column(columns, name) else False
+    if name in nulls:
+        values = np.asarray(columns[name][rows])
+        mask = mask | (values == np.int64(nulls[name]).astype(values.dtype))
+    return mask
+
+
+def masked_rows(columns: Mapping[str, Any], name: str, nulls: Mapping[str, int],
+                rows: NDArray[Any]) -> Any:
+    """Some rows of a column. Files and stores keep a masked float as NaN, so NaN is masked too."""
+    values, mask = columns[name][rows], _marked_as_missing(columns, name, nulls, rows)
+    if values.dtype.kind == "f" and (is_nan := np.isnan(np.asarray(values))).any():
+        mask = mask | is_nan
+    return values if mask is False else np.ma.MaskedArray(values, mask)  # type: ignore
 
 
 def astropy_unit(column: str, texts: Mapping[str, str]) -> Any:

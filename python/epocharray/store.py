@@ -84,6 +84,9 @@ class SavedArray(Readable):
 
     _native: _Records
 
+    def _store_attrs(self) -> SavedAttributes:
+        return SavedAttributes(self._native.source.native())
+
     def __dask_tokenize__(self) -> tuple[Any, ...]:
         return (*self._native.source.commit, self.name, repr(self._row))
 

@@ -1,5 +1,4 @@
 """A tree that is built once and searched often. docs/python.md has examples."""
-import json
 import operator
 import os
 import tempfile
@@ -32,7 +31,7 @@ class Neighbours(NamedTuple):
     distances: NDArray[np.float64]
     """In the points' unit, or in degrees on the sky."""
     columns: dict[str, NDArray[Any]]
-    """The chosen columns of the neighbours, as plain numbers."""
+    """The chosen columns of the neighbours, without units. Missing values are masked."""
     own_columns: dict[str, NDArray[Any]]
     """The same columns of the points themselves."""
 
@@ -57,7 +56,8 @@ class Tree:
 
     The points and options are those of help(epocharray.science). The tree has its own copy of the
     table, and its box is the default of its searches. `position`, `sky` and `units` describe only
-    that table, so give the queries their own.
+    that table, so give the queries their own. Queries that have the same columns, and would be read
+    otherwise, are refused until you do.
     """
 
     def __init__(self, *job_and_points: Any, quiet: bool = False, **options: Any) -> None:
@@ -82,6 +82,7 @@ class Tree:
         call = Call("tree", points, options)
         self._source, rows = call.build_resident_tree()
         self._table: Any = rows.columns
+        self._nulls: dict[str, int] = rows.annotations.get("nulls", {})
         self._open = _science.OpenTree(self._source.held)
         self._defaults["threads"] = call.options.get("threads")
         if call.as_astropy is not None:
@@ -97,6 +98,7 @@ class Tree:
         self._open = _science.OpenTree(job._job, name)
         self._source = job.open(name)
         self._table = job.open(_science.rows_of_tree(job._job, name))
+        self._nulls = _tables.stored_header(self._table, job.attrs).get("nulls", {})
 
     def __len__(self) -> int:
         """The rows of the input, also those that `skip_bad` has left out."""
@@ -126,7 +128,8 @@ class Tree:
             return {**self._defaults, **options, "points": self._source}
         if self._job is None and isinstance(queries, (str, os.PathLike)):
             queries = _read_file(os.fspath(queries))
-        return {**self._defaults, **options, "points": queries, "reference": self._source}
+        return {**self._defaults, **options, "points": queries, "reference": self._source,
+                "refuses_two_readings": True}
 
     def neighbours(self, *, radius: Any = None, k: Optional[int] = None, columns: Names = (),
                    phase: Optional[Phase] = None) -> Iterator[Neighbours]:
@@ -186,9 +189,10 @@ class Tree:
         if self._job is not None and names:
             # Most rows are the neighbours of many, and are fetched once.
             distinct, places = np.unique(np.concatenate(lists), return_inverse=True)
-            table = table[distinct] if table.dtype.names else {"position": table[distinct]}
+            table = _tables.columns_of(table[distinct])
             lists = tuple(np.split(places, [len(lists[0])]))
-        return [{name: table[name][rows] for name in names} for rows in lists]
+        return [{name: _tables.masked_rows(table, name, self._nulls, rows) for name in names}
+                for rows in lists]
 
 
 def _read_file(path: str) -> NDArray[Any]:
@@ -199,5 +203,4 @@ def _read_file(path: str) -> NDArray[Any]:
             if not _in_process.has_room(len(table), more_bytes=2 * table.nbytes):
                 raise UsageError(f"{path} is too large for a tree in memory: give a job first, "
                                  "as in Tree(ea.join(), path)")
-            header = saved.attrs.get("table:header", {})
-            return _tables.Bodies.of(table[:], {_tables.HEADER_KEY: json.dumps(header)})
+            return _tables.of_saved(table)

@@ -47,6 +47,7 @@ trees::InputOptions Options::input() {
   take("open", options.open);
   take("skip_bad", options.skip_bad);
   take("length_unit", options.length_unit);
+  take("refuses_two_readings", options.refuses_two_readings);
   take("explain", explain_);
   options.explain = [this](const std::string& line) { call_back(explain_, printable(line)); };
   return options;

@@ -48,6 +48,8 @@ class PointDecoder {
   /// The table's columns that are read for that role. Empty if all bodies have the same value.
   enum class Role { position, velocity, mass };
   std::vector<std::size_t> columns_of(Role role) const;
+  /// The unit in which such a column is read. Empty for a length that has none.
+  const std::string& unit_of(std::size_t column) const { return columns_[column].unit; }
   /// Whether the user has changed the unit of such a column.
   bool has_corrected_units() const;
   const Doubts& doubts() const { return doubts_; }

@@ -202,6 +202,53 @@ void take_saved_space(const TreeRecipe& recipe, const ColumnChoice& chosen, cons
   for (const double length : recipe.box) options.box.push_back(length * factor);
 }
 
+/// Throws if the queries have the columns that the tree was told of, but are read by others.
+void check_same_columns(const PointDecoder& queries, const ColumnChoice& of_tree) {
+  const TableReader& table = queries.table();
+  const std::vector<std::string>& names = of_tree.sky.empty() ? of_tree.position : of_tree.sky;
+  std::vector<std::size_t> named;
+  for (const std::string& name : names) {
+    const std::optional<std::size_t> index = find_column(table.columns, name);
+    if (!index) return;
+    named.push_back(*index);
+  }
+  if (named.empty() || (named == queries.columns_of(PointDecoder::Role::position) &&
+                        queries.has_sky_coordinates() != of_tree.sky.empty()))
+    return;
+  throw UsageError(fmt::format(
+      "{}: the tree was given --{} {}, but these would be read as {}. Name their columns too",
+      table.origin, of_tree.sky.empty() ? "position" : "sky", fmt::join(names, ","),
+      queries.description()));
+}
+
+/// Throws if a column of the queries is described as the tree's was before that got another unit.
+void check_same_units(const PointDecoder& queries, const ColumnChoice& chosen,
+                      const PointDecoder& tree) {
+  const TableReader& table = queries.table();
+  std::set<std::size_t> given;
+  for (const std::string& entry : chosen.units)
+    given.insert(column_named(table, entry.substr(0, entry.rfind('='))));
+  for (const std::size_t index : queries.columns_of(PointDecoder::Role::position)) {
+    const Column& column = table.columns[index];
+    const std::optional<std::size_t> same = find_column(tree.table().columns, column.name);
+    if (given.contains(index) || !same || tree.table().columns[*same].unit != column.unit) continue;
+    const std::string &in_tree = tree.unit_of(*same), &own = queries.unit_of(index);
+    const std::string& read = own.empty() ? tree.units().length : own;
+    if (in_tree == column.unit || conversion_factor(read, in_tree) == 1) continue;
+    throw UsageError(fmt::format(
+        "{0}: the tree has '{1}' in {2}, but here it would be read in {3}. Say which is meant, as "
+        "in --units '{1}={2}'",
+        table.origin, column.name, in_tree, read));
+  }
+}
+
+void check_has_one_reading(const OpenedInputs& inputs) {
+  const ColumnChoice& chosen = inputs.origins.front().columns;
+  if (chosen.position.empty() && chosen.sky.empty())
+    check_same_columns(inputs.points(), inputs.origins.back().columns);
+  check_same_units(inputs.points(), chosen, inputs.references());
+}
+
 void make_comparable(const PointDecoder& points, PointDecoder& references) {
   if (points.is_on_sky() != references.is_on_sky()) {
     throw UsageError(fmt::format("of {} and {}, one has directions and the other positions",
@@ -338,6 +385,7 @@ OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& ref
     }
     inputs.sets.emplace_back(table, columns, dynamics);
   }
+  if (inputs.sets.size() > 1 && options.refuses_two_readings) check_has_one_reading(inputs);
   if (inputs.sets.size() > 1) make_comparable(inputs.sets[0], inputs.sets[1]);
   for (const PointDecoder& set : inputs.sets) inputs.explanation.push_back(describe(set));
   if (inputs.points().units().length.empty() != inputs.references().units().length.empty()) {

@@ -40,6 +40,10 @@ struct InputOptions {
   /// The unit of the lengths or angles among the options. By default that of the points, or
   /// degrees.
   std::string length_unit;
+  /// Refuse points that the references' choice of columns and units fits, but would read otherwise.
+  /// It is for callers that show no explanation, as Python's Tree does not
+  /// (journal/bugs/tree-reads-its-queries-by-other-columns-and-units.md).
+  bool refuses_two_readings = false;
 };
 
 struct OpenedInputs {

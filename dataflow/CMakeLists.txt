@@ -24,7 +24,8 @@ ea_numeric_library(formats
           formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
           formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc
           formats/hdf5_windows.cc formats/npy.cc formats/open_file.cc
-          formats/partial_file.cc formats/snapshot.cc formats/snapshot_copies.cc
+          formats/partial_file.cc formats/permissions.cc
+          formats/snapshot.cc formats/snapshot_copies.cc
           formats/snapshot_forces.cc formats/snapshot_kinds.cc formats/snapshot_output.cc
   DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY})
 

@@ -287,6 +287,7 @@ void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
     written.add(offsets[chunk], std::as_bytes(std::span(text)));
     if (partial.wants_only_checksum()) return;
     File file(partial.path(), O_WRONLY);
+    file.share_among_hosts();
     file.write(offsets[chunk], std::as_bytes(std::span(text)));
     file.close();
   };

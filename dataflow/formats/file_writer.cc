@@ -33,6 +33,7 @@ FileWriter::FileWriter(const PartialFile& partial, FileChecksum& written, const 
       columns_(columns) {
   if (partial.wants_only_checksum()) return;
   buffered_.emplace(partial.path(), O_WRONLY);
+  buffered_->share_among_hosts();
   if (is_direct) direct_ = open_direct(partial.path());
 }
 
@@ -69,8 +70,8 @@ std::span<std::byte> FileWriter::aligned_room(std::uint64_t bytes) {
                                   bytes);
 }
 
-// A write of whole pages uses direct I/O, and any other write uses the page cache. Writes don't
-// overlap, so no page is written in both ways.
+// A write of whole pages uses direct I/O, and any other write uses the page cache, except on NFS.
+// Writes don't overlap, so no page is written in both ways.
 void FileWriter::write_at(std::uint64_t offset, std::span<const std::byte> aligned_bytes) const {
   written_.add(offset, aligned_bytes);
   const bool is_aligned = offset % kAlignment == 0 && aligned_bytes.size() % kAlignment == 0;

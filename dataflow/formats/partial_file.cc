@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <array>
 #include <charconv>
@@ -15,6 +14,7 @@
 
 #include "dataflow/formats/finished_file.h"
 #include "dataflow/formats/format.h"
+#include "dataflow/formats/permissions.h"
 #include "dataflow/passes/integers.h"
 #include "dataflow/tables/file.h"
 
@@ -28,6 +28,7 @@ constexpr std::size_t kTagDigits = 16;
 constexpr char kGivenUp[] = "output.given_up";
 constexpr char kUnwritten[] = "output.unwritten";
 constexpr char kChecksum[] = "output.checksum";
+constexpr char kCheckPhase[] = "check the output";
 constexpr char kRemedy[] = "start again without --resume";
 constexpr char kRemedyIfReplaceable[] = "resume with another output";
 
@@ -70,17 +71,6 @@ std::vector<Tag> tags_in_use(const std::string& name) {
     if (entry == path_with(fs::path(name).filename(), tag)) tags.push_back(tag);
   }
   return tags;
-}
-
-/// Makes the file unreadable for those who can't read the one that it will replace. `more` is added
-/// to that one's mode. Not every file system has permissions, so errors are ignored.
-void take_permissions(const std::string& path, const std::string& of, mode_t more = 0) {
-  struct stat old {};
-  if (::stat(of.c_str(), &old) != 0 || !S_ISREG(old.st_mode)) return;
-  // Another group than the old one gets only what everybody had.
-  if (::chown(path.c_str(), -1, old.st_gid) != 0 && errno == EPERM)
-    old.st_mode &= ~S_IRWXG | (old.st_mode & S_IRWXO) << 3;
-  ::chmod(path.c_str(), (old.st_mode & ACCESSPERMS) | more);
 }
 
 EmptyFile create_durably(const std::string& path, const std::string& name,
@@ -317,7 +307,6 @@ Results PartialFile::look_at_file() const {
       const std::optional<Identity> identity = identity_of(path_);
       if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
       if (!writing_) phase.max("has_unknown_writers", 1);
-      take_permissions(path_, name_);
       phase.gather("identity", 0, *identity);
     });
   });
@@ -340,36 +329,93 @@ void PartialFile::finish() const {
   is_given_up_ = finished_->gathered<Identity>("identity").empty();
   if (is_given_up_) return;
   contents_.bytes = found[0].bytes;
-  if (!writing_) {
+  if (writing_) {
+    const auto sums = writing_->checksum.sums();
+    const std::uint64_t stripes = ceil_div(contents_.bytes, FileChecksum::kStripeBytes);
+    contents_.sums.assign(sums.begin(), sums.begin() + std::min(stripes, sums.size()));
+  } else {
     contents_.changed_s = finished_->gathered<Identity>("identity")[0].changed[0];
-    return;
   }
-  const auto sums = writing_->checksum.sums();
-  const std::uint64_t stripes = ceil_div(contents_.bytes, FileChecksum::kStripeBytes);
-  contents_.sums.assign(sums.begin(), sums.begin() + std::min(stripes, sums.size()));
+  if (is_replaying_ && need_ == Need::required) {
+    expect_contents(job_, name_, contents_, kRemedy, path_);
+  } else {
+    expect_any_contents(job_, name_);
+  }
+  // Version 0.2 had no such phase, and a run that it began may have saved the next one.
+  if (job_.next_saved_phase().value_or(kCheckPhase) == kCheckPhase) check_bytes();
+}
+
+/// The lanes that the file reaches can't show this, if it ends with a stripe or lacks only zeros.
+bool PartialFile::is_cut_short() const {
+  const auto beyond = writing_->checksum.sums().subspan(contents_.sums.size());
+  return contents_.bytes < writing_->bytes_at_creation ||
+         std::ranges::any_of(beyond, [](std::int64_t sum) { return sum != 0; });
+}
+
+/// Reads the file back, and compares it with what was written. It takes one phase, since anything
+/// may happen to the file during a stop between two.
+void PartialFile::check_bytes() const {
+  const Identity ours = finished_->gathered<Identity>("identity").at(0);
+  const auto reject = [&](const Phase& phase) {
+    // Only a stop earns another try. A file system that spoils files would do so for ever.
+    if (need_ == Need::replaceable && !has_seen_creation_) return phase.max(kGivenUp, 1);
+    throw UsageError(fmt::format(
+        "{} was cut short or changed: it does not hold what this run wrote, so it does not become "
+        "{}. To write it anew, {}",
+        path_, name_, need_ == Need::required ? "use --start-over" : "resume"));
+  };
+  // What was right before an abort is not read again, so that frequent faults can't stall it.
+  std::vector<char> is_right(contents_.sums.size());
+  const auto check_lane = [&](const Phase& phase, std::uint64_t lane) {
+    if (is_right[lane] != 0 || should_give_up()) return;
+    try {
+      if (!contents_.matches(path_, {&lane, 1}, 1)) return reject(phase);
+      is_right[lane] = 1;
+    } catch (const UsageError&) {
+      // A rename that was not saved may have named it.
+      if (identity_of(path_) || !ours.is_same(identity_of(name_))) throw;
+    }
+  };
+  const Results results = job_.phase(kCheckPhase, [&](Phase& phase) {
+    has_seen_check_ = true;
+    if (should_give_up()) {
+      phase.max(kGivenUp, 1);
+    } else if (writing_ && is_cut_short()) {
+      reject(phase);
+    }
+    phase.for_each(is_right.size(), [&](std::uint64_t lane) { check_lane(phase, lane); });
+  });
+  is_given_up_ = results.integer(kGivenUp) != 0;
 }
 
 void PartialFile::publish() const {
   finish();
-  if (is_given_up_) return remove();
-  const bool is_required = need_ == Need::required;
-  const char* const remedy = is_required ? kRemedy : kRemedyIfReplaceable;
-  const bool was_named = is_replaying_ && job_.next_saved_phase().has_value();
-  is_replaying_&& is_required ? expect_contents(job_, name_, contents_, remedy, path_)
-                              : expect_any_contents(job_, name_);
-  is_given_up_ = !take_the_name();
+  bool was_named = false;
+  while (!is_given_up_) {
+    was_named = is_replaying_ && job_.next_saved_phase().has_value();
+    const Results results = take_the_name();
+    if (results.integer("is_unchecked") == 0) {
+      is_given_up_ = results.gathered<int>("named").empty();
+      break;
+    }
+    check_bytes();
+  }
   if (is_given_up_) return remove();
   if (!was_named || need_ == Need::unwanted) return;
+  const bool is_required = need_ == Need::required;
+  const char* const remedy = is_required ? kRemedy : kRemedyIfReplaceable;
   // A replaceable file that is lost before it has its name is written anew, but not one after.
   if (!is_required) expect_contents(job_, name_, contents_, remedy);
   check_still_exists(job_, name_, remedy);
 }
 
-/// False if the file is given up.
-bool PartialFile::take_the_name() const {
+Results PartialFile::take_the_name() const {
   const Identity ours = finished_->gathered<Identity>("identity").at(0);
   const auto rename = [&](Phase& phase) {
     if (need_ == Need::unwanted) return;
+    // A check that was only replayed may be from before a stop.
+    if (!has_seen_check_ && identity_of(path_)) return phase.max("is_unchecked", 1);
+    take_permissions(path_, name_);
     std::error_code error;
     fs::remove(spare_path_, error);
     fs::rename(path_, name_, error);
@@ -382,7 +428,7 @@ bool PartialFile::take_the_name() const {
     folder.sync();
     phase.gather("named", 0, 1);
   };
-  return !on_one_worker(job_, "name the output", rename).gathered<int>("named").empty();
+  return on_one_worker(job_, "name the output", rename);
 }
 
 /// The copy is made in one phase, and each attempt has a file of its own. So all who wrote to the

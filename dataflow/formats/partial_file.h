@@ -1,4 +1,4 @@
-// An output file, which has a temporary name until it is complete and durable.
+// An output file, which has a temporary name until it is complete, durable, and read back.
 //
 // The ledger keeps a paused worker from changing the store, but nothing keeps it from changing a
 // file. When the worker wakes, it makes the system call that it was about to make, however long ago
@@ -26,7 +26,7 @@ namespace epocharray::dataflow {
 /// phases then write nothing, and it is removed instead of named.
 enum class Need {
   required,     ///< It is an error if the file is gone.
-  replaceable,  ///< The caller can write it again. It is given up if it went during a stop.
+  replaceable,  ///< The caller can write it again. It is given up if a stop has harmed it.
   unwanted,     ///< It is given up, unless it has its name already.
 };
 
@@ -69,10 +69,12 @@ class PartialFile {
   void note_other_columns() const;
 
   /// Collective. A pass whose items write to the file. Each must close what it opens, and check
-  /// that. The rows of every saved item are then durable.
+  /// that, and must write through File::share_among_hosts. The rows of every saved item are then
+  /// durable.
   PassResults fill(const std::string& pass, const Schedule& schedule, const Write& write) const;
   /// Collective. Does all that publishing needs, except the rename. Throws UsageError if the file
-  /// must be copied, and can't be. `publish` calls it, unless the caller has.
+  /// must be copied, and can't be, or if it does not hold what was written. `publish` calls it,
+  /// unless the caller has.
   void finish() const;
   /// Collective. Gives the filled file its name, and the permissions of any file that it replaces.
   /// A job that resumes after this fails if a required file has been removed or changed since.
@@ -105,7 +107,9 @@ class PartialFile {
   bool may_have_its_name() const;
   void check_named_file(Phase& phase) const;
   Results look_at_file() const;
-  bool take_the_name() const;
+  bool is_cut_short() const;
+  void check_bytes() const;
+  Results take_the_name() const;
   void change_to_a_copy(std::uint64_t bytes, std::uint64_t first_generation) const;
 
   Job& job_;
@@ -120,6 +124,7 @@ class PartialFile {
   mutable std::optional<Results> finished_;
   mutable FileContents contents_;
   mutable bool is_replaying_ = false;  // As of `finish`.
+  mutable bool has_seen_check_ = false;
   mutable bool is_given_up_ = false;
   mutable bool has_other_columns_ = false;
   mutable bool wants_only_checksum_ = false;

@@ -1,6 +1,8 @@
 #include "dataflow/tables/file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -64,6 +66,12 @@ bool File::try_write(std::uint64_t offset, std::span<const std::byte> from) cons
   const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(descriptor_, from.data(), from.size(), offset));
   check(count >= 0 || errno == EINVAL);  // Any other error may be that of an earlier write.
   return count == std::ssize(from);
+}
+
+void File::share_among_hosts() const {
+  struct statfs disk {};
+  if (::fstatfs(descriptor_, &disk) != 0 || disk.f_type != NFS_SUPER_MAGIC) return;
+  check(::fcntl(descriptor_, F_SETFL, ::fcntl(descriptor_, F_GETFL) | O_DIRECT) == 0);
 }
 
 // The free space is checked first. A failed fallocate keeps the blocks that it got, and so would

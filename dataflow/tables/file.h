@@ -28,6 +28,10 @@ class File {
   void write(std::uint64_t offset, std::span<const std::byte> from) const;
   /// For direct I/O. False if the file system refuses the alignment, or takes only a part.
   bool try_write(std::uint64_t offset, std::span<const std::byte> from) const;
+  /// Call it before writing to a page that another host may write too. Linux's NFS client pads a
+  /// write with what it believes the rest of its page to hold, and so would undo the other's. On
+  /// NFS, writes therefore bypass the page cache from now on, which needs no alignment there.
+  void share_among_hosts() const;
   /// Gives the file all of its blocks now, where the file system can. Throws if the disk is too
   /// small.
   void allocate() const;

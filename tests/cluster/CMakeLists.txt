@@ -14,7 +14,7 @@ set_target_properties(stand_ins PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
 foreach(preloaded IN ITEMS die_at_fsync failing_reads failing_threads hold_calls late_errors
-                           no_locks scarce_memory user_quota)
+                           no_locks padded_writes scarce_memory user_quota)
   add_library(${preloaded} MODULE ${preloaded}.cc)
   set_target_properties(${preloaded} PROPERTIES
                         LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

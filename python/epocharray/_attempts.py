@@ -1,8 +1,8 @@
 """Which attempt a coroutine works for.
 
 The library takes all that runs on the body's thread for work of the running attempt. But an event
-loop also resumes the tasks that an aborted attempt has left in it. A task copies its context when it
-is made, so the attempt is kept there.
+loop also resumes the tasks that an aborted attempt has left in it. A task copies its context when
+it is made, so the attempt is kept there.
 """
 import contextlib
 import contextvars
@@ -18,7 +18,7 @@ class Attempt:
     def check(self) -> None:
         if self.is_aborted and self._job.is_open():
             self._job.refuse_old_work(
-                "this work was begun by an attempt that was aborted, so it can change nothing more. "
+                "this work was begun by an attempt that was aborted, so it can change nothing. "
                 "A task that serves later attempts needs their handles, from `on` and `reductions`")
 
     def enter(self) -> None:

@@ -93,8 +93,8 @@ class Array(Readable):
         for part, axes in self._pieces(chosen):
             if part.start == 0 and part.stop < len(values):
                 self._claim(chosen.axes[:self._record_axes])
-            lock = contextlib.nullcontext() if replaces else locked(Place.covering(self.name, axes[0]))
-            with lock:
+            with (contextlib.nullcontext() if replaces
+                  else locked(Place.covering(self.name, axes[0]))):
                 records = self._blank_records(axes) if replaces else self._get_records(axes)
                 fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
                 if self._row.chunks:
@@ -103,7 +103,7 @@ class Array(Readable):
                     self._native.put(run_starts(axes, self.shape), records)
 
     def _claim(self, axes: list[Axis]) -> None:
-        """Takes those records at once, so that no piece of an assignment but the first is refused."""
+        """Takes those records at once, so that no later piece of an assignment is refused."""
         lengths = [len(axis) for axis in axes]
         records, each = math.prod(lengths), lengths[-1] if is_run(axes[-1]) else 1
         if self._row.chunks:

@@ -152,8 +152,8 @@ def _call_in_phase(name: str, function: Callable[[Value], object], argument: Val
         is_success = end.code is None or (isinstance(end.code, int) and end.code % 256 == 0)
         if not is_success or os.getpid() != process:
             raise
-        raise UsageError(f"{_describe(end)} ended phase '{name}' before it was saved. Call sys.exit "
-                         "after the phase, or catch SystemExit in its body") from end
+        raise UsageError(f"{_describe(end)} ended phase '{name}' before it was saved. Call "
+                         "sys.exit after the phase, or catch SystemExit in its body") from end
 
 
 def _as_json(value: object) -> object:
@@ -182,7 +182,7 @@ class Job(Reductions):
         self._begin_own_attempt()
 
     def _begin_own_attempt(self) -> None:
-        """For a program that calls `sync` itself. A notebook's cells each have their own context."""
+        """For a program that calls `sync` itself. Each cell of a notebook has its own context."""
         self._own_attempt, self._own_generation = _attempts.Attempt(self._job), self.generation
         if not _is_at_prompt():
             self._own_attempt.enter()

@@ -48,8 +48,10 @@ def refused_assignments(job):
     cases = [(job.array("plain", 700_001), [every, slice(None, None, 4)]),
              (job.array("table", (300_000, 3)), [every, (every, 2)]),
              (job.array("fields", 400_000, PAIR), ["a"]),
-             (job.array("wide", (41, 20_000)), [every, slice(None, None, 20), (every, slice(9, None))]),
-             (job.array("tiles", (1001, 700), chunks=100), [every, slice(-150, None), (every, slice(-150, None))]),
+             (job.array("wide", (41, 20_000)),
+              [every, slice(None, None, 20), (every, slice(9, None))]),
+             (job.array("tiles", (1001, 700), chunks=100),
+              [every, slice(-150, None), (every, slice(-150, None))]),
              (job.array("tiled fields", (1000, 300), PAIR, chunks=100), ["a"])]
     job.sync()
     if job.rank == 0:
@@ -130,7 +132,8 @@ def old_coroutines(job):
         left.extend(asyncio.ensure_future(late(change)) for change in (
             lambda: x.__setitem__(job.rank, 7), lambda: x.write(job.rank).__enter__(),
             lambda: x.discard(job.rank), lambda: job.on(x), lambda: phase.on(x), job.reductions,
-            lambda: job.sum("n", 1), lambda: job.gather("all", 0, 0), lambda: job.attrs.update(a=1)))
+            lambda: job.sum("n", 1), lambda: job.gather("all", 0, 0),
+            lambda: job.attrs.update(a=1)))
 
     async def add_one():
         await asyncio.wait(left)

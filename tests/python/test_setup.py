@@ -145,7 +145,8 @@ def test_a_drop_or_resize_that_no_sync_commits_loses_nothing(alone, lines, optio
 def test_a_program_that_only_creates_an_array_saves_it(run):
     join = "import epocharray as ea; job = ea.join()\n"
     run("-c", join + "x = job.array('x', 4)\nif job.rank == 1: kept = x.read(0, 4).__enter__()").succeeds()
-    run("-c", join + "y = job.array('y', 4)\nif job.rank == 1: y[0] = 1\njob.leave_without_saving()").succeeds()
+    run("-c", join + "y = job.array('y', 4)\nif job.rank == 1: y[0] = 1\n"
+        "job.leave_without_saving()").succeeds()
     run("-c", join + "assert list(job) == ['x']").succeeds()
 
 

@@ -81,7 +81,10 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
     origin.mutable_authors()->RemoveLast();
   }
   origin.set_from(from);
-  if (is_source) origin.set_from_epoch(origin.epoch());
+  if (is_source) {
+    origin.set_from_epoch(origin.epoch());
+    origin.set_branchings(manifest.branchings() + 1);
+  }
   origin.set_run(own_run);
   manifest.set_metadata(snapshot.SerializeAsString());
   context.log(LogLevel::info,
@@ -129,6 +132,7 @@ Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
   }
   const uint64_t epoch =
       origin.from_epoch() != 0 ? origin.from_epoch() : location.epoch.value_or(origin.epoch());
+  source.set_branchings(start.branchings());  // Only the commit is in question here.
   if (source.commit().epoch() == epoch && descends_from(start, source)) co_return;
   throw UsageError(fmt::format(
       "--from {} now names a checkpoint of epoch {}, but this store was made from another one, of "
@@ -183,9 +187,9 @@ std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,
                          const Manifest& store) {
   return fmt::format(
       "the checkpoint {}@{}, of `{}`, is not in the history of this store, which is at epoch {}. "
-      "It "
-      "is another job's, or the two have diverged. Nothing was changed. To go on with the store, "
-      "give --checkpoint another folder. To go on from the checkpoint, give --dir a new folder",
+      "It is another job's, or the two have diverged, as they do by --from. Nothing was changed. "
+      "To go on with the store, give --checkpoint another folder. To go on from the checkpoint, "
+      "give --dir a new folder",
       folder.path(), checkpoint.commit().epoch(), run_of(checkpoint).command().words(),
       store.commit().epoch());
 }

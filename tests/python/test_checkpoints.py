@@ -289,6 +289,24 @@ def test_from_never_stands_for_a_checkpoint_that_it_no_longer_names(folder, star
     assert is_refused(branch("wiped", "b"))
 
 
+def test_a_branch_never_passes_for_the_sequel_of_its_source(folder, start, run, hold):
+    hold(2)
+    stop_in(2, run("store", "--run", "a", workers=1))
+    hold()
+    finishes_from(2, run("trial", "--from", "ckpt", "--run", "a", workers=1,
+                         checkpoint=("--checkpoint", "own")))
+    files = set(folder.glob("ckpt/*"))
+    for words in ["checkpoint", "ckpt"], ["drop", "values", "--checkpoint", "ckpt"]:
+        job = start(*words, "--dir", "trial")
+        assert job.wait(60) != 0 and "another folder" in job.cause
+    assert set(folder.glob("ckpt/*")) == files
+
+    original = run("store", "--run", "a", workers=1, checkpoint=("--checkpoint", "own"))
+    assert original.wait(60) != 0 and "another folder" in original.cause
+    finishes_from(2, run("store", "--run", "a", workers=1))
+    start("checkpoint", "own", "--dir", "trial").succeeds()
+
+
 def test_a_signal_while_the_store_is_opened_stops_the_job(folder, run, hold):
     hold(0)
     job = run("store", workers=1)

@@ -9,6 +9,7 @@ Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata) {
   Manifest manifest;
   manifest.set_store(raw(store));
   manifest.set_block_bytes(metadata.block_bytes());
+  manifest.set_branchings(metadata.origin().branchings());
   auto& authors = *manifest.mutable_descent()->mutable_authors();
   authors = metadata.origin().authors();
   for (wire::Incarnation::Author author : own.authors()) {
@@ -28,7 +29,8 @@ Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata) {
 bool descends_from(const Manifest& later, const Manifest& earlier) {
   const wire::CommitId& commit = earlier.commit();
   if (commit.epoch() == 0) return true;  // Every history begins with an empty store.
-  if (commit.epoch() > later.commit().epoch()) return false;
+  if (commit.epoch() > later.commit().epoch() || earlier.branchings() != later.branchings())
+    return false;
   // The commits of the first ledger format have no authors.
   if (commit.author() == 0 && later.store() != earlier.store()) return false;
   return author_of(later.descent(), commit.epoch()) == commit.author();

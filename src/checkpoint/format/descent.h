@@ -3,7 +3,8 @@
 // A restore makes a new store, or a new branch of an old one, so epoch numbers repeat. But two
 // histories that have the same author for an epoch are the same up to that epoch
 // (ledger/record/incarnation.h). A store's history is that of the checkpoint from which it was
-// restored, and then its own.
+// restored, and then its own. But --from begins a branch, which must never pass for the sequel of
+// its source, and so does not count as its descendant.
 #pragma once
 
 #include "checkpoint/format/checkpoint.pb.h"

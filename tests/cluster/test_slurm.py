@@ -109,7 +109,8 @@ def test_a_task_of_a_job_array_requeues_only_itself(folder, array, requeued):
     (folder / "srun").write_text("#!/bin/sh\nexit 75\n")
     (folder / "srun").chmod(0o755)
     (folder / "scontrol").symlink_to(shutil.which("echo"))
-    job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "SLURM_JOB_ID": "7"}
+    job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me",
+           "SLURM_JOB_ID": "7"}
     done = subprocess.run(["bash", ROOT / "examples/job.sbatch", "true"], cwd=folder, check=False,
                           env=job | array, text=True, stdout=subprocess.PIPE)
     assert (done.returncode, done.stdout) == (75, f"requeue {requeued}\n")

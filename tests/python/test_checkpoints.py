@@ -219,7 +219,8 @@ def test_a_flipped_bit_harms_no_later_checkpoint(folder, start, run, hold, then)
     start("verify", "--dir", "ckpt").succeeds()
 
 
-@pytest.mark.parametrize("reader", [["verify", "--dir", "ckpt"], ["checkpoint", "ckpt", "--dir", "store"]])
+@pytest.mark.parametrize("reader", [
+    ["verify", "--dir", "ckpt"], ["checkpoint", "ckpt", "--dir", "store"]])
 def test_a_checkpoint_is_checked_on_its_disk_and_not_in_the_cache(folder, start, run, reader):
     def bytes_from_disks(action):
         before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_inblock
@@ -256,7 +257,8 @@ def test_from_never_stands_for_a_checkpoint_that_it_no_longer_names(folder, star
                      "--", sys.executable, "-c", program, env=ENVIRONMENT)
 
     def branch(store, name):
-        return run(store, "--from", "ckpt", "--run", name, workers=1, checkpoint=("--checkpoint", "own"))
+        return run(store, "--from", "ckpt", "--run", name, workers=1,
+                   checkpoint=("--checkpoint", "own"))
 
     def is_refused(job):
         return job.wait(60) != 0 and "was made from another one, of epoch 4" in job.cause

@@ -7,6 +7,7 @@ import sys
 
 import numpy as np
 import pytest
+from scipy.spatial import cKDTree
 
 from harness import BUILD, EPOCHARRAY, send
 from test_stale_output import HOLDING, Hold
@@ -131,6 +132,15 @@ class Store:
 @pytest.fixture
 def store(start, folder):
     return Store(start, folder)
+
+
+def test_searches_whose_trees_would_be_derived_work_beside_a_stopped_run(store, folder):
+    points = np.random.default_rng(3).random((300_000, 3))
+    np.save(folder / "many.npy", points)
+    store.command("knn", "many.npy", "-k", 1, "-o", "near.npy").succeeds()
+    due = cKDTree(points).query(points[:1000], 2)[0][:, 1]
+    np.testing.assert_allclose(np.load(folder / "near.npy")["distances"][:1000].ravel(), due, rtol=1e-6)
+    store.check_resume()
 
 
 def test_the_answer_is_that_of_a_run_without_guests(store):

@@ -52,7 +52,7 @@ class PointColumns {
 
   /// The same sources with other states, which are not locked.
   PointColumns with_states(Array<PointState> states) const;
-  bool has_derived_states() const { return states_.is_derived(); }
+  bool has_states(const RawArray& array) const { return states_.name() == array.name(); }
 
  private:
   Array<SourcePoint> sources_;

@@ -29,7 +29,7 @@ void Tree::drop_migration() {
 }
 
 void Tree::drop_all_but_planes() const {
-  if (derived && !points.has_derived_states()) derived->states.drop();
+  if (derived && !points.has_states(derived->states)) derived->states.drop();
   points.drop();
   if (derived) derived->runs.drop();
   nodes.array().drop();

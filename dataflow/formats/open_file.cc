@@ -19,8 +19,8 @@ namespace {
 
 /// Detects a change of the input files since the run first saw them. It records each file's size,
 /// mtime and ctime; no program can set the ctime back. This costs one `stat` for each file, however
-/// large the file is. The drawback is that a `chmod` or a fresh copy counts as a change too.
-/// Thread-safe.
+/// large the file is. After a `chmod`, or in a fresh copy, all bytes are compared with a digest, if
+/// the run has one: it takes checkpoints, or its hosts had their own copies. Thread-safe.
 class InputStamp {
  public:
   /// Collective: a small phase. Throws UsageError on a worker that replays it and finds the files
@@ -37,8 +37,9 @@ class InputStamp {
 
  private:
   std::vector<std::string> leave_out_new_files(const Results& saved);
-  void compare_copies(Job& job, bool speaks_for_its_copy) const;
+  bool are_copies_equal(Job& job, bool speaks_for_its_copy) const;
   std::string describe() const;
+  [[noreturn]] void throw_changed() const;
 
   std::vector<std::string> paths_;
   std::uint64_t stamp_;
@@ -53,6 +54,7 @@ constexpr std::size_t kMaxSavedNames = 1 << 16;
 constexpr std::uint64_t kSampledPages = 16;
 constexpr std::uint64_t kPageBytes = 4096;
 constexpr std::uint64_t kBytesPerRead = 1 << 20;
+constexpr std::uint64_t kSlices = 256;
 
 /// Each file is opened, since that makes NFS ask its server instead of its cache of attributes.
 std::uint64_t stamp_of(const std::vector<std::string>& paths) {
@@ -97,6 +99,43 @@ std::uint64_t digest_of_all_bytes(const std::vector<std::string>& paths) {
   return digest;
 }
 
+/// The files' bytes, end to end, are cut into kSlices, so that workers can share the reading. The
+/// slices' digests are positive, and their sum does not overflow.
+class Slices {
+ public:
+  explicit Slices(std::vector<std::string> paths) : paths_(std::move(paths)) {
+    for (const std::string& path : paths_)
+      starts_.push_back(starts_.back() + File(path, O_RDONLY).size());
+  }
+
+  std::int64_t digest(std::uint64_t slice) const {
+    const std::uint64_t slice_bytes = std::max(kBytesPerRead, starts_.back() / kSlices + 1);
+    const std::uint64_t end = std::min(starts_.back(), (slice + 1) * slice_bytes);
+    std::uint64_t digest = slice;
+    std::vector<std::byte> bytes;
+    for (std::uint64_t at = slice * slice_bytes; at < end;) {
+      const auto index = std::ranges::upper_bound(starts_, at) - starts_.begin() - 1;
+      const File file(paths_[index], O_RDONLY);
+      for (const auto last = std::min(end, starts_[index + 1]); at < last; at += bytes.size()) {
+        bytes.resize(std::min(kBytesPerRead, last - at));
+        file.read(at - starts_[index], bytes);
+        digest = scramble(digest + at + 1) + checksum(bytes);
+      }
+    }
+    return static_cast<std::int64_t>(scramble(digest) / (4 * kSlices) + 1);
+  }
+
+  std::int64_t digest_of_all() const {
+    std::int64_t sum = 0;
+    for (std::uint64_t slice = 0; slice < kSlices; ++slice) sum += digest(slice);
+    return sum;
+  }
+
+ private:
+  std::vector<std::string> paths_;
+  std::vector<std::uint64_t> starts_{0};
+};
+
 std::uint32_t digest_of_name(const std::string& path) {
   return checksum(std::as_bytes(std::span(path)));
 }
@@ -114,6 +153,11 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     phase.max("greatest_digest", digest);
     phase.max("compares_pieces", 1);
     count_worker(job, phase);
+    if (job.takes_checkpoints()) {
+      const Slices slices(paths_);
+      phase.for_each(kSlices,
+                     [&](std::uint64_t slice) { phase.sum("bytes", slices.digest(slice)); });
+    }
     if (job.rank() != 0 || paths_.size() > kMaxSavedNames) return;
     std::vector<std::uint32_t> names(paths_.size());
     std::ranges::transform(paths_, names.begin(), digest_of_name);
@@ -126,28 +170,36 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
   }
   // If each host has a copy of its own, their times differ. So this worker's stamp need only match
   // that of any one worker.
-  const auto is_saved = [&, stamps = saved.gathered<std::uint64_t>("stamps")] {
-    return saved.integer("least_digest") == digest && std::ranges::count(stamps, stamp_) > 0;
-  };
-  if (const auto added = is_saved() ? std::vector<std::string>() : leave_out_new_files(saved);
-      !added.empty()) {
+  const std::vector<std::uint64_t> stamps = saved.gathered<std::uint64_t>("stamps");
+  const auto is_known = [&] { return std::ranges::count(stamps, stamp_) > 0; };
+  const auto added = is_known() ? std::vector<std::string>() : leave_out_new_files(saved);
+  if (!added.empty()) {
     stamp_ = stamp_of(paths_);
     digest = digest_of(paths_);
-    // A resume can't tell the run's own output from an input that the user wants read.
-    if (is_saved() && !job.was_under_way()) {
-      throw UsageError(fmt::format(
-          "the input has changed: its wildcard now matches {} too. If that is an output, move it "
-          "away. If it is to be read, start again without --resume",
-          added[0]));
+  }
+  if (saved.integer("least_digest") != digest) throw_changed();
+  if (saved.integer("least_stamp") != saved.integer("greatest_stamp")) {
+    if (!are_copies_equal(job, is_known() && saved.integer(first_rank) == job.rank())) {
+      if (is_known()) throw UsageError(describe() + kCopiesDiffer);
+      throw_changed();
     }
+  } else if (!is_known()) {
+    const std::int64_t bytes = saved.integer("bytes");
+    if (bytes == 0 || bytes != Slices(paths_).digest_of_all()) throw_changed();
   }
-  if (!is_saved()) {
-    throw UsageError(describe() +
-                     " has changed, or is not the input of the run that it continues: start again "
-                     "without --resume");
+  // A resume can't tell the run's own output from an input that the user wants read.
+  if (!added.empty() && !job.was_under_way()) {
+    throw UsageError(fmt::format(
+        "the input has changed: its wildcard now matches {} too. If that is an output, move it "
+        "away. If it is to be read, start again with --start-over",
+        added[0]));
   }
-  if (saved.integer("least_stamp") != saved.integer("greatest_stamp"))
-    compare_copies(job, saved.integer(first_rank) == job.rank());
+}
+
+void InputStamp::throw_changed() const {
+  throw UsageError(describe() +
+                   " has changed, or is not the input of the run that it continues: start again "
+                   "with --start-over");
 }
 
 /// Returns those files. It leaves out none if no other is left.
@@ -164,7 +216,7 @@ std::vector<std::string> InputStamp::leave_out_new_files(const Results& saved) {
 
 /// One worker reads the whole of each copy. If that one has left, each other worker that uses its
 /// copy reads it afterwards.
-void InputStamp::compare_copies(Job& job, bool speaks_for_its_copy) const {
+bool InputStamp::are_copies_equal(Job& job, bool speaks_for_its_copy) const {
   struct Copy {
     std::uint64_t stamp, digest;
   };
@@ -179,8 +231,7 @@ void InputStamp::compare_copies(Job& job, bool speaks_for_its_copy) const {
   });
   std::vector<Copy> copies = saved.gathered<Copy>("copies");
   if (std::ranges::count(copies, stamp_, &Copy::stamp) == 0) copies.push_back(own());
-  if (std::ranges::count(copies, copies[0].digest, &Copy::digest) != std::ssize(copies))
-    throw UsageError(describe() + kCopiesDiffer);
+  return std::ranges::count(copies, copies[0].digest, &Copy::digest) == std::ssize(copies);
 }
 
 void InputStamp::check() const {

@@ -436,6 +436,8 @@ class Job : public Accumulating {
   /// Whether this job leaves the store's saved run in place, as `export` does, or a search beside
   /// an unfinished run. Such a job must also leave alone what that run has begun outside the store.
   bool spares_saved_run() const;
+  /// Whether the job has --checkpoint, so that its run may go on where all files are new copies.
+  bool takes_checkpoints() const;
   /// The name of the phase that a replay would skip next, if any. Call it between phases.
   std::optional<std::string> next_saved_phase() const;
 

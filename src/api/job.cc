@@ -123,6 +123,9 @@ uint64_t Job::generation() const { return raw(client_->ask(&RankInfo::stamp).gen
 uint64_t Job::run_id() const { return client_->ask(&RankInfo::run); }
 bool Job::was_under_way() const { return client_->ask(&RankInfo::was_under_way); }
 bool Job::spares_saved_run() const { return client_->is_beside_run(); }
+bool Job::takes_checkpoints() const {
+  return !client_->runtime().settings().checkpoint.folder.empty();
+}
 
 std::optional<std::string> Job::next_saved_phase() const {
   const std::optional<wire::Outcome> saved = client_->peek_at_saved_phase();

@@ -1,5 +1,6 @@
 """An input file that changes under a job, or before it is resumed, is refused."""
 import os
+import shutil
 import signal
 
 import h5py
@@ -82,6 +83,41 @@ def test_a_file_that_changes_while_it_is_read_ends_the_job(start, folder, comman
     assert job.wait() != 0 and "in.npy has changed" in job.stderr
     assert not (folder / "out.npy").exists()
     assert start("export", "x", "x.npy", *STORE).wait() != 0
+
+
+@pytest.mark.parametrize("name, changed", [("in.npy", "in.npy"), ("part*.npy", "part2.npy"),
+                                           ("whole.h5:virtual", "source.h5")])
+def test_a_run_with_checkpoints_goes_on_with_fresh_copies_of_the_same_bytes(start, folder, name, changed):
+    def run(store, *options):
+        return start("import", name, "x", *STORE[:-1], store, "--checkpoint", "saved", *options)
+
+    write_inputs(folder)
+    run("first").succeeds()
+    os.replace(shutil.copy(folder / changed, folder / "copy"), folder / changed)
+    run("second", "--resume").succeeds()
+    change_one_byte(folder / changed)
+    refused = run("third", "--resume")
+    assert refused.wait() == 2 and "has changed" in refused.stderr
+
+
+def test_so_does_one_whose_hosts_have_their_own_copies(make_hosts, folder):
+    def run(*options):
+        return list(hosts.launch_all("--threads", 1, "--cache", "16MiB", *options, "--",
+                                     EPOCHARRAY, "import", "local/in.npy", "x").values())
+
+    hosts = make_hosts(2)
+    for name in "local", "disk0", "disk1":
+        (folder / name).mkdir()
+    on_the_host = hosts.wrapper
+    hosts.wrapper = lambda host: [*on_the_host(host), "sh", "-c", f'mount --bind disk{host} local && exec "$@"', "-"]
+    for turn, options in enumerate([(), ("--resume",)]):
+        for host in range(2):
+            np.save(folder / f"disk{host}" / "in.npy", POINTS)
+            os.utime(folder / f"disk{host}" / "in.npy", (0, 2 * turn + host))
+        assert [launcher.wait() for launcher in run(*options)] == [0, 0]
+    change_one_byte(folder / "disk1" / "in.npy")
+    refused = run("--resume")[1]
+    assert refused.wait() != 0 and "has changed" in refused.stderr
 
 
 @pytest.mark.parametrize("is_corrected", [False, True])

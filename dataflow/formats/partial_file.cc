@@ -29,7 +29,7 @@ constexpr char kGivenUp[] = "output.given_up";
 constexpr char kUnwritten[] = "output.unwritten";
 constexpr char kChecksum[] = "output.checksum";
 constexpr char kCheckPhase[] = "check the output";
-constexpr char kRemedy[] = "start again without --resume";
+constexpr char kRemedy[] = "start again with --start-over";
 constexpr char kRemedyIfReplaceable[] = "resume with another output";
 
 std::string path_with(const std::string& name, Tag tag) {
@@ -489,7 +489,7 @@ void PartialFile::remove() const {
 void refuse_other_columns(const std::string& name) {
   throw UsageError(name +
                    ": the run that this one continues began it with other columns: finish it with "
-                   "the version that began it, or start again without --resume");
+                   "the version that began it, or start again with --start-over");
 }
 
 }  // namespace epocharray::dataflow

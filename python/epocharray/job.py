@@ -15,7 +15,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _attempts, _deadlock, _native, _units
+from . import _attempts, _code, _deadlock, _native, _units
 from ._records import Chunks, Row, row_of
 from .array import Array
 from .errors import Error, UsageError, _describe
@@ -37,6 +37,8 @@ def join() -> "Job":
     if _joined is None or not _joined._job.is_open():
         if _has_launcher() and isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
+        if _has_launcher():
+            _code.report_modules()
         _joined = Job(_native.Job.join())
         if _has_launcher():
             _fail_at_uncaught_errors(_joined)
@@ -46,12 +48,6 @@ def join() -> "Job":
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
         atexit.register(_end_at_exit, _joined, getattr(sys, "last_value", None))
     return _joined
-
-
-def _spare_saved_run() -> None:
-    """For a call that has only an array, and not its job."""
-    if _joined is not None:
-        _joined._job.spare_saved_run()
 
 
 def _has_launcher() -> bool:

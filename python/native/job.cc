@@ -224,8 +224,6 @@ void bind_job(py::module_& module) {
       .def("is_open", &Session::is_open)
       .def("calls", [](const Session& self) { return is_forked() ? 0 : self.calls(); })
       .def("make_interactive", ask(&Job::make_interactive))
-      .def("spare_saved_run",
-           [](Session& self) { self.call([](Job&) { detail::own_client().spare_saved_run(); }); })
       .def("allow_scratch",
            [](Session& self, bool is_allowed) {
              return self.call([&](Job&) { return detail::own_client().allow_scratch(is_allowed); });

@@ -113,8 +113,9 @@ Epoch Client::epoch() const {
 void Client::set_rank_info(Worker::RankInfo rank_info) {
   {
     const std::lock_guard lock(rank_info_mutex_);
+    const bool counts_phases = unsaved_ && !rules_.is_in_setup();
     rank_info.stamp.epoch =
-        unsaved_ ? rank_info_.stamp.epoch : Epoch{raw(rank_info.stamp.epoch) + epoch_offset_};
+        counts_phases ? rank_info_.stamp.epoch : Epoch{raw(rank_info.stamp.epoch) + epoch_offset_};
     rank_info_ = std::move(rank_info);
   }
   check_parameters();
@@ -330,7 +331,7 @@ wire::Outcome Client::sync_worker(wire::Outcome contribution, Reads reads) {
 
 wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
   const bool is_phase = contribution.step().kind() == wire::Step::PHASE;
-  if (!is_phase || !contribution.attributes().empty()) check_may_commit();
+  if ((unsaved_ && !is_phase) || !contribution.attributes().empty()) check_may_commit();
   wire::Outcome outcome;
   try {
     check_parameters();
@@ -461,6 +462,7 @@ Results Client::sync() {
 Results Client::commit_own_epoch(Reads reads) {
   if (rules_.is_in_setup()) begin_change();
   rules_.choose(Style::own_loop, "sync");
+  become_guest_to_sync();
   runtime_.attempts().lead();
   abort_if_half_done();
   runtime_.attempts().check_is_complete();
@@ -490,6 +492,7 @@ void Client::abort_if_half_done() {
 void Client::recover() {
   const bool ends_setup = rules_.is_in_setup();
   rules_.choose(Style::own_loop, "recover");
+  become_guest_to_sync();
   if (ends_setup) {
     runtime_.enter([&](Worker& worker) {
       if (!rules_.has_accessed_early()) setup_.end_at_recover(phases_of(worker));

@@ -48,9 +48,6 @@ class Client {
   void begin_access();
   /// Call it before a write too.
   void begin_change();
-  /// Collective. If the job's first commit is yet to come, and would replace a run that the user
-  /// has not given up, the job may only read from now on.
-  void spare_saved_run();
   bool is_beside_run() const { return is_beside_run_; }
   /// Throws UsageError in a job that may only read.
   void check_may_commit() const;
@@ -151,6 +148,7 @@ class Client {
   void choose_whether_to_commit();
   void commit_nothing(std::string why);
   void agree_on_unsaved_phases();
+  void become_guest_to_sync();
   bool is_of_stopped_run(ArrayId id) const { return is_beside_run_ && id < first_own_array_; }
   wire::Edit sparing_stopped_run(wire::Edit edit) const;
   wire::Outcome end_epoch_beside_run(wire::Outcome contribution, Reads reads);

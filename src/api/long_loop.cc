@@ -79,7 +79,7 @@ void LongLoop::check_count(uint64_t count, uint64_t saved) const {
   if (count == saved) return;
   throw UsageError(fmt::format(
       "the loop '{}' has {} items, but in the run that it continues it had {}. Give it the same "
-      "items, or start over without --resume",
+      "items, or start again with --start-over",
       name_, count, saved));
 }
 

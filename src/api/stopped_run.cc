@@ -1,4 +1,4 @@
-// Client: what a job may do beside another command's unfinished run.
+// Client: what a job may do beside an unfinished run.
 //
 // Such a job at first commits nothing (UnsavedPhases). A search needs scratch arrays, so with its
 // first phase the job becomes a *guest* (Metadata::guest), and saves its phases from then on. It
@@ -8,25 +8,21 @@
 
 namespace epocharray::detail {
 
-/// A job that is sure to write is refused at once. A user's program that a launcher has started is
-/// only warned, until it calls for one of our tools, unless the unfinished run has a name.
+/// A job that is sure to write, or to repeat the run, is refused at once. Any other may read.
 void Client::choose_whether_to_commit() {
   const Settings& settings = runtime_.settings();
   if (settings.only_reads) return commit_nothing("this command may only read the store");
-  const bool is_guarded = runtime_.enter([](Worker& worker) {
-    const wire::Run& saved = worker.ledger_record().saved_run();
-    return saved.has_exported() || !saved.command().name().empty();
+  bool repeats_run = false;
+  std::string why = runtime_.enter([&](Worker& worker) {
+    const Metadata& store = worker.metadata();
+    repeats_run = is_same(store.run().command(), worker.ledger_record().purpose().command());
+    // This worker's copy of the ledger's record may be older than the job's first commit.
+    if (store.run().id() == rank_info_.run) return std::string();
+    return why_not_to_commit(worker.ledger_record(), store.phases_saved_by(store.run().id()) != 0);
   });
-  // Hosts that come back with another wrapper would repeat the saved phases.
-  const bool may_be_coming_back =
-      settings.ledger_folder.empty() && runtime_.enter([](Worker& worker) {
-        return may_differ_by_a_wrapper(worker.ledger_record());
-      });
-  const bool must_write =
-      settings.command.is_own || !settings.command.name.empty() || may_be_coming_back;
-  const bool has_launcher = !settings.command.words.empty();
-  if (must_write || is_guarded || !has_launcher) spare_saved_run();
+  if (!why.empty()) commit_nothing(std::move(why));
   if (settings.is_search) allow_scratch(true);
+  const bool must_write = settings.command.is_own || !settings.command.name.empty() || repeats_run;
   if (!must_write || !is_beside_run_ || settings.is_search) return;
   runtime_.wait([&](Worker& worker) {
     return worker.fail_job({ErrorKind::usage, why_only_reads_});
@@ -34,14 +30,13 @@ void Client::choose_whether_to_commit() {
   throw UsageError(why_only_reads_);
 }
 
-void Client::spare_saved_run() {
-  if (is_beside_run_ || rules_.is_in_phase()) return;
-  std::string why = runtime_.enter([&](Worker& worker) {
-    // This worker's copy of the ledger's record may be older than the job's first commit.
-    const bool has_committed = worker.metadata().run().id() == rank_info_.run;
-    return has_committed ? "" : why_not_to_commit(worker.ledger_record());
+/// Only phases can go unsaved. So a reader that calls `sync` itself commits, as a guest.
+void Client::become_guest_to_sync() {
+  if (!unsaved_ || unsaved_->count() != 0) return;
+  if (has_unsaved_edits_) check_may_commit();  // Those of its setup.
+  runtime_.enter([&](Worker& worker) {
+    if (is_program_beside_run(worker.ledger_record())) unsaved_.reset();
   });
-  if (!why.empty()) commit_nothing(std::move(why));
 }
 
 void Client::commit_nothing(std::string why) {
@@ -98,11 +93,11 @@ bool Client::become_guest_if_saved() {
   return true;
 }
 
-/// A program may count its steps by `Job::epoch`, so its guests' commits are left out.
+/// A program may count its steps by `Job::epoch`, so commits that are no steps are left out.
 uint64_t Client::leave_out_epochs_of_guests() {
   if (runtime_.settings().start == Start::visit) return 0;
   const uint64_t offset = -runtime_.enter(
-      [&](Worker& worker) { return worker.metadata().guest_commits_in(rank_info_.run); });
+      [&](Worker& worker) { return worker.metadata().commits_hidden_from(rank_info_.run); });
   rank_info_.stamp.epoch = Epoch{raw(rank_info_.stamp.epoch) + offset};
   return offset;
 }

@@ -67,6 +67,7 @@ enum class Fate : uint32_t {
   cut_short,   ///< It did not exit with 0.
   succeeded,   ///< It did.
   superseded,  ///< Its command has since been started there in order to begin a new run.
+  failed,      ///< Its own workers failed, or were stopped, after they had passed the last barrier.
 };
 
 struct EarlierLaunch {
@@ -203,6 +204,11 @@ struct Settings {
   /// How long to wait for lost data or a lost ledger before giving up with an error.
   std::chrono::milliseconds unavailable_timeout{120'000};
 };
+
+/// Whether the user has given --start-over. On one host, a start without it is Start::over too.
+inline bool has_start_over(const Settings& settings) {
+  return settings.start == Start::over && !settings.spares_saved_run;
+}
 
 /// The lower half of `Settings::launch` is random. The upper half is the *launcher id*, which
 /// stands for the folder that the launcher has locked. So of all launches with one launcher id,

@@ -34,13 +34,13 @@ void check_may_follow(const wire::Run& run, const Settings& settings) {
 }
 
 /// A program goes on after its last checkpoint. A named run is remembered by its outcome, so it is
-/// restored as unfinished unless a launcher has seen that part succeed.
+/// restored as unfinished unless a launcher has seen that part succeed, and none has seen it fail.
 Task<> heed_success_mark(SharedFolder& folder, Manifest& manifest) {
   auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
   const wire::Run& run = snapshot.whole_run();
   if (run.state() != wire::Run::FINISHED || run.command().name().empty()) co_return;
   const std::unique_ptr<SharedFile> mark = co_await folder.open(success_mark_name(run.id()));
-  if (mark) co_return;
+  if (mark && mark->bytes() == 0) co_return;
   snapshot.mutable_whole_run()->set_state(wire::Run::UNFINISHED);
   manifest.set_metadata(snapshot.SerializeAsString());
 }
@@ -155,11 +155,12 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
     const Metadata saved(last->block_bytes(), last->metadata());
     co_await check_source_is_unchanged(settings, seams, *last, saved, own_run);
     co_await heed_success_mark(*seams.folder, *last);
-    if (goes_on(settings))
+    if (goes_on(settings) || has_start_over(settings))
       co_return plan_restore(context, *seams.folder, std::move(*last), false, own_run);
     throw UsageError(fmt::format(
         "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
-        "changed. Add --resume to go on from that checkpoint, or give --checkpoint another folder",
+        "changed. Add --resume to go on from that checkpoint, or --start-over to begin again on "
+        "its arrays, or give --checkpoint another folder",
         seams.folder->path(), run_of(*last).command().words(), last->commit().epoch(), epoch));
   }
   if (seams.source != nullptr && epoch == 0) {
@@ -181,6 +182,24 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
                     settings.checkpoint.folder));
   }
   co_return Part();
+}
+
+Task<bool> is_outdone(SharedFolder* folder, uint64_t epoch, std::optional<Manifest> store) {
+  if (folder == nullptr) co_return false;
+  const std::optional<Manifest> last = co_await read_last(*folder);
+  if (!last) co_return false;
+  co_return store ? !descends_from(*store, *last) : epoch < last->commit().epoch();
+}
+
+Task<bool> has_unfinished_run(SharedFolder& folder, std::string name) {
+  std::optional<Manifest> last = co_await read_last(folder);
+  if (!last) co_return false;
+  co_await heed_success_mark(folder, *last);
+  const auto is_it = [&](const auto& run) {
+    return run.command().name() == name && run.state() != wire::Run::FINISHED;
+  };
+  const wire::Run run = run_of(*last);
+  co_return is_it(run) || std::ranges::any_of(run.earlier(), is_it);
 }
 
 std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,

@@ -11,6 +11,13 @@ namespace epocharray::checkpoint {
 Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& store,
                         const Metadata& metadata);
 
+/// Whether `choose_start` will pass over a store at `epoch`, for what the `folder` of --checkpoint
+/// has. That may be null. `store` names the last commit, if this worker's disk has it.
+Task<bool> is_outdone(SharedFolder* folder, uint64_t epoch, std::optional<Manifest> store);
+
+/// Whether the folder's last checkpoint knows of a run of that name that has not succeeded.
+Task<bool> has_unfinished_run(SharedFolder& folder, std::string name);
+
 /// For a checkpoint and a store of which neither descends from the other.
 std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,
                          const Manifest& store);

@@ -14,12 +14,6 @@ bool changes_blocks(const wire::Changes& changes) {
          has_edit(changes.outcome().step(), wire::Edit::SHRINK);
 }
 
-bool only_reads(const wire::Changes& changes) {
-  const wire::Outcome& outcome = changes.outcome();
-  return !changes_blocks(changes) && outcome.attributes().empty() &&
-         outcome.step().edits().empty() && !outcome.step().drops_derived();
-}
-
 }  // namespace
 
 SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
@@ -32,7 +26,6 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       sync_observer_(sync_observer),
       run_(run_after_commit(ledger.record())),
       may_skip_repairs_(!context.settings.leaves_two_copies),
-      may_be_guest_(is_guest_while_it_reads(ledger.record())),
       commit_point_(context, ledger, peers.stamp().generation, peers.roster().staying_machines()) {}
 
 Task<> SyncSteps::finish_repairs(Repairs& repairs) {
@@ -105,8 +98,6 @@ Task<> SyncSteps::decide_on_changes(wire::Changes& changes, const Layout& layout
   if (!layout.unavailable().empty()) decide_on_unavailable(changes, layout);
   if (changes_blocks(changes)) changes.clear_skips_repairs();
   finish(*changes.mutable_outcome());
-  if (may_be_guest_ && durable_state_.metadata().run().id() != run_.id() && only_reads(changes))
-    changes.mutable_outcome()->mutable_step()->set_is_of_guest(true);
   check_room_in_catalogue(changes.outcome(), durable_state_.metadata().catalogue());
   check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_.id()));
   if (changes.outcome().step().kind() != wire::Step::LEAVE) co_return;

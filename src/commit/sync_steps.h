@@ -92,7 +92,6 @@ class SyncSteps {
   /// Whether an epoch that changes no block may commit if there is no room for the repairs. Without
   /// that, an array could not be dropped to make the room.
   const bool may_skip_repairs_;
-  const bool may_be_guest_;
   bool gives_up_unavailable_ = false;
   std::function<Task<>()> before_end_;
   CommitPoint commit_point_;

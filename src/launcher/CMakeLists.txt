@@ -7,8 +7,8 @@ ea_library(launcher_link
   DEPENDS ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
-  SOURCES checkpoint_watch.cc local_cluster.cc lost_ledger.cc process.cc supervisor.cc
-  DEPENDS ea_checkpoint_format ea_display ea_launcher_link ea_ledger ea_reopen)
+  SOURCES checkpoint_watch.cc code_watch.cc local_cluster.cc lost_ledger.cc process.cc supervisor.cc
+  DEPENDS ea_checkpoint ea_display ea_launcher_link ea_ledger ea_reopen)
 
 ea_library(hosts
   SOURCES hosts/etcd_process.cc hosts/host_folder.cc hosts/host_launcher.cc hosts/host_list.cc

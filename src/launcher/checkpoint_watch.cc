@@ -1,11 +1,12 @@
 #include "launcher/checkpoint_watch.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
-
-#include <fstream>
+#include <unistd.h>
 
 #include "base/files.h"
 #include "base/threads.h"
+#include "checkpoint/choice.h"
 #include "checkpoint/format/location.h"
 #include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
@@ -31,10 +32,10 @@ void mask_usr1(int how) {
   pthread_sigmask(how, &signals, nullptr);
 }
 
-/// Makes an empty file. Several hosts may come to do so.
-void make_mark(const fs::path& mark, std::string_view if_it_fails) try {
-  if (fs::exists(mark)) return;
-  if (!std::ofstream(mark)) throw_errno("make", mark);
+/// Makes a file, and adds `text` to it. Several hosts may come to do so.
+void make_mark(const fs::path& mark, std::string_view if_it_fails, std::string_view text = "") try {
+  const Descriptor file(open(mark.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  if (!file || !write_all(file.get(), text) || fsync(file.get()) != 0) throw_errno("make", mark);
   sync_folder(mark.parent_path());
 } catch (const std::system_error& error) {
   announce(LogLevel::warning, fmt::format("{}: {}", if_it_fails, error.what()));
@@ -48,6 +49,12 @@ fs::path stop_mark(const fs::path& folder, const Settings& worker) {
 }  // namespace
 
 void hold_back_usr1() { mask_usr1(SIG_BLOCK); }
+
+bool has_run_to_finish_in_checkpoint(const Settings& worker) {
+  const std::string& folder = worker.checkpoint.folder;
+  return !folder.empty() &&
+         run_now(checkpoint::has_unfinished_run(*posix_folder(folder), worker.command.name));
+}
 
 CheckpointWatch::CheckpointWatch(RealLoop& loop, CheckpointSettings settings,
                                  const fs::path& host_folder)
@@ -152,6 +159,12 @@ void CheckpointWatch::mark_success() const {
   if (at_end_.finished_run == 0) return;
   make_mark(fs::path(settings_.folder) / checkpoint::success_mark_name(at_end_.finished_run),
             "the run has succeeded, but a restore may repeat its last lines");
+}
+
+void CheckpointWatch::mark_failure() const {
+  if (at_end_.finished_run == 0) return;
+  make_mark(fs::path(settings_.folder) / checkpoint::success_mark_name(at_end_.finished_run),
+            "the run has failed, but a restore may take it for finished", "failed\n");
 }
 
 void CheckpointWatch::mark_stop(const Settings& worker) const {

@@ -21,6 +21,9 @@ void hold_back_usr1();
 /// A launcher's exit code once a checkpoint has stopped the job, and at no other time.
 constexpr int kExitCheckpointed = 75;
 
+/// Whether the job's named run has been taken further, or begun again, than this host may know.
+bool has_run_to_finish_in_checkpoint(const Settings& worker);
+
 /// Make, use and destroy it on the loop.
 class CheckpointWatch {
  public:
@@ -39,6 +42,8 @@ class CheckpointWatch {
   std::optional<std::string> why_end_is_unsaved() const;
   /// Records in the folder that the program of a named run has succeeded.
   void mark_success() const;
+  /// Records that it has failed on this host, which outweighs the success of any other.
+  void mark_failure() const;
   /// A job's ledger ends with it, so a host that is away at a stop learns of that from the folder.
   /// `worker` names the job by its ledger. A look never waits, and a later one takes its result.
   void mark_stop(const Settings& worker) const;

@@ -210,11 +210,20 @@ void replace_ledger_folder(const fs::path& folder, const std::string& record) {
   EA_CHECK(LedgerFolder(folder).swap(0, record, random_id()).won);
 }
 
+/// On one host, all disks together may show that a job with --start-over has saved nothing.
+bool has_yet_to_start_over(const Words& start, const JobOptions& options,
+                           const std::vector<Settings>& workers) {
+  if (!asks(start) || options.is_on_several_hosts || !has_start_over(workers.front())) return false;
+  const std::vector<DiskSummary> disks = readable_disks(workers);
+  return disks.size() == workers.size() && std::ranges::none_of(disks, &DiskSummary::has_prepared);
+}
+
 }  // namespace
 
 std::string rebuild_advice(const JobOptions& options, const std::vector<Settings>& workers) {
   const std::vector<DiskSummary> disks = readable_disks(workers);
-  const Words start = start_to_go_on(options, workers.front().launch, disks);
+  Words start = start_to_go_on(options, workers.front().launch, disks);
+  if (has_yet_to_start_over(start, options, workers)) start = {"--start-over"};
   const char* const when =
       options.is_on_several_hosts
           ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
@@ -263,6 +272,7 @@ std::string with_advice(std::string cause, const JobOptions& options,
     start = {"--resume"};
   }
   const bool resumes = !asks(start);
+  if (has_yet_to_start_over(start, options, workers)) start = {"--start-over"};
   const std::string advice =
       fmt::format("{}, {}run", trouble->second, options.is_on_several_hosts ? "on each host " : "");
   if (start.empty() && is_named(kSilentMembers))

@@ -32,6 +32,9 @@ constexpr int kExitSignalBase = 128;
 constexpr char kLeftInBackground[] =
     "worker {} ended before its program, which it had started in the background. End a script "
     "with `wait`, and give `setsid` the option --wait";
+constexpr char kNoCheckpointWithoutJob[] =
+    "the program never joined the job, so no checkpoint was taken or restored. To do only that, "
+    "give `epocharray ls` as the program";
 
 void pass_on(int descriptor, const std::string& prefix, std::string_view line) {
   monitoring::print_line(descriptor, fmt::format("{}{}", prefix, line));
@@ -104,6 +107,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
     if (std::ranges::any_of(monitor_.status().workers, is_stuck))
       show_way_to_checkpoint(options_, settings);
     outcome.cause = with_advice(failure->cause, options_, settings);
+    if (!why_kept_out_.empty()) outcome.cause = why_kept_out_ + ". Then: " + outcome.cause;
   }
   if (outcome.exit_code == kExitCheckpointed) outcome.exit_code = 1;
   if (checkpoints_.why_stopped()) {
@@ -117,11 +121,20 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   } catch (const UsageError& unwritten_report) {
     fail_if_successful(outcome, unwritten_report.what());
   }
-  if (outcome.exit_code == 0 && !is_drained_) {
-    note_success(folder_, workers_.front().settings, job_end_ ? job_end_->generation : 0);
-    if (!relies_on_other_host()) checkpoints_.mark_success();
-  }
+  if (!is_drained_) note_fate(outcome);
   co_return outcome;
+}
+
+void Supervisor::note_fate(const Outcome& outcome) const {
+  const Settings& worker = workers_.front().settings;
+  const auto has_left = [](const Worker& each) { return each.heard.left; };
+  if (outcome.exit_code == 0) {
+    note_success(folder_, worker, job_end_ ? job_end_->generation : 0);
+    if (!relies_on_other_host()) checkpoints_.mark_success();
+  } else if (failure_ && std::ranges::any_of(workers_, has_left)) {
+    note_failure(folder_, worker);
+    checkpoints_.mark_failure();
+  }
 }
 
 void Supervisor::note_no_start(const Outcome& outcome) try {
@@ -140,6 +153,10 @@ std::optional<Supervisor::Failure> Supervisor::verdict() const {
   const bool has_ended = (job_left_ || !any_joined_) && (any_succeeded_ || others_finish);
   if (!has_ended)
     return first_loss_.value_or(Failure{.exit_code = 1, .cause = "every worker was lost"});
+
+  const CheckpointSettings& checkpoint = options_.worker.checkpoint;
+  if (!any_joined_ && !(checkpoint.folder.empty() && checkpoint.from.empty()))
+    return Failure{.exit_code = 2, .cause = kNoCheckpointWithoutJob};
 
   // Programs give their answers on rank 0, unless they hand the launcher a result.
   const bool has_rank_zero = rank_zero_succeeded_ || (relies_on_other_host() && !rank_zero_loss_);
@@ -163,6 +180,8 @@ Task<> Supervisor::keep_running(Worker& worker) {
       co_await changed_.wait();
       continue;
     }
+    keep_out_if_code_changed(worker);
+    if (worker.dismissed) break;
     try {
       start(worker);
     } catch (const std::exception& error) {
@@ -171,6 +190,7 @@ Task<> Supervisor::keep_running(Worker& worker) {
     }
     const Exit exit = co_await worker.process->wait();
     worker.process.reset();
+    worker.has_run = true;
     monitor_.note_exit(worker.index);
     const Exit program_exit = exit_of_program(worker.heard, exit);
     if (has_made_progress(worker.heard, program_exit)) worker.losses = worker.restarts = 0;
@@ -237,6 +257,17 @@ void Supervisor::start(Worker& worker) {
   worker.pid = worker.process->pid();
 }
 
+void Supervisor::keep_out_if_code_changed(Worker& worker) {
+  const auto file = worker.has_run ? code_.find_changed() : std::nullopt;
+  if (!file) return;
+  why_kept_out_ = fmt::format(
+      "worker {} is not started again, since {} has changed after the job began. If that file has "
+      "no bearing on the answer, name it in --may-differ",
+      worker.settings.name, file->string());
+  monitoring::announce(LogLevel::warning, why_kept_out_);
+  dismiss(worker, SIGKILL);
+}
+
 void Supervisor::on_report(Worker& worker, std::string_view line) {
   std::optional<Report> report = parse_report(line);
   if (!report) return;
@@ -255,6 +286,10 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       heard.program = number();
       heard.exit_code.reset();
       heard.wants_rerun = false;
+      keep_out_if_code_changed(worker);  // It may have changed while this process was starting.
+      break;
+    case Report::Kind::code:
+      code_.note(report->text);
       break;
     case Report::Kind::lease_holder:
       if (worker.lease_holders.size() == kLeaseHoldersKept) worker.lease_holders.pop_front();

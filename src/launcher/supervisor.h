@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "launcher/checkpoint_watch.h"
+#include "launcher/code_watch.h"
 #include "launcher/link/job_options.h"
 #include "launcher/link/lease_holder.h"
 #include "launcher/process.h"
@@ -37,6 +38,7 @@ struct Outcome {
 ///
 /// - A worker that is killed, exits with kExitRestartMe, or vanishes from the job, is restarted.
 ///   If that happens a few times with no progress in between, the job goes on without it.
+///   So it does if the program's code or inputs have changed since the launcher started.
 /// - A worker that fails by itself fails the job. The rest get a moment to notice, and are stopped.
 /// - Once a worker has left the job, those that don't follow soon are stragglers, and are stopped.
 ///   One that has left may take any time, and is only continued if it is paused.
@@ -126,6 +128,7 @@ class Supervisor {
     std::unique_ptr<Process> process;
     Heard heard;
     std::deque<LeaseHolder> lease_holders;  ///< Its latest processes.
+    bool has_run = false;                   ///< Some process of this worker has ended.
     /// Both count from its last progress.
     int losses = 0;
     int restarts = 0;
@@ -151,6 +154,7 @@ class Supervisor {
   bool handle_exit(Worker& worker, const Exit& exit);
   static bool has_made_progress(const Heard& heard, const Exit& exit);
   bool may_restart(Worker& worker, const Exit& exit);
+  void keep_out_if_code_changed(Worker& worker);
   void hear_of_checkpoint(const Worker& worker, const std::string& report);
   void act_on_checkpoints();
   void note_job_left();
@@ -164,6 +168,8 @@ class Supervisor {
   static Exit exit_of_program(const Heard& heard, Exit exit);
   /// Why the job has failed, or nothing if it has succeeded. For when no worker is left.
   std::optional<Failure> verdict() const;
+  /// Leaves word of the outcome for later launches, here and elsewhere.
+  void note_fate(const Outcome& outcome) const;
   Failure failure_of(const Worker& worker, const Exit& exit) const;
   void fail(Failure failure);
   void dismiss(Worker& worker, int signal);
@@ -187,6 +193,7 @@ class Supervisor {
   Signal changed_{loop_};
   monitoring::Monitor monitor_;
   CheckpointWatch checkpoints_{loop_, options_.worker.checkpoint, folder_};
+  CodeWatch code_{options_};
   std::deque<Worker> workers_;
 
   bool any_joined_ = false;
@@ -206,6 +213,7 @@ class Supervisor {
   std::optional<Failure> first_loss_;
   /// Rank 0, if it was lost after the last barrier, on whatever host.
   std::optional<Failure> rank_zero_loss_;
+  std::string why_kept_out_;  ///< Of the last worker that would have run other code.
   std::string result_;
   Scope timers_;
 };

@@ -4,6 +4,7 @@
 
 #include "cluster/membership/timeouts.h"
 #include "commit/derived_commit.h"
+#include "ledger/record/runs.h"
 #include "ledger/record/sick_leave.h"
 #include "recovery/block_report.h"
 #include "recovery/draining.h"
@@ -237,8 +238,17 @@ Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
   repairs_.strays = std::move(duties.strays);
   context_.counters.add(Counter::seals_reused, duties.seals_reused);
   context_.counters.add(Counter::generations_joined);
+  is_beginning_ = is_syncing_ = must_commit_beginning(record, context_.settings);
   begin_attempt();
   start_repairs(std::move(duties.to_rebuild));
+  if (is_beginning_) {
+    wire::Outcome beginning;
+    beginning.mutable_step()->set_begins_run(true);
+    observer_.sync_observer.sync_called();
+    co_await sync(std::move(beginning));
+    is_beginning_ = false;
+    observer_.changed();
+  }
   scope_.spawn(checkpointer_.run(*layout_, [this] { return wait_for_repairs(); }));
 }
 

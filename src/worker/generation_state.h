@@ -67,6 +67,8 @@ class GenerationState {
   /// abort.
   void begin_sync(wire::Outcome contribution, Reads reads);
   bool is_syncing() const { return is_syncing_; }
+  /// Whether that sync is the commit of the run's beginning, which the program must wait for.
+  bool is_beginning() const { return is_beginning_; }
   bool allows_reads() const { return !is_syncing_ || reads_in_sync_ == Reads::go_on; }
   /// Whether a commit would have to wait for repairs, or for old leases to expire.
   bool is_recovering() const { return is_repairing() || steps_.awaits_stale_leases(); }
@@ -120,6 +122,7 @@ class GenerationState {
   std::string obstacle_;
   int copies_when_blocked_ = 0;
   bool is_syncing_ = false;
+  bool is_beginning_ = false;
   bool has_warned_of_one_copy_ = false;
   Reads reads_in_sync_ = Reads::stop;
   bool job_ended_ = false;

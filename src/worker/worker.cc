@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/free_space.h"
+#include "checkpoint/choice.h"
+#include "checkpoint/format/descent.h"
 #include "ledger/record/drains.h"
 #include "ledger/record/inputs.h"
 #include "ledger/record/transitions.h"
@@ -34,8 +36,10 @@ Worker::Worker(Context& context, Seams seams, Hooks hooks)
       hooks_(std::move(hooks)),
       changed_(context.loop),
       ledger_(context, seams.ledger),
-      admission_(context, ledger_, seams.network,
-                 [this](const wire::LedgerRecord& record) { return check_disk(record); }),
+      admission_(
+          context, ledger_, seams.network,
+          [this](const wire::LedgerRecord& record) { return check_disk(record); },
+          std::bind_front(&Worker::is_outdone, this)),
       router_(context, seams.network, admission_),
       down_replicas_(context, ledger_),
       scope_([this](const std::exception_ptr& error) { stop_for(error); }) {
@@ -247,6 +251,14 @@ Task<bool> Worker::check_disk(const wire::LedgerRecord& record) {
   co_return has_commit;
 }
 
+Task<bool> Worker::is_outdone(bool has_commit) {
+  const Store& store = durable_state_->store();
+  std::optional<checkpoint::Manifest> commit;
+  if (has_commit) commit = checkpoint::name_commit(store.id(), store.committed(), metadata());
+  return checkpoint::is_outdone(checkpoints_.seams().folder, ledger_.record().commit_epoch(),
+                                std::move(commit));
+}
+
 void Worker::end_generation(Connections connections) {
   connections == Connections::keep_idle ? seams_.network.reset_busy() : seams_.network.reset();
   router_.disconnect();
@@ -326,7 +338,7 @@ void Worker::stop_for(const std::exception_ptr& error) {
 bool Worker::is_running() const {
   return !abort_state_.is_stopped() && generation_state_ &&
          generation_state_->attempt() != nullptr && !generation_state_->abort_cause() &&
-         !generation_state_->job_ended();
+         !generation_state_->job_ended() && !generation_state_->is_beginning();
 }
 
 /// A commit that is not confirmed may yet be undone by a reopening, so no read may see it.
@@ -406,25 +418,14 @@ std::optional<Cause> Worker::obstacle() const {
                                               context_.settings.name, ledger_.trouble())};
 }
 
-/// Says how many phases a resume has found, or what a new run is about to abandon.
+/// Says how many phases a resume has found.
 void Worker::announce_run() {
   const wire::Run& saved = ledger_.record().saved_run();
   const uint64_t run = generation_state_->run();
   const uint64_t phases = metadata().phases_saved_by(saved.id());
-  const bool is_unfinished = saved.state() != wire::Run::FINISHED;
   const Command& command = context_.settings.command;
-  const bool commits_only_if_asked = command.is_own || !command.name.empty() ||
-                                     command.words.empty() || !saved.command().name().empty();
-  if (commits_only_if_asked && !why_not_to_commit(ledger_.record()).empty()) return;
   const Metadata* const guest = metadata().guest(run);
-  if (saved.id() != run && guest == nullptr && is_unfinished && phases != 0) {
-    context_.log(
-        LogLevel::warning,
-        fmt::format("starting from the first phase. Unless this job only {}, the "
-                    "unfinished run of `{}` ({} saved phases) can't be resumed afterwards",
-                    is_guest_while_it_reads(ledger_.record()) ? "reads" : "exports or searches",
-                    saved.command().words(), phases));
-  } else if (context_.settings.start == Start::named) {
+  if (context_.settings.start == Start::named) {
     if (saved.id() != run) return;
     context_.log(LogLevel::info,
                  fmt::format("the run '{}' goes on after {} saved phases", command.name, phases));

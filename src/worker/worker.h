@@ -244,6 +244,7 @@ class Worker {
   Task<bool> wait_for_suspect();
   Task<> start_view_change(Cause cause, WorkerId self);
   Task<bool> check_disk(const wire::LedgerRecord& record);
+  Task<bool> is_outdone(bool has_commit);
   void drop_connections_to_former_members();
   void end_generation(Connections connections = Connections::break_all);
   void set_abort_cause(bool has_commit);

@@ -42,7 +42,12 @@ class Store:
             self.options += ["--failure-timeout", 20]
 
     def run(self, name, *options, wrapper=(), **parameters):
-        """Starts a job. Its program finds `parameters` in its environment."""
+        """Starts a job. Its program finds `parameters` in its environment.
+
+        Unless an option says otherwise, it gives up a run that the test has killed or failed.
+        """
+        if not {"--resume", "--resume-changed", "--start-over", "--run"} & {*self.options, *options}:
+            options = "--start-over", *options
         return self._start("run", *self.options, *options, "--", *command_line(name),
                            env=environment(**parameters), wrapper=wrapper)
 

@@ -68,7 +68,8 @@ struct StandIn {
   NoNetwork network;
   LedgerClient ledger{context, *backend};
   Admission admission{context, ledger, network,
-                      [](const wire::LedgerRecord&) -> Task<bool> { co_return true; }};
+                      [](const wire::LedgerRecord&) -> Task<bool> { co_return true; },
+                      [](bool) -> Task<bool> { co_return false; }};
   std::optional<Generation> served;
 };
 

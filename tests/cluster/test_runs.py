@@ -194,7 +194,7 @@ def test_jobs_that_commit_nothing_leave_a_stopped_run_resumable(start, run, stop
     stop_at("hold", *steps())
     assert start("export", "X", "x.npy", "--dir", "store").wait(60) != 0
     reader = run("--", sys.executable, "-c", "import epocharray; epocharray.join()['x'][0]")
-    assert "the unfinished run of" in reader.succeeds(60).stderr
+    reader.succeeds(60)
     resumed = run("--resume", *steps())
     assert answers(resumed) == {6} and re.search(r"found [1-9]\d* saved phases", resumed.stderr)
 
@@ -247,27 +247,25 @@ print("answer", total + job.phase("last", lambda phase: phase.max("x", x[:].max(
 """
 
 
-def test_a_program_that_only_reads_spares_a_stopped_run_and_can_be_resumed_too(start, run, stop_at):
+def test_a_program_that_only_reads_spares_a_stopped_run(start, run, stop_at):
     stop_at("hold", *steps())
     reads = "--", sys.executable, "-c", READS
     stop_at("looked", *reads)
     start("export", "x", "x.npy", "--dir", "store").succeeds()
-    resumed = run("--resume", *reads)
-    assert answers(resumed) == {12} and "looking" not in resumed.stdout
-    again = run(*reads)
-    assert answers(again) == {12} and "looking" in again.stdout
+    assert answers(run("--resume", *reads)) == answers(run(*reads)) == {12}
     assert answers(run(*reads[:-1], READS + "epocharray.export(x, 'x.npy')")) == {12}
     assert answers(run("--resume", *steps())) == {6}
 
 
-def test_a_program_that_reads_first_keeps_those_phases_when_it_replaces_a_stopped_run(run, stop_at):
+def test_a_program_that_reads_first_is_refused_at_its_first_write(run, stop_at):
     stop_at("hold", *steps())
     writes = "--", sys.executable, "-c", READS, 100
-    stop_at("added", *writes)
-    refused = run("--resume", *steps())
-    assert refused.wait(60) != 0 and "the run that it continues would be" in refused.cause
-    resumed = run("--resume", *writes)
-    assert answers(resumed) == {112} and "looking" not in resumed.stdout
+    for options in (), ("--resume",):
+        refused = run(*options, *writes)
+        assert refused.wait(60) != 0 and "would replace an unfinished run" in refused.stderr
+    assert answers(run("--resume", *steps())) == {6}
+    stop_at("hold", *steps())
+    assert answers(run("--start-over", *writes)) == {3 * 9 + 109}
 
 
 def test_a_job_that_writes_replaces_a_stopped_run_only_if_that_is_asked_for(
@@ -1248,7 +1246,11 @@ if os.path.exists("crowded"):
 """))
     stop_at("hold", *steps())
     (folder / "crowded").touch()
-    words = printed_by(run(*options, *steps()))
+    job = run(*options, *steps())
+    if not options:
+        assert job.wait(60) != 0 and "would replace an unfinished run" in job.cause
+        return
+    words = printed_by(job)
     (folder / "crowded").unlink()
     assert answers(start(*words, env=ENV)) == {9}
 
@@ -1301,9 +1303,9 @@ def test_the_printed_command_does_not_resume_a_failed_run_on_one_host(run, start
         for part in list(folder.glob(loses)):
             shutil.rmtree(folder / "store" / part.name, ignore_errors=True)
             part.rename(folder / "store" / part.name)
-        asked = start(*words, env=ENV)
-        assert asked.wait(60) != 0 and "a failed run" in asked.cause
-        words.insert(1, "--start-over")
+    asked = start(*words, env=ENV)
+    assert asked.wait(60) != 0 and ("an unfinished run" if loses == "ledger" else "a failed run") in asked.cause
+    words.insert(1, "--start-over")
     assert answers(start(*words, env=ENV)) == {9}
 
 
@@ -1352,7 +1354,7 @@ def test_the_command_for_a_ledger_that_is_removed_under_a_job_goes_on(run, stop_
     if place == "joined":
         stop_at("hold", *steps())
     (folder / place).touch()
-    job = run(*steps())
+    job = run(*["--start-over"] * (place == "joined"), *steps())
     job.wait_for_output(f"at {place}", times=2)
     (folder / "store/ledger").rename(folder / "away")
     words = printed_by(job)

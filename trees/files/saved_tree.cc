@@ -69,7 +69,7 @@ void save_tree(Job& job, const std::string& name, const Tree& tree,
   });
   if (!job.exists(name)) {
     throw UsageError(
-        fmt::format("the tree '{}' was dropped after this run had saved it. Leave out --resume to "
+        fmt::format("the tree '{}' was dropped after this run had saved it. Use --start-over to "
                     "build it again",
                     name));
   }

@@ -151,7 +151,7 @@ void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes) {
   if (saved_bytes + outcome.ByteSizeLong() <= kMaxSavedBytes) return;
   throw UsageError(fmt::format(
       "with {}, the results that this run keeps for replay would take more than {} "
-      "MiB. The last commit stands: go on from it in a new run, without --resume. A program "
+      "MiB. The last commit stands: go on from it in a new run, with --start-over. A program "
       "that takes its steps in Job::loop keeps only the last",
       describe(outcome.step()), kMaxSavedBytes >> 20));
 }

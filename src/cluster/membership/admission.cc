@@ -13,10 +13,12 @@ namespace epocharray {
 using namespace std::chrono_literals;
 using Record = wire::LedgerRecord;
 
-Admission::Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk)
+Admission::Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk,
+                     IsOutdone is_outdone)
     : context_(context),
       ledger_(ledger),
       check_disk_(std::move(check_disk)),
+      is_outdone_(std::move(is_outdone)),
       process_(context.loop.random()),
       registrar_(context, ledger, network, process_),
       joiner_(context, ledger, network),
@@ -37,13 +39,11 @@ Task<bool> Admission::join() {
     if (record.generation() != generation) continue;  // Another task has read a newer record.
     if (has_left(record, context_.settings.machine)) throw Drained();
     if (job_is_over()) co_return false;
-    if (has_nothing_to_do(record, context_.settings)) throw NothingToDo();
+    const bool has_waited = co_await heed_saved_run(has_commit);
+    if (has_waited) continue;
     if (is_displaced(record, launch)) {
       co_await wait_to_take_back(pause);
       continue;
-    }
-    if (const std::string why = why_refused(record, context_.settings); !why.empty()) {
-      throw UsageError(why);
     }
     if (std::ranges::count(record.launches_without_room(), launch) != 0) {
       throw UsageError(kNoRoomForHost);
@@ -82,6 +82,23 @@ Task<bool> Admission::join() {
       co_await sleep(context_.loop, pause);  // The view change finished without this worker.
     }
   }
+}
+
+/// Throws if the saved run leaves this worker nothing that it may do. Returns whether it has
+/// waited, so that the record may be old.
+Task<bool> Admission::heed_saved_run(bool has_commit) {
+  const Record& record = ledger_.record();
+  const Settings& settings = context_.settings;
+  const uint64_t epoch = record.commit_epoch();
+  const bool is_done = has_nothing_to_do(record, settings);
+  const std::string why =
+      is_displaced(record, settings.launch) ? "" : why_refused(record, settings);
+  if ((!is_done && why.empty()) || outdone_epoch_ == epoch) co_return false;
+  const bool is_outdone = co_await is_outdone_(has_commit);
+  if (!is_outdone && is_done) throw NothingToDo();
+  if (!is_outdone) throw UsageError(why);
+  outdone_epoch_ = epoch;
+  co_return true;
 }
 
 /// For a worker that the running generation does not list. It asks to join if the job is its own.

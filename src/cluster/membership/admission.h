@@ -39,7 +39,12 @@ class Admission {
   /// has durably recorded the last commit. It must not use the record after a wait.
   using CheckDisk = std::function<Task<bool>(const wire::LedgerRecord&)>;
 
-  Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk);
+  /// Whether a checkpoint will take the place of the store's last commit, given whether the
+  /// worker's disk has that commit. The store's last run then decides nothing.
+  using IsOutdone = std::function<Task<bool>(bool has_commit)>;
+
+  Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk,
+            IsOutdone is_outdone);
 
   /// Random, and new for each process.
   uint64_t process() const { return process_; }
@@ -67,6 +72,7 @@ class Admission {
   bool own_job_has_ended() const;
 
  private:
+  Task<bool> heed_saved_run(bool has_commit);
   Task<bool> is_job_gone(Duration pause);
   Task<> wait_to_take_back(Duration pause);
   Duration longest_pause() const;
@@ -74,6 +80,8 @@ class Admission {
   Context& context_;
   LedgerClient& ledger_;
   CheckDisk check_disk_;
+  IsOutdone is_outdone_;
+  std::optional<uint64_t> outdone_epoch_;
   const uint64_t process_;
   Registrar registrar_;
   Joiner joiner_;

@@ -1,5 +1,5 @@
 // Metadata: the commits of a guest, which is a job beside another command's unfinished run. It is
-// either a search, or a user's program that has only read so far.
+// either a search, or a reader that calls `sync` itself.
 //
 // The guest has a Metadata of its own inside the store's, for its phases and for the catalogue as
 // it sees it. All that reaches the store's catalogue is the arrays that it makes, so that their
@@ -50,7 +50,7 @@ void Metadata::apply_for_guest(const wire::Delta& delta) {
   save_sync(in_store);
 }
 
-/// For the first commit in which a guest changes the store. It keeps what it has saved so far.
+/// Only in the logs of version 0.2.0, whose guests could go on to change the store.
 void Metadata::replace_run_by_guest() {
   Metadata& guest = guest_.front();
   run_.set_id(guest.run_.id());

@@ -57,6 +57,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   same_blocks_as_.assign(parsed.same_blocks_as().begin(), parsed.same_blocks_as().end());
   if (parsed.has_guest()) restore_guest(parsed.guest());
   guest_commits_ = parsed.guest_commits();
+  beginnings_ = parsed.beginnings();
   for (const wire::Array& array : parsed.catalogue().arrays()) {
     if (array.is_scratch()) scratch_.insert(ArrayId{array.id()});
   }
@@ -104,6 +105,7 @@ std::string Metadata::snapshot() const {
                                                             guest_generations_.end());
   }
   snapshot.set_guest_commits(guest_commits_);
+  snapshot.set_beginnings(beginnings_);
   std::string bytes = snapshot.SerializeAsString();
   // The saved phases can be far larger than all the rest, so they are not first copied into the
   // message.
@@ -191,6 +193,7 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
   if (guest(delta.run()) != nullptr) replace_run_by_guest();
   guest_.clear();
   if (delta.run() != run_.id()) guest_commits_ = 0;
+  if (delta.outcome().step().begins_run()) ++beginnings_;
   const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
   // A phase after a program's own syncs shows that another program has taken up the run.
   if (delta.run() != run_.id() || (is_phase && has_setup_)) {

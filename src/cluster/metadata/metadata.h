@@ -67,8 +67,11 @@ class Metadata {
   const Metadata* guest(uint64_t run) const;
   /// The generations of the phases that it had ended before its first commit (UnsavedPhases).
   const std::vector<uint64_t>& generations_before_guest() const { return guest_generations_; }
-  /// How many commits guests have made since `run` began.
-  uint64_t guest_commits_in(uint64_t run) const { return run == run_.id() ? guest_commits_ : 0; }
+  /// The commits that `run`'s program does not see: those of guests since it began, and all that
+  /// only began a run.
+  uint64_t commits_hidden_from(uint64_t run) const {
+    return beginnings_ + (run == run_.id() ? guest_commits_ : 0);
+  }
 
   /// Visits the changes that `delta` would make to the map. Those are its moves, except any beyond
   /// the end of an array, and the release of all extents that it removes by shrinking or dropping
@@ -108,6 +111,7 @@ class Metadata {
   std::vector<Metadata> guest_;  // One at most. Its map is empty.
   std::vector<uint64_t> guest_generations_;
   uint64_t guest_commits_ = 0;
+  uint64_t beginnings_ = 0;
   std::set<ArrayId> scratch_;  // The arrays that guests have made.
 };
 

@@ -106,6 +106,7 @@ wire::Offer HostFolder::examine_disks() {
   offer.set_launch(workers_.front().launch);
   for (const EarlierLaunch& each : workers_.front().earlier_launches) {
     if (each.fate == Fate::succeeded) offer.add_succeeded_launches(each.launch);
+    if (each.fate == Fate::failed) offer.add_failed_launches(each.launch);
   }
   *offer.mutable_command() = purpose_of(workers_.front()).command();
   return offer;

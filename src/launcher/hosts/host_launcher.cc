@@ -502,7 +502,8 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
     wait_for_ports(loop, hosts, workers.back().port);
     loop.enter([&] {
       launcher.emplace(loop, hosts, options, folder, workers, outcome);
-      if (has_run_succeeded) launcher->leave_if_alone();
+      if (has_run_succeeded && !has_run_to_finish_in_checkpoint(options.worker))
+        launcher->leave_if_alone();
     });
   });
   return ended.get();

@@ -25,9 +25,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxShownBytes = 300;
 constexpr size_t kMaxNameBytes = 100;
-/// A file up to this size is compared by its bytes, and a larger one by its size and time.
-constexpr uintmax_t kMaxReadBytes = 1 << 20;
-/// The same for a program, which is often built again, or copied to each host.
+/// In place of kMaxReadBytes, for a program, which is often built again, or copied to each host.
 constexpr uintmax_t kMaxProgramBytes = 128 << 20;
 /// Beyond these numbers, the rest count as one.
 constexpr size_t kMaxVariables = 512;
@@ -127,14 +125,8 @@ std::string size_and_time(const fs::path& file) {
                      fs::last_write_time(file, error).time_since_epoch().count());
 }
 
-std::string state_of_file(const fs::path& file) {
-  std::error_code error;
-  const uintmax_t size = fs::file_size(file, error);
-  const bool is_program = access(file.c_str(), X_OK) == 0;
-  if (size > (is_program ? kMaxProgramBytes : kMaxReadBytes)) return size_and_time(file);
-  std::string bytes(size, '\0');
-  std::ifstream(file, std::ios::binary).read(bytes.data(), std::streamsize(size));
-  return short_digest(bytes);
+std::string state_of_input(const fs::path& file) {
+  return state_of_file(file, access(file.c_str(), X_OK) == 0 ? kMaxProgramBytes : kMaxReadBytes);
 }
 
 fs::path find_program(const std::string& name) {
@@ -170,35 +162,15 @@ States variables_of(const JobOptions& options) {
   return variables;
 }
 
-/// The arguments that may name an input. An option's value is the next word, or follows `=`, as in
-/// `--in=FILE` and `in=FILE`.
-std::vector<std::string> paths_in(const std::vector<std::string>& words) {
-  std::vector<std::string> paths;
-  bool is_output = false;
-  for (const std::string& word : std::span(words).subspan(1)) {
-    if (!is_output) paths.push_back(word);
-    const size_t equals = word.find('=');
-    const bool is_joined = equals != std::string::npos;
-    is_output = !is_joined && matches(word, kOptionsOfOutputs);
-    const std::string option =
-        (word.starts_with('-') ? "" : "--") + absl::AsciiStrToLower(word.substr(0, equals));
-    if (is_joined && !matches(option, kOptionsOfOutputs)) paths.push_back(word.substr(equals + 1));
-  }
-  return paths;
-}
-
 /// The program, and the files that its arguments name.
 States files_of(const std::vector<std::string>& words) {
   States files;
   std::error_code ignored;
   for (const std::string& path : paths_in(words)) {
-    // /dev/stdout may lead to the launcher's own log.
-    if (fs::is_regular_file(path, ignored) && !matches(path, "/dev/stdout /dev/stderr")) {
-      files[path] = state_of_file(path);
-    }
+    if (fs::is_regular_file(path, ignored)) files[path] = state_of_input(path);
   }
   files = at_most(kMaxFiles, std::move(files), "more-files");
-  files[words.front()] = state_of_file(find_program(words.front()));
+  files[words.front()] = state_of_input(find_program(words.front()));
   return files;
 }
 
@@ -254,6 +226,32 @@ std::string shown(std::span<const std::string> words) {
 }
 
 }  // namespace
+
+std::string state_of_file(const fs::path& file, uintmax_t max_read_bytes) {
+  std::error_code error;
+  const uintmax_t size = fs::file_size(file, error);
+  if (size > max_read_bytes) return size_and_time(file);
+  std::string bytes(size, '\0');
+  std::ifstream(file, std::ios::binary).read(bytes.data(), std::streamsize(size));
+  return short_digest(bytes);
+}
+
+std::vector<std::string> paths_in(const std::vector<std::string>& words) {
+  std::vector<std::string> paths;
+  bool is_output = false;
+  for (const std::string& word : std::span(words).subspan(1)) {
+    if (!is_output) paths.push_back(word);
+    const size_t equals = word.find('=');
+    const bool is_joined = equals != std::string::npos;
+    is_output = !is_joined && matches(word, kOptionsOfOutputs);
+    const std::string option =
+        (word.starts_with('-') ? "" : "--") + absl::AsciiStrToLower(word.substr(0, equals));
+    if (is_joined && !matches(option, kOptionsOfOutputs)) paths.push_back(word.substr(equals + 1));
+  }
+  // /dev/stdout may lead to the launcher's own log.
+  std::erase_if(paths, [](const auto& path) { return matches(path, "/dev/stdout /dev/stderr"); });
+  return paths;
+}
 
 Command describe_command(const JobOptions& options) {
   const bool is_own = !options.command.empty();

@@ -1,9 +1,20 @@
 // What tells one job's command from another's.
 #pragma once
 
+#include <filesystem>
+
 #include "launcher/link/job_options.h"
 
 namespace epocharray {
+
+/// A file up to this size is compared by its bytes, and a larger one by its size and time.
+constexpr uintmax_t kMaxReadBytes = 1 << 20;
+/// A text that changes when the file does.
+std::string state_of_file(const std::filesystem::path& file, uintmax_t max_read_bytes);
+
+/// The arguments that may name an input. An option's value is the next word, or follows `=`, as in
+/// `--in=FILE` and `in=FILE`.
+std::vector<std::string> paths_in(const std::vector<std::string>& words);
 
 Command describe_command(const JobOptions& options);
 

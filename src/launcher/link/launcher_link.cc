@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -58,10 +59,11 @@ constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{
-    "joining", "lease_holder",  "running", "saved_phase", "keeps_syncing", "failure",
-    "result",  "no_ledger",     "leaving", "job_end",     "left",          "retired",
-    "drained", "nothing_to_do", "rerun",   "exit",        "checkpoint",    "update"};
+constexpr std::array kReportKinds{"code",        "joining",       "lease_holder",  "running",
+                                  "saved_phase", "keeps_syncing", "failure",       "result",
+                                  "no_ledger",   "leaving",       "job_end",       "left",
+                                  "retired",     "drained",       "nothing_to_do", "rerun",
+                                  "exit",        "checkpoint",    "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 constexpr std::array kPathSettings{
@@ -116,6 +118,21 @@ void die_when_unheard() {
     while (poll(&closed, 1, -1) < 0) continue;
     if ((closed.revents & POLLERR) != 0) kill(getpid(), SIGKILL);
   }).detach();
+}
+
+/// The program and its libraries, but not the system's, which may be updated under any job.
+void report_own_code() {
+  std::error_code ignored;
+  std::vector<std::string> files{std::filesystem::read_symlink("/proc/self/exe", ignored)};
+  const auto add = [](dl_phdr_info* library, size_t, void* list) {
+    static_cast<std::vector<std::string>*>(list)->emplace_back(library->dlpi_name);
+    return 0;
+  };
+  dl_iterate_phdr(add, &files);
+  for (const std::string& file : files) {
+    const bool is_of_system = file.starts_with("/usr/") || file.starts_with("/lib");
+    if (!file.empty() && !is_of_system) report_code(file);
+  }
 }
 
 [[noreturn]] void exit_after(Report::Kind kind) {
@@ -177,10 +194,16 @@ void report_result(const std::string& text) {
 
 bool has_reported_result() { return g_has_reported_result; }
 
+void report_code(const std::string& file) {
+  std::error_code ignored;
+  send({Report::Kind::code, std::filesystem::absolute(file, ignored)});
+}
+
 void report_joining() {
   if (g_has_left) throw UsageError(kJoinedTwice);
   g_is_success_denied = false;
   if (!has_launcher()) return;
+  report_own_code();
   if (!send({Report::Kind::joining, std::to_string(getpid())})) {
     if (errno == EPIPE) kill(getpid(), SIGKILL);  // The launcher has ended before we came so far.
     return;

@@ -75,6 +75,7 @@ void look_back(const std::vector<Line>& lines, Line& now) {
   bool has_succeeded = false;
   for (const Line& line : lines) {
     if (line.command != now.command) continue;
+    if (line.fate == Fate::failed) continue;
     has_succeeded = line.inputs.empty();
     if (!has_succeeded) before = &line;
   }
@@ -120,6 +121,12 @@ void overwrite(const fs::path& path, std::span<const std::string> lines) {
   if (size != 0 && ftruncate(file.get(), size) == 0) fdatasync(file.get());
 }
 
+/// If that fails, the launch counts as cut short.
+void append(const fs::path& folder, const Line& line) {
+  const Descriptor file(open((folder / kStartsFile).c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (file && write_all(file.get(), text_of(line))) fdatasync(file.get());
+}
+
 }  // namespace
 
 bool note_start(const fs::path& folder, const std::vector<std::string>& program,
@@ -149,11 +156,13 @@ bool note_start(const fs::path& folder, const std::vector<std::string>& program,
   // success. With --ask-after-epoch it only repeats a start that was noted where it was given.
   const Start start = workers.front().start;
   const bool has_succeeded = std::ranges::count(earlier, Fate::succeeded, &Line::fate) != 0;
+  const bool is_plain = start == Start::plain || start == Start::over;
   const bool begins_anew = workers.front().ask_after_epoch == UINT64_MAX &&
-                           (start == Start::over || (start == Start::plain && has_succeeded));
+                           (has_start_over(workers.front()) || (is_plain && has_succeeded));
   std::vector<std::string> lines;
   std::ranges::transform(others, std::back_inserter(lines), text_of);
   for (Line& each : earlier) {
+    if (begins_anew && each.fate == Fate::failed) continue;
     if (begins_anew) each.fate = Fate::superseded;
     lines.push_back(text_of(each));
   }
@@ -174,13 +183,15 @@ void recall_starts(const fs::path& folder, Settings& worker) {
   worker.inputs.left_behind = now.left_behind;
 }
 
-// The line is not synced. Without it, the next start only asks the operator what is meant.
 void note_success(const fs::path& folder, const Settings& worker, uint64_t job) {
-  std::fstream(folder / kStartsFile, std::ios::in | std::ios::out | std::ios::ate)
-      << text_of({.command = key_of(worker.command),
+  append(folder, {.command = key_of(worker.command),
                   .launch = worker.launch,
                   .fate = Fate::succeeded,
                   .job = job});
+}
+
+void note_failure(const fs::path& folder, const Settings& worker) {
+  append(folder, {key_of(worker.command), worker.launch, Fate::failed});
 }
 
 }  // namespace epocharray

@@ -19,5 +19,7 @@ void recall_starts(const std::filesystem::path& folder, Settings& worker);
 
 /// For a launch whose exit code will be 0. `job` is the last generation of its job, if it knows.
 void note_success(const std::filesystem::path& folder, const Settings& worker, uint64_t job);
+/// For one whose fate is Fate::failed.
+void note_failure(const std::filesystem::path& folder, const Settings& worker);
 
 }  // namespace epocharray

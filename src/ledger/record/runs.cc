@@ -24,6 +24,10 @@ constexpr const char* kNothingToResume =
     "there is nothing to resume: this command was stopped here before it had joined a job, and the "
     "run before that has finished. Leave out --resume to start from the first phase, on the arrays "
     "as they are now, or replace it by --resume-changed to go on with the finished run";
+constexpr const char* kFailedOnlyHere =
+    "the run failed on this host after its last phase, and the hosts that opened the store before "
+    "it "
+    "came take the run for finished. To run that part again, add --resume on all hosts";
 constexpr const char* kArraysAreNotReset =
     "on the arrays as they are now, so that it repeats any change in place";
 
@@ -69,6 +73,15 @@ void erase_launches(Launches& launches, Predicate is_gone) {
 bool is_held_to_its_name(const Settings& settings) {
   return !settings.command.name.empty() && settings.spares_saved_run &&
          settings.start != Start::visit && settings.start != Start::resume_changed;
+}
+
+/// Our commands find bad input only after their first phases, and advise other arguments. They
+/// change nothing in place, so the next try needs no option. But a simulation, which alone may be
+/// resumed with other arguments, has steps to lose.
+bool is_failed_try(const wire::Run& run) {
+  const wire::Command& command = run.command();
+  return run.state() == wire::Run::FAILED && command.is_own() && command.name().empty() &&
+         command.resume_digest() == command.digest();
 }
 
 /// Whether a job of this purpose goes on with the saved run.
@@ -241,24 +254,31 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   displace_job(record);
   record.set_run(random | 1);
   *record.mutable_purpose() = purpose;
-  if (is_guest_while_it_reads(record)) begin_or_resume_guest(record);
+  if (is_program_beside_run(record)) begin_or_resume_guest(record);
   auto& unsaved = *record.mutable_unsaved_commands();
   if (has_begun_unsaved(record, purpose.command())) return;
   if (unsaved.size() >= kMaxUnsavedCommands) unsaved.erase(unsaved.begin());
   *unsaved.Add() = purpose.command();
 }
 
-/// A named run is remembered by its outcome, and has failed if its program did not get to its end.
-/// So has one that was started over since, because that start has saved nothing.
-void note_if_cut_short(wire::Run& saved, Registrations registrations) {
+/// A program goes on after its last barrier, and its run has failed if that part did not succeed.
+/// A named run is remembered by its outcome, so it has failed too if it was started over in vain.
+void note_if_cut_short(wire::Run& saved, Registrations registrations, const wire::Command& next) {
   const auto some_host_tells = [&](Fate fate) {
     return absl::c_any_of(
         registrations, [&](const wire::Registration& each) { return Fate{each.fate()} == fate; });
   };
-  if (saved.state() != wire::Run::FINISHED || saved.has_succeeded()) return;
-  if (!some_host_tells(Fate::succeeded) &&
-      (some_host_tells(Fate::cut_short) || some_host_tells(Fate::superseded))) {
+  if (saved.state() != wire::Run::FINISHED) return;
+  const std::string& name = saved.command().name();
+  const bool is_in_doubt =
+      some_host_tells(Fate::cut_short) ||
+      (!name.empty() && name != next.name() && some_host_tells(Fate::superseded));
+  // Without a name, only a success or --start-over lets a start supersede the one before.
+  const bool is_settled = saved.has_succeeded() || some_host_tells(Fate::succeeded) ||
+                          (name.empty() && some_host_tells(Fate::superseded));
+  if (some_host_tells(Fate::failed) || (is_in_doubt && !is_settled)) {
     saved.set_state(wire::Run::FAILED);
+    saved.clear_has_succeeded();
   }
 }
 
@@ -294,11 +314,12 @@ void make_present(Record& record, Registrations registrations, const Settings& f
   if (!is_of_job(record, finisher.launch) && !continues_job(record, registrations, finisher)) {
     forget_faults(record);
   }
-  const std::string& last_name = record.saved_run().command().name();
-  if (choice == Choice::begin && !last_name.empty() && last_name != purpose.command().name())
-    note_if_cut_short(*record.mutable_saved_run(), registrations);
   if (choice == Choice::take_up) take_up_saved_run(record, purpose);
-  if (choice == Choice::begin || choice == Choice::wait) begin_run(record, purpose, random);
+  if (choice == Choice::begin || choice == Choice::wait) {
+    if (record.has_saved_run())
+      note_if_cut_short(*record.mutable_saved_run(), registrations, purpose.command());
+    begin_run(record, purpose, random);
+  }
   if (choice == Choice::relieve) record.set_late_generation(record.generation());
   if (record.launches().empty()) learn_what_differs(record, registrations, purpose);
   const auto belongs = [&](const auto& each) { return is_of_job(record, each.launch()); };
@@ -390,7 +411,7 @@ std::string why_not_joinable(const Record& record, const Settings& settings) {
       shown(job.command()), member_identity(record, record.members(0)).machine(), advice);
 }
 
-std::string why_not_to_commit(const Record& record) {
+std::string why_not_to_commit(const Record& record, bool has_saved_phase) {
   const wire::Run& saved = record.saved_run();
   const wire::Command& own = record.purpose().command();
   if (!record.purpose().spares_saved_run() || record.run() == saved.id()) return "";
@@ -404,36 +425,40 @@ std::string why_not_to_commit(const Record& record) {
   }
   // A program that ran without a launcher has no words, and no --resume.
   if (saved.command().words().empty() || saved.has_exported()) return "";
-  if (own.name().empty() && is_same(saved.command(), own)) return "";
-  // After a failure the user's next try may have other arguments, and needs no option. But one of
-  // our commands is no such try of the user's own program, and nor is another name.
-  const bool may_be_mended =
-      saved.state() == wire::Run::FAILED &&
-      (!saved.command().name().empty() || (own.is_own() && !saved.command().is_own()));
-  if (saved.state() != wire::Run::UNFINISHED && !may_be_mended) return "";
+  if (saved.state() == wire::Run::FINISHED || is_failed_try(saved)) return "";
+  // A program that calls `sync` itself finds its own place, with --resume or without.
+  if (!has_saved_phase && is_same(saved.command(), own)) return "";
   return fmt::format(
       "this job would replace an unfinished run. Nothing was changed. Finish that run with "
       "--resume, or give this job another --dir: `epocharray export` copies an array out, and "
-      "keeps the run. To give it up for good, use {}--start-over. It is the run of {}",
-      own.words().empty() ? "`epocharray run` with " : "", shown(saved.command()));
+      "keeps the run. To give it up for good, use {}--start-over, which begins {}. It is the run "
+      "of {}",
+      own.words().empty() ? "`epocharray run` with " : "", kArraysAreNotReset,
+      shown(saved.command()));
 }
 
-// Only the saved run can go on from a checkpoint, so a job that takes them must become that run.
-bool is_guest_while_it_reads(const Record& record) {
-  const wire::Purpose& job = record.purpose();
-  return !job.command().is_own() && !job.command().words().empty() && !job.takes_checkpoints() &&
-         !why_not_to_commit(record).empty();
+bool is_program_beside_run(const Record& record) {
+  const wire::Command& own = record.purpose().command();
+  return !own.is_own() && !own.words().empty() && !why_not_to_commit(record).empty();
 }
 
-bool may_differ_by_a_wrapper(const Record& record) {
-  const auto wraps = [](const std::string& outer, const std::string& inner) {
-    constexpr size_t kComparedBytes = 100;  // Long commands are recorded cut short.
-    return outer.find(" " + inner.substr(0, kComparedBytes)) != std::string::npos;
-  };
-  const std::string& own = record.purpose().command().words();
-  const std::string& saved = record.saved_run().command().words();
-  return record.saved_run().state() == wire::Run::UNFINISHED &&
-         (wraps(own, saved) || wraps(saved, own));
+bool must_commit_beginning(const Record& record, const Settings& settings) {
+  return record.purpose().takes_checkpoints() && !settings.only_reads && record.has_saved_run() &&
+         run_after_commit(record).id() != record.saved_run().id() &&
+         why_not_to_commit(record).empty();
+}
+
+void note_outcome(std::span<const wire::Offer* const> offers, Record& record) {
+  if (record.saved_run().state() != wire::Run::FINISHED) return;
+  const std::set<uint64_t> launches(record.finished_launches().begin(),
+                                    record.finished_launches().end());
+  const auto is_of_run = [&](uint64_t launch) { return launches.contains(launch); };
+  wire::Run& saved = *record.mutable_saved_run();
+  for (const wire::Offer* offer : offers) {
+    if (absl::c_any_of(offer->succeeded_launches(), is_of_run)) saved.set_has_succeeded(true);
+    if (absl::c_any_of(offer->failed_launches(), is_of_run)) saved.set_state(wire::Run::FAILED);
+  }
+  if (saved.state() == wire::Run::FAILED) saved.clear_has_succeeded();
 }
 
 bool has_nothing_to_do(const Record& record, const Settings& settings) {
@@ -444,10 +469,11 @@ bool has_nothing_to_do(const Record& record, const Settings& settings) {
   const wire::Run& saved = record.saved_run();
   if (look_up_run(saved, purpose.command()).standing == NamedRun::has_finished) return true;
   // A program goes on after its last barrier. Unless that part is known to have run, it runs again.
+  const Fate fate = fate_in_finished_run(record, settings);
   return settings.start == Start::named && saved.state() == wire::Run::FINISHED &&
          !is_of_job(record, settings.launch) && wants_saved_run(record, purpose) &&
          is_same(saved.command(), purpose.command()) && agree(saved.inputs(), purpose.inputs()) &&
-         (saved.has_succeeded() || fate_in_finished_run(record, settings) == Fate::succeeded);
+         fate != Fate::failed && (saved.has_succeeded() || fate == Fate::succeeded);
 }
 
 std::string why_refused(const Record& record, const Settings& settings) {
@@ -463,6 +489,10 @@ std::string why_refused(const Record& record, const Settings& settings) {
     return kNothingToResume;
   }
   if (may_join(record, settings.launch, purpose)) return "";
+  if (!is_resume && goes_on && saved.has_succeeded() &&
+      fate_in_finished_run(record, settings) == Fate::failed) {
+    return kFailedOnlyHere;
+  }
   if (is_held_to_its_name(settings)) {
     NamedRun run = look_up_run(saved, purpose.command());
     if (run.standing == NamedRun::is_refused) return std::move(run.refusal);

@@ -41,17 +41,21 @@ bool has_nothing_to_do(const wire::LedgerRecord& record, const Settings& setting
 /// Why this worker may do nothing with the store, given its saved run. Empty if it may.
 std::string why_refused(const wire::LedgerRecord& record, const Settings& settings);
 
-/// A refusal, if the present job's first commit would replace a run that the user has not given up.
-/// Otherwise empty. The answer stays the same until that commit.
-std::string why_not_to_commit(const wire::LedgerRecord& record);
+/// A refusal, if the present job's first commit would replace a run that has not finished, and that
+/// the user has not given up. Otherwise empty. The answer stays the same until that commit. Only
+/// the disks know whether that run has saved a phase.
+std::string why_not_to_commit(const wire::LedgerRecord& record, bool has_saved_phase = true);
 
-/// Whether the present job is a user's program beside such a run. Its commits are then a guest's,
-/// up to the first that changes an array or an attribute.
-bool is_guest_while_it_reads(const wire::LedgerRecord& record);
+/// Whether the present job is a user's program, under a launcher, beside such a run.
+bool is_program_beside_run(const wire::LedgerRecord& record);
 
-/// Whether the saved run is unfinished, and its words may differ from the present job's only by a
-/// wrapper. It is a guess, so it may lead to a refusal, but never to taking one for the other.
-bool may_differ_by_a_wrapper(const wire::LedgerRecord& record);
+/// Whether the present job must make its run the saved one before its program starts. Otherwise a
+/// checkpoint of its first phase would have the run before.
+bool must_commit_beginning(const wire::LedgerRecord& record, const Settings& settings);
+
+/// For an opening, so that all hosts agree on whether anything is left of a finished run. One
+/// host's failure after the last barrier outweighs the success of the others.
+void note_outcome(std::span<const wire::Offer* const> offers, wire::LedgerRecord& record);
 
 /// Why the worker with the settings `finisher` may not finish the view change, but must wait for a
 /// worker of the job to do that. Empty if it may.

@@ -63,19 +63,6 @@ OpeningPlan plan_new_store(const Offers& offers, const OpeningTerms& terms,
   return plan;
 }
 
-/// All hosts must agree on whether anything is left of the last run, also those that missed its
-/// end.
-void note_success(const Offers& offers, wire::LedgerRecord& record) {
-  if (record.saved_run().state() != wire::Run::FINISHED) return;
-  const std::set<uint64_t> launches(record.finished_launches().begin(),
-                                    record.finished_launches().end());
-  for (const wire::Offer* offer : offers) {
-    for (const uint64_t launch : offer->succeeded_launches()) {
-      if (launches.contains(launch)) record.mutable_saved_run()->set_has_succeeded(true);
-    }
-  }
-}
-
 /// One try at opening a store that some of the offers hold.
 class Opening {
  public:
@@ -115,7 +102,7 @@ class Opening {
     *record.mutable_commit_machines() = with_racks(answers_.witnesses, offers_);
     if (have_all_workers_ended(record, plan)) record.clear_old_lease_ms();
     carry_job_over(disks_[base.latest_ledger].ledger(), record);
-    note_success(offers_, record);
+    note_outcome(offers_, record);
     plan.description = base.description;
     return plan;
   } catch (const NeedsWholeSummary& need) {

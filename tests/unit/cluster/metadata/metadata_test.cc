@@ -120,7 +120,7 @@ TEST_F(MetadataTest, AGuestsArraysAreItsOwnAndGoWithTheRunsNextCommit) {
   EXPECT_EQ(metadata_.guest(9)->phases_saved_by(9), 2);
   EXPECT_EQ(metadata_.catalogue().find("a")->id(), 1);
   EXPECT_EQ(metadata_.phases_saved_by(1), 1);
-  EXPECT_EQ(metadata_.guest_commits_in(1), 2);
+  EXPECT_EQ(metadata_.commits_hidden_from(1), 2);
   EXPECT_EQ(metadata_.catalogue_changed_before(1)->unused_id(), ArrayId{3});
 
   metadata_.apply(editing(wire::Edit::GROW, 11 * kExtentBytes));

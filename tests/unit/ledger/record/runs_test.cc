@@ -95,7 +95,8 @@ TEST_F(Runs, AnotherCommandMayOnlyReadBesideAnUnfinishedRun) {
   EXPECT_TRUE(may_commit(kOther, Start::visit));
   EXPECT_TRUE(may_commit(kOurs, Start::resume));
   end_job(record_, Cause{ErrorKind::job_failed, "oops"});
-  EXPECT_TRUE(may_commit(kOther, Start::plain));
+  EXPECT_FALSE(may_commit(kOther, Start::plain));
+  EXPECT_FALSE(may_commit(kOurs, Start::plain));
   EXPECT_FALSE(may_commit(kOther + 1, Start::plain, /*is_own=*/true));
   admit(start({1, 2, 3}, kOurs, Start::resume));
   end_job(record_, std::nullopt);

@@ -1,0 +1,37 @@
+"""Tells the launcher which modules are the program's own, so that no worker restarts on edited ones."""
+import os
+import sys
+import sysconfig
+from importlib.machinery import PathFinder
+from typing import Any, Optional, Sequence
+
+from . import _native
+
+_STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
+
+
+def _report(file: Optional[str]) -> None:
+    """Installed packages are left out, since they have thousands of files."""
+    if not isinstance(file, str) or file.startswith(_STANDARD_LIBRARY):
+        return
+    if not {"site-packages", "dist-packages"} & set(file.split(os.sep)):
+        _native.report_code(os.fsencode(file))
+
+
+class _LaterImports:
+    """A finder that only watches."""
+
+    @staticmethod
+    def find_spec(name: str, path: Optional[Sequence[str]] = None, _target: Any = None) -> None:
+        if spec := PathFinder.find_spec(name, path):
+            _report(spec.origin)
+
+
+def report_modules() -> None:
+    """Those that are imported, and from now on those that will be."""
+    if _LaterImports in sys.meta_path:
+        return
+    for module in list(sys.modules.values()):
+        if issubclass(type(module), type(sys)):  # Any use of a lazy module would load it.
+            _report(object.__getattribute__(module, "__dict__").get("__file__"))
+    sys.meta_path.insert(0, _LaterImports)

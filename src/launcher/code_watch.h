@@ -1,0 +1,26 @@
+// Keeps a launcher from starting a worker again on other code or inputs than its job began with.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "launcher/link/job_options.h"
+
+namespace epocharray {
+
+class CodeWatch {
+ public:
+  /// Notes the files that the command names, except those of --may-differ.
+  explicit CodeWatch(const JobOptions& options);
+
+  /// Notes a file as it is now, unless it is known. One that does not exist yet is an output.
+  void note(const std::filesystem::path& file);
+  /// A file that still exists, and is not as it was.
+  std::optional<std::filesystem::path> find_changed() const;
+
+ private:
+  std::map<std::filesystem::path, std::string> states_;  ///< Empty if the file is not compared.
+};
+
+}  // namespace epocharray

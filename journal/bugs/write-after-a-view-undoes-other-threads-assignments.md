@@ -13,6 +13,8 @@ Python 3.12 on, whose opcode for it is new. All use of frames, opcodes, referenc
 since each write refreshes the open views of its rows. A view or a slice of one may now be kept through a sync.
 
 **Test.** `views_leave_variables_alone` in tests/python/workers.py. The tests that expected `UsageError` for a kept view now check that it keeps its values.
-Those that filled the cache with reads now fill it with writes.
 
-**Cost.** A view copies up to a block, and its memory lies outside `--cache`. A cached block of 64 KiB takes 8 µs, where it took 7 to 9.
+**A wrong turn.** The first version ended the checkout as soon as it had copied it. Open views then had no bound, and three fault tests of tests/cluster/test_runs.py,
+which fill the cache with them, no longer got `CacheExhausted`. The checkout now lasts until the `with` block ends.
+
+**Cost.** A view copies up to a block, and that copy lies outside `--cache`. A cached block of 64 KiB takes 8 µs, where it took 7 to 9.

@@ -3,7 +3,6 @@
 Each is a copy of at most one block, so a program may keep it, or any slice of it, for as long as it
 likes. Python never gets a pointer into the cache.
 """
-import contextlib
 import threading
 import weakref
 from typing import Any, Callable, Optional
@@ -13,31 +12,28 @@ from numpy.typing import NDArray
 
 from . import _native
 from ._places import Place, locked
-from .errors import UsageError
 
 
 class _OpenRead:
-    """The bytes of a view whose `with` block has not ended."""
+    """A view whose `with` block has not ended. Its checkout makes it count against the cache."""
 
-    def __init__(self, place: Place, fetch: Callable[[], NDArray[np.uint8]]) -> None:
-        self.place, self._fetch, self._lock = place, fetch, threading.Lock()
-        self._is_open = False
+    def __init__(self, place: Place, pin: _native.Pin) -> None:
+        self.place, self._lock = place, threading.Lock()
+        self._pin: Optional[_native.Pin] = pin
         with self._lock:
             _open_reads[id(self)] = self  # First, so that it misses no other thread's write.
-            self.memory = fetch()
+            self.memory = pin.copy()
             self._writable = self.memory[:]
             self.memory.setflags(write=False)
-            self._is_open = True
 
     def refresh(self) -> None:
-        # The rows may be gone, after a resize or a drop.
-        with self._lock, contextlib.suppress(UsageError):
-            if self._is_open:
-                self._writable[:] = self._fetch()
+        with self._lock:
+            if self._pin is not None:
+                self._writable[:] = self._pin.copy()
 
     def close(self) -> None:
         with self._lock:
-            self._is_open = False
+            self._pin = None
 
 
 _open_reads: "weakref.WeakValueDictionary[int, _OpenRead]" = weakref.WeakValueDictionary()
@@ -55,13 +51,13 @@ def show_write(place: Callable[[], Place]) -> None:
 class Read:
     """Gives a read-only array to a `with` statement."""
 
-    def __init__(self, place: Place, fetch: Callable[[], NDArray[np.uint8]],
+    def __init__(self, place: Place, fetch: Callable[[], _native.Pin],
                  shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
         self._place, self._fetch, self._shape, self._dtype = place, fetch, shape, dtype
         self._reads: list[_OpenRead] = []
 
     def __enter__(self) -> NDArray[Any]:
-        read = _OpenRead(self._place, self._fetch)
+        read = _OpenRead(self._place, self._fetch())
         self._reads.append(read)
         return np.ndarray(self._shape, self._dtype, read.memory)
 

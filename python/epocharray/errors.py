@@ -22,7 +22,7 @@ class Fenced(Error):
 
 
 class CacheExhausted(Error):
-    """This worker holds more open writes than fit in its cache. The epoch goes on."""
+    """This worker holds more open views than fit in its cache. The epoch goes on."""
 
 
 class OutOfDisk(Error):

@@ -2,6 +2,7 @@
 import _thread
 import atexit
 import contextlib
+import gc
 import io
 import json
 import operator
@@ -175,7 +176,14 @@ class Job(Reductions):
 
     def __init__(self, native: _native.Job) -> None:
         super().__init__(native)
+        self._collected_generation = self.generation
         self._begin_own_attempt()
+
+    def _collect_after_abort(self) -> None:
+        """An abort's traceback may keep a generator, with its open views, in a cycle."""
+        if self._collected_generation != self.generation:
+            self._collected_generation = self.generation
+            gc.collect()
 
     def _begin_own_attempt(self) -> None:
         """For a program that calls `sync` itself. Each cell of a notebook has its own context."""
@@ -273,6 +281,7 @@ class Job(Reductions):
             except BaseException:
                 attempt.is_aborted = True  # The others may do the retry without this worker.
                 raise
+            self._collect_after_abort()
 
         return Results(self._job.phase(name, run_body))
 
@@ -302,6 +311,7 @@ class Job(Reductions):
 
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
+        self._collect_after_abort()
         results = Results(self._job.sync())
         self._begin_own_attempt()
         return results

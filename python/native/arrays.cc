@@ -8,6 +8,12 @@ namespace {
 
 using Starts = std::vector<std::uint64_t>;
 
+/// A read's checkout, which lasts for as long as its `with` block.
+struct Pin {
+  std::shared_ptr<Job> job;
+  Checkout<const std::byte> checkout;
+};
+
 /// A write checkout ends with its `with` block, so Python never gets a pointer to its memory. The
 /// view is a copy, which `release` copies back.
 struct OpenWrite {
@@ -32,13 +38,10 @@ struct OpenWrite {
   }
 };
 
-/// A copy of the records, which must lie within one block.
-py::object read(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end) {
-  const std::shared_ptr<Job> job = handle.session->job();  // It must outlive the checkout.
-  const Checkout<const std::byte> checkout = handle.call([&](const RawArray& array) {
-    return array.read({begin, end});
-  });
-  return copy_of(checkout.span());
+Pin read(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end) {
+  Pin pin{handle.session->job()};
+  pin.checkout = handle.call([&](const RawArray& array) { return array.read({begin, end}); });
+  return pin;
 }
 
 OpenWrite write(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end, Intent intent,
@@ -138,6 +141,9 @@ void bind_arrays(py::module_& module) {
       .value("read", Intent::read)
       .value("write", Intent::write)
       .value("overwrite", Intent::overwrite);
+  py::class_<Pin>(module, "Pin").def("copy", [](const Pin& self) {
+    return copy_of(self.checkout.span());
+  });
   py::class_<OpenWrite>(module, "OpenWrite")
       .def_readonly("view", &OpenWrite::view)
       .def("release", &OpenWrite::release)

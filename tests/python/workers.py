@@ -407,10 +407,9 @@ def errors(job):
         assert "'x'" in str(error)
         job.sum("refused", 1)
     assert job.sync()["refused"] == job.size - 1
-    with raises(ea.CacheExhausted), contextlib.ExitStack() as writes:
-        for rows in list(x.blocks())[job.rank::job.size]:
-            writes.enter_context(x.write(rows))
-    job.sync()
+    with raises(ea.CacheExhausted), contextlib.ExitStack() as reads:
+        for rows in x.blocks():
+            reads.enter_context(x.read(rows))
     with raises(ea.UsageError, match="records"):
         job.array("x", 5, "u8")
     if os.fork() == 0:

@@ -69,8 +69,7 @@ for shape in (30000,), (5000, 3), (7, 9000), (4, 50, 300):
     ("job.rank == 1 and job.fail('my cause')", 1, "my cause"),
     ("p.attrs['a'] = job.rank", 1, "different values"), ("job.sync()", 1, "UsageError"),
     ("next(p.share(999))", 1, "skip_remaining_items"),
-    ("kept.extend((v, v.__enter__()) for v in map(x.write, x.blocks()) if job.rank == 0)", 1,
-     "CacheExhausted"),
+    ("kept.extend((v, v.__enter__()) for v in map(x.read, x.blocks()))", 1, "CacheExhausted"),
     ("p.gather('g', job.rank, bytes(2**21))", 1, "4 MiB")])
 def test_the_last_line_has_the_cause(body, code, says):
     source = f"x, kept = job.array('x', 10**6, 'f8'), []\ndef f(p):\n  {body}\njob.phase('f', f)"

@@ -35,7 +35,7 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
               {.declared_extents = [this] { return declared_extents(); },
                .disk_is_filling =
                    [&store = durable_state.store(), quota = context.settings.disk_bytes] {
-                     return Placer::is_near_quota(store.allocated_bytes(), quota);
+                     return Placer::is_near_quota(store.bytes_in_use(), quota);
                    },
                .held_extents = [&store = durable_state.store()] { return store.held(); },
                .is_slow = [&peers](WorkerId worker) { return peers.is_slow(worker); },

@@ -86,7 +86,7 @@ Task<Part> Checkups::measure() {
   vitals.set_lacks_copies(questions_.lacks_copies());
   vitals.set_network_bytes_per_s(static_cast<float>(network_bytes() - bytes_before) / seconds);
   add_disk(vitals, seconds);
-  if (Placer::is_near_quota(store_.allocated_bytes(), context_.settings.disk_bytes))
+  if (Placer::is_near_quota(store_.bytes_in_use(), context_.settings.disk_bytes))
     vitals.add_filling_workers(raw(peers_.self()));
   co_return with_waits(std::move(vitals), seconds);
 }

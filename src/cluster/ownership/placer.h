@@ -27,8 +27,8 @@ class Placer {
     std::function<bool(WorkerId)> is_filling = [](WorkerId) { return false; };
   };
 
-  static bool is_near_quota(uint64_t allocated_bytes, uint64_t quota_bytes) {
-    return allocated_bytes > quota_bytes / 10 * 9;
+  static bool is_near_quota(uint64_t bytes_in_use, uint64_t quota_bytes) {
+    return bytes_in_use > quota_bytes / 10 * 9;
   }
 
   /// A worker's backups normally go to the machines that its own machine shares data with anyway.

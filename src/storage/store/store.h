@@ -133,6 +133,7 @@ class Store {
   virtual uint64_t allocated_bytes() const = 0;
   /// The part of `allocated_bytes` that is kept for future blocks.
   virtual uint64_t unused_bytes() const = 0;
+  uint64_t bytes_in_use() const { return allocated_bytes() - unused_bytes(); }
   /// The part that blocks take up, in all their versions.
   virtual uint64_t bytes_of_blocks() const = 0;
 

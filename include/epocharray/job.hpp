@@ -189,10 +189,6 @@ struct Recipe {
   /// Overwrites those records. It runs as an item of a loop. In a remake its reductions are
   /// dropped.
   std::function<void(Phase&, std::uint64_t part)> make;
-  /// Set it if other arrays depend on the exact bytes, as an index does on an order. A remake that
-  /// gives other bytes then throws DataUnavailable. It gains nothing
-  /// otherwise, and so is off (journal/derived-arrays.md).
-  bool must_match = false;
 };
 
 /// One worker's membership of a job. A process has one, which a child that it forks can't use.
@@ -306,8 +302,8 @@ class Job : public Accumulating {
   ///
   /// So `make` must stay valid until the array is dropped. It must overwrite its range, and depend
   /// only on `sources` and on values that a replay sees again: not on files, the time or the rank.
-  /// If it gives other bytes than it did at first, as another processor's rounding may, the whole
-  /// array is remade.
+  /// If it gives other bytes than it did at first, as another processor's rounding may, that phase
+  /// throws DataUnavailable, and nothing changes. Padding within a record counts too.
   ///
   /// Until the array is dropped, its sources can't be written, resized or dropped. Nor can the
   /// array be written or resized, except that whole extents may be discarded. It belongs to this

@@ -187,7 +187,6 @@ class Client {
   bool is_remake_due();
   wire::Outcome commit_remake();
   void run_recipes(const std::string& lost);
-  void check_has_matched(const RawArray& array);
   wire::Outcome commit_between_phases(wire::Outcome mine);
   bool try_to_drop_derived();
 

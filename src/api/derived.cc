@@ -173,11 +173,12 @@ void Client::run_recipes(const std::string& lost) {
   });
   contribution_.clear();
   Phase phase(this);
+  std::set<uint32_t> finished;
   for (const auto& [id, entry] : recipes_.all()) {
     const Recipe& recipe = entry.recipe;
     const std::vector<uint64_t> parts = entry.parts_in(lost);
     check_parts(recipe);
-    if (recipe.must_match && id != recipe_at_work_) check_has_matched(recipe.arrays.front());
+    if (id != recipe_at_work_) finished.insert(raw(id));
     if (rank_info_.rank == 0 && !parts.empty()) {
       write_log_line(LogLevel::info,
                      fmt::format("remaking {} of the {} parts of '{}'", parts.size(), recipe.parts,
@@ -188,19 +189,11 @@ void Client::run_recipes(const std::string& lost) {
       runtime_.count(Counter::parts_remade, 1);
     });
   }
+  runtime_.enter([&](Worker& worker) {
+    if (worker.attempt() != nullptr) worker.attempt()->set_finished_recipes(std::move(finished));
+  });
   runtime_.attempts().close();
   runtime_.attempts().check_is_complete();
-}
-
-void Client::check_has_matched(const RawArray& array) {
-  const auto has_differed = [id = id_of(array)](Worker& worker) {
-    return worker.metadata().derived().has_differed(id);
-  };
-  if (!runtime_.enter(has_differed)) return;
-  throw DataUnavailable(
-      fmt::format("derived array '{}' has lost records, and this program can't make the same bytes "
-                  "again. Start the run over",
-                  array.name()));
 }
 
 /// Only the program could remake them, and it is ending. This is no phase, since a resume may go on

@@ -1,5 +1,7 @@
 #include "commit/derived_commit.h"
 
+#include <fmt/format.h>
+
 #include "base/run_list.h"
 
 namespace epocharray {
@@ -34,6 +36,14 @@ std::string releases_among(std::string_view moves) {
   return releases.finish();
 }
 
+[[noreturn]] void refuse_other_bytes(const wire::Array& array) {
+  throw DataUnavailable(fmt::format(
+      "derived array '{}' has lost records, and its recipe now gives other bytes than at first. "
+      "Resume with the code and the kind of processor that made it. If the recipe can't repeat "
+      "itself, as with one random generator for all slices, use an ordinary array and --start-over",
+      array.name()));
+}
+
 }  // namespace
 
 std::string moves_with_losses(const wire::Changes& changes, const Layout& layout) {
@@ -49,7 +59,8 @@ std::string moves_with_losses(const wire::Changes& changes, const Layout& layout
 }
 
 Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metadata,
-                      const Layout& layout, const wire::Changes& changes, wire::Delta& delta) {
+                      const Layout& layout, const wire::Changes& changes,
+                      const std::set<uint32_t>& finished_recipes, wire::Delta& delta) {
   if (metadata.derived().empty()) co_return;
   wire::Derived derived;
   if (changes_derived_array(metadata.catalogue(), changes.blocks())) {
@@ -63,7 +74,7 @@ Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metada
     derived.set_checksums(merge_runs(derived.checksums(), releases_among(changes.moves())));
   }
   if (changes.outcome().step().is_remake()) {
-    derived = judge_remake(metadata, layout.lost(), derived.checksums());
+    derived = judge_remake(metadata, layout.lost(), derived.checksums(), finished_recipes);
   } else if (changes.outcome().step().drops_derived()) {
     RunWriter all;
     for_each_in(metadata.derived().checksums(),
@@ -78,7 +89,8 @@ Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metada
   *delta.mutable_derived() = std::move(derived);
 }
 
-wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std::string_view made) {
+wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std::string_view made,
+                           const std::set<uint32_t>& finished_recipes) {
   const auto recipe_of = [&](uint64_t extent) {
     return metadata.catalogue().find(array_of(ExtentId{extent}))->derivation().recipe();
   };
@@ -93,8 +105,13 @@ wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std:
 
   RunWriter checksums, still_lost;
   found = RunReader(outcome);
-  for_each_in(expected, [&](uint64_t extent, uint32_t) {
-    if (!differing.empty() && differing.contains(recipe_of(extent))) {
+  for_each_in(expected, [&](uint64_t extent, uint32_t checksum) {
+    const bool differs = !differing.empty() && differing.contains(recipe_of(extent));
+    if ((differs || checksum == DerivedExtents::kAnyChecksum) &&
+        finished_recipes.contains(recipe_of(extent))) {
+      refuse_other_bytes(*metadata.catalogue().find(ArrayId{recipe_of(extent)}));
+    }
+    if (differs) {
       checksums.add(extent, DerivedExtents::kAnyChecksum);
       still_lost.add(extent);
     } else if (found.contains(extent)) {

@@ -1,6 +1,8 @@
 // What a sync does for derived arrays: it records their checksums, and judges a remake by them.
 #pragma once
 
+#include <set>
+
 #include "cluster/metadata/metadata.h"
 #include "cluster/ownership/layout.h"
 #include "rpc/rounds.h"
@@ -21,12 +23,15 @@ std::string moves_with_losses(const wire::Changes& changes, const Layout& layout
 /// Collective. Fills in `delta.derived`, once all of the epoch's blocks are staged. That takes a
 /// round if the epoch has changed a derived array.
 Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metadata,
-                      const Layout& layout, const wire::Changes& changes, wire::Delta& delta);
+                      const Layout& layout, const wire::Changes& changes,
+                      const std::set<uint32_t>& finished_recipes, wire::Delta& delta);
 
 /// What a commit records of a remake that has written extents with the checksums `made`. If all
 /// match, nothing is lost any more. Otherwise every extent of the recipe's arrays becomes lost, so
-/// that no program sees bytes of two makings together.
-wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std::string_view made);
+/// that no program sees bytes of two makings together. But a finished recipe's arrays never get
+/// other values: for those this throws DataUnavailable, and the remake is not committed.
+wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std::string_view made,
+                           const std::set<uint32_t>& finished_recipes);
 
 /// Drops the cached blocks of derived extents that have no owner.
 void forget_unowned_blocks(Cache& cache, const Layout& layout);

@@ -133,7 +133,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
     co_await repairs.repairer->wait_without(plan.leaving);
   }
   co_await record_derived(rounds_, durable_state_.store(), durable_state_.metadata(), layout,
-                          changes, delta);
+                          changes, attempt.finished_recipes(), delta);
   if (may_lose_derived(changes)) {
     plan = CommitPlan(durable_state_.metadata(), layout, delta, peers_.self(), strays);
   }

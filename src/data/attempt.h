@@ -1,6 +1,8 @@
 // All state of one attempt at one epoch. Commit and rollback alike end by destroying it.
 #pragma once
 
+#include <set>
+
 #include "cluster/metadata/durable_state.h"
 #include "data/accumulate/accumulations.h"
 #include "data/claims/arbiter.h"
@@ -31,6 +33,10 @@ class Attempt {
   const Catalogue& catalogue() const { return catalogue_; }
   void edit(const wire::Edit& edit);
   const std::vector<wire::Edit>& edits() const { return edits_; }
+
+  /// In a remake, the recipes whose arrays the program may have read, and which must match.
+  const std::set<uint32_t>& finished_recipes() const { return finished_recipes_; }
+  void set_finished_recipes(std::set<uint32_t> recipes) { finished_recipes_ = std::move(recipes); }
 
   /// See Accumulations::begin. It also refuses an array that was resized in this epoch.
   Task<> accumulate(ArrayId array, Combiner combiner);
@@ -66,6 +72,7 @@ class Attempt {
   const uint32_t block_bytes_;
   Catalogue catalogue_;
   std::vector<wire::Edit> edits_;
+  std::set<uint32_t> finished_recipes_;
   Scope scope_;
   SpillArea spill_;
   HeapAllowance allowance_;

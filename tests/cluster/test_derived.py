@@ -9,10 +9,15 @@ STOPS = "Driven.ARunStopsWithADerivedArray"
 
 
 @pytest.mark.sanitize
-@pytest.mark.parametrize("offset, again", [(0, 0), (3, 0), (0, 1)])
-def test_a_lost_machine(make_store, offset, again):
-    make_store(machines=4).passes("Driven.ADerivedArrayLosesAnOwner", *ALONE, offset=offset,
-                                  again=again)
+@pytest.mark.parametrize("again", [0, 1])
+def test_a_lost_machine(make_store, again):
+    make_store(machines=4).passes("Driven.ADerivedArrayLosesAnOwner", *ALONE, offset=0, again=again)
+
+
+@pytest.mark.sanitize
+def test_a_remake_with_other_bytes_ends_the_job(make_store):
+    job = make_store(machines=4).run("Driven.ADerivedArrayLosesAnOwner", *ALONE, offset=3, again=0)
+    assert job.wait() != 0 and "'derived' has lost records, and its recipe now gives other bytes" in job.cause
 
 
 @pytest.mark.sanitize

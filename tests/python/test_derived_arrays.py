@@ -53,6 +53,16 @@ def test_a_recipe_remakes_what_a_machine_had(start):
     assert "remade True" in run(start).succeeds().stdout
 
 
+def test_a_remake_with_other_bytes_is_refused_and_changes_nothing(start, folder):
+    program = PROGRAM.replace("axis=1)", 'axis=1) + (job.size < 3 and not os.path.exists("spare"))')
+    job = run(start, program=program)
+    assert job.wait() != 0 and "'speed' has lost records, and its recipe now gives other bytes" in job.cause
+    (folder / "spare").touch()
+    shutil.rmtree(max((folder / "store").glob("machine-*/worker-*"),
+                      key=lambda worker: (worker / "blocks").stat().st_blocks))
+    run(start, "--resume", program=program).succeeds()
+
+
 def test_a_program_that_has_exited_early_gets_its_array_back(start, folder):
     (folder / "stop").touch()
     assert run(start).wait() == 3

@@ -26,11 +26,6 @@ void DerivedExtents::apply(const wire::Derived& change, std::set<ArrayId> arrays
                                   [&](Run run) { return run.value != 0 && is_derived(run); }));
 }
 
-bool DerivedExtents::has_differed(ArrayId array) const {
-  return has_extent_of(runs_where(checksums(), [](Run run) { return run.value == kAnyChecksum; }),
-                       array);
-}
-
 bool has_extent_of(std::string_view extents, ArrayId array) {
   RunReader runs(extents);
   runs.skip_to(raw(extent_of(block_at(array, 0))));

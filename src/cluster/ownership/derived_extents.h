@@ -25,8 +25,6 @@ class DerivedExtents {
   const std::string& checksums() const { return state_.checksums(); }
   /// A run list.
   const std::string& lost() const { return state_.lost(); }
-  /// Whether all of the array is lost because a remake gave other bytes.
-  bool has_differed(ArrayId array) const;
   /// Whether the program has ended, and given up all of them. Only its run still knows of the
   /// arrays, so that a resume with further phases can remake them.
   bool are_dropped() const { return state_.are_dropped(); }

@@ -161,11 +161,11 @@ TEST(Driven, ADerivedArrayLosesAnOwner) {
   arrays.lose_an_owner("first");
   // This commit needs no remake. It rebuilds the source's copies, so that a second machine may go.
   job.array<int>("other", 1);
-  EXPECT_EQ(arrays.check(), parameter("OFFSET"));
+  EXPECT_EQ(arrays.check(), 0);
   const int64_t remade = arrays.parts_remade();
   EXPECT_GT(remade, 0);
   if (parameter("AGAIN") == 0) {
-    EXPECT_EQ(remade >= 18, parameter("OFFSET") != 0);
+    EXPECT_LT(remade, 18);
   }
 }
 

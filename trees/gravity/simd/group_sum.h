@@ -271,11 +271,17 @@ class GroupSum {
       for (int part = 0; part < parts; ++part) {
         Pairs<Law> pairs(law, source);
         view_.slice(part).separate(interaction, pairs.at);
-        is_shared ? add_shared(pairs, source, part, places) : pairs.add_all(source);
+        Mask met = 0;
+        if (is_shared) {
+          met = add_shared(pairs, source, part, places);
+        } else {
+          pairs.add_all(source);
+        }
         const Register blurring = pairs.tide * resolution;
         if ((at_most(blurring, splat(most_blur_)) &
              at_most(blurring * power<2>(resolution), splat(most))) == first_lanes(kWidth))
             [[likely]] {
+          met_itself_ |= met;  // Only here: the walk for a blurred source may use its multipole.
           blur_.part[part] += blurring;
           unroll<0, 4>([&](auto i) EA_INLINE { sums[part][i] += pairs.sum[i]; });
         } else {
@@ -287,14 +293,16 @@ class GroupSum {
   }
 
   /// Leaves out the pairs of a target with itself. `places` are as `may_hold_targets` sets them.
-  EA_INLINE void add_shared(auto& pairs, const Cell& source, int part, const std::int32_t* places) {
+  /// Returns the lanes that had such a pair.
+  EA_INLINE Mask add_shared(auto& pairs, const Cell& source, int part,
+                            const std::int32_t* places) const {
     Integers met{};
     for (int i = 0; i < source.leaf_points; ++i) {
       const Integers same = load<Integers>(places + part * kWidth) == place_of(*source.group, i);
       met |= same;
       pairs.add_but_to(same, *source.group, i);
     }
-    met_itself_ |= sharing(met, met) << part * kWidth;
+    return sharing(met, met) << part * kWidth;
   }
 
   const Cell& cell_;

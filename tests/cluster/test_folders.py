@@ -135,3 +135,17 @@ def test_hosts_share_a_dir_only_if_that_is_meant(make_hosts, start, folder):
     assert "a disk that the hosts share" in start("status", "--dir", "store").succeeds().stdout
     for launcher in hosts.launch_all("--", "true").values():
         assert launcher.wait(60) == 2 and "--shared-disk" in launcher.cause
+
+
+def test_a_report_replaces_only_a_report(start, folder):
+    generate = "generate", "uniform", "-n", 99, *SHAPE
+    for _ in range(2):
+        start(*generate, "-o", "stars.npy", "--dir", "store", "--report", "run.html").succeeds()
+    stars = (folder / "stars.npy").read_bytes()
+    for command in (("knn", "stars.npy", "-o", "out.npy", *SHAPE, "--report", "stars.npy"),
+                    ("report", "--dir", "store", "-o", "stars.npy")):
+        job = start(*command)
+        assert job.wait(60) == 2 and "stars.npy, which is no report" in job.cause
+    assert (folder / "stars.npy").read_bytes() == stars and not (folder / "out.npy").exists()
+    assert start(*generate, "-o", "new.npy", "--report", "new.npy").wait(60) != 0
+    assert (folder / "new.npy").read_bytes() == stars

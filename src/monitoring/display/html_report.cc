@@ -297,11 +297,8 @@ std::string html_report(const Status& status, std::string_view picture_png) {
   body += "<div class=pair>" + slow_machine_table(history) + straggler_table(history) + "</div>";
   body += hot_block_table(history);
   body += abort_table(status);
-  return fmt::format(
-      "<!doctype html>\n<html lang=en><meta charset=utf-8>"
-      "<meta name=viewport content=\"width=device-width\"><title>epocharray: {}</title>\n"
-      "<style>{}</style>\n<body>{}</body></html>\n",
-      escaped(status.program), kReportStyle, body);
+  return fmt::format("{}{}</title>\n<style>{}</style>\n<body>{}</body></html>\n", kReportBeginning,
+                     escaped(status.program), kReportStyle, body);
 }
 
 }  // namespace epocharray::monitoring

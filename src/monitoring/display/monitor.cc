@@ -71,6 +71,18 @@ bool write_status_file(const fs::path& folder, const Status& status) {
   return true;
 }
 
+/// A launcher does not know its program's inputs and outputs, so a report replaces only a report.
+void check_holds_no_data(const fs::path& report) {
+  if (std::error_code ignored; !fs::is_regular_file(report, ignored)) return;
+  std::string beginning(kReportBeginning.size(), '\0');
+  std::ifstream file(report);
+  beginning.resize(file.read(beginning.data(), std::ssize(beginning)).gcount());
+  if (file.is_open() && (beginning.empty() || beginning == kReportBeginning)) return;
+  throw UsageError(fmt::format(
+      "the report would replace {}, which is no report. Choose another name, or remove that file",
+      report.string()));
+}
+
 }  // namespace
 
 Monitor::Monitor(RealLoop& loop, MonitorOptions options, Job job)
@@ -83,6 +95,7 @@ Monitor::Monitor(RealLoop& loop, MonitorOptions options, Job job)
     if (access(folder.c_str(), W_OK) != 0) {
       throw UsageError(fmt::format("--report: can't write in {}", folder.string()));
     }
+    check_holds_no_data(options_.report);
     old_report_at_ = written_at(options_.report);
   }
   if (!options_.metrics.empty()) {
@@ -235,6 +248,7 @@ std::optional<Status> read_status_file(const fs::path& folder) {
 }
 
 void write_report(const fs::path& path, const Status& status, std::string_view picture_png) {
+  check_holds_no_data(path);
   std::ofstream file(path);
   file << html_report(status, picture_png);
   file.close();

@@ -5,6 +5,11 @@
 
 namespace epocharray::monitoring {
 
+/// Tells a report from any other file.
+constexpr std::string_view kReportBeginning =
+    "<!doctype html>\n<html lang=en><meta charset=utf-8>"
+    "<meta name=viewport content=\"width=device-width\"><title>epocharray: ";
+
 /// For a terminal: one line that fits `columns`, with the least important figures left out.
 std::string progress_bar(const Status& status, size_t columns);
 /// For a log: the same figures, all of them, in plain ASCII.

@@ -18,4 +18,4 @@
 
 **Found by** an independent check.
 
-**Independent check.** With the second job in a namespace of processes of its own, as in a container, the block was still lost. That is [a known issue](../../tests/known_bugs/hidden-mapping-on-overlayfs-leaves-one-copy).
+**Independent check.** With the second job in a namespace of processes of its own, as in a container, the block was still lost. So [the look at `/proc` was deleted](hidden-mapping-on-overlayfs-leaves-one-copy.md).

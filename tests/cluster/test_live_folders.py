@@ -145,7 +145,8 @@ def overlay(folder):
     subprocess.run(["umount", "--lazy", folder / "overlay"], check=True)
 
 
-@pytest.mark.parametrize("where", ["no leases", "overlay", "overlay, before the job"])
+@pytest.mark.parametrize("where", ["no leases", "overlay", "overlay, before the job",
+                                   "overlay, before the job, in a container"])
 def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs(
         request, monkeypatch, start, folder, where):
     monkeypatch.delenv("EPOCHARRAY_NO_MAPPED_WRITERS", raising=False)
@@ -162,8 +163,9 @@ def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs
     try:
         if "before the job" in where:
             job.kill()
+            unseeing = ["unshare", "--pid", "--mount-proc", "--kill-child"] * ("container" in where)
             job = store.run("Driven.WaitsForAnAccident", "--resume", "--scrub-rate", 0,
-                            words=WORDS, write=0)
+                            words=WORDS, write=0, wrapper=unseeing)
         shell(folder, "touch 'step 2.flag'")
         job.wait_for_output("waiting in step 3", store.workers)
         at = ctypes.string_at(address, blocks.stat().st_size).index(block_bytes(7, 2))

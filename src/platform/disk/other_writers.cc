@@ -17,9 +17,6 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
-#include <fstream>
-#include <functional>
-#include <sstream>
 #include <thread>
 
 namespace epocharray {
@@ -141,35 +138,10 @@ std::error_code find_writer(const File& file, bool& may_have_writer) {
 
 // ---- Mappings
 
-/// A line of /proc/PID/maps has a range, permissions, an offset, a device, an inode and a path.
-/// Its device and inode may be those beneath the overlay, and its path may be another link's.
-bool is_shared_mapping_of(const std::string& line, const File& file) {
-  std::istringstream fields(line);
-  std::string skipped, permissions, path;
-  ino_t inode = 0;
-  fields >> skipped >> permissions;
-  if (!permissions.ends_with('s')) return false;
-  std::getline(fields >> skipped >> skipped >> inode >> std::ws, path);
-  struct stat own {};
-  if (fstat(file.descriptor, &own) != 0) return true;
-  // Most paths are not looked at, since they may lead to a server that hangs.
-  const bool may_be_it = inode == own.st_ino || path.ends_with(file.path.filename().native());
-  std::error_code unreachable;
-  return may_be_it && std::filesystem::equivalent(path, file.path, unreachable);
-}
-
-/// Asks the kernel about every process that this user may inspect. That is too slow for each sync.
-bool is_any_mapped(const std::vector<File>& files) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator each("/proc", error); each != end(each);
-       each.increment(error)) {
-    std::ifstream maps(each->path() / "maps");
-    for (std::string line; std::getline(maps, line);) {
-      if (line.find("s ") == std::string::npos) continue;  // Nearly all are private.
-      if (std::ranges::any_of(files, std::bind_front(is_shared_mapping_of, line))) return true;
-    }
-  }
-  return false;
+/// A worker watches the files that it makes before it writes to them.
+bool is_older_than_the_worker(const File& file) {
+  struct stat status {};
+  return fstat(file.descriptor, &status) != 0 || status.st_size != 0;
 }
 
 /// Off by default, since a store through a mapping then goes unnoticed. It saves reading the whole
@@ -193,7 +165,8 @@ OtherWriters::OtherWriters(std::vector<File> files)
       can_look_((fanotify_ || inotify_) && !rules_out_mappings()),
       hides_mappings_(!files_.empty() && hides_mappings(files_.front().path)),
       // The files are watched by now, so the events will tell of any later mapping.
-      may_have_hidden_mapping_(hides_mappings_ && is_any_mapped(files_)) {
+      may_have_hidden_mapping_(hides_mappings_ &&
+                               std::ranges::any_of(files_, is_older_than_the_worker)) {
   ClosedOnFork& forks = ClosedOnFork::get();
   const std::lock_guard lock(forks.mutex);
   for (const File& file : files_) forks.descriptors.push_back(file.descriptor);

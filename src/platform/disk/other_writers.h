@@ -23,7 +23,7 @@ bool hides_mappings(const std::filesystem::path& path);
 /// reader's, `look_for_open_writer` must find out whether a writer is left.
 ///
 /// Where that `hides_mappings`, a program that has once had a file open for writing counts as a
-/// writer for good. A mapping that is older than this object is looked up in /proc, once.
+/// writer for good. Files that had bytes before this object may have such a writer from the start.
 class OtherWriters {
  public:
   struct File {

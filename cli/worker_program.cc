@@ -68,11 +68,12 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
       ->check(is_name())
       ->type_name("NAME");
   add_start_options(app, worker.start);
-  // This hides the data from whoever sees the packets, and works through a NAT. It is off for its
-  // cost: 188 us of CPU for a block of 64 KiB, against 114 with signatures alone, 6.1 ms for a new
-  // connection, and no datagrams. Use it on a network that you don't trust, or across a NAT
-  // (journal/transport.md, journal/bugs/stranger-relays-the-handshake.md).
-  app.add_flag("--tls", worker.tls, "Encrypt the traffic between workers");
+  // --no-tls gains CPU time: 114 us for a block of 64 KiB with signatures alone, against 188, and
+  // 6.1 ms for each new connection. Small reads also get datagrams. It is off on several hosts
+  // since whoever sees the packets can then read the data. Use it on a network that you trust, and
+  // that has no NAT (journal/transport.md, journal/bugs/blocks-cross-the-network-in-the-clear.md).
+  app.add_flag("--tls,!--no-tls", worker.tls,
+               "Whether workers encrypt their traffic; by default they do on several hosts");
   // This gains only a baseline. It is off since, without relief, the slowest 1% of hot reads on
   // 1,000 workers took 567 ms, against 42. Use it to measure that (journal/hot-blocks.md).
   app.add_flag("!--no-hot-relief", worker.hot_relief,

@@ -190,16 +190,17 @@ Action define_run(CLI::App& app) {
   app.footer(kExamples);
   return [&app, options, hosts] {
     hold_back_usr1();
+    const auto asks_for_several = [](const CLI::Option* option) {
+      return option->get_group() == kSeveralHosts && option->count() != 0;
+    };
+    const bool is_on_one_host =
+        app.get_options(std::function<bool(CLI::Option*)>(asks_for_several)).empty();
+    if (app.count("--tls") == 0) options->worker.tls = !is_on_one_host;
     refuse_contradictions(*options, *app.get_parent());
     name_command(*options);
     // Another kind of start is the answer to what that option asks.
     if (options->worker.start != Start::plain) options->worker.ask_after_epoch = UINT64_MAX;
-    const auto asks_for_several = [](const CLI::Option* option) {
-      return option->get_group() == kSeveralHosts && option->count() != 0;
-    };
-    return app.get_options(std::function<bool(CLI::Option*)>(asks_for_several)).empty()
-               ? run_locally(*options)
-               : run_among_hosts(*hosts, *options);
+    return is_on_one_host ? run_locally(*options) : run_among_hosts(*hosts, *options);
   };
 }
 

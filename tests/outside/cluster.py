@@ -166,7 +166,7 @@ class Cluster:
             self.command, "run", "--workers-per-host", shape.workers,
             "--threads", shape.threads, "--cache", cache, "--block-size", shape.block,
             "--failure-timeout", TIMEOUT, "--max-restarts", 1000,
-            "--progress", "none", *["--tls"] * shape.tls]
+            "--progress", "none", *["--no-tls"] * (not shape.tls)]
         if shape.style == "passes":
             self.run_command += ["--save-interval", "50ms"]
         sh(f"""set -e; mount --make-rshared /; mkdir -p /run/netns; mount -t tmpfs none /run/netns

@@ -90,7 +90,7 @@ def main():
                         "--failure-timeout then only scales the faults' lengths")
     parser.add_argument("--own-disks", action="store_true",
                         help="give each host a loop device, for power losses and failing disks")
-    parser.add_argument("--tls", action="store_true", help="between the workers")
+    parser.add_argument("--no-tls", dest="tls", action="store_false", help="between the workers")
     parser.add_argument("--kinds", nargs="+", choices=faults.KINDS, default=faults.KINDS,
                         metavar="KIND")
     arguments = parser.parse_args()

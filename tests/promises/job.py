@@ -32,7 +32,7 @@ class Shape:
     style: str = "loop"
     client_options: tuple = ()
     own_disks: bool = False
-    tls: bool = False
+    tls: bool = True
     hosts: type = namespaces.Hosts
 
     @property
@@ -87,7 +87,8 @@ class Job:
         return ["--host", self.hosts.addresses[host], "--workers-per-host", shape.workers_per_host,
                 "--threads", shape.threads, "--cache", f"{shape.cache_mib}MiB", *tuning,
                 *(["--rack", shape.racks[host]] if shape.racks else []),
-                *["--tls"] * shape.tls, "--", "sh", "-c", THROUGH_WRAPPER, self.folder / "wrapper",
+                *["--no-tls"] * (not shape.tls),
+                "--", "sh", "-c", THROUGH_WRAPPER, self.folder / "wrapper",
                 CLIENT, "--records", records, "--style", shape.style, "--seconds", 10**6,
                 "--stop-file", self.folder / "stop", "--array-mib", shape.array_mib,
                 *shape.client_options]

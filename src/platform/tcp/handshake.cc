@@ -95,13 +95,14 @@ std::string Handshake::explain(HandshakeResult result) const {
     case HandshakeResult::other_secret:
       return "it holds another secret, so it belongs to another job or has another --secret-file";
     case HandshakeResult::other_tls:
-      return "only one of the two workers was started with --tls";
+      return "only one of the two workers encrypts: give all hosts --tls, or all --no-tls";
     case HandshakeResult::relayed:
       return fmt::format(
           "its proof of the secret is not for this connection: another program has taken its "
           "port{}",
-          credentials_.tls ? ""
-                           : ", or a NAT changes addresses on the way; behind a NAT, use --tls");
+          credentials_.tls
+              ? ""
+              : ", or a NAT changes addresses on the way; behind a NAT, drop --no-tls");
     default:
       return "what listens there is not an epocharray worker";
   }

@@ -86,7 +86,10 @@ void make_private_folder(const fs::path& folder) {
   if (mkdir(folder.c_str(), 0700) != 0 && !(errno == EEXIST && fs::is_directory(folder))) {
     throw_errno("make the folder", folder);
   }
-  sync_folder(parent);
+  if (access(parent.c_str(), R_OK) == 0) return sync_folder(parent);
+  // A folder that can't be read, as some sites' /scratch, can't be opened for its own sync.
+  const Descriptor made(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!made || syncfs(made.get()) != 0) throw_errno("sync", parent);
 }
 
 void erase_folder(const fs::path& folder) {

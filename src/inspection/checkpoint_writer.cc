@@ -10,6 +10,7 @@
 #include "checkpoint/format/series.h"
 #include "inspection/checkpoint_reader.h"
 #include "inspection/in_parallel.h"
+#include "launcher/link/folder_checks.h"
 #include "platform/disk/posix_folder.h"
 #include "storage/codec/encoded_block.h"
 
@@ -152,7 +153,7 @@ void make_room(SharedFolder& folder, uint64_t next_sequence, std::optional<uint6
 }  // namespace
 
 CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesystem::path& folder) {
-  make_private_folder(folder);
+  make_folder_for_checkpoints(folder);
   const std::unique_ptr<SharedFolder> shared = posix_folder(folder);
   const SeriesEnd end = run_now(read_end(*shared));
   const std::optional<Manifest>& last = end.last_sound;

@@ -4,7 +4,7 @@ ea_library(launcher_link
           link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/starts.cc
           link/checkpoint_requests.cc link/lease_holder.cc link/rollback_mark.cc link/store_folder.cc
           link/drain_request.cc link/linked_folders.cc
-  DEPENDS ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
+  DEPENDS ea_checkpoint_format ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
   SOURCES checkpoint_watch.cc code_watch.cc local_cluster.cc lost_ledger.cc process.cc supervisor.cc

@@ -12,6 +12,7 @@
 #include "checkpoint/format/series.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/checkpoint_requests.h"
+#include "launcher/link/folder_checks.h"
 #include "launcher/process.h"
 #include "monitoring/display/console.h"
 #include "monitoring/display/units.h"
@@ -34,7 +35,8 @@ void mask_usr1(int how) {
 
 /// Makes a file, and adds `text` to it. Several hosts may come to do so.
 void make_mark(const fs::path& mark, std::string_view if_it_fails, std::string_view text = "") try {
-  const Descriptor file(open(mark.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  const Descriptor file(
+      open(mark.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!file || !write_all(file.get(), text) || fsync(file.get()) != 0) throw_errno("make", mark);
   sync_folder(mark.parent_path());
 } catch (const std::system_error& error) {
@@ -83,7 +85,7 @@ void CheckpointWatch::prepare_folder(const fs::path& host_folder) {
         settings_.folder));
   }
   status_.folder = settings_.folder = fs::absolute(settings_.folder);
-  make_private_folder(settings_.folder);
+  make_folder_for_checkpoints(settings_.folder);
   if (const auto last = run_now(checkpoint::read_last(*posix_folder(settings_.folder)))) {
     block_bytes_ = last->block_bytes();
     status_.epoch = last->commit().epoch();
@@ -91,13 +93,14 @@ void CheckpointWatch::prepare_folder(const fs::path& host_folder) {
   }
   const fs::path requests = fs::absolute(host_folder / kRequestFolder);
   settings_.request_folder = requests;
-  fs::create_directory(requests);
+  make_private_folder(requests);
   fs::create_symlink(settings_.folder, requests / kLinkToCheckpoints);
 }
 
 void CheckpointWatch::prepare_source() {
   settings_.from = fs::absolute(settings_.from);
   const checkpoint::Location source = checkpoint::parse_checkpoint_path(settings_.from);
+  check_checkpoints_are_private(source.folder);
   if (std::error_code ignored; fs::equivalent(source.folder, settings_.folder, ignored)) {
     throw UsageError("--from begins another history, so --checkpoint needs another folder");
   }

@@ -31,7 +31,7 @@ fs::path path_of_answer(const fs::path& folder, uint64_t id) {
 
 uint64_t post_request(const fs::path& folder, bool stops) {
   const CheckpointRequest request{random_id(), stops};
-  if (!std::ofstream(path_of(folder, request))) throw_errno("make", path_of(folder, request));
+  write_file(path_of(folder, request), "", Durability::cached);
   return request.id;
 }
 
@@ -49,7 +49,13 @@ std::vector<CheckpointRequest> list_requests(const fs::path& folder) {
 void answer_requests(const fs::path& folder, const checkpoint::News& news) {
   for (const CheckpointRequest& request : list_requests(folder)) {
     if (std::ranges::count(news.requests, request.id) == 0) continue;
-    if (!request.stops) std::ofstream(path_of_answer(folder, request.id)) << encode_news(news);
+    try {
+      if (!request.stops) {
+        write_file(path_of_answer(folder, request.id), encode_news(news), Durability::cached);
+      }
+    } catch (const std::system_error&) {
+      // Whoever asked finds the request gone without an answer, and says so.
+    }
     std::error_code ignored;
     fs::remove(path_of(folder, request), ignored);
   }

@@ -5,11 +5,13 @@
 #include <pwd.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
 #include <optional>
 
+#include "checkpoint/format/names.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
 #include "platform/disk/other_writers.h"
@@ -20,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kTrustVariable = "EPOCHARRAY_TRUST_PARENTS";
+constexpr const char* kTrustCheckpointsVariable = "EPOCHARRAY_TRUST_CHECKPOINTS";
 
 /// By the numbers that statfs gives.
 constexpr std::pair<uint32_t, const char*> kNetworkFileSystems[] = {
@@ -51,68 +54,121 @@ bool is_users_own_group(gid_t id) {
          std::string_view(user.pw_name) == own.gr_name && own.gr_mem[0] == nullptr;
 }
 
-bool others_can_write(const struct stat& status) {
-  return (status.st_mode & S_IWOTH) != 0 ||
-         ((status.st_mode & S_IWGRP) != 0 && !is_users_own_group(status.st_gid));
+/// With an ACL, the group's bits are its mask, which also stands for the users that it names.
+bool others_may(mode_t others_bit, const fs::path& path, const struct stat& status) {
+  if ((status.st_mode & others_bit) != 0) return true;
+  if ((status.st_mode & others_bit << 3) == 0) return false;
+  return !is_users_own_group(status.st_gid) ||
+         getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
 }
 
-[[noreturn]] void refuse(const fs::path& path, std::string_view fault, std::string_view remedy) {
-  throw UsageError(fmt::format(
-      "{} {}, who could then read or change the store. Choose a --dir that only you can change, "
-      "such as a new folder in /tmp{}",
-      path.string(), fault, remedy));
+bool is_set(const char* variable) {
+  const char* value = getenv(variable);
+  return value != nullptr && *value != '\0';
 }
 
-void check_owner(const fs::path& path, const struct stat& status, std::string_view remedy = "") {
-  if (!is_trusted(status.st_uid)) refuse(path, "belongs to another user", remedy);
+/// What a folder is trusted with.
+struct Use {
+  const char* risk;
+  const char* choice;
+  bool (*has_name)(const std::string& name);
+};
+
+bool is_a_checkpoints_name(const std::string& name) {
+  return checkpoint::parse_name(name) || name.starts_with("stopped-") ||
+         name.starts_with("succeeded-");
 }
 
-[[noreturn]] void refuse_as_writable(const fs::path& path, std::string_view remedy = "") {
-  refuse(path, "is open to writes by other users",
+constexpr Use kStore{"read or change the store",
+                     "a --dir that only you can change, such as a new folder in /tmp",
+                     is_a_stores_name};
+constexpr Use kCheckpoints{
+    "change the checkpoints, and so run code as you",
+    "a folder that only you can change, or set "
+    "EPOCHARRAY_TRUST_CHECKPOINTS=1 if you trust all who can change this one",
+    is_a_checkpoints_name};
+
+[[noreturn]] void refuse(const Use& use, const fs::path& path, std::string_view fault,
+                         std::string_view remedy) {
+  throw UsageError(fmt::format("{} {}, who could then {}. Choose {}{}", path.string(), fault,
+                               use.risk, use.choice, remedy));
+}
+
+void check_owner(const Use& use, const fs::path& path, const struct stat& status,
+                 std::string_view remedy = "") {
+  if (!is_trusted(status.st_uid)) refuse(use, path, "belongs to another user", remedy);
+}
+
+[[noreturn]] void refuse_as_writable(const Use& use, const fs::path& path,
+                                     std::string_view remedy = "") {
+  refuse(use, path, "is open to writes by other users",
          fmt::format("{}, or run: chmod go-w {}", remedy, path.string()));
 }
 
-}  // namespace
-
-void check_way_is_safe(const fs::path& path) {
+void check_way(const Use& use, const fs::path& path) {
   // This variable allows a store below a folder that a group shares (no gain was measured). It is
   // off since whoever can write there can swap the store for another. Set it if you trust them all
   // (journal/bugs/store-in-a-strangers-folder.md).
-  if (const char* trust = getenv(kTrustVariable); trust != nullptr && *trust != '\0') return;
+  if (is_set(kTrustVariable)) return;
   const std::string remedy = fmt::format(
-      ", or set {}=1 if you trust all who can change the folders above --dir", kTrustVariable);
+      ", or set {}=1 if you trust all who can change the folders above it", kTrustVariable);
   fs::path here;
   for (const fs::path& name : fs::absolute(path)) {
     if (name.empty() || name == ".") continue;
     // In a sticky folder, such as /tmp, others can't touch what is not theirs.
-    if (const auto above = status_of(here / ".");
-        !here.empty() && above && others_can_write(*above) && (above->st_mode & S_ISVTX) == 0) {
-      refuse_as_writable(here, remedy);
+    if (const auto above = status_of(here / "."); !here.empty() && above &&
+                                                  others_may(S_IWOTH, here, *above) &&
+                                                  (above->st_mode & S_ISVTX) == 0) {
+      refuse_as_writable(use, here, remedy);
     }
     here /= name;
     const auto status = status_of(here);
     if (!status) return;
-    check_owner(here, *status, remedy);
+    check_owner(use, here, *status, remedy);
     // `exists` throws if links go round in a circle.
     if (S_ISLNK(status->st_mode) && fs::exists(here)) {
-      check_way_is_safe(here.parent_path() / fs::read_symlink(here));
+      check_way(use, here.parent_path() / fs::read_symlink(here));
     }
   }
 }
 
-void check_is_private(const fs::path& folder) {
-  check_way_is_safe(folder);
-  if (const auto status = status_of(folder / ".")) {
-    check_owner(folder, *status);
-    if (others_can_write(*status)) refuse_as_writable(folder);
-  }
+void check_folder(const Use& use, const fs::path& folder) {
+  const auto own = status_of(folder / ".");
+  if (own) check_owner(use, fs::canonical(folder), *own);  // No trust in its parents would help.
+  check_way(use, folder);
+  if (!own) return;
+  if (others_may(S_IWOTH, folder, *own)) refuse_as_writable(use, folder);
   // It may have been open in the past.
+  const bool may_others_enter = others_may(S_IXOTH, folder, *own);
   std::error_code not_there;
   for (const fs::path& entry : fs::directory_iterator(folder, not_there)) {
-    if (const auto status = status_of(entry); status && is_a_stores_name(entry.filename())) {
-      check_owner(entry, *status);
+    const auto status = use.has_name(entry.filename()) ? status_of(entry) : std::nullopt;
+    if (!status) continue;
+    check_owner(use, entry, *status);
+    if (may_others_enter && !S_ISLNK(status->st_mode) && others_may(S_IWOTH, entry, *status)) {
+      refuse(use, entry, "is open to writes by other users",
+             ", or run: chmod -R go-w " + folder.string());
     }
   }
+}
+
+}  // namespace
+
+void check_way_is_safe(const fs::path& path) { check_way(kStore, path); }
+
+void check_is_private(const fs::path& folder) { check_folder(kStore, folder); }
+
+void check_checkpoints_are_private(const fs::path& folder) {
+  // This variable allows a start from a colleague's checkpoint (no gain was measured). It is off
+  // since a Python job unpickles what a checkpoint holds. Set it if you would run that colleague's
+  // programs (journal/bugs/checkpoint-in-a-strangers-folder-is-unpickled.md).
+  if (!is_set(kTrustCheckpointsVariable)) check_folder(kCheckpoints, folder);
+}
+
+void make_folder_for_checkpoints(const fs::path& folder) {
+  check_checkpoints_are_private(folder);
+  make_private_folder(folder);
+  check_checkpoints_are_private(folder);  // Another user may have been quicker.
 }
 
 void check_disk_is_own(const fs::path& folder, const std::string& self,

@@ -1,4 +1,5 @@
-// Which folders a store may use. Each check throws UsageError, and changes nothing.
+// Which folders a store and its checkpoints may use. Each check throws UsageError, and changes
+// nothing.
 #pragma once
 
 #include <filesystem>
@@ -13,6 +14,13 @@ void check_way_is_safe(const std::filesystem::path& path);
 
 /// The same, and no other user may own the folder, or be able to write to it.
 void check_is_private(const std::filesystem::path& folder);
+
+/// The same for checkpoints that a job restores or adds to, if their folder exists. With
+/// EPOCHARRAY_TRUST_CHECKPOINTS, the user vouches for it.
+void check_checkpoints_are_private(const std::filesystem::path& folder);
+
+/// Makes the folder unless it exists, with that check.
+void make_folder_for_checkpoints(const std::filesystem::path& folder);
 
 /// The hosts of a job must not keep their copies on one disk. `folder` is that of the host `self`.
 /// It must be locked already, so that of two launchers that start at once, one sees the other.

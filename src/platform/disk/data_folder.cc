@@ -66,7 +66,11 @@ DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) { make_
 void DataFolder::make_and_lock() {
   if (const std::string why = why_no_room_to_refill(path_); !why.empty()) throw FailedFolder(why);
   std::error_code error;
-  fs::create_directories(path_, error);
+  try {
+    make_private_folder(path_);
+  } catch (const std::system_error& failure) {
+    error = failure.code();
+  }
   if (!error) fs::permissions(path_, fs::perms::owner_all, error);
   if (!error && !(lock_ = open_private(path_ / kLockName))) error = last_error();
   if (error) {

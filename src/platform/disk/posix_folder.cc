@@ -179,8 +179,7 @@ class PosixFolder final : public SharedFolder {
  private:
   Task<std::unique_ptr<SharedFile>> open_with(const std::string& name, int flags, Caching caching) {
     return blocking(run_, [path = path_ / name, flags, caching, run = run_] {
-      // The folder's own mode, and the umask, decide who else may read.
-      Descriptor file(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0644));
+      Descriptor file(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0600));
       std::unique_ptr<SharedFile> opened;
       if (file) {
         OpenFile open_file{path, std::move(file)};

@@ -121,7 +121,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [testing-the-array.md](testing-the-array.md), [running-the-tests.md](running-the-tests.md) | Tests on real processes, and keeping them quick |
 | [promise-check.md](promise-check.md), [outside-check.md](outside-check.md) | Holding records of real jobs against the promises; and the same from the documents alone |
 | [bugs/](bugs) | One file for each bug that was found by reading and by users' accidents: how it showed, its cause, its fix, its test and its cost |
-| [leads/](leads) | What was seen once, or only read, and turned out to be no bug |
+| [leads/](leads) | What was seen once, or only read, and turned out to be no bug. [Some are still open](leads/open.md). |
 | [bugs-check.md](bugs-check.md), [bugs-cost.md](bugs-cost.md) | The check of the promises before and after those fixes, and what they cost together |
 | [racks-check.md](racks-check.md) | An independent check of racks, named runs, relays and sick machines |
 | [checks-0.1.md](checks-0.1.md) | What the checks of the promises ran and counted, up to 0.1.0 |

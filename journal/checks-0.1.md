@@ -2,7 +2,7 @@
 
 These runs were in docs/guarantees.md until version 0.2. [checks-0.2.md](checks-0.2.md) has the later ones.
 
-**None found a lost commit or a wrong read, but some jobs did not finish.** Nor do they aim at most of the [known issues](../docs/known-issues.md).
+**None found a lost commit or a wrong read, but some jobs did not finish.** Nor do they aim at most of the [known issues](../README.md#known-issues).
 [journal/bugs-check.md](bugs-check.md#the-last-checks) has the details.
 
 | Check | Commit | What ran | What failed |

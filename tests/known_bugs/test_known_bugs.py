@@ -54,6 +54,6 @@ def test_the_bug_is_gone(bug, prefix, folder):
 
 
 def test_the_known_issues_list_the_open_bugs():
-    page = (ROOT / "docs/known-issues.md").read_text()
-    listed = re.findall(r"\]\(\.\./tests/known_bugs/([\w-]+)\)", page)
+    page = (ROOT / "README.md").read_text()
+    listed = re.findall(r"\]\(tests/known_bugs/([\w-]+)\)", page)
     assert sorted(listed) == sorted(bug.name for bug in BUGS)

@@ -1,0 +1,41 @@
+# Open leads
+
+None of these has a script. The bugs that are known to be open are in the [README](../../README.md#known-issues).
+
+## From the independent checks of 0.2.0
+
+They were noted at 5cf8f16e, so later fixes may have closed some.
+
+| Area | Lead | Evidence |
+|---|---|---|
+| saved | One corrupt block, in place of the lost disk of `undone-commit-and-one-lost-disk-lose-data`; equal racks, in place of the unequal ones of `rack-cut-off-in-a-commit-...` | Read |
+| saved | Workers and relays take an equal revision of etcd for an unchanged record. A worker that is paused in a commit during a restore of etcd may get `EpochAborted` for an attempt that committed. | Read |
+| saved | The recipe for a drain also deletes folders that were set aside. `healed_blocks` counts blocks that were not written. | Read |
+| saved | Healing a block with deltas must fit in one epoch, and took 28 tries for 4 blocks. 40 MB of corruption in a derived array cost 21 rollbacks. | Seen |
+| saved | Under Slurm, a lost or sick host can make the racks "too uneven", which silently turns them off. `drop --lost` asks for no `--gone` for an unmounted disk, and takes a passing read error for corruption. A renamed host whose `worker-0` is empty leaves its other folders behind. | Read |
+| checkpoints | If the folder's sync fails after a manifest's rename, the next checkpoint of that epoch reports success without a sync. | Read |
+| checkpoints | A restore ignores unequal quotas, and over an older store needs room for both. job.sbatch does not requeue after a failed checkpoint. SIGUSR1 is lost on a host that is excluded or joining. | Read |
+| checkpoints | A search beside a stopped run is refused on new disks. `nbody` can't resume with 8 threads for 1. A full-size partial output outlived its run. | Seen once |
+| checkpoints | Slurm's SIGUSR1 may kill children that a worker started through `sh`. Slurm's node names are used as addresses, in spite of `NodeAddr`. | Read |
+| runs | A C++ program that is rebuilt under its launcher, and a named run that resumes with another variable, mix two computations. | Reproduced by hand |
+| runs | A launcher that starts while the others finish advises `--rebuild-ledger` for hosts that are up. `note_if_cut_short` may mark a success as failed. | Seen; read |
+| clients | Python 3.14 counts fewer references, which may hide a view's alias. 3.12 may refuse the thread that watches for deadlocks at exit. Fortran's `intent(out)` contradicts "a call that fails leaves its outputs alone". | Read |
+| science | `FileWriter::write_at` may lose rows on NFS, in pages that the creating host has cached. | Read |
+| science | The 200 bytes a particle of docs/cosmology.md gave `OutOfDisk`. Two flat boxes of under 5,000 bodies at `--accuracy 1e-5` outlasted 15 and 40 s. | Seen once |
+| inputs | Joined snapshots take the first one's softening. A reference whose HDF5 weights have another length gets weights of 1. | Reproduced by hand |
+| inputs | Refused: CR line ends; rows of commas alone; `sep=;`; R's `write.table`; a gzipped file named .fits; an empty Arrow table with a list; the export of records on two axes. | Seen |
+| security | `answer_requests` follows a link. `make_private_folder` fails below a folder of mode 1733. | Read |
+| finishes | With two hosts left of three, one losing 25% of its packets: no commit in 100 s. A rack whose uplink loses 25%, or all large packets: about 70 s. | Seen twice; once |
+| finishes | A drained host that is still listed becomes a member of etcd before it is refused, and a sound member then exited. | Seen once |
+| finishes | Drains and added hosts ignore free room. With several `--etcd` URLs, a remade etcd may never be accepted. An etcd built with Go 1.12 lacks Ed25519. | Read |
+| finishes | A drained host that is still listed makes each restart take 9 to 32 s. | Seen, 9 of 9 |
+
+Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really full file system with deltas; the relays under faults; `--new`; a power cut of the checkpoints' disk; putting set-aside folders back; the tree codes beyond 2^32 points under faults.
+
+## Read in the code during the fixes after 0.2.0
+
+- An accumulator made in the describe of Job::for_each works only until the first save. A recipe that writes outside its slice is not refused.
+- With a job, fof(weight=) and pairs(mass=) seem to be ignored. check_is_whole judges joined snapshots by the first file.
+- The advice to remove a damaged checkpoint file destroys its sound blocks for older checkpoints. `checkpoint` on a crashed host's folder may save a stale commit with only a warning. Printed commands keep --new.
+- A resumed fof may name its groups file before it finds its main file harmed. A root that wakes from a pause can fail the new root's checkpoint. Freed room is learnt only at the next checkup.
+- reopen.pml still models the early dropping of prepares.

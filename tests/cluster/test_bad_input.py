@@ -86,7 +86,7 @@ def test_a_full_file_system_loses_nothing_and_can_be_emptied(make_store):
     store = make_store()
     small = store.path / "machine-1"
     small.mkdir(parents=True)
-    mount = f'mount -t tmpfs -o size={8 * MIB} small {small} && exec "$@"'
+    mount = f'mount -t tmpfs -o size={8 * MIB},mode=755 small {small} && exec "$@"'
     store.passes("Driven.OutOfDisk", wrapper=["unshare", "--mount", "sh", "-c", mount, "sh"])
 
 

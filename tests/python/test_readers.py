@@ -291,7 +291,7 @@ def test_a_folder_that_is_gone_or_empty_is_called_so(folder, start):
 
 
 def test_a_full_folder_is_left_as_it_was(copy, start):
-    script = 'mkdir small && mount -t tmpfs -o size=1m none small && ! "$@" && ls small'
+    script = 'mkdir small && mount -t tmpfs -o size=1m,mode=755 none small && ! "$@" && ls small'
     full = start("checkpoint", "small", "--dir", "store", wrapper=in_own_mounts(script)).succeeds()
     assert "No space left" in full.cause and full.stdout == ""
 

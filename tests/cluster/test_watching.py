@@ -159,8 +159,10 @@ def test_status_shows_a_start_that_was_refused(start, folder, make_hosts):
         assert (status["state"], status["exit_code"]) == ("failed", 2) and status["outcome"] in launcher.cause
 
 
-def test_a_job_on_several_hosts_that_ends_without_ranks_replaces_the_report(make_hosts, folder):
-    (folder / "run.html").write_text("the job before")
+def test_a_job_on_several_hosts_that_ends_without_ranks_replaces_the_report(
+        make_hosts, start, folder):
+    start("generate", "uniform", "-n", 10, "-o", "before.npy", "--report", "run.html").succeeds()
+    assert "exit 7" not in (folder / "run.html").read_text()
     for launcher in make_hosts(2).launch_all("--report", "run.html", "--", "sh", "-c", "exit 7").values():
         assert launcher.wait(90) != 0
     assert "exit 7" in (folder / "run.html").read_text()

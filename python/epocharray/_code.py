@@ -29,9 +29,9 @@ class _LaterImports:
 
 def report_modules() -> None:
     """Those that are imported, and from now on those that will be."""
-    if _LaterImports in sys.meta_path:
+    if any(isinstance(finder, _LaterImports) for finder in sys.meta_path):
         return
     for module in list(sys.modules.values()):
         if issubclass(type(module), type(sys)):  # Any use of a lazy module would load it.
             _report(object.__getattribute__(module, "__dict__").get("__file__"))
-    sys.meta_path.insert(0, _LaterImports)
+    sys.meta_path.insert(0, _LaterImports())

@@ -16,15 +16,17 @@ ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
 SMALL = "--cache", "4MiB", "--block-size", "4KiB", "--unavailable-timeout", 2, "--start-timeout", 20
 ROWS = 1_000_003  # The last extent is not full.
 WHOLE = [f"small{number}" for number in range(8)]
-# Each array has 1, 2, 3, ... The small ones take one extent each.
+# Each array has 1, 2, 3, ... The small ones take one extent each. The large one is split evenly,
+# so that any two machines hold both copies of an extent. `share` gives a late worker too few.
 FILL = f"""
 import sys, numpy as np, epocharray as ea
 job = ea.join()
 arrays = [job.array("large", {ROWS}, "i8")] + [job.array(name, 100, "i8") for name in {WHOLE}]
 def fill(phase):
+    part = [slice({ROWS} * job.rank // job.size, {ROWS} * (job.rank + 1) // job.size)]
     for number, array in enumerate(arrays):
         small = [slice(0, 100)] * (number % job.size == job.rank)
-        for rows in phase.share(array) if number == 0 else small:
+        for rows in part if number == 0 else small:
             array[rows] = np.arange(rows.start, rows.stop) + 1
 job.phase("fill", fill)
 """

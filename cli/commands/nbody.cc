@@ -97,6 +97,10 @@ void add_force_options(CLI::App& app, NbodyTask& task) {
                  "The rms relative error that forces may have, from 1e-5 to 0.1; an output "
                  "remembers it")
       ->default_str(fmt::format("{}", gravity::Settings().accuracy));
+  // For a study of some kinds alone. It is off since the forces are then not those of the whole
+  // system (journal/bugs/cosmological-run-leaves-out-the-gas.md).
+  app.add_flag("--partial-matter", task.partial_matter,
+               "Run although the bodies lack a snapshot's gas, or don't add up to its Omega_m");
 }
 
 void add_step_options(CLI::App& app, NbodyTask& task) {
@@ -111,11 +115,14 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
   app.add_option("--step-accuracy", task.step_accuracy,
                  "A body's step is at most sqrt(2 x this x softening / acceleration)")
       ->default_str(fmt::format("{}", gravity::Physics().step_accuracy));
-  // This saves some disk, and prints the energy after each shortest step. It is off since one hard
-  // orbit then sets the pace of all. Use it to check a result (journal/individual-steps.md).
+  // With this, one hard orbit does not set the pace of all (journal/individual-steps.md). It is off
+  // since a body whose pulls cancel gets too long a step. Use it where no small bound system
+  // matters (journal/bugs/individual-steps-blow-up-a-triple-of-equal-masses.md).
+  app.add_flag("--individual-steps", task.individual_steps,
+               "On the way to an end, each body takes its own steps: faster, but it can break up "
+               "small bound systems");
   app.add_flag("--global-step", task.global_step,
-               "All bodies take the shortest step that any needs; on the way to an end, each "
-               "otherwise has its own");
+               "All bodies take the shortest step that any needs, as they do by default");
   // This gains plain Newtonian steps in a box with a cosmology (not measured). It is off since such
   // a header means an expanding universe. Use it if yours does not (journal/comoving-steps.md).
   app.add_flag("--static", task.is_static,
@@ -148,6 +155,9 @@ Action define_nbody(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("T1,T2,...");
+  // For repeating a run under its name. It is off since those files may be all that is left of
+  // another run (journal/bugs/continued-run-replaces-the-earlier-snapshots.md).
+  app.add_flag("--overwrite", task.overwrite, "Snapshots may replace those of another run");
   add_names_option(app, "--keep", task.bodies.columns.keep,
                    "The other columns to copy to the output, or none; by default all");
   // This gains each body's force and potential, which the last sweep computes anyway. It is off

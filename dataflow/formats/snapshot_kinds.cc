@@ -91,6 +91,7 @@ class Stack : public TableReader {
       header.kinds[i].rows = table.rows;
       ranges_.add(table.rows);
       files.insert(table.files.begin(), table.files.end());
+      files_without_rows.insert(table.files_without_rows.begin(), table.files_without_rows.end());
       unreadable.insert(table.unreadable.begin(), table.unreadable.end());
     }
     rows = ranges_.rows();

@@ -52,7 +52,10 @@ class Concatenation : public TableReader {
     for (const std::string& path : paths_) {
       const auto file = open_(path);
       ranges_.add(file ? file->rows : 0);
-      if (!file) continue;
+      if (!file) {
+        files_without_rows.insert(path);
+        continue;
+      }
       adopt_columns(*file);
       files.insert(file->files.begin(), file->files.end());
       unreadable.insert(file->unreadable.begin(), file->unreadable.end());

@@ -180,6 +180,8 @@ class TableReader {
   /// The files that hold the rows. A format need only list the files that its inputs link to:
   /// open_file adds those that the user named.
   std::set<std::string> files;
+  /// The other pieces of the same snapshot or catalogue, which lack the part that is read.
+  std::set<std::string> files_without_rows;
   /// The cluster in the first phase that opened those files, if one did.
   std::optional<ClusterSize> first_cluster;
   /// The name of the store's array that holds the rows, if one does.

@@ -6,7 +6,7 @@ from typing import Callable, Iterator
 from .errors import UsageError
 
 _FLAGS = ("skip-bad", "open", "static", "forces", "kth-only", "resume", "resume-changed",
-          "start-over", "global-step")
+          "start-over", "global-step", "individual-steps", "overwrite", "partial-matter")
 _COLUMNS = ("position", "sky", "velocity", "mass", "weight", "keep", "columns", "units",
             "reference", "reference-position", "reference-sky", "reference-units",
             "reference-weight")

@@ -163,9 +163,10 @@ def nbody(bodies: Any, *, steps: Optional[int] = None, dt: Any = None, softening
     help(epocharray.science) for what the bodies may be, and for the other options.
 
     The run ends after `steps`, or at the time `until`, or at `to_redshift` if the bodies are a
-    cosmological snapshot. Without `dt`, the accelerations choose the steps. On the way to an end
-    each body has its own, unless `global_step` is true. `snapshot_at` lists times, or redshifts, at
-    which the bodies are also written beside the `output`. docs/nbody.md has more.
+    cosmological snapshot. Without `dt`, the accelerations choose the steps. All bodies take the
+    same, unless `individual_steps` is true. `snapshot_at` lists times, or redshifts, at
+    which the bodies are also written beside the `output`. Snapshots replace those of another run
+    only if `overwrite` is true. docs/nbody.md has more.
 
     With a job it returns the Totals before and after each step, and the bodies go only to `output`.
     `report` is then called on every worker as the totals become known. A worker that was restarted or

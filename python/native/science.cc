@@ -65,9 +65,12 @@ py::dict nbody(Session& session, const py::dict& keywords) {
   options.take("to_redshift", task.to_redshift);
   options.take("dt", task.dt);
   options.take("step_accuracy", task.step_accuracy);
+  options.take("partial_matter", task.partial_matter);
+  options.take("individual_steps", task.individual_steps);
   options.take("global_step", task.global_step);
   options.take("snapshot_at", task.snapshot_at);
   options.take("snapshot_every", task.snapshot_every);
+  options.take("overwrite", task.overwrite);
   options.take("forces", task.with_forces);
   py::function report;
   options.take("report", report);

@@ -158,7 +158,7 @@ def test_a_header_that_does_not_suit_is_refused_or_warned_of(nbody, folder):
     code, said = with_header("--dt", 0.1, "--until", 1)
     assert code == 2 and "--to-redshift" in said
     code, said = with_header("--dt", 0.1, Omega0=0.5, OmegaLambda=0.5)
-    assert code == 0 and "add up to Omega_m = 0.31" in said
+    assert code == 2 and "add up to Omega_m = 0.31" in said
     code, said = with_header("--dt", 0.1, "--G", 8, MassTable=[0, 1, 0, 0, 0, 0], **dict.fromkeys(ICS.UNITS))
     hubble = np.sqrt(8 * np.pi / 3 * 8 * 4**3 / BOX**3 / ICS.OMEGA_M)
     assert code == 0 and f"H0 = {hubble:.6g}, from G and the density" in said

@@ -16,6 +16,7 @@ CLUSTER = ("--workers", 3, "--machines", 3, "--threads", 1, "--cache", "32MiB")
 # Such a worker has room for the substeps of fewer than 2,000 bodies.
 TINY_CACHES = (*CLUSTER[:-1], "2MiB", "--block-size", "16KiB")
 STORE = ("--dir", "store")
+OWN = "--individual-steps"
 IN_MEMORY, IN_PASSES = 2000, 17_000
 
 
@@ -59,7 +60,7 @@ def test_planets_keep_their_kepler_orbits_around_a_star_that_does_not_feel_them(
     bodies["mass"][3:] = 1e-9
     np.save(folder / "in.npy", bodies)
     end = direction * 2.5 * 2 * np.pi * np.sqrt(axis**3 / mass)
-    command = nbody("in.npy", "--until", end, "--softening", 1e-5, "-o", "out.npy")
+    command = nbody("in.npy", OWN, "--until", end, "--softening", 1e-5, "-o", "out.npy")
     figures = command.succeeds().result()
     moved = np.load(folder / "out.npy")["position"]
     nearest = axis * (1 - eccentricity)
@@ -75,7 +76,7 @@ def test_heavy_stars_are_fast_only_where_they_have_a_close_neighbour(nbody, fold
     bodies[-1] = (bodies["position"][0] + [1e-4, 0, 0], bodies["velocity"][0], bodies["mass"][-1])
     bodies["velocity"][-1, 1] += np.sqrt(bodies["mass"][[0, -1]].sum() / 1e-4)
     np.save(folder / "in.npy", bodies)
-    command = nbody("in.npy", "--until", 0.003, "--softening", 1e-6, "-o", "out.npy")
+    command = nbody("in.npy", OWN, "--until", 0.003, "--softening", 1e-6, "-o", "out.npy")
     assert command.succeeds().result()["forces_per_point"] < 100  # Of over 5,000 global steps.
     moved = np.load(folder / "out.npy")["position"]
     assert np.linalg.norm(moved[0] - moved[-1]) == pytest.approx(1e-4, rel=0.01)
@@ -91,7 +92,7 @@ def test_a_halo_around_a_black_hole_stays_in_equilibrium(nbody, folder):
     bodies[0] = ((0, 0, 0), (0, 0, 0), 0.01)
     bodies[1] = ((0.02, 0, 0), (0, 0.5, 0), 1 / 6000)
     np.save(folder / "in.npy", bodies)
-    figures = nbody("in.npy", "--until", 3, "--softening", 0.01, "--step-accuracy", 0.01,
+    figures = nbody("in.npy", OWN, "--until", 3, "--softening", 0.01, "--step-accuracy", 0.01,
                     "-o", "out.npy").succeeds().result()
     print(figures)
     assert figures["worst_energy_change"] < 1e-3
@@ -105,7 +106,7 @@ def test_chance_encounters_cost_little_more_energy_than_with_global_steps(nbody,
     bodies = plummer(6000)
     bodies[0] = ((0, 0, 0), (0, 0, 0), 0.005)
     np.save(folder / "in.npy", bodies)
-    figures = nbody("in.npy", "--until", 3, "--softening", 0.003).succeeds().result()
+    figures = nbody("in.npy", OWN, "--until", 3, "--softening", 0.003).succeeds().result()
     # Global steps give 1e-4 to 4e-4, and steps that heed only the present accelerations 3e-3.
     assert figures["worst_energy_change"] < 1.2e-3
 
@@ -136,7 +137,8 @@ def test_substeps_in_memory_and_in_passes_agree_with_global_steps(nbody, galaxy,
     before, end = velocities("--steps", 0), ("--until", 0.004)
     expected = velocities(*end, "--global-step")
     for cluster, phase in (CLUSTER, "substeps"), (TINY_CACHES, "land the fast bodies"):
-        found = velocities(*end, *STORE, "--start-over", cluster=(*cluster[:8], *TINY_CACHES[8:]))
+        found = velocities(*end, OWN, *STORE, "--start-over",
+                           cluster=(*cluster[:8], *TINY_CACHES[8:]))
         assert phase in phases_in_store(start)
         errors = np.divide(*np.linalg.norm([found - expected, expected - before], axis=2))
         assert np.median(errors[IN_PASSES:]) < 0.003 and np.percentile(errors, 99) < 0.02
@@ -146,7 +148,7 @@ def test_substeps_in_memory_and_in_passes_agree_with_global_steps(nbody, galaxy,
 
 def test_no_failure_changes_a_bit_of_substeps_in_passes(nbody, galaxy, folder):
     def run(*options, cluster=TINY_CACHES):
-        return nbody(*galaxy, "--snapshot-at", "0.002,0.004,0.006", *options, cluster=cluster)
+        return nbody(*galaxy, OWN, "--snapshot-at", "0.002,0.004,0.006", *options, cluster=cluster)
 
     clean = run("-o", "clean.npy").succeeds().result()
     options = ("-o", "run.npy", "--checkpoint", "checkpoint")
@@ -169,7 +171,7 @@ def test_a_clump_across_the_faces_of_an_expanding_box(nbody, folder):
     with h5py.File(folder / "ics.hdf5", "r+") as file:
         file["PartType1/Coordinates"][:40] = plummer(40)["position"] * 0.02 % box
     options = ("ics.hdf5", "--to-redshift", 0.99, "--softening", 0.01)
-    own = nbody(*options, "-o", "own.hdf5").succeeds().result()
+    own = nbody(*options, OWN, "-o", "own.hdf5").succeeds().result()
     common = nbody(*options, "--global-step", "-o", "common.hdf5").succeeds().result()
     print(own, common)
     assert own["forces_per_point"] < common["last"]["step"] / 4
@@ -184,14 +186,14 @@ def test_a_clump_across_the_faces_of_an_expanding_box(nbody, folder):
 def test_bodies_that_all_want_one_step_take_it_together(nbody, start, folder):
     np.save(folder / "in.npy", plummer(IN_PASSES))
     options = ("in.npy", "--until", 0.3, "--softening", 0.05)
-    own = nbody(*options, *STORE, "-o", "own.npy").succeeds().result()
+    own = nbody(*options, OWN, *STORE, "-o", "own.npy").succeeds().result()
     common = nbody(*options, "--global-step", "-o", "common.npy").succeeds().result()
     assert own["forces_per_point"] == own["last"]["step"] == common["last"]["step"]
     assert "fast" not in phases_in_store(start)
     assert b'"individual_steps":true' in (folder / "own.npy").read_bytes()
     assert b'"individual_steps":false' in (folder / "common.npy").read_bytes()
     refused = nbody(*options, *STORE, "--resume", "--global-step")
-    assert refused.wait() == 2 and "continues is nbody without --global-step" in refused.stderr
+    assert refused.wait() == 2 and "continues has individual steps" in refused.stderr
 
 
 @pytest.mark.parametrize("steps", [(), ("--dt", 0.04), ("--steps", 5)])
@@ -238,6 +240,11 @@ def test_python_takes_the_options_and_times_with_units(folder):
     options = {"softening": 1, "snapshot_at": [1, 2] * u.min, "global_step": True, "workers": 1}
     assert ea.nbody(body, output=folder / "run.npy", **options).last.time == 120
     assert np.load(folder / "run_t60.npy")["position"][0, 0] == 60
+    with pytest.raises(ea.UsageError, match="`overwrite=True`"):
+        ea.nbody(body, output=folder / "run.npy", **options)
+    ea.nbody(body, output=folder / "run.npy", overwrite=True, individual_steps=True,
+             **options | {"global_step": False})
+    assert b'"individual_steps":true' in (folder / "run_t60.npy").read_bytes()
     with pytest.raises(TypeError, match="`snapshot_at` needs an `output`"):
         ea.nbody(body, **options)
 

@@ -56,7 +56,7 @@ def test_every_particle_keeps_its_kind_and_mass(start, folder, galaxies):
 
 def test_gas_is_left_out_although_the_first_file_has_nothing_else(start, folder):
     write_galaxies(folder, {0: 1.0}, {1: 2.0})
-    start("nbody", "galaxy_*.hdf5", "--softening", 0.1, *RUN).succeeds()
+    start("nbody", "galaxy_*.hdf5", "--partial-matter", "--softening", 0.1, *RUN).succeeds()
     assert masses_in_output(folder) == {1: [2.0] * ROWS}
 
 

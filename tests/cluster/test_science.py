@@ -287,7 +287,7 @@ def test_the_cosmology_that_monofonic_leaves_to_swift_is_asked_for(run, refused,
              "Unit time in cgs (U_t)": 3.08567758149e19}
     write_snapshot(folder / "bare.hdf5", header, Units=units)
     write_snapshot(folder / "full.hdf5", header, Units=units, Cosmology={"Omega_m": 0.25, "Omega_lambda": 0.75, "h": 0.5})
-    step = ("--dt", 0.01, "--softening", 0.05)
+    step = ("--dt", 0.01, "--softening", 0.05, "--partial-matter")
     refused("Give --cosmology", "nbody", "bare.hdf5", *step)
     refused("only for a header", "nbody", "full.hdf5", *step, "--cosmology", "0.3,0.7")
     for name, given in ("bare", ["--cosmology", "0.25,0.5"]), ("full", []):

@@ -390,7 +390,8 @@ def test_a_copy_in_place_of_a_file_of_haloes_is_refused(start, run, folder, part
 
 @pytest.mark.parametrize("write", [write_gadget, write_swift])
 def test_an_output_of_all_kinds_needs_only_the_codes_own_header(run, folder, write):
-    run("nbody", write(folder, particles(), a=0.25) + ":all", "--dt", 0.01, "-o", "end.hdf5")
+    run("nbody", write(folder, particles(), a=0.25) + ":all", "--partial-matter",
+        "--dt", 0.01, "-o", "end.hdf5")
     with h5py.File(folder / "end.hdf5") as file:
         assert list(file.attrs) == ["epocharray"]
         assert list(json.loads(file.attrs["epocharray"])) == ["run"]
@@ -429,14 +430,16 @@ def test_a_kept_column_that_cannot_be_inflated_is_refused_before_the_first_step(
     (lambda *arguments: write_files(*arguments, 1, {"BoxSize": BOX, "Time": 0.0, "Omega0": 0.3}) or "snap.hdf5", ["--G", 43])])
 def test_a_static_run_goes_on_from_its_time_whatever_its_cosmology(run, folder, write, options):
     steps = ("--dt", 0.5, "--softening", 2)
-    run("nbody", write(folder, particles()), *options, *steps, "--until", 1, "-o", "half.hdf5")
+    run("nbody", write(folder, particles()), "--partial-matter",
+        *options, *steps, "--until", 1, "-o", "half.hdf5")
     last = run("nbody", "half.hdf5", *steps, "--until", 2, "--json").result()["last"]
     assert (last["step"], last["time"]) == (2, 2)
 
 
 @pytest.mark.parametrize("write, output", [(write_gadget, "out.hdf5"), (write_swift, "out.hdf5"), (write_gadget, "out.fits")])
 def test_bodies_that_moved_in_open_space_are_not_wrapped_into_their_old_box(run, folder, write, output):
-    run("nbody", write(folder, particles()), "--open", "--steps", 1, "--dt", 0.5, "-o", output)
+    run("nbody", write(folder, particles()), "--partial-matter",
+        "--open", "--steps", 1, "--dt", 0.5, "-o", output)
     assert "periodic" not in run("nbody", output, "--steps", 0, "-o", "again.npy").stdout
     assert np.load(folder / "again.npy")["position"].max() > BOX
 
@@ -494,7 +497,8 @@ def test_other_columns_of_a_table_are_carried_along(run, folder):
 
 
 def test_only_the_columns_to_keep_are_kept(start, run, folder):
-    misspelled = start("nbody", write_gadget(folder, particles()), "--keep", "Metals,Age", "-o", "out.hdf5", *CLUSTER)
+    misspelled = start("nbody", write_gadget(folder, particles()), "--partial-matter",
+                       "--keep", "Metals,Age", "-o", "out.hdf5", *CLUSTER)
     assert misspelled.wait() == 2 and "there is no column 'Age'" in misspelled.cause
     run("nbody", write_gadget(folder, particles()), "--steps", 0, "--keep", "none", "--mass", 2, "-o", "out.hdf5")
     with h5py.File(folder / "out.hdf5") as file:
@@ -512,11 +516,13 @@ def in_file(path, name):
 def test_a_run_goes_on_from_its_snapshot_and_yt_opens_that(run, folder, write, a, through_store):
     name, store = write(folder, particles(), a=a), ()
     step = ("--dt", 0.1 if a else 0.003, "--accuracy", 1e-5, "--forces")
-    whole = run("nbody", name, "--steps", 4, *step, "-o", "whole.hdf5", "--json")
+    whole = run("nbody", name, "--partial-matter",
+                "--steps", 4, *step, "-o", "whole.hdf5", "--json")
     assert "2 for PartType1" in whole.stdout and "0.5 for PartType4" in whole.stdout
     if through_store:
         run("import", name, "start", *(store := ("--dir", "store")))
-    run("nbody", "start" if store else name, "--steps", 2, *step, "-o", "half.hdf5", *store)
+    run("nbody", "start" if store else name, "--partial-matter",
+        "--steps", 2, *step, "-o", "half.hdf5", *store)
     last = run("nbody", "half.hdf5", "--steps", 2, *step, "-o", "end.hdf5", "--json").result()["last"]
     assert last["time"] == pytest.approx(a * np.exp(0.4) if a else 2.512, rel=1e-12)
     for dataset in ("Coordinates", "Velocities", "Acceleration"):

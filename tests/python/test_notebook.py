@@ -124,8 +124,11 @@ def test_weights_velocities_and_masses_may_be_arrays():
 
 def test_the_bodies_of_a_snapshot_keep_their_header_and_kinds(folder):
     name = write_gadget(folder, particles(), a=0.25) + ":all"
-    whole = ea.nbody(name, steps=2, dt=0.1, **SMALL)
-    halves = ea.nbody(ea.nbody(name, steps=1, dt=0.1, **SMALL).bodies, steps=1, dt=0.1, **SMALL)
+    with pytest.raises(ea.UsageError, match="`partial_matter=True`"):
+        ea.nbody(name, dt=0.1, **SMALL)
+    options = {"dt": 0.1, "partial_matter": True, **SMALL}
+    whole = ea.nbody(name, steps=2, **options)
+    halves = ea.nbody(ea.nbody(name, steps=1, **options).bodies, steps=1, **options)
     assert halves.last.redshift == pytest.approx(whole.last.redshift)
     assert halves.last.potential == pytest.approx(whole.last.potential, rel=1e-3)
     assert_array_equal(halves.bodies["ParticleIDs"], whole.bodies["ParticleIDs"])
@@ -139,7 +142,8 @@ def test_a_comoving_step_has_no_unit_of_time(folder):
     with pytest.raises(ea.UsageError, match="a step in ln a"):
         ea.nbody(bodies, dt=dt, **SMALL)
     for option in "static", "open":
-        assert ea.nbody(bodies, dt=dt, **{option: True}, **SMALL).last.time == pytest.approx(1e-4)
+        assert ea.nbody(bodies, dt=dt, partial_matter=True,
+                        **{option: True}, **SMALL).last.time == pytest.approx(1e-4)
 
 
 def test_an_orbit_goes_on_from_the_table_that_a_run_returned():

@@ -25,15 +25,46 @@ bool lacks_room(const std::string& path, double bytes) {
   return !error && disk.capacity > 0 && bytes > disk.available;
 }
 
+/// Whether a phase of that name follows a refusal: only where a resumed run had ended with it.
+bool looks_again(const Job& job, const std::string& phase, bool was_replayed) {
+  const std::optional<std::string> saved = job.next_saved_phase();
+  return saved ? *saved == phase : was_replayed && !job.was_under_way();
+}
+
 }  // namespace
 
 void check_keeps_input(const Destination& output, const TableReader& input) {
-  if (output.is_array) return;
-  for (const std::string& path : input.files) {
+  if (output.is_array) {
+    if (input.array.empty() || output.name != input.array) return;
+    throw UsageError(output.name + ": the output would replace this input; give another --output");
+  }
+  std::set<std::string> paths = input.files_without_rows;
+  paths.insert(input.files.begin(), input.files.end());
+  for (const std::string& path : paths) {
     std::error_code ignored;  // Mostly, the output does not exist yet.
     if (std::filesystem::equivalent(output.name, path, ignored)) {
       throw UsageError(output.name + ": the output would replace this input; give it another name");
     }
+  }
+}
+
+std::string check_names_are_free(Job& job, const std::string& names,
+                                 const std::function<std::string()>& refusal) {
+  const std::string first = kNamesPhase, again = first + " again";
+  // A run that version 0.2 began has no such phase.
+  if (job.next_saved_phase().value_or(first) != first) return names;
+  for (std::string name = first;; name = again) {
+    const bool is_replayed = job.next_saved_phase().has_value();
+    const Results results = job.phase(name, [&](Phase& phase) {
+      phase.for_each(1, [&](std::uint64_t) {
+        const std::string verdict = refusal() + '\0' + names;
+        phase.gather_bytes("verdict", 0, std::as_bytes(std::span(verdict)));
+      });
+    });
+    const std::string verdict = results.gathered_bytes("verdict");
+    const std::string message = verdict.substr(0, verdict.find('\0'));
+    if (message.empty()) return verdict.substr(1);
+    if (!looks_again(job, again, is_replayed)) throw UsageError(message);
   }
 }
 
@@ -55,6 +86,20 @@ Destination companion_of(const Destination& output, const std::string& name) {
   return {path.replace_extension(name + path.extension().string())};
 }
 
+void check_companion_is_free(Job& job, const Destination& output, const std::string& name) {
+  const bool has_own_file = !output.is_array && format_of(output.name).add_table == nullptr;
+  const std::string path = companion_of(output, name).name;
+  check_names_are_free(job, path, [&]() -> std::string {
+    if (!has_own_file) return "";
+    std::error_code ignored;  // Writing there will say what is wrong.
+    if (!std::filesystem::exists(path, ignored) || std::filesystem::exists(output.name, ignored))
+      return "";
+    return fmt::format(
+        "{} exists, and the {} of {} would replace it: move it, or give another --output", path,
+        name, output.name);
+  });
+}
+
 void check_writable(Job& job, const Destination& output) {
   OutputTable(job, output, 0, {{"nothing", "<i8"}}).abandon();
 }
@@ -71,9 +116,7 @@ void require_room(Job& job, const Destination& output, double bytes, bool was_re
                   const std::string& refusal) {
   // A program may catch the refusal and go on. It could not be replayed if a phase had failed here.
   const std::string name = "look for room again";
-  const std::optional<std::string> saved = job.next_saved_phase();
-  const bool looks_again = saved ? *saved == name : was_replayed && !job.was_under_way();
-  if (!looks_again) throw UsageError(refusal);
+  if (!looks_again(job, name, was_replayed)) throw UsageError(refusal);
   job.phase(name, [&](Phase&) {
     if (lacks_room(output.name, bytes)) throw UsageError(refusal);
   });

@@ -19,8 +19,16 @@ struct Destination {
   Need need = Need::required;  ///< An array is given up only if it is `unwanted`.
 };
 
-/// Throws UsageError if writing to `output` would replace a file of `input`.
+/// Throws UsageError if writing to `output` would replace a file of `input`, or its array.
 void check_keeps_input(const Destination& output, const TableReader& input);
+
+/// Collective, straight before `begin_task`. For the names that a task makes up itself. `refusal`
+/// gives a message if one of them is taken, and all workers then throw it as a UsageError. A replay
+/// does not look again once the task has begun, since it would find the task's own files.
+/// Returns `names`, which is any description of them, as it was when the run looked.
+std::string check_names_are_free(Job& job, const std::string& names,
+                                 const std::function<std::string()>& refusal);
+inline constexpr char kNamesPhase[] = "look for names in use";  ///< Its first phase.
 
 /// The columns whose unit or null value a file of that name will not record.
 std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table);
@@ -34,6 +42,8 @@ struct Companion {
 /// Where a companion goes: "out.csv" has "out.NAME.csv", and the array "out" has "out.NAME". An
 /// HDF5 file instead holds its companion as the group NAME.
 Destination companion_of(const Destination& output, const std::string& name);
+/// As `check_names_are_free`. A companion's file is replaced only together with its output.
+void check_companion_is_free(Job& job, const Destination& output, const std::string& name);
 
 /// Collective. Throws UsageError if no file can be written there. For an output whose size will be
 /// known only after the work.

@@ -38,13 +38,40 @@ double total_mass(Job& job, const Tree& tree) {
   return sums.empty() ? 0 : sums[0];
 }
 
+/// What a resume has found under the names of its snapshots. Only the run's saved state tells which
+/// of them are its own.
+struct FoundSnapshots {
+  std::vector<std::string> names;
+  bool has_first_options = true;  ///< The run began with the same series.
+};
+
+/// Collective. Refuses a new run if there are any.
+FoundSnapshots look_for_snapshots(Job& job, const NbodyTask& task, const NbodySetup& setup) {
+  const SnapshotSeries series{.output = task.output,
+                              .every = task.snapshot_every,
+                              .last_step = setup.goal.steps,
+                              .moments = setup.snapshot_at,
+                              .is_comoving = setup.physics.expansion.has_value()};
+  const auto look = [&] {
+    return task.overwrite ? std::vector<std::string>() : series.existing(job);
+  };
+  FoundSnapshots found;
+  if (job.next_saved_phase() && !job.was_under_way()) found.names = look();
+  const std::string wanted = series.description();
+  found.has_first_options =
+      check_names_are_free(job, wanted, [&] { return refusal_to_replace(look()); }) == wanted;
+  return found;
+}
+
 class Run {
  public:
-  Run(Job& job, const NbodyTask& task, const PointDecoder& input, NbodySetup& setup)
+  Run(Job& job, const NbodyTask& task, const PointDecoder& input, NbodySetup& setup,
+      FoundSnapshots found)
       : job_(job),
         task_(task),
         input_(input),
         setup_(setup),
+        found_(std::move(found)),
         wanted_{setup.goal, task.snapshot_every, task.with_forces} {}
 
   NbodyOutcome run() {
@@ -59,9 +86,14 @@ class Run {
     simulation_.emplace(job_, load_points(job_, "_nbody.points", input_), setup_.physics,
                         [this](const gravity::Totals& totals) { report(totals); });
     if (is_comoving()) weigh();
+    if (!job_.next_saved_phase()) check_found_snapshots(found_.has_first_options);
     job_.loop("nbody",
               {[this] { return save(); }, [this](const std::string& saved) { restore(saved); },
-               [this] { return goes_on(); }, [this] { iterate(); }});
+               [this] {
+                 check_found_snapshots(/*knows_own=*/true);
+                 return goes_on();
+               },
+               [this] { iterate(); }});
     if (!has_written_output_ && !output_.name.empty() && !output_.is_array) {
       constexpr char kRemedy[] = "resume with another output";
       check_still_exists(job_, output_.name, kRemedy);
@@ -142,6 +174,27 @@ class Run {
     const auto line =
         setup_.derive_hubble_constant(total_mass(job_, tree) * input_.mass_scale(), tree.space);
     if (line && task_.input.explain) task_.input.explain(*line);
+  }
+
+  /// A resume with other options must not replace another run's snapshots either. It `knows_own`
+  /// names if the state has the options that the run was checked with.
+  void check_found_snapshots(bool knows_own) {
+    if (found_.names.empty()) return;
+    const SnapshotSeries own{.output = output_,
+                             .every = state_.plan.snapshot_every,
+                             .last_step = state_.plan.goal.steps,
+                             .moments = moments_.all,
+                             .is_comoving = is_comoving()};
+    SnapshotSeries due{.output = task_.output,
+                       .every = wanted_.snapshot_every,
+                       .first_step = std::max(now().step, state_.last_snapshot + 1),
+                       .moments = setup_.snapshot_at,
+                       .is_comoving = is_comoving()};
+    std::erase_if(due.moments, [&](double moment) { return has_passed(moment); });
+    std::erase_if(found_.names, [&](const std::string& name) {
+      return !due.has(name) || (knows_own && own.has(name));
+    });
+    if (!found_.names.empty()) throw UsageError(refusal_to_replace(found_.names));
   }
 
   bool goes_on() const {
@@ -240,7 +293,8 @@ class Run {
   }
 
   std::string place_in_words(std::uint64_t step, double time) const {
-    const std::uint64_t steps = wanted_.goal.steps;
+    const std::uint64_t steps =
+        task_.snapshot_at.empty() ? task_.steps.value_or(wanted_.goal.steps) : wanted_.goal.steps;
     return fmt::format("step {}{}, {} {:.4g}", step,
                        steps >= step && steps != UINT64_MAX ? fmt::format(" of {}", steps) : "",
                        is_comoving() ? "redshift" : "time", is_comoving() ? 1 / time - 1 : time);
@@ -288,6 +342,7 @@ class Run {
   const NbodyTask& task_;
   const PointDecoder& input_;
   NbodySetup& setup_;
+  FoundSnapshots found_;
   const Plan wanted_;
   State state_{wanted_};
   Destination output_ = task_.output;
@@ -314,12 +369,14 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   if (input.is_on_sky()) {
     throw UsageError(input.table().origin + ": bodies need positions, and it has only directions");
   }
-  check_keeps_input(task.output, input.table());
-  NbodySetup setup(task, opened, job.next_saved_phase() == kBeginPhase);
+  // The bodies may move on within their array.
+  if (!task.output.is_array) check_keeps_input(task.output, input.table());
+  NbodySetup setup(task, opened, job.next_saved_phase());
   check_snapshots(task, input.table(), setup.physics.expansion.has_value());
+  FoundSnapshots found = look_for_snapshots(job, task, setup);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);
-  setup.agree_on_stepping(job);
+  setup.agree_on_stepping(job, task);
   // The input may be an output whose record of its run another program has dropped.
   const gravity::Settings& forces = setup.physics.settings;
   if (task.softening.empty() && forces.softening == 0 && forces.kinds.empty() && task.input.explain)
@@ -331,7 +388,7 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
                     "would take that for the bodies' own",
                     fmt::join(renamed, ", "), kInputPrefix));
   }
-  NbodyOutcome outcome = Run(job, task, input, setup).run();
+  NbodyOutcome outcome = Run(job, task, input, setup, std::move(found)).run();
   outcome.skipped_rows = *opened.skipped_rows;
   return outcome;
 }

@@ -16,6 +16,9 @@ using gravity::Physics;
 /// Headers round their densities, and some count radiation apart.
 constexpr double kMostCurvature = 1e-3;
 constexpr double kMostErrorOfDensity = 0.01;
+constexpr char kTakeAllMatter[] =
+    "To take all particles, name the original snapshot as FILE:all. To move only these, give "
+    "--partial-matter";
 
 // ---- Forces
 
@@ -161,7 +164,32 @@ bool is_softened(const gravity::Settings& settings) {
   return std::ranges::all_of(settings.kinds, [](const auto& kind) { return kind.length > 0; });
 }
 
+// ---- Matter
+
+/// As in FILE:PartType1.
+bool names_kinds(const std::string& input) {
+  return input.find("PartType", input.rfind(':')) != std::string::npos;
+}
+
+void check_has_the_gas(const TableReader& table) {
+  if (std::ranges::count(table.header.other_particles, "PartType0") == 0) return;
+  throw UsageError(fmt::format(
+      "{}: these bodies lack the snapshot's gas (PartType0), so the forces would lack its pull. {}",
+      table.origin, kTakeAllMatter));
+}
+
 // ---- Time
+
+/// How a run's saved phases name its steps.
+constexpr std::string_view kSavedGlobal = "nbody with --global-step";
+constexpr std::string_view kSavedIndividual = "nbody without --global-step";
+
+[[noreturn]] void refuse_other_steps(const char* steps, const char* option) {
+  throw UsageError(
+      fmt::format("the run that this one continues has {} steps: leave out {}, or start a new run "
+                  "from an output",
+                  steps, option));
+}
 
 /// monofonIC leaves the cosmology to SWIFT's parameter file. Returns a line for the user.
 std::string complete_cosmology(const std::vector<double>& given, std::optional<Cosmology>& known) {
@@ -253,8 +281,8 @@ void NbodySetup::choose_steps(const NbodyTask& task) {
   if (!end && !task.steps && !snapshot_at.empty()) end = time_of(snapshot_at.back());
   const double start = physics.start_time;
   const double span = !end ? 0 : physics.expansion ? std::log(*end / start) : *end - start;
-  goal = {task.steps.value_or(end ? UINT64_MAX : 1), end};
-  if (end && !snapshot_at.empty()) goal.steps = UINT64_MAX;  // A snapshot may cut a step in two.
+  // Steps are not counted toward an end: a snapshot, also one before a resume, may cut one in two.
+  goal = {end ? UINT64_MAX : task.steps.value_or(1), end};
   if (end && task.steps && (task.dt || *task.steps == 0)) {
     throw UsageError(
         "--steps and an end divide the run into equal steps, so give at least one, and no --dt");
@@ -269,7 +297,11 @@ void NbodySetup::choose_steps(const NbodyTask& task) {
   const double dt = end && task.steps ? span / *task.steps : task.dt.value_or(0);
   physics.dt = std::abs(dt);
   physics.runs_backward = dt < 0 || span < 0;
-  if (dt == 0 && !task.global_step) stepping = gravity::Stepping::individual;
+  if (task.individual_steps && (task.global_step || task.dt || task.steps || !end)) {
+    throw UsageError(
+        "--individual-steps needs an end, such as --until, and none of --steps, --dt and "
+        "--global-step");
+  }
   for (const double moment : snapshot_at) {
     const double sign = physics.runs_backward ? -1 : 1, time = time_of(moment);
     const bool is_early = sign * time < sign * start;
@@ -281,7 +313,8 @@ void NbodySetup::choose_steps(const NbodyTask& task) {
   }
 }
 
-NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool has_begun)
+NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened,
+                       const std::optional<std::string>& next_saved_phase)
     : header(opened.points().converted_header()), explanation(opened.explanation) {
   const PointDecoder& input = opened.points();
   if (!task.cosmology.empty())
@@ -292,6 +325,12 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool h
   choose_steps(task);
   const bool takes_steps = !gravity::Leapfrog(physics).has_reached(goal);
   if (is_comoving && takes_steps) check_flat_lcdm(*header.cosmology, input.table().origin);
+  // An output of `nbody` has the bodies that were chosen for the run that wrote it.
+  allows_partial_matter_ = task.partial_matter || names_kinds(task.bodies.name) ||
+                           next_saved_phase == kBeginPhase ||
+                           (header.run && !header.other_particles.empty());
+  if (!allows_partial_matter_ && (takes_steps || task.with_forces))
+    check_has_the_gas(input.table());
 
   const GravitationalConstant constant =
       choose_gravitational_constant(input, task.gravitational_constant, is_comoving);
@@ -315,7 +354,8 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool h
   if (header.kinds.size() > 1 && task.softening.size() <= 1 &&
       !find_column(input.table().columns, hdf5::kTypeColumn))
     header.forget_kinds();
-  if (has_begun) forget_doubts_of_softening(header);
+  if (next_saved_phase == kNamesPhase || next_saved_phase == kBeginPhase)
+    forget_doubts_of_softening(header);
   if (const auto line = choose_softening(task, opened.length_factor, header, physics))
     explanation.push_back(*line);
   if (const auto line = choose_accuracies(task, header, physics)) explanation.push_back(*line);
@@ -329,13 +369,19 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool h
 }
 
 /// A run that version 0.1 began has no such phase, and goes on with its global steps.
-void NbodySetup::agree_on_stepping(Job& job) {
+void NbodySetup::agree_on_stepping(Job& job, const NbodyTask& task) {
   if (physics.dt != 0 || job.next_saved_phase().value_or(kBeginPhase) != kBeginPhase) {
-    stepping = gravity::Stepping::global;
+    if (task.individual_steps) refuse_other_steps("global", "--individual-steps");
     return;
   }
-  const bool is_global = stepping == gravity::Stepping::global;
-  declare_task(job, is_global ? "nbody with --global-step" : "nbody without --global-step");
+  const Results saved = job.phase(kBeginPhase, [&](Phase& phase) {
+    const std::string_view wanted = task.individual_steps ? kSavedIndividual : kSavedGlobal;
+    if (job.rank() == 0) phase.gather_bytes("task", 0, std::as_bytes(std::span(wanted)));
+  });
+  const bool is_global = saved.gathered_bytes("task") != kSavedIndividual;
+  if (is_global && task.individual_steps) refuse_other_steps("global", "--individual-steps");
+  if (!is_global && task.global_step) refuse_other_steps("individual", "--global-step");
+  if (!is_global) stepping = gravity::Stepping::individual;
   if (header.run) header.run->individual_steps = !is_global && goal.time;
 }
 
@@ -354,18 +400,25 @@ std::optional<std::string> NbodySetup::derive_hubble_constant(double total_mass,
   std::string line =
       fmt::format("comoving, with Omega_m = {:g} and H0 = {:.6g}{}", omega_matter, hubble_constant,
                   is_from_density ? ", from G and the density" : "");
+  const auto object = [&](const std::string& fault) {
+    if (allows_partial_matter_ || gravity::Leapfrog(physics).has_reached(goal))
+      return fmt::format("{}. Warning: {}", line, fault);
+    throw UsageError(fmt::format(
+        "this run is {}, but {}. {}", line, fault,
+        header.other_particles.empty()
+            ? "Check the masses, the box and G. To run all the same, give --partial-matter"
+            : kTakeAllMatter));
+  };
   if (is_from_density && !header.other_particles.empty()) {
-    return fmt::format(
-        "{}. Warning: that density lacks the masses of {}, so H0 and the velocities will be wrong. "
-        "To take all particles, start from the original snapshot, as FILE:all",
-        line, fmt::join(header.other_particles, ", "));
+    return object(
+        fmt::format("that density lacks the masses of {}, so H0 and the velocities will be wrong",
+                    fmt::join(header.other_particles, ", ")));
   }
   const double of_bodies = matter_term / (hubble_constant * hubble_constant);
   if (std::abs(of_bodies / omega_matter - 1) <= kMostErrorOfDensity) return line;
-  return fmt::format(
-      "{}. Warning: the bodies' masses add up to Omega_m = {:.4g}, so structure will grow at a "
-      "wrong rate",
-      line, of_bodies);
+  return object(fmt::format(
+      "the bodies' masses add up to Omega_m = {:.4g}, so structure will grow at a wrong rate",
+      of_bodies));
 }
 
 std::string describe(const Physics& physics) {

@@ -7,16 +7,20 @@ namespace epocharray::trees {
 
 struct NbodySetup {
   /// Throws UsageError if the options contradict each other or the header.
-  /// A run that `has_begun` is not asked about a doubtful softening: version 0.1 did not ask, and
+  /// The `next_saved_phase` tells whether the run has begun. It is then not asked about a doubtful
+  /// softening, nor about missing matter if an earlier version began it: those did not ask, and
   /// `begin_task` refuses any other forces than those that the run began with.
-  NbodySetup(const NbodyTask& task, const OpenedInputs& opened, bool has_begun);
+  NbodySetup(const NbodyTask& task, const OpenedInputs& opened,
+             const std::optional<std::string>& next_saved_phase);
 
   /// For a comoving run, once the bodies are loaded. If the header's units did not give H0, it
-  /// follows from their density. Returns what the user should be told, if anything.
+  /// follows from their density. Returns what the user should be told, if anything. Throws
+  /// UsageError if their masses are not the universe's, unless the user has chosen that.
   std::optional<std::string> derive_hubble_constant(double total_mass, const Space& space);
 
-  /// Collective, straight after `begin_task`. Throws UsageError if the run began with other steps.
-  void agree_on_stepping(Job& job);
+  /// Collective, straight after `begin_task`. A resumed run keeps the steps that it began with.
+  /// Throws UsageError if the task asks for others.
+  void agree_on_stepping(Job& job, const NbodyTask& task);
 
   /// The time of a *moment*, which is a redshift in a comoving run.
   double time_of(double moment) const;
@@ -33,6 +37,8 @@ struct NbodySetup {
  private:
   void choose_steps(const NbodyTask& task);
   void order_snapshots(const NbodyTask& task);
+
+  bool allows_partial_matter_ = false;
 };
 
 /// All that a resumed run must have in common with the run that it continues.

@@ -18,6 +18,14 @@ Destination with_suffix(const Destination& output, const std::string& suffix) {
   return {fmt::format("{}_{}{}", stem, suffix, extension), output.is_array};
 }
 
+/// The number after the last underscore, or else 0.
+std::uint64_t step_in(const std::string& name) {
+  const std::string digits = name.substr(name.rfind('_') + 1);
+  std::uint64_t step = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), step);
+  return step;
+}
+
 /// A run may start from a snapshot that an earlier run wrote under the same name, or from a link to
 /// one.
 void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input) {
@@ -26,9 +34,7 @@ void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input)
   for (std::error_code ignored; const std::string& path : input.files)
     names.insert(names.end(), {path, fs::canonical(path, ignored)});
   for (const fs::path& name : names) {
-    const std::string stem = name.stem(), digits = stem.substr(stem.rfind('_') + 1);
-    std::uint64_t step = 0;
-    std::from_chars(digits.data(), digits.data() + digits.size(), step);
+    const std::uint64_t step = step_in(name.stem());
     if (step > 0 && step % task.snapshot_every == 0 && step <= task.steps.value_or(step))
       check_snapshot_keeps_input(snapshot_after(task.output, step), input);
   }
@@ -73,11 +79,54 @@ Destination snapshot_at(const Destination& output, double moment, bool is_comovi
   return with_suffix(output, fmt::format("{}{}", is_comoving ? 'z' : 't', moment));
 }
 
+bool SnapshotSeries::has(const std::string& name) const {
+  const std::uint64_t step = step_in(name);
+  if (every > 0 && step % every == 0 && first_step <= step && step <= last_step &&
+      snapshot_after(output, step).name == name)
+    return true;
+  return std::ranges::any_of(moments, [&](double moment) {
+    return snapshot_at(output, moment, is_comoving).name == name;
+  });
+}
+
+std::vector<std::string> SnapshotSeries::existing(const Job& job) const {
+  std::vector<std::string> names;
+  if (every == 0 && moments.empty()) return names;
+  if (output.is_array) {
+    for (const ArrayInfo& array : job.arrays()) {
+      if (has(array.name)) names.push_back(array.name);
+    }
+  } else {
+    const std::string folder = output.name.substr(0, output.name.rfind('/') + 1);
+    const std::string stem = folder + fs::path(output.name).stem().string();
+    std::error_code ignored;  // Writing there will say what is wrong.
+    for (const auto& entry : fs::directory_iterator(folder + ".", ignored)) {
+      const std::string name = folder + entry.path().filename().string();
+      if (name.starts_with(stem) && has(name)) names.push_back(name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::string SnapshotSeries::description() const {
+  return fmt::format("{} every {} to {}, and at {}", output.name, every, last_step,
+                     fmt::join(moments, ","));
+}
+
+std::string refusal_to_replace(const std::vector<std::string>& snapshots) {
+  if (snapshots.empty()) return "";
+  return fmt::format(
+      "this run's snapshots could replace {}{}. Give another --output, move what is in the way, or "
+      "give --overwrite",
+      snapshots[0], snapshots.size() > 1 ? fmt::format(" and {} more", snapshots.size() - 1) : "");
+}
+
 void check_snapshot_keeps_input(const Destination& snapshot, const TableReader& input) {
-  check_keeps_input(snapshot, input);
   if (snapshot.is_array && snapshot.name == input.array) {
     throw UsageError(snapshot.name + ": a snapshot would replace this input; give another output");
   }
+  check_keeps_input(snapshot, input);
 }
 
 void check_snapshots(const NbodyTask& task, const TableReader& input, bool is_comoving) {

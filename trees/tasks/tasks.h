@@ -44,6 +44,9 @@ struct NbodyTask {
   bool is_static = false;
   /// Omega_m and h, for a header that has a redshift but no Omega_m.
   std::vector<double> cosmology;
+  /// Runs although the bodies lack a snapshot's gas, or don't add up to its Omega_m. It is off
+  /// since the forces are then wrong (journal/bugs/cosmological-run-leaves-out-the-gas.md).
+  bool partial_matter = false;
 
   /// Without any of these three, it takes one step. With `steps` and an end, the steps are equal.
   std::optional<std::uint64_t> steps;
@@ -52,9 +55,12 @@ struct NbodyTask {
   /// In a comoving run, a step in ln a. By default the accelerations choose each step.
   std::optional<double> dt;
   std::optional<double> step_accuracy;
-  /// On the way to an end, all bodies take the same steps. That saves some disk, and reports the
-  /// energy after each shortest step. It is off since one hard orbit then sets the pace of all.
-  /// Turn it on to check a result (journal/individual-steps.md).
+  /// On the way to an end, each body takes its own steps, so that one hard orbit does not set the
+  /// pace of all (journal/individual-steps.md). It is off since a body whose pulls cancel gets too
+  /// long a step. Turn it on where no small bound system matters
+  /// (journal/bugs/individual-steps-blow-up-a-triple-of-equal-masses.md).
+  bool individual_steps = false;
+  /// Insists on the default: it refuses to resume a run that has individual steps.
   bool global_step = false;
 
   /// If it has a name, it gets the final bodies, in the order of the input.
@@ -64,6 +70,9 @@ struct NbodyTask {
   /// It is also written as NAME_tTIME.EXT at these times, or in a comoving run as
   /// NAME_zREDSHIFT.EXT at these redshifts. Without `steps` or an end, the last of them is the end.
   std::vector<double> snapshot_at;
+  /// Snapshots may replace what has their names. It is off since those may be all that is left of
+  /// another run (journal/bugs/continued-run-replaces-the-earlier-snapshots.md).
+  bool overwrite = false;
   bool with_forces = false;
   /// Leaves the bodies in the store, so that a resumed run can take more steps.
   bool keeps_bodies = false;

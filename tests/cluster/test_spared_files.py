@@ -1,0 +1,86 @@
+"""What the science commands must not replace: their inputs, and files whose names they make up."""
+import h5py
+import numpy as np
+import pytest
+
+from test_individual_steps import STORE, plummer
+
+CLUSTER = ("--workers", 2, "--threads", 1, "--cache", "32MiB")
+NBODY = ("nbody", "in.npy", "--dt", 0.125, "--softening", 0.1)
+
+
+@pytest.fixture
+def run(start, folder):
+    np.save(folder / "in.npy", plummer(50))
+    return lambda *words: start(*words, *CLUSTER)
+
+
+def refusal(command):
+    assert command.wait() == 2
+    return command.stderr
+
+
+@pytest.mark.parametrize("snapshots, name", [(("--snapshot-every", 2), "a_b/run_000002.npy"),
+                                             (("--snapshot-at", 0.25), "a_b/run_t0.25.npy")])
+def test_a_new_run_replaces_snapshots_only_if_told_to(run, folder, snapshots, name):
+    (folder / "a_b").mkdir()
+    words = (*NBODY, "--steps", 3, *snapshots, "-o", "a_b/run.npy")
+    run(*words).succeeds()
+    first = (folder / name).read_bytes()
+    assert f"could replace {name}" in refusal(run(*words, "--G", 2, *STORE))
+    assert name in refusal(run(*words, "--G", 2, *STORE, "--resume"))
+    assert (folder / name).read_bytes() == first
+    run(*words, "--G", 2, *STORE, "--resume", "--overwrite").succeeds()
+    assert (folder / name).read_bytes() != first
+
+
+def test_only_the_names_of_the_runs_own_snapshots_are_in_its_way(run, folder):
+    for name in "000001", "000002", "000006", "4":
+        (folder / f"run_{name}.npy").write_text("mine")
+    words = (*NBODY, "--steps", 4, "--snapshot-every", 2, "-o", "run.npy", *STORE, "--resume")
+    assert "run_000002.npy. Give" in refusal(run(*words))
+    (folder / "run_000002.npy").unlink()
+    run(*words).succeeds()
+    assert "run_000006.npy. Give" in refusal(run(*NBODY, "--steps", 6, *words[len(NBODY) + 2:]))
+
+
+def test_a_resume_with_another_output_spares_that_ones_snapshots(run, folder):
+    words = (*NBODY, "--snapshot-every", 2, *STORE, "--resume")
+    run(*words, "--steps", 2, "-o", "run.npy").succeeds()
+    (folder / "other_000004.npy").write_text("mine")
+    assert "other_000004.npy" in refusal(run(*words, "--steps", 4, "-o", "other.npy"))
+    run(*words, "--steps", 4, "-o", "run.npy").succeeds()
+    assert (folder / "other_000004.npy").read_text() == "mine"
+
+
+def test_so_does_the_resume_of_a_run_that_took_no_step(run, folder):
+    words = (*NBODY, "--snapshot-every", 1, *STORE, "--resume")
+    assert run(*words, "-o", "missing/run.npy").wait() != 0
+    (folder / "run_000001.npy").write_text("mine")
+    assert "run_000001.npy" in refusal(run(*words, "-o", "run.npy"))
+
+
+def test_a_table_of_groups_is_replaced_only_with_its_output(run, folder):
+    words = ("fof", "in.npy", "-o", "h.csv", "--link")
+    run(*words, 0.1).succeeds()
+    run(*words, 0.5).succeeds()
+    (folder / "h.csv").rename(folder / "kept.csv")
+    groups = (folder / "h.groups.csv").read_bytes()
+    assert "h.groups.csv exists" in refusal(run(*words, 2))
+    assert (folder / "h.groups.csv").read_bytes() == groups
+
+
+@pytest.mark.parametrize("part", ["PartType4", "PartType4/Coordinates"])
+def test_an_output_spares_a_piece_that_lacks_the_chosen_kind(run, folder, part):
+    points = plummer(50)["position"]
+    for piece, stars in enumerate((50, 0)):
+        with h5py.File(folder / f"snap.{piece}.hdf5", "w") as file:
+            file.create_group("Header").attrs.update(
+                NumPart_Total=[0, 100, 0, 0, 50, 0], NumPart_ThisFile=[0, 50, 0, 0, stars, 0],
+                NumFilesPerSnapshot=2, MassTable=[0, 1, 0, 0, 1, 0], BoxSize=0.0, Time=0.0)
+            file["PartType1/Coordinates"] = points + piece
+            if stars:
+                file["PartType4/Coordinates"] = points
+    before = (folder / "snap.1.hdf5").read_bytes()
+    assert "replace this input" in refusal(run("knn", f"snap.0.hdf5:{part}", "-o", "snap.1.hdf5"))
+    assert (folder / "snap.1.hdf5").read_bytes() == before

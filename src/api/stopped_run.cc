@@ -7,6 +7,18 @@
 #include "ledger/record/runs.h"
 
 namespace epocharray::detail {
+namespace {
+
+/// A simulation keeps its steps in work arrays. One that has refused its input before it made any
+/// has nothing to lose, and its advice must work without --start-over. Only the disks know that.
+bool has_failed_without_steps(const wire::Run& run, const Catalogue& catalogue) {
+  return run.state() == wire::Run::FAILED && run.command().is_own() &&
+         run.command().name().empty() &&
+         std::ranges::none_of(catalogue.arrays(),
+                              [](const auto& each) { return each.second.name().starts_with('_'); });
+}
+
+}  // namespace
 
 /// A job that is sure to write, or to repeat the run, is refused at once. Any other may read.
 void Client::choose_whether_to_commit() {
@@ -18,7 +30,13 @@ void Client::choose_whether_to_commit() {
     repeats_run = is_same(store.run().command(), worker.ledger_record().purpose().command());
     // This worker's copy of the ledger's record may be older than the job's first commit.
     if (store.run().id() == rank_info_.run) return std::string();
-    return why_not_to_commit(worker.ledger_record(), store.phases_saved_by(store.run().id()) != 0);
+    const wire::LedgerRecord& record = worker.ledger_record();
+    // A job with checkpoints had to become the saved run by now (`must_commit_beginning`).
+    if (!record.purpose().takes_checkpoints() &&
+        has_failed_without_steps(record.saved_run(), store.catalogue())) {
+      return std::string();
+    }
+    return why_not_to_commit(record, store.phases_saved_by(store.run().id()) != 0);
   });
   if (!why.empty()) commit_nothing(std::move(why));
   if (settings.is_search) allow_scratch(true);

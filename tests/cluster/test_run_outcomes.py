@@ -202,3 +202,19 @@ def test_a_worker_is_not_restarted_on_an_edited_program(start, folder, edited):
         job.wait_for_output(f"{edited} has changed after the job began", timeout_s=30)
     (folder / "hold").unlink()
     assert counts_of(job) == [2]
+
+
+def test_a_failed_nbody_is_guarded_only_if_it_has_steps_to_lose(start, folder):
+    def nbody(*words):
+        return start("nbody", "in.csv", "--dt", 0.01, "--dir", "store", "--workers", 2,
+                     *OPTIONS, *words)
+
+    (folder / "in.csv").write_text("x,y,z,a,b,c,mass\n1,2,3,4,5,6,1\n2,3,4,5,6,7,1\n")
+    refused = nbody()
+    assert refused.wait() == 2 and "--velocity 0" in refused.cause
+    (folder / "out_000002.npy").mkdir()  # In the way of the first snapshot.
+    failed = nbody("--velocity", 0, "--steps", 4, "--snapshot-every", 2, "-o", "out.npy")
+    assert failed.wait() != 0 and "step 1" in failed.stdout
+    other = nbody("--velocity", 0)
+    assert other.wait() == 2 and "would replace an unfinished run" in other.cause
+    nbody("--velocity", 0, "--steps", 4, "--resume").succeeds()

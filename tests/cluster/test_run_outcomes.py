@@ -213,7 +213,8 @@ def test_a_failed_nbody_is_guarded_only_if_it_has_steps_to_lose(start, folder):
     refused = nbody()
     assert refused.wait() == 2 and "--velocity 0" in refused.cause
     (folder / "out_000002.npy").mkdir()  # In the way of the first snapshot.
-    failed = nbody("--velocity", 0, "--steps", 4, "--snapshot-every", 2, "-o", "out.npy")
+    failed = nbody("--velocity", 0, "--steps", 4, "--snapshot-every", 2, "-o", "out.npy",
+                   "--overwrite")
     assert failed.wait() != 0 and "step 1" in failed.stdout
     other = nbody("--velocity", 0)
     assert other.wait() == 2 and "would replace an unfinished run" in other.cause

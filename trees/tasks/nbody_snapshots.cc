@@ -31,8 +31,14 @@ std::uint64_t step_in(const std::string& name) {
 void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input) {
   if (task.snapshot_every == 0) return;
   std::vector<fs::path> names{input.array};
-  for (std::error_code ignored; const std::string& path : input.files)
-    names.insert(names.end(), {path, fs::canonical(path, ignored)});
+  constexpr int kMaxLinks = 40;  // As in Linux.
+  for (std::error_code ignored; fs::path path : input.files) {
+    names.push_back(path);
+    for (int link = 0; link < kMaxLinks && fs::is_symlink(path, ignored); ++link) {
+      path = path.parent_path() / fs::read_symlink(path, ignored);
+      names.push_back(path);
+    }
+  }
   for (const fs::path& name : names) {
     const std::uint64_t step = step_in(name.stem());
     if (step > 0 && step % task.snapshot_every == 0 && step <= task.steps.value_or(step))

@@ -1,4 +1,4 @@
-"""Tells the launcher which modules are the program's own, so that no worker restarts on edited ones."""
+"""Tells the launcher which modules are the program's own, so no worker restarts on an edit."""
 import os
 import sys
 import sysconfig

@@ -46,7 +46,10 @@ class Store:
 
         Unless an option says otherwise, it gives up a run that the test has killed or failed.
         """
-        if not {"--resume", "--resume-changed", "--start-over", "--run"} & {*self.options, *options}:
+        if not {"--resume", "--resume-changed", "--start-over", "--run"} & {
+            *self.options,
+            *options,
+        }:
             options = "--start-over", *options
         return self._start("run", *self.options, *options, "--", *command_line(name),
                            env=environment(**parameters), wrapper=wrapper)

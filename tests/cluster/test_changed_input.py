@@ -87,7 +87,9 @@ def test_a_file_that_changes_while_it_is_read_ends_the_job(start, folder, comman
 
 @pytest.mark.parametrize("name, changed", [("in.npy", "in.npy"), ("part*.npy", "part2.npy"),
                                            ("whole.h5:virtual", "source.h5")])
-def test_a_run_with_checkpoints_goes_on_with_fresh_copies_of_the_same_bytes(start, folder, name, changed):
+def test_a_run_with_checkpoints_goes_on_with_fresh_copies_of_the_same_bytes(
+    start, folder, name, changed
+):
     def run(store, *options):
         return start("import", name, "x", *STORE[:-1], store, "--checkpoint", "saved", *options)
 
@@ -109,7 +111,13 @@ def test_so_does_one_whose_hosts_have_their_own_copies(make_hosts, folder):
     for name in "local", "disk0", "disk1":
         (folder / name).mkdir()
     on_the_host = hosts.wrapper
-    hosts.wrapper = lambda host: [*on_the_host(host), "sh", "-c", f'mount --bind disk{host} local && exec "$@"', "-"]
+    hosts.wrapper = lambda host: [
+        *on_the_host(host),
+        "sh",
+        "-c",
+        f'mount --bind disk{host} local && exec "$@"',
+        "-",
+    ]
     for turn, options in enumerate([(), ("--resume",)]):
         for host in range(2):
             np.save(folder / f"disk{host}" / "in.npy", POINTS)

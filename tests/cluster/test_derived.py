@@ -17,7 +17,10 @@ def test_a_lost_machine(make_store, again):
 @pytest.mark.sanitize
 def test_a_remake_with_other_bytes_ends_the_job(make_store):
     job = make_store(machines=4).run("Driven.ADerivedArrayLosesAnOwner", *ALONE, offset=3, again=0)
-    assert job.wait() != 0 and "'derived' has lost records, and its recipe now gives other bytes" in job.cause
+    assert (
+        job.wait() != 0
+        and "'derived' has lost records, and its recipe now gives other bytes" in job.cause
+    )
 
 
 @pytest.mark.sanitize

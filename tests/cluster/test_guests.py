@@ -139,7 +139,9 @@ def test_searches_whose_trees_would_be_derived_work_beside_a_stopped_run(store, 
     np.save(folder / "many.npy", points)
     store.command("knn", "many.npy", "-k", 1, "-o", "near.npy").succeeds()
     due = cKDTree(points).query(points[:1000], 2)[0][:, 1]
-    np.testing.assert_allclose(np.load(folder / "near.npy")["distances"][:1000].ravel(), due, rtol=1e-6)
+    np.testing.assert_allclose(
+        np.load(folder / "near.npy")["distances"][:1000].ravel(), due, rtol=1e-6
+    )
     store.check_resume()
 
 

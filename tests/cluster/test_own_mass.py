@@ -12,7 +12,11 @@ def test_potentials_of_close_pairs_of_another_kind(start, folder, separation):
     with h5py.File(folder / "in.hdf5", "w") as file:
         counts = [len(kinds.get(kind, ())) for kind in range(6)]
         file.create_group("Header").attrs.update(
-            NumPart_ThisFile=counts, NumPart_Total=counts, MassTable=[0.] * 6, NumFilesPerSnapshot=1)
+            NumPart_ThisFile=counts,
+            NumPart_Total=counts,
+            MassTable=[0.0] * 6,
+            NumFilesPerSnapshot=1,
+        )
         for kind, positions in kinds.items():
             file[f"PartType{kind}/Coordinates"] = positions
             file[f"PartType{kind}/Velocities"] = np.zeros_like(positions)

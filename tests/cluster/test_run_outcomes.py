@@ -52,7 +52,9 @@ def program(folder):
 
 @pytest.fixture
 def run(start):
-    return lambda store, *words: start("run", "--dir", store, "--workers", 1, *OPTIONS, *words, env=ENV)
+    return lambda store, *words: start(
+        "run", "--dir", store, "--workers", 1, *OPTIONS, *words, env=ENV
+    )
 
 
 def cut_short(folder, how, launch):
@@ -60,7 +62,9 @@ def cut_short(folder, how, launch):
     job = launch()
     if how.startswith("stop"):
         job.wait_for_output("waiting")
-        job.process.send_signal(signal.SIGUSR1 if "--checkpoint" in job.process.args else signal.SIGTERM)
+        job.process.send_signal(
+            signal.SIGUSR1 if "--checkpoint" in job.process.args else signal.SIGTERM
+        )
         assert job.wait(60) in (75, 143)
     else:
         assert job.wait(60) == 1 and "failing" in job.stderr
@@ -73,7 +77,7 @@ def cut_short(folder, how, launch):
     ("the same", "fail-end", True), ("another", "stop-2", False), ("the same", "fail-2", False),
     ("another", "fail-end", False)])
 def test_every_way_to_go_on_counts_each_phase_once(run, folder, name, before, how, has_checkpoints):
-    """One run finishes, and the next is cut short. Then each option is tried on each kind of --dir."""
+    """One run finishes, and the next is cut short. Each option is tried on each kind of --dir."""
     def launch(store, saved, *words):
         return run(store, *(("--checkpoint", saved) if has_checkpoints else ()), *words)
 
@@ -102,7 +106,13 @@ def test_every_way_to_go_on_counts_each_phase_once(run, folder, name, before, ho
 @pytest.mark.parametrize("how", ["stop-2", "fail-2", "fail-end"])
 def test_another_program_may_only_read_beside_a_run_that_has_not_succeeded(run, folder, how):
     def python(lines):
-        return run("store", "--", sys.executable, "-c", "import epocharray; job = epocharray.join(); " + lines)
+        return run(
+            "store",
+            "--",
+            sys.executable,
+            "-c",
+            "import epocharray; job = epocharray.join(); " + lines,
+        )
 
     cut_short(folder, how, lambda: run("store", *PROGRAM))
     for writes in ("job.array('new', 5, 'i8'); job.phase('p', lambda phase: None)",
@@ -110,7 +120,9 @@ def test_another_program_may_only_read_beside_a_run_that_has_not_succeeded(run, 
                    "job.sync(); job['x'][0] = 9; job.sync()"):
         refused = python(writes)
         assert refused.wait(60) != 0 and "would replace an unfinished run" in refused.stderr
-    assert "read 1" in python("job.sync(); print('read', job['x'][0]); job.sync()").succeeds().stdout
+    assert (
+        "read 1" in python("job.sync(); print('read', job['x'][0]); job.sync()").succeeds().stdout
+    )
     assert counts_of(run("store", "--resume", *PROGRAM)) == [1] * PHASES
 
 
@@ -139,12 +151,17 @@ print("done", done)"""
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])
-def test_one_hosts_failure_after_the_last_phase_outweighs_the_others_success(make_hosts, folder, is_wiped):
+def test_one_hosts_failure_after_the_last_phase_outweighs_the_others_success(
+    make_hosts, folder, is_wiped
+):
     hosts = make_hosts(3)
 
     def launch():
-        return list(hosts.launch_all(*OPTIONS, "--run", "r", "--checkpoint", folder / "saved", *PROGRAM,
-                                     env=ENV).values())
+        return list(
+            hosts.launch_all(
+                *OPTIONS, "--run", "r", "--checkpoint", folder / "saved", *PROGRAM, env=ENV
+            ).values()
+        )
 
     (folder / "fail-end-of-2").touch()
     assert [each.wait(90) for each in launch()][2] == 1
@@ -178,23 +195,30 @@ def add(phase):
         x[rows] = x[rows] + STEP
 job.phase("add", add)
 print("holding", flush=True)
-while job.phase("hold", lambda p: (time.sleep(0.05), p.max("on", int(os.path.exists("hold")))))["on"]:
+while job.phase("hold", lambda p: (time.sleep(0.05),
+                                   p.max("on", int(os.path.exists("hold")))))["on"]:
     pass
 job.phase("add", add)
 print("counts", job.phase("look", lambda phase: phase.max("x", x[:].max()))["x"], "at the end")
 """
 
 
-@pytest.mark.parametrize("edited", ["adds.py", "early.py", "late.py", "settings", "unused.py", "log"])
+@pytest.mark.parametrize(
+    "edited", ["adds.py", "early.py", "late.py", "settings", "unused.py", "log"]
+)
 def test_a_worker_is_not_restarted_on_an_edited_program(start, folder, edited):
-    files = dict.fromkeys(["early.py", "late.py", "unused.py", "settings", "log"], "STEP = 1") | {"adds.py": ADDS}
+    files = dict.fromkeys(["early.py", "late.py", "unused.py", "settings", "log"], "STEP = 1") | {
+        "adds.py": ADDS
+    }
     for file, text in (files | {"hold": ""}).items():
         (folder / file).write_text(text)
     job = start("run", "--workers", 3, "--machines", 3, *OPTIONS, "--may-differ", "log", "--",
                 sys.executable, "-m", "adds", "settings", "log", env=ENV)
     job.wait_for_output("holding", times=3)
     for file, text in files.items():
-        (folder / file).write_text(text.replace("STEP = 1", "STEP = 100") if file == edited else text)
+        (folder / file).write_text(
+            text.replace("STEP = 1", "STEP = 100") if file == edited else text
+        )
     os.kill(job.workers()[2], signal.SIGKILL)
     if edited in ("unused.py", "log"):
         job.wait_for_output("holding", times=4)

@@ -1304,7 +1304,10 @@ def test_the_printed_command_does_not_resume_a_failed_run_on_one_host(run, start
             shutil.rmtree(folder / "store" / part.name, ignore_errors=True)
             part.rename(folder / "store" / part.name)
     asked = start(*words, env=ENV)
-    assert asked.wait(60) != 0 and ("an unfinished run" if loses == "ledger" else "a failed run") in asked.cause
+    assert (
+        asked.wait(60) != 0
+        and ("an unfinished run" if loses == "ledger" else "a failed run") in asked.cause
+    )
     words.insert(1, "--start-over")
     assert answers(start(*words, env=ENV)) == {9}
 

@@ -495,7 +495,7 @@ def test_the_header_follows_columns_that_were_converted(run, refused, folder, ep
         bodies["position"], bodies["velocity"] = bodies["position"].to(length), bodies["velocity"].to(velocity)
         bodies.write(folder / "in.fits", overwrite=True)
         end = ("--until", until) if "time" in epoch else ("--to-redshift", 0.9)
-        run("nbody", "in.fits", *end, "--steps", 2, "-o", "end.fits")
+        run("nbody", "in.fits", *end, "--steps", 2, "--partial-matter", "-o", "end.fits")
         ends.append(QTable.read(folder / "end.fits")["velocity"].to_value("km/s"))
         run("fof", "in.fits", "--link", 1, "--length-unit", "Mpc", "--min-members", 2, "-o", "fof.fits")
         groups.append(tuple(Table.read(folder / "fof.fits", hdu=1)["group"]))

@@ -66,7 +66,9 @@ def test_a_write_on_nfs_leaves_the_rest_of_its_page_alone(start, folder, bodies,
     rows = np.tile(bodies, 15)
     np.save(folder / "in.npy", rows)
     start("import", "in.npy", "x", *STORE).succeeds()
-    start("export", "x", name, *STORE, env={"LD_PRELOAD": str(TEST_PROGRAMS / "libpadded_writes.so")}).succeeds()
+    start(
+        "export", "x", name, *STORE, env={"LD_PRELOAD": str(TEST_PROGRAMS / "libpadded_writes.so")}
+    ).succeeds()
     start("import", name, "y", *STORE).succeeds()
     start("export", "y", "back.npy", *STORE).succeeds()
     assert_array_equal(np.load(folder / "back.npy")["metal"], rows["metal"])
@@ -83,13 +85,19 @@ def spoil_partial_files(folder, damage):
 @pytest.mark.parametrize("name, call, damage", [
     ("out.npy", "write", 10), ("out.npy", "write", "zeros"), ("out.h5", "rename", "zeros"),
     ("out.fits", "rename", 5760), ("out.csv", "rename", 0)])
-def test_a_partial_file_that_was_harmed_during_a_stop_is_not_named(start, stop_at, folder, bodies, name, call, damage):
+def test_a_partial_file_that_was_harmed_during_a_stop_is_not_named(
+    start, stop_at, folder, bodies, name, call, damage
+):
     search = ("knn", "in.npy", "-o", name, *STORE)
     stop_at(call, *search)
     spoil_partial_files(folder, damage)
     for _ in range(2):
         refused = start(*search, "--resume")
-        assert refused.wait() == 2 and "cut short or changed" in refused.stderr and not (folder / name).exists()
+        assert (
+            refused.wait() == 2
+            and "cut short or changed" in refused.stderr
+            and not (folder / name).exists()
+        )
     start(*search, "--start-over").succeeds()
     assert outputs_in(folder) == [name]
 
@@ -100,13 +108,19 @@ def test_a_partial_file_that_is_harmed_while_its_job_runs_is_not_named(start, fo
     hold.wait_for_pid()
     spoil_partial_files(folder, "zeros")
     hold.release()
-    assert command.wait() == 2 and "To write it anew, resume" in command.stderr and not (folder / "out.npy").exists()
+    assert (
+        command.wait() == 2
+        and "To write it anew, resume" in command.stderr
+        and not (folder / "out.npy").exists()
+    )
     start(*RUN, "-o", "out.npy", "--resume").succeeds()
     assert_array_equal(np.load(folder / "out.npy")["age"], bodies["age"])
 
 
 @pytest.mark.parametrize("call", ["write", "rename"])
-def test_a_snapshot_that_was_harmed_during_a_stop_is_written_again(start, stop_at, folder, bodies, call):
+def test_a_snapshot_that_was_harmed_during_a_stop_is_written_again(
+    start, stop_at, folder, bodies, call
+):
     start(*RUN, "--snapshot-every", 1, "-o", "clean.npy").succeeds()
     stop_at(call, *RUN, "--snapshot-every", 1, "-o", "out.npy")
     spoil_partial_files(folder, 10)
@@ -174,8 +188,12 @@ def acl_of(path):
     return subprocess.check_output(["getfacl", "-cnp", path], text=True).split()
 
 
-@pytest.mark.parametrize("mode, entry", [(0o600, "u:12345:r"), (0o644, "u:12345:-"), (0o400, "g:12345:r"), (0o640, None)])
-def test_an_output_has_the_acl_of_the_file_that_it_replaces_and_not_its_folders(start, folder, bodies, mode, entry):
+@pytest.mark.parametrize(
+    "mode, entry", [(0o600, "u:12345:r"), (0o644, "u:12345:-"), (0o400, "g:12345:r"), (0o640, None)]
+)
+def test_an_output_has_the_acl_of_the_file_that_it_replaces_and_not_its_folders(
+    start, folder, bodies, mode, entry
+):
     (folder / "out.npy").touch(mode)
     if entry:
         set_acl(folder / "out.npy", "-m", entry)
@@ -187,11 +205,20 @@ def test_an_output_has_the_acl_of_the_file_that_it_replaces_and_not_its_folders(
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.parametrize("entries", ["g::-,o::r", "g::r,o::r,u:23456:-"])
-def test_an_output_that_cannot_take_the_old_group_stays_closed_to_those_who_were_denied(start, folder, bodies, entries):
+def test_an_output_that_cannot_take_the_old_group_stays_closed_to_those_who_were_denied(
+    start, folder, bodies, entries
+):
     (folder / "out.npy").touch(0o600)
     os.chown(folder / "out.npy", -1, 12345)
     set_acl(folder / "out.npy", "-m", entries)
-    start("knn", "in.npy", "-o", "out.npy", *STORE, wrapper=["setpriv", "--bounding-set=-chown", "--inh-caps=-chown"]).succeeds()
+    start(
+        "knn",
+        "in.npy",
+        "-o",
+        "out.npy",
+        *STORE,
+        wrapper=["setpriv", "--bounding-set=-chown", "--inh-caps=-chown"],
+    ).succeeds()
     assert (folder / "out.npy").stat().st_mode & 0o777 == 0o600
 
 

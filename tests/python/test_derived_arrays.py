@@ -56,7 +56,10 @@ def test_a_recipe_remakes_what_a_machine_had(start):
 def test_a_remake_with_other_bytes_is_refused_and_changes_nothing(start, folder):
     program = PROGRAM.replace("axis=1)", 'axis=1) + (job.size < 3 and not os.path.exists("spare"))')
     job = run(start, program=program)
-    assert job.wait() != 0 and "'speed' has lost records, and its recipe now gives other bytes" in job.cause
+    assert (
+        job.wait() != 0
+        and "'speed' has lost records, and its recipe now gives other bytes" in job.cause
+    )
     (folder / "spare").touch()
     shutil.rmtree(max((folder / "store").glob("machine-*/worker-*"),
                       key=lambda worker: (worker / "blocks").stat().st_blocks))

@@ -551,13 +551,14 @@ def _marked_as_missing(columns: Mapping[str, Any], name: str, nulls: Mapping[str
     return mask
 
 
-def masked_rows(columns: Mapping[str, Any], name: str, nulls: Mapping[str, int],
+def marked_rows(columns: Mapping[str, Any], name: str, nulls: Mapping[str, int],
                 rows: NDArray[Any]) -> Any:
-    """Some rows of a column. Files and stores keep a masked float as NaN, so NaN is masked too."""
+    """Some rows of a column. A missing float is NaN, and not masked: an assignment or np.bincount
+    would drop the mask, and use whatever number lies under it."""
     values, mask = columns[name][rows], _marked_as_missing(columns, name, nulls, rows)
-    if values.dtype.kind == "f" and (is_nan := np.isnan(np.asarray(values))).any():
-        mask = mask | is_nan
-    return values if mask is False else np.ma.MaskedArray(values, mask)  # type: ignore
+    if mask is not False:
+        values = np.ma.MaskedArray(values, mask)  # type: ignore
+    return np.ma.filled(values, np.nan) if values.dtype.kind == "f" else values  # type: ignore
 
 
 def astropy_unit(column: str, texts: Mapping[str, str]) -> Any:

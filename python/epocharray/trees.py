@@ -31,7 +31,8 @@ class Neighbours(NamedTuple):
     distances: NDArray[np.float64]
     """In the points' unit, or in degrees on the sky."""
     columns: dict[str, NDArray[Any]]
-    """The chosen columns of the neighbours, without units. Missing values are masked."""
+    """The chosen columns of the neighbours, without units. A missing float is NaN, and any other
+    missing value is masked."""
     own_columns: dict[str, NDArray[Any]]
     """The same columns of the points themselves."""
 
@@ -42,8 +43,12 @@ class Neighbours(NamedTuple):
 
     def sum(self, values: Any) -> NDArray[Any]:
         """Given a number for each neighbour, returns their sum for each point. A masked value
-        contributes nothing."""
+        contributes nothing, nor does the NaN of a neighbour that has NaN in one of `columns`."""
         values = np.ma.filled(values, 0)  # type: ignore
+        for column in self.columns.values():
+            if column.dtype.kind == "f" and (is_nan := np.isnan(column)).any():
+                is_missing = is_nan.reshape(len(column), -1).any(axis=1)
+                values = np.where(is_missing & np.isnan(values), 0, values)
         return np.bincount(self.owners, values, len(self.rows)).astype(float, copy=False)
 
 
@@ -191,7 +196,7 @@ class Tree:
             distinct, places = np.unique(np.concatenate(lists), return_inverse=True)
             table = _tables.columns_of(table[distinct])
             lists = tuple(np.split(places, [len(lists[0])]))
-        return [{name: _tables.masked_rows(table, name, self._nulls, rows) for name in names}
+        return [{name: _tables.marked_rows(table, name, self._nulls, rows) for name in names}
                 for rows in lists]
 
 

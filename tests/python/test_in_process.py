@@ -237,6 +237,21 @@ def test_a_batch_does_not_sum_the_numbers_under_a_mask():
     assert_array_equal(batch.sum(2 * batch.columns["flux"]), np.array([8, 10, 2])[batch.rows])
 
 
+@pytest.mark.parametrize("mass", [[1, np.nan, 4], np.ma.masked_equal([1.0, -999, 4], -999)])
+def test_a_missing_float_of_a_batch_never_becomes_a_number(mass):
+    [batch] = ea.Tree({"position": np.eye(3), "mass": mass}).neighbours(k=2, columns="mass")
+    own, others = batch.own_columns["mass"], batch.columns["mass"]
+    for sums, expected in [
+        (batch.sum(others), [4, 5, 1]),
+        (batch.sum(others) / own, [4, np.nan, 0.25]),
+        (batch.sum(others * own[batch.owners]), [4, np.nan, 4]),
+        (np.bincount(batch.owners, np.ones(6) * others), [np.nan, 5, np.nan]),
+    ]:
+        found = np.empty(3)
+        found[batch.rows] = sums
+        assert_array_equal(found, expected)
+
+
 def test_a_tree_of_a_file_has_its_units_box_and_columns():
     QTable({"position": POINTS * u.kpc, "age": np.arange(3000)}, meta={"BOXSIZE": 1.0}).write(
         "stars.fits"

@@ -31,6 +31,23 @@ std::optional<std::string> text_keyword(fitsfile* file, const std::string& name)
   return text;
 }
 
+/// TCUNIn is the unit of a column's world coordinate. The column holds that coordinate itself,
+/// unless other keywords say how to compute it from pixels.
+std::string unit_of_column(fitsfile* file, int number) {
+  const auto keyword = [&](const char* stem) {
+    return text_keyword(file, fmt::format("{}{}", stem, number)).value_or("");
+  };
+  std::string own = tidy_unit(keyword("TUNIT")), of_world = tidy_unit(keyword("TCUNI"));
+  if (!own.empty() || of_world.empty()) return own;
+  for (const auto& [stem, neutral] : {std::pair{"TCRVL", 0.0}, {"TCRPX", 0.0}, {"TCDLT", 1.0}}) {
+    int status = 0;
+    double value = neutral;
+    fits_read_key_dbl(file, fmt::format("{}{}", stem, number).c_str(), &value, nullptr, &status);
+    if (value != neutral) return "pixel";
+  }
+  return of_world;
+}
+
 std::optional<std::array<double, 3>> box_keyword(fitsfile* file) {
   int status = 0;
   double length = 0;
@@ -265,7 +282,7 @@ class FitsReader : public TableReader {
     const int code = !digits.empty() && is_scaled ? TDOUBLE : reading_code(stored, scale, zero);
     column.type = type_for(code, width);
     if (!is_ascii) column.shape = shape_of(number, code == TSTRING ? repeat / width : repeat);
-    column.unit = tidy_unit(text_keyword(file_.get(), fmt::format("TUNIT{}", number)).value_or(""));
+    column.unit = unit_of_column(file_.get(), number);
     std::string null = text_keyword(file_.get(), fmt::format("TNULL{}", number)).value_or("");
     std::erase(null, ' ');
     if ((column.type[1] == 'i' || column.type[1] == 'u') &&

@@ -1,9 +1,10 @@
 #include "dataflow/formats/format.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
-#include <cstring>
+#include <tuple>
 
 #include "dataflow/formats/csv.h"
 #include "dataflow/formats/fits.h"
@@ -26,6 +27,39 @@ std::span<const Format> formats() {
   return kFormats;
 }
 
+/// An extension is a dot, a letter, and then letters and digits. A tilde counts as a letter.
+std::string_view without_extensions(std::string_view name) {
+  const auto may_be_in_one = [](char c) { return absl::ascii_isalnum(c) || c == '~'; };
+  for (std::size_t dot = name.rfind('.'); dot != 0 && dot != name.npos; dot = name.rfind('.')) {
+    const std::string_view rest = name.substr(dot + 1);
+    if (rest.empty() || absl::ascii_isdigit(rest[0]) || !std::ranges::all_of(rest, may_be_in_one))
+      break;
+    name = name.substr(0, dot);
+  }
+  return name;
+}
+
+/// A name is texts and numbers in turn. In a text, a tilde comes first, then the text's end, then
+/// letters, and then all else. A number is its count of digits and those, without leading zeros.
+using VersionKey = std::vector<int>;
+VersionKey version_key(std::string_view name) {
+  constexpr int kEnd = 0, kAfterLetters = 256;
+  VersionKey key;
+  for (auto at = name.begin(); at != name.end();) {
+    for (; at != name.end() && !absl::ascii_isdigit(*at); ++at) {
+      const auto c = static_cast<unsigned char>(*at);
+      key.push_back(c == '~' ? kEnd - 1 : absl::ascii_isalpha(c) ? c : kAfterLetters + c);
+    }
+    while (at != name.end() && *at == '0') ++at;
+    const auto end = std::find_if_not(at, name.end(), absl::ascii_isdigit);
+    key.insert(key.end(), {kEnd, static_cast<int>(end - at)});
+    key.insert(key.end(), at, end);
+    at = end;
+  }
+  key.push_back(kEnd);
+  return key;
+}
+
 }  // namespace
 
 std::vector<Placement> places_in_rows(std::uint64_t offset, const Columns& columns) {
@@ -38,9 +72,14 @@ std::vector<Placement> places_in_rows(std::uint64_t offset, const Columns& colum
 }
 
 void sort_by_numbers(std::vector<std::string>& paths) {
-  std::ranges::sort(paths, [](const std::string& a, const std::string& b) {
-    return strverscmp(a.c_str(), b.c_str()) < 0;
-  });
+  std::vector<std::tuple<bool, VersionKey, VersionKey, std::string>> keyed;
+  keyed.reserve(paths.size());
+  for (const std::string& path : paths) {
+    keyed.emplace_back(!path.starts_with('.'), version_key(without_extensions(path)),
+                       version_key(path), path);
+  }
+  std::ranges::sort(keyed);
+  std::ranges::transform(keyed, paths.begin(), [](const auto& key) { return std::get<3>(key); });
 }
 
 void check_has_no_part(const Location& location) {

@@ -1,5 +1,6 @@
 #include "dataflow/formats/hdf5_dataset.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -14,10 +15,50 @@ namespace {
 /// Chunks smaller than kLeastWindowBytes are left to the library's cache.
 constexpr std::uint64_t kLeastWindowBytes = 64 << 10;
 
-void read_unit_and_null(hid_t dataset, Column& column) {
+/// The dataset's unit, or its list of units.
+std::vector<std::string> listed_units(hid_t dataset) {
   for (const char* name : {"unit", "units", "Unit", "Units", "UNIT", "UNITS"}) {
-    if (column.unit.empty()) column.unit = tidy_unit(text_attribute(dataset, ".", name));
+    std::vector<std::string> units = texts_attribute(dataset, ".", name);
+    for (std::string& unit : units) unit = tidy_unit(unit);
+    if (!std::ranges::all_of(units, &std::string::empty)) return units;
+    const std::vector<double> numbers = numbers_attribute(dataset, ".", name);
+    if (std::ranges::count(numbers, 1) < std::ssize(numbers)) return {Column::kUnclearUnit};
   }
+  return {};
+}
+
+/// Records have one unit for each member, or one for members that can only be a point and its ids.
+void read_units_of_members(hid_t dataset, hid_t compound, Columns& columns) {
+  std::vector<std::string> units = listed_units(dataset);
+  if (units.empty()) return;
+  const auto members = static_cast<std::size_t>(H5Tget_nmembers(compound));
+  if (const std::vector<std::string> parts = absl::StrSplit(units[0], ',');
+      units.size() == 1 && parts.size() == members)
+    units = parts;
+  if (units.size() == members) {
+    for (unsigned index = 0; index < members; ++index) {
+      const auto column = std::ranges::find(columns, member_name(compound, index), &Column::name);
+      if (column != columns.end()) column->unit = tidy_unit(units[index]);
+    }
+    return;
+  }
+  std::uint64_t floats = 0;
+  for (const Column& column : columns)
+    floats += column.type[1] == 'f' ? column.bytes() / column.element_bytes() : 0;
+  const std::optional<double> degrees = degrees_in(units[0]);
+  const bool is_point = units.size() == 1 && (floats == 2 || (floats == 3 && !degrees));
+  if (!is_point && units.size() == 1 && degrees == 1) return;  // Angles are in degrees anyway.
+  for (Column& column : columns) {
+    if (column.type[1] == 'f' || (!is_point && column.type[1] != 'S'))
+      column.unit = is_point ? units[0] : Column::kUnclearUnit;
+  }
+}
+
+void read_unit_and_null(hid_t dataset, Column& column) {
+  const std::vector<std::string> units = listed_units(dataset);
+  const auto is_first = [&](const auto& unit) { return conversion_factor(unit, units[0]) == 1; };
+  if (!units.empty())
+    column.unit = std::ranges::all_of(units, is_first) ? units[0] : Column::kUnclearUnit;
   const std::string text = text_attribute(dataset, ".", kNullAttribute);
   std::int64_t null = 0;
   if (std::from_chars(text.data(), text.data() + text.size(), null).ec == std::errc())
@@ -120,6 +161,7 @@ void Dataset::describe_members(hid_t compound) {
     }
   }
   if (columns_.empty()) return;
+  read_units_of_members(storage_.dataset(), compound, columns_);
   memory_type_.emplace(H5Tcreate(H5T_COMPOUND, row_bytes(columns_)), origin_);
   for (std::size_t index = 0, offset = 0; index < types.size();
        offset += columns_[index++].bytes()) {

@@ -59,6 +59,24 @@ std::optional<Column> scalar(char kind, std::size_t bytes) {
   return Column{"", fmt::format("{}{}{}", bytes == 1 ? '|' : '<', kind, bytes)};
 }
 
+/// The narrowest of IEEE's floats that holds all values of the type. Its size alone does not tell:
+/// a bfloat16 has the range of a float32.
+std::optional<Column> float_column(hid_t type) {
+  struct Ieee {
+    std::size_t bytes, exponent_bits, mantissa_bits, bias;
+  };
+  std::size_t exponent_bits = 0, mantissa_bits = 0;
+  H5Tget_fields(type, nullptr, nullptr, &exponent_bits, nullptr, &mantissa_bits);
+  const std::size_t bias = H5Tget_ebias(type);
+  for (const Ieee& ieee : {Ieee{2, 5, 10, 15}, Ieee{4, 8, 23, 127}, Ieee{8, 11, 52, 1023}}) {
+    if (H5Tget_size(type) <= ieee.bytes && mantissa_bits <= ieee.mantissa_bits &&
+        exponent_bits <= ieee.exponent_bits && bias <= ieee.bias &&
+        (1U << exponent_bits) + ieee.bias <= (1U << ieee.exponent_bits) + bias)
+      return scalar('f', ieee.bytes);
+  }
+  return std::nullopt;
+}
+
 std::optional<Column> array_column(hid_t type) {
   std::optional<Column> column = column_for(*Handle(H5Tget_super(type)));
   if (!column || !column->shape.empty()) return std::nullopt;
@@ -225,7 +243,7 @@ std::optional<Column> column_for(hid_t type) {
     case H5T_INTEGER:
       return scalar(H5Tget_sign(type) == H5T_SGN_NONE ? 'u' : 'i', bytes);
     case H5T_FLOAT:
-      return scalar('f', bytes);
+      return float_column(type);
     case H5T_ENUM:
       if (bytes == 1 && has_members(type, "FALSE", "TRUE")) return Column{"", "|b1"};
       return column_for(*Handle(H5Tget_super(type)));

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <glob.h>
 
+#include <cstring>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -37,6 +38,7 @@ class InputStamp {
 
  private:
   std::vector<std::string> leave_out_new_files(const Results& saved);
+  bool take_saved_order(const Results& saved);
   bool are_copies_equal(Job& job, bool speaks_for_its_copy) const;
   std::string describe() const;
   [[noreturn]] void throw_changed() const;
@@ -173,7 +175,7 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
   const std::vector<std::uint64_t> stamps = saved.gathered<std::uint64_t>("stamps");
   const auto is_known = [&] { return std::ranges::count(stamps, stamp_) > 0; };
   const auto added = is_known() ? std::vector<std::string>() : leave_out_new_files(saved);
-  if (!added.empty()) {
+  if (take_saved_order(saved) || !added.empty()) {
     stamp_ = stamp_of(paths_);
     digest = digest_of(paths_);
   }
@@ -212,6 +214,22 @@ std::vector<std::string> InputStamp::leave_out_new_files(const Results& saved) {
   if (old.empty()) return {};
   paths_ = std::move(old);
   return added;
+}
+
+/// A run that version 0.2 or older began has its files in the order of strverscmp, and keeps that,
+/// since the rows' numbers depend on it. Returns whether the order has changed.
+bool InputStamp::take_saved_order(const Results& saved) {
+  std::vector<std::string> old = paths_;
+  std::ranges::sort(old, [](const std::string& a, const std::string& b) {
+    return strverscmp(a.c_str(), b.c_str()) < 0;
+  });
+  if (old == paths_) return false;
+  const std::vector<std::uint32_t> names = saved.gathered<std::uint32_t>("names");
+  const std::int64_t digest = saved.integer("least_digest");
+  const bool is_old = names.empty() ? digest_of(paths_) != digest && digest_of(old) == digest
+                                    : std::ranges::equal(old, names, {}, digest_of_name);
+  if (is_old) paths_ = std::move(old);
+  return is_old;
 }
 
 /// One worker reads the whole of each copy. If that one has left, each other worker that uses its

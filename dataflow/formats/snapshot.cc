@@ -106,12 +106,14 @@ double file_count_of(hid_t file) {
   return count >= 1 ? count : is_piece ? 0 : 1;
 }
 
-/// The catalogues of AREPO and GADGET-4 count the haloes of all their files.
+/// The groups of a catalogue of AREPO or GADGET-4, and how the names of their counts begin.
+constexpr std::pair<std::string_view, const char*> kCountedGroups[] = {
+    {"Group", "Ngroups"}, {"Subhalo", "Nsubgroups"}, {"Subhalo", "Nsubhalos"}};
+
 void check_haloes(hid_t file, std::string_view part, const TableReader& table) {
-  constexpr std::pair<std::string_view, const char*> kTotals[] = {
-      {"Group", "Ngroups_Total"}, {"Subhalo", "Nsubgroups_Total"}, {"Subhalo", "Nsubhalos_Total"}};
-  for (const auto& [group, name] : kTotals) {
-    const std::vector<double> total = header_numbers(file, name);
+  for (const auto& [group, stem] : kCountedGroups) {
+    const std::string name = std::string(stem) + "_Total";
+    const std::vector<double> total = header_numbers(file, name.c_str());
     if (part.substr(0, part.find('/')) != group || total.size() != 1 ||
         total[0] == static_cast<double>(table.rows))
       continue;
@@ -458,6 +460,31 @@ ParticleKind Snapshot::kind(int type) const {
   return kind;
 }
 
+std::map<std::string, std::string> Snapshot::signs_of_run() const {
+  std::map<std::string, std::string> signs;
+  const auto add = [&](const std::string& group, const std::string& name) {
+    std::string value = text_attribute(file_, group, name.c_str());
+    if (value.empty())
+      value = fmt::format("{}", fmt::join(numbers_attribute(file_, group, name.c_str()), ", "));
+    if (!value.empty()) signs[fmt::format("{}/{}", group, name)] = value;
+  };
+  for (const char* group : {"Parameters", "Config", "RuntimePars"}) {
+    const hid_t opened = H5Oopen(file_, group, H5P_DEFAULT);
+    if (opened < 0) continue;
+    for (const std::string& name : attribute_names(*Handle(opened))) add(group, name);
+  }
+  for (const char* name : {"RunName", "RunLabel", "Git_commit"}) add("Header", name);
+  // A writer may leave these at 0 in a piece that has no such rows.
+  for (const char* name : {"NumPart_Total", "MassTable", "NumFilesPerSnapshot", "NumFiles",
+                           "Ngroups_Total", "Nsubgroups_Total", "Nsubhalos_Total", "Nids_Total"}) {
+    const std::vector<double> values = header_numbers(file_, name);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      if (values[i] != 0) signs[fmt::format("Header/{}[{}]", name, i)] = fmt::to_string(values[i]);
+    }
+  }
+  return signs;
+}
+
 bool Snapshot::is_elsewhere(std::string_view part) const {
   if (part.empty()) return false;
   if (const std::size_t type = type_of(part); type != SIZE_MAX) {
@@ -465,8 +492,14 @@ bool Snapshot::is_elsewhere(std::string_view part) const {
     return !counts.empty() && value_at(counts, type) == 0 &&
            !has_rows(file_, group_of(int(type)) + "/" + kCoordinates);
   }
-  // A file of a catalogue that has no haloes has an empty group for them.
+  // For a file without haloes, AREPO writes an empty group, and GADGET-4 none.
   const std::string group(part.substr(0, part.find('/')));
+  if (H5Lexists(file_, group.c_str(), H5P_DEFAULT) == 0) {
+    return std::ranges::any_of(kCountedGroups, [&](const auto& counted) {
+      const std::string name = std::string(counted.second) + "_ThisFile";
+      return counted.first == group && header_numbers(file_, name.c_str()) == std::vector{0.0};
+    });
+  }
   H5G_info_t contents{};
   return H5Gget_info_by_name(file_, group.c_str(), &contents, H5P_DEFAULT) >= 0 &&
          contents.nlinks == 0;

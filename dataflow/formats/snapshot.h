@@ -50,6 +50,9 @@ class Snapshot {
   bool is_counted() const { return file_count_ > 1 || !total_.empty(); }
   /// Whether the file is one of several that make up a snapshot.
   bool is_piece() const { return file_count_ != 1; }
+  /// The attributes in which the pieces of one snapshot or catalogue can't differ, as texts by
+  /// GROUP/NAME. Any piece may lack some. The file must still be open.
+  std::map<std::string, std::string> signs_of_run() const;
   /// Whether the file itself names its units.
   bool has_units() const { return has_units_; }
   /// Leaves `first_row` and `rows` at 0. The file must still be open.

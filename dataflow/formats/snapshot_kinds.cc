@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cstring>
-#include <limits>
 
 #include "dataflow/formats/snapshot.h"
 #include "dataflow/tables/combine.h"
@@ -57,21 +56,6 @@ std::string common_type(const std::string& a, const std::string& b) {
   return a[1] == 'f' || b[1] == 'f' ? "<f8" : a[1] == 'u' && b[1] == 'u' ? "<u8" : "<i8";
 }
 
-/// Gives a missing integer of one kind the joined column's mark. Returns false if a true value is
-/// the same as that mark.
-bool join_null(const Column& own, const std::byte* from, const Column& joined, std::byte* to) {
-  std::int64_t value = 0;
-  widener_to<std::int64_t>(own.type)(from, reinterpret_cast<std::byte*>(&value));
-  if (value != own.null) return value != joined.null;
-  const double nan = std::numeric_limits<double>::quiet_NaN();
-  if (joined.null) {
-    std::memcpy(to, &*joined.null, joined.element_bytes());
-  } else {
-    std::memcpy(to, &nan, sizeof nan);
-  }
-  return true;
-}
-
 bool has_masses(hid_t file, const std::string& group) {
   const hid_t opened = H5Gopen2(file, group.c_str(), H5P_DEFAULT);
   return opened >= 0 && std::ranges::count(names_in(*Handle(opened)), kMasses, usual_name) > 0;
@@ -87,6 +71,7 @@ class Stack : public TableReader {
     snapshot_file = kind_tables[0]->snapshot_file;
     for (std::size_t i = 0; i < kind_tables.size(); ++i) {
       const TableReader& table = *kind_tables[i];
+      if (i > 0) merge_header_of(table);
       header.kinds[i].first_row = ranges_.rows();
       header.kinds[i].rows = table.rows;
       ranges_.add(table.rows);
@@ -118,6 +103,17 @@ class Stack : public TableReader {
   }
 
  private:
+  /// Two kinds may come from different files, whose headers have not met before.
+  void merge_header_of(const TableReader& kind) {
+    TableHeader theirs = kind.header;
+    theirs.kinds = header.kinds;
+    for (const ParticleKind& taken : header.kinds)
+      std::erase(theirs.other_particles, group_of(taken.type));
+    add_new_names(theirs.other_particles, header.other_particles);
+    theirs.other_particles = header.other_particles;
+    merge_header(kind.origin, std::move(theirs), *this);
+  }
+
   void choose_columns() {
     header.left_out.clear();
     for (const Column& column : kind_tables[0]->columns) add_if_shared(column);
@@ -199,9 +195,19 @@ class Stack : public TableReader {
 }  // namespace
 
 KindsOfFiles::KindsOfFiles(const std::vector<std::string>& paths) {
+  std::map<std::string, std::pair<std::string, std::string>> first_value_and_path;
   for (const std::string& path : paths) {
     const Handle file = open_for_reading(path);
     const Snapshot snapshot(*file);
+    if (paths.size() > 1 && snapshot.is_piece()) {
+      for (const auto& [name, value] : snapshot.signs_of_run()) {
+        const auto& first = first_value_and_path.try_emplace(name, value, path).first->second;
+        if (value == first.first) continue;
+        throw UsageError(fmt::format(
+            "{}: its {} is {}, but that of {} is {}. Is one of them a piece of another run?", path,
+            name, value, first.second, first.first));
+      }
+    }
     std::vector<std::string> described = snapshot.groups();
     add_new_names(described, groups);
     add_new_names(snapshot.collisionless_groups(), collisionless_groups);

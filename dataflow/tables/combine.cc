@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <limits>
 
 #include "dataflow/tables/dtype.h"
+#include "dataflow/tables/numbers.h"
 #include "dataflow/tables/recent.h"
 #include "dataflow/tables/units.h"
 
@@ -45,6 +47,45 @@ void read_padded(const TableReader& file, const Columns& columns, const TableRea
   }
 }
 
+void merge_unit(const Column& part, Column& whole) {
+  if (conversion_factor(part.unit, whole.unit) != 1) whole.unit = Column::kMixedUnits;
+  whole.needs_unit |= part.needs_unit;
+}
+
+/// The null of one file, such as astropy's 999999, may well be a true value in another. The least
+/// number of a signed type hardly is.
+void merge_null(const Column& part, Column& whole) {
+  if (part.null == whole.null) return;
+  if (whole.type[1] == 'i' && whole.element_bytes() <= sizeof(std::int64_t)) {
+    whole.null = INT64_MIN >> (64 - 8 * whole.element_bytes());
+  } else if (!whole.null) {
+    whole.null = part.null;
+  }
+}
+
+/// Gives `rows`, which `read_padded` has read from `file`, the nulls of `columns`.
+void join_nulls(const TableReader& file, const Columns& columns, const TableReader::Wanted& wanted,
+                std::uint64_t first_row, std::span<std::byte> rows) {
+  const std::uint64_t bytes = row_bytes(columns);
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const Column &own = file.columns[index], &joined = columns[index];
+    const bool is_integer = own.type[1] == 'i' || own.type[1] == 'u';
+    if (!wanted[index] || own.null == joined.null || !is_integer) continue;
+    const std::uint64_t begin = offset_of(columns, index), end = begin + own.bytes(),
+                        step = own.element_bytes();
+    for (std::uint64_t row = 0; row * bytes < rows.size(); ++row) {
+      for (std::uint64_t at = begin; at < end; at += step) {
+        std::byte* const value = &rows[row * bytes + at];
+        if (join_null(own, value, joined, value)) continue;
+        throw UsageError(fmt::format(
+            "{}: row {} has {} in '{}', which stands for a missing value in the joined files. Give "
+            "them all the same null value",
+            file.origin, first_row + row, joined.null.value_or(0), own.name));
+      }
+    }
+  }
+}
+
 class Concatenation : public TableReader {
  public:
   Concatenation(std::vector<std::string> paths, OpenOne open, std::size_t open_files)
@@ -71,6 +112,7 @@ class Concatenation : public TableReader {
                  [&](std::size_t range, std::uint64_t first, std::span<std::byte> part) {
                    const auto file = opened_.get(range, [&] { return reopen(range); });
                    read_padded(*file, columns, wanted, first, part);
+                   join_nulls(*file, columns, wanted, first, part);
                  });
   }
 
@@ -88,8 +130,10 @@ class Concatenation : public TableReader {
     for (std::size_t index = 0; index < columns.size(); ++index) {
       if (!is_no_wider(file.columns[index], columns[index]))
         columns[index].type = file.columns[index].type;
+      merge_unit(file.columns[index], columns[index]);
+      merge_null(file.columns[index], columns[index]);
     }
-    merge_annotations(file, *this);
+    merge_header(file.origin, file.header, *this);
   }
 
   std::shared_ptr<const TableReader> reopen(std::size_t range) const {
@@ -195,29 +239,45 @@ void merge_runs(const std::optional<RunRecord>& part, TableHeader& whole) {
 
 }  // namespace
 
-void merge_annotations(const TableReader& file, TableReader& whole) {
-  add_new_names(file.header.left_out, whole.header.left_out);
-  whole.header.has_unread_names |= file.header.has_unread_names;
-  merge_runs(file.header.run, whole.header);
-  TableHeader header = file.header;
+void merge_header(const std::string& origin, TableHeader header, TableReader& whole) {
+  add_new_names(header.left_out, whole.header.left_out);
+  whole.header.has_unread_names |= header.has_unread_names;
+  merge_runs(header.run, whole.header);
   header.run = whole.header.run;
   if (header.lost_softening.empty()) header.lost_softening = whole.header.lost_softening;
   header.left_out = whole.header.left_out;
   header.has_unread_names = whole.header.has_unread_names;
   if (header != whole.header) {
     throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",
-                                 file.origin, whole.origin));
+                                 origin, whole.origin));
   }
+}
+
+bool join_null(const Column& own, const std::byte* from, const Column& joined, std::byte* to) {
+  const auto load = for_number_type(own.type, []<class Type>(Type) {
+    // NOLINTNEXTLINE(bugprone-signed-char-misuse): an int8 is a number here.
+    return +[](const std::byte* at) { return static_cast<std::int64_t>(Type::load(at)); };
+  });
+  if (load == nullptr) return false;
+  if (const std::int64_t value = load(from); value != own.null) return value != joined.null;
+  const double nan = std::numeric_limits<double>::quiet_NaN();
+  if (joined.null) {
+    std::memcpy(to, &*joined.null, joined.element_bytes());
+  } else {
+    std::memcpy(to, &nan, sizeof nan);
+  }
+  if (joined.type[0] == '>') std::reverse(to, to + joined.element_bytes());
+  return true;
+}
+
+void merge_annotations(const TableReader& file, TableReader& whole) {
+  merge_header(file.origin, file.header, whole);
   for (std::size_t index = 0; index < whole.columns.size(); ++index) {
     const Column& part = file.columns[index];
-    Column& column = whole.columns[index];
-    if (conversion_factor(part.unit, column.unit) != 1) column.unit = Column::kMixedUnits;
-    if (part.null && column.null && part.null != column.null) {
-      throw UsageError(fmt::format("{}: a missing '{}' is {} there, but {} in {}", file.origin,
-                                   part.name, *part.null, *column.null, whole.origin));
-    }
-    if (part.null) column.null = part.null;
-    column.needs_unit |= part.needs_unit;
+    merge_unit(part, whole.columns[index]);
+    if (part.null == whole.columns[index].null) continue;
+    throw UsageError(fmt::format("{}: it marks a missing '{}' otherwise than {} does", file.origin,
+                                 part.name, whole.origin));
   }
 }
 

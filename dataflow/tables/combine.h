@@ -23,9 +23,15 @@ class RowRanges {
   std::vector<std::uint64_t> starts_{0};
 };
 
+/// Adds what the header of one more part says. Throws UsageError if the two contradict each other.
+void merge_header(const std::string& origin, TableHeader header, TableReader& whole);
+/// For an integer of a part that was copied to a `joined` column with another null: gives a missing
+/// one that null, or NaN in a float64. Returns false if a true value is the same as that null.
+bool join_null(const Column& own, const std::byte* from, const Column& joined, std::byte* to);
+
 /// Adds the units and null values of one more file to `whole`, which is a table of several files
-/// with the same columns. Throws UsageError if their headers or their null values contradict each
-/// other.
+/// with the same columns. Throws UsageError if their headers contradict each other, or if their
+/// null values differ.
 void merge_annotations(const TableReader& file, TableReader& whole);
 
 /// May return null for a file that adds no rows.

@@ -85,6 +85,20 @@ std::string spellable(std::string name, std::set<std::string>& taken) {
   return unique;
 }
 
+/// Renames any column that only its new spelling would make the mask of another.
+void rename_false_masks(const Columns& columns, std::vector<std::string>& names) {
+  if (std::ranges::equal(columns, names, {}, &Column::name)) return;
+  Columns spelled = columns;
+  for (std::size_t i = 0; i < names.size(); ++i) spelled[i].name = names[i];
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    const std::optional<std::size_t> mask = mask_of(spelled, spelled[i]);
+    if (!mask || mask == mask_of(columns, columns[i])) continue;
+    std::set<std::string> taken(names.begin(), names.end());
+    std::ranges::replace(names[*mask], '.', '_');
+    spelled[*mask].name = names[*mask] = spellable(names[*mask], taken);
+  }
+}
+
 }  // namespace
 
 bool is_plain(const Columns& columns) { return columns.size() == 1 && columns[0].name.empty(); }
@@ -117,8 +131,11 @@ Columns columns_of(const Literal& descr) {
     if (parts.size() < 2 || parts[1].kind != Literal::Kind::string) {
       throw UsageError("nested records are not supported");
     }
+    // A field with a title has the pair of its title and its name.
+    const Literal& name = parts[0].items.size() == 2 ? parts[0].items[1] : parts[0];
+    if (name.kind != Literal::Kind::string) throw UsageError("the name of a field is no string");
     columns.push_back(
-        checked({parts[0].text, parts[1].text,
+        checked({name.text, parts[1].text,
                  parts.size() > 2 ? parts[2].as_shape() : std::vector<std::uint64_t>()}));
   }
   return columns;
@@ -141,6 +158,7 @@ std::vector<std::string> spelled_names(const Columns& columns) {
     const auto mask = of_masks.find(columns[i].name);
     names[i] = spellable(mask == of_masks.end() ? names[i] : mask->second, taken);
   }
+  rename_false_masks(columns, names);
   return names;
 }
 

@@ -122,8 +122,19 @@ std::optional<std::size_t> mask_of(const Columns& columns, const Column& column)
   return std::nullopt;
 }
 
+bool was_left_out(const TableReader& table, const std::string& name) {
+  return std::ranges::any_of(table.header.left_out, [&](const std::string& path) {
+    return absl::EndsWithIgnoreCase("/" + path, "/" + name);
+  });
+}
+
 std::size_t column_named(const TableReader& table, const std::string& name) {
   if (const auto index = find_column(table.columns, name)) return *index;
+  if (was_left_out(table, name)) {
+    throw UsageError(
+        fmt::format("{}: there is no column '{}', since that can't be read as numbers for all rows",
+                    table.origin, name));
+  }
   throw UsageError(fmt::format("{}: there is no column '{}' in {}", table.origin, name,
                                record_type_of(table.columns)));
 }

@@ -19,6 +19,8 @@ namespace epocharray::dataflow {
 struct Column {
   /// The `unit` of a column that several files give different units.
   static constexpr char kMixedUnits[] = "mixed";
+  /// The `unit` of a column whose file gives units in a way that is not understood.
+  static constexpr char kUnclearUnit[] = "unclear";
 
   std::string name;                  ///< Empty in a plain array, and for padding.
   std::string type;                  ///< Of one element, as NumPy spells it: "<f8".
@@ -215,6 +217,8 @@ std::optional<std::size_t> find_column(const Columns& columns, const std::string
 /// astropy stores the mask of the column NAME as NAME.mask. In text, a vector's parts are NAME_0
 /// and NAME.mask_0.
 std::optional<std::size_t> mask_of(const Columns& columns, const Column& column);
+/// Whether the rows' file had something of that name, in any case, which is not among the columns.
+bool was_left_out(const TableReader& table, const std::string& name);
 /// Throws UsageError if there is none.
 std::size_t column_named(const TableReader& table, const std::string& name);
 /// Where the column starts in a row, in bytes.

@@ -1,8 +1,6 @@
 // Setting a PointDecoder up. point_reading.cc has the rest of it.
 #include "trees/files/point_decoder.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -10,6 +8,7 @@
 #include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/numbers.h"
 #include "dataflow/tables/units.h"
+#include "trees/files/column_names.h"
 
 namespace epocharray::trees {
 namespace {
@@ -34,21 +33,6 @@ auto* mask_reader_for(const Column& mask) {
 double null_of(const Column& column) {
   if (!column.null) return NAN;
   return column.type[1] == 'u' ? double(std::uint64_t(*column.null)) : double(*column.null);
-}
-
-/// The angle that ends a name such as "ra_rad" or "RA [h]", or else degrees.
-std::string angle_in_name(std::string name) {
-  if (name.ends_with(']') || name.ends_with(')')) name.pop_back();
-  const std::size_t separator = name.find_last_of("_ [(");
-  const std::string last = separator == std::string::npos ? "" : name.substr(separator + 1);
-  // "ra_h" may just as well be a position in the H band.
-  const bool is_band = last.size() == 1 && name[separator] == '_';
-  return degrees_in(last) && !is_band ? last : "deg";
-}
-
-bool is_named_parallax(const Column& column) {
-  const std::string name = absl::AsciiStrToLower(column.name);
-  return absl::StrContains(name, "parallax") || absl::StrContains(name, "plx");
 }
 
 std::string unit_or_none(const Column& column) {
@@ -113,6 +97,12 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
       throw UsageError(fmt::format(
           "{0}: the files differ in the unit of '{1}'. If it is in fact the same, give it, as in "
           "--units {1}=deg",
+          table_->origin, column.name));
+    }
+    if (column.unit == Column::kUnclearUnit) {
+      throw UsageError(fmt::format(
+          "{0}: it has units, but no single one that is clearly that of '{1}'. Give it, as in "
+          "--units '{1}=rad' or --units '{1}=kpc'",
           table_->origin, column.name));
     }
     wanted_[index] = true;
@@ -183,10 +173,12 @@ void PointDecoder::take_distance(Field& distance) {
   }
   const std::optional<Unit> unit = parse_unit(column.unit);
   const bool is_length = unit && unit->is_length();
-  if ((is_named_parallax(column) && !is_length) || is_logarithmic(column.unit)) {
+  // Without a unit, it may as well be a redshift, a velocity or a modulus.
+  if ((is_named_parallax(column.name) && !is_length) || is_logarithmic(column.unit) ||
+      (column.unit.empty() && !is_named_distance(column.name))) {
     throw UsageError(fmt::format(
         "{0}: '{1}' {2}, and does not seem to be a distance. Say what it is with --units: "
-        "{1}=mas for a parallax, or {1}=pc for a distance",
+        "{1}=mas for a parallax, or {1}=pc for a distance. Convert a redshift first",
         table_->origin, column.name, unit_or_none(column)));
   }
   units_.length = column.unit;
@@ -362,6 +354,18 @@ std::optional<Position> PointDecoder::box() const {
   return box;
 }
 
+void PointDecoder::check_may_be_in_box(const Column& column) const {
+  const auto& of_header = table_->header.units_of_constant;
+  const std::optional<Unit> unit = parse_unit(column.unit);
+  if (unit && of_header && conversion_factor((*of_header)[kOfLength], column.unit)) return;
+  if (unit ? unit->is_length() || unit->dimension == Dimension{} : !is_named_motion(column.name))
+    return;
+  throw UsageError(fmt::format(
+      "{}: its header has a box, but '{}' does not seem to hold positions. Give --open, "
+      "or a box with --box",
+      table_->origin, column.name));
+}
+
 std::optional<Position> PointDecoder::sure_box() const {
   const TableHeader& header = table_->header;
   if (!header.box && !header.box_doubt.empty() && !is_on_sky()) {
@@ -374,7 +378,11 @@ std::optional<Position> PointDecoder::sure_box() const {
                      ": its box is no cube, and the plane may lie along any two of its sides. Give "
                      "those with --box, or give --open");
   }
-  return box();
+  const std::optional<Position> lengths = box();
+  if (lengths) {
+    for (const Field& field : position_) check_may_be_in_box(columns_[field.column]);
+  }
+  return lengths;
 }
 
 Space PointDecoder::space() const {

@@ -71,7 +71,8 @@ class PointDecoder {
   /// The header's box, in the unit of the decoded positions. Sky coordinates have none. Throws like
   /// `converted_header`.
   std::optional<Position> box() const;
-  /// Also throws if the header has a box whose lengths are not known.
+  /// Also throws if the header has a box whose lengths are not known, or the columns are no
+  /// lengths.
   std::optional<Position> sure_box() const;
   const Units& units() const { return units_; }
   /// For the user: which columns it reads, and in which units.
@@ -125,6 +126,7 @@ class PointDecoder {
 
   /// What takes the header's lengths or velocities to the unit of that field's column.
   double factor_from_header(Quantity quantity, const Field& field) const;
+  void check_may_be_in_box(const Column& column) const;
 
   void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;

@@ -1,0 +1,102 @@
+"""Files that are read as one table: none of them is described by another."""
+
+import os
+import random
+import subprocess
+
+import h5py
+import numpy as np
+import pytest
+from astropy.io import fits
+from astropy.table import Table
+
+SMALL = ("--workers", 1, "--threads", 1, "--cache", "16MiB")
+STORE = ("--dir", "store", *SMALL)
+
+
+def write_piece(path, kind, parameters=(), **header):
+    with h5py.File(path, "w") as file:
+        seed = list(path.name.encode())
+        file[f"PartType{kind}/Coordinates"] = np.random.default_rng(seed).random((5, 3))
+        counts = [5 * (each == kind) for each in range(6)]
+        usual = {"NumPart_ThisFile": counts, "NumPart_Total": counts, "BoxSize": 1.0, "Time": 0.0}
+        file.create_group("Header").attrs.update(usual | header)
+        file.create_group("Parameters").attrs.update(parameters)
+
+
+def refusal(command):
+    assert command.wait() == 2
+    return command.cause
+
+
+@pytest.mark.parametrize("other", [{"BoxSize": 100.0}, {"Time": 2.0}])
+def test_kinds_of_different_files_must_agree_in_their_headers(start, folder, other):
+    write_piece(folder / "galaxy_0.h5", 1)
+    write_piece(folder / "galaxy_1.h5", 2, **other)
+    assert "another box, time" in refusal(start("pairs", "galaxy_*.h5", "--edges", "0,1", *SMALL))
+
+
+@pytest.mark.parametrize(
+    "other, words",
+    [
+        ({"parameters": {"Seed": 2}}, "Parameters/Seed is 2"),
+        ({"parameters": {"OutputDir": "second"}}, "Parameters/OutputDir is second"),
+        ({"MassTable": [0, 3.0]}, "MassTable[1] is 3"),
+        ({"NumPart_Total": [0, 11]}, "NumPart_Total[1] is 11"),
+        ({"parameters": {}}, None),
+    ],
+)
+def test_a_piece_of_another_run_is_refused(start, folder, other, words):
+    header = {"NumFilesPerSnapshot": 2, "NumPart_Total": [0, 10], "MassTable": [0, 1.0]}
+    header["parameters"] = {"Seed": 1, "OutputDir": "first"}
+    write_piece(folder / "snap.0.h5", 1, **header)
+    write_piece(folder / "snap.1.h5", 1, **header | other)
+    command = start("pairs", "snap.0.h5", "--edges", "0,1", "--open", *SMALL)
+    assert words in refusal(command) if words else command.succeeds()
+
+
+def test_a_piece_of_a_catalogue_may_lack_a_group_only_if_it_has_no_haloes(start, folder):
+    for number, count in enumerate([0, 3, 0]):
+        with h5py.File(folder / f"fof.{number}.h5", "w") as file:
+            file.create_group("Header").attrs.update(NumFiles=3, Ngroups_ThisFile=count)
+            if count:
+                file["Group/GroupPos"] = np.eye(3)
+    words = ("pairs", "fof.0.h5:Group", "--edges", "1,2", "--json", *SMALL)
+    assert start(*words).succeeds().result()["counts"] == [3]
+    with h5py.File(folder / "fof.2.h5", "a") as file:
+        file["Header"].attrs["Ngroups_ThisFile"] = 1
+    assert "it has no 'Group'" in refusal(start(*words))
+
+
+def write_hosts(folder, dtype, *pieces):
+    for number, (values, null) in enumerate(pieces):
+        table = fits.table_to_hdu(Table({"host": np.array(values, dtype)}))
+        table.header.update({} if null is None else {"TNULL1": null})
+        table.writeto(folder / f"part{number}.fits")
+
+
+@pytest.mark.parametrize("dtype", ["i2", "i4", "i8"])
+def test_the_null_of_one_piece_is_a_true_value_in_another(start, folder, dtype):
+    write_hosts(folder, dtype, ([99, -1], 99), ([99, -1], None), ([99, -1], -1))
+    start("import", "part*.fits", "all", *STORE).succeeds()
+    start("export", "all", "all.fits", *STORE).succeeds()
+    assert Table.read(folder / "all.fits")["host"].tolist() == [None, -1, 99, -1, 99, None]
+
+
+def test_a_true_value_that_would_be_the_joined_null_is_refused(start, folder):
+    write_hosts(folder, "u1", ([63, 1], 63), ([2, 63], None))
+    assert "row 1 has 63 in 'host'" in refusal(start("import", "part*.fits", "all", *STORE))
+
+
+def test_a_wildcard_has_the_order_of_ls(start, folder):
+    choices = random.Random(1).choices
+    parts = [*"0129aB-_.~ ", "00", "10", "(1)"]
+    names = sorted({"s" + "".join(choices(parts, k=size % 5)) + ".npy" for size in range(400)})
+    for number, name in enumerate(names):
+        np.save(folder / name, [number])
+    start("import", "s*.npy", "all", *STORE).succeeds()
+    start("export", "all", "all.npy", *STORE).succeeds()
+    listed = subprocess.check_output(
+        ["ls", "-v", *names], cwd=folder, env=os.environ | {"LC_ALL": "C"}, text=True
+    )
+    assert [names[number] for number in np.load(folder / "all.npy")] == listed.splitlines()

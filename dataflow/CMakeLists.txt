@@ -1,6 +1,7 @@
 # README.md tells what each folder is for. They are listed here from the bottom up.
 find_package(HDF5 1.10.7 REQUIRED COMPONENTS C)
 find_library(CFITSIO_LIBRARY cfitsio REQUIRED)
+find_library(YAML_LIBRARY yaml-cpp REQUIRED)
 
 ea_numeric_library(passes
   SOURCES passes/arrays.cc passes/exact_sum.cc passes/layout.cc passes/offsets.cc passes/pass.cc
@@ -13,13 +14,14 @@ ea_numeric_library(shuffle
   DEPENDS ea_passes)
 
 ea_numeric_library(tables
-  SOURCES tables/annotations.cc tables/combine.cc tables/dtype.cc tables/file.cc
+  SOURCES tables/annotations.cc tables/astropy.cc tables/combine.cc tables/dtype.cc tables/file.cc
           tables/chunk_grid.cc tables/input_file.cc tables/table.cc tables/units.cc
-  DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json)
+  DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json ${YAML_LIBRARY})
 
 ea_numeric_library(formats
   SOURCES formats/csv_head.cc formats/csv_input.cc formats/csv_output.cc formats/csv_text.cc
-          formats/csv_separator.cc formats/file_checksum.cc formats/finished_file.cc
+          formats/csv_separator.cc formats/csv_top.cc
+          formats/file_checksum.cc formats/finished_file.cc
           formats/file_writer.cc formats/fits_compressed.cc formats/fits_input.cc
           formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
           formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc

@@ -14,275 +14,258 @@
 namespace epocharray::dataflow::csv {
 namespace {
 
+using Field = Top::Field;
+using Line = Top::Line;
+
 /// Room for a long preamble of comments.
 constexpr std::uint64_t kHeadBytes = 1 << 20;
-constexpr std::uint32_t kRowsToJudgeNames = 100;
 constexpr std::uint32_t kMaxListLength = 1 << 12;
-
-bool is_text(std::string_view field) { return !is_missing(field) && !is_number(field); }
-
-/// Some programs that quote no other number quote "nan" and "inf".
-bool is_finite_number(std::string_view field) {
-  return is_number(field) && field.find_first_of("nN") == std::string_view::npos;
-}
 
 /// Whether these are the numbers 0, 1, 2, ... that pandas writes above a plain array, perhaps after
 /// the empty name of its index.
-bool are_column_numbers(std::span<const std::string_view> fields) {
-  if (fields[0].empty()) fields = fields.subspan(1);
+bool are_column_numbers(std::span<const Field> fields) {
+  if (fields[0].text.empty()) fields = fields.subspan(1);
   for (std::size_t i = 0; i < fields.size(); ++i) {
-    if (fields[i] != std::to_string(i)) return false;
+    if (fields[i].text != std::to_string(i)) return false;
   }
   return !fields.empty();
 }
 
-/// The length of the comments at the start of `text`, with any blank lines above and among them.
-std::size_t length_of_comments(std::string_view text) {
-  std::size_t length = 0;
-  for (std::size_t at = 0; at < text.size();) {
-    const std::size_t end = std::min(text.find('\n', at), text.size() - 1) + 1;
-    if (is_comment(text.substr(at))) {
-      length = end;
-    } else if (text.substr(at, end - at).find_first_not_of(" \t\r\n") != std::string_view::npos) {
-      break;
-    }
-    at = end;
-  }
-  return length;
-}
-
-/// Returns no names unless this line of a comment has one word for each column.
-std::vector<std::string> names_in_line(std::string line, const Head& head) {
-  const std::size_t count = head.columns.size();
-  if (count < 2) return {};
-  line.erase(0, line.find_first_not_of('#'));
-  std::ranges::replace(line, '\r', ' ');
-  std::ranges::replace(line, '\t', ',');
-  if (head.dialect.separator == ';') std::ranges::replace(line, ';', ',');
-  const char separator = line.find(',') != std::string::npos ? ',' : ' ';
-  std::vector<std::string> names = absl::StrSplit(line, separator, absl::SkipWhitespace());
-  for (std::string& name : names) {
-    absl::StripAsciiWhitespace(&name);
-    const bool has_unit = name.ends_with(']') || name.ends_with(')');
-    if (!is_text(name) || (name.find(' ') != std::string::npos && !has_unit)) return {};
-  }
-  const bool are_distinct = std::set(names.begin(), names.end()).size() == names.size();
-  return names.size() == count && are_distinct ? names : std::vector<std::string>();
-}
-
-/// Whether the two give one name to different columns.
-bool contradict(const std::vector<std::string>& names, const std::vector<std::string>& others) {
-  for (std::size_t i = 0; i < std::min(names.size(), others.size()); ++i) {
-    const auto is_same = [&](const std::string& name) {
-      return absl::EqualsIgnoreCase(name, others[i]);
-    };
-    if (!is_same(names[i]) && std::ranges::any_of(names, is_same)) return true;
-  }
-  return false;
-}
-
-/// The names in the last line of a block of comments, as numpy.savetxt writes its header. Other
-/// programs put the names first, and remarks below. So there are none if another line contradicts.
-std::vector<std::string> names_in_comment(const Head& head) {
-  const std::vector<std::string> lines = absl::StrSplit(head.comments, '\n');
-  std::vector<std::string> names;
-  for (std::size_t end = lines.size(); end > 0 && names.empty(); --end) {
-    if (end == lines.size() || !is_comment(lines[end])) names = names_in_line(lines[end - 1], head);
-  }
-  for (const std::string& line : lines) {
-    if (contradict(names, names_in_line(line, head))) return {};
-  }
-  return names;
-}
-
-/// Whether a line that is not ours has letters, and so may say what the columns are.
-bool has_remarks(const std::string& comments) {
+/// How many lines that are not ours have letters, and so may say what the columns are.
+std::int64_t count_remarks(const std::string& comments) {
   const std::vector<std::string> lines = absl::StrSplit(comments, '\n');
   const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); };
-  return std::ranges::any_of(lines, [&](const std::string& line) {
-    return !line.starts_with("# epocharray") && std::ranges::any_of(line, is_letter);
+  return std::ranges::count_if(lines, [&](const std::string& line) {
+    return !line.starts_with(kAnnotationComment) && !line.starts_with(kTextColumns) &&
+           std::ranges::any_of(line, is_letter);
   });
 }
 
-char separator_of_ecsv(const std::string& comments) {
-  const std::size_t at = comments.find("\n# delimiter:");
-  return at < comments.size() && comments.find(',', at) < comments.find('\n', at + 1) ? ',' : ' ';
+std::optional<AstropyDescription> description_of_ecsv(const std::string& path,
+                                                      const std::string& comments) {
+  const std::vector<std::string> lines = absl::StrSplit(comments, '\n', absl::SkipWhitespace());
+  std::string yaml;
+  for (std::string_view line : lines) {
+    line.remove_prefix(line.find('#') + 1);
+    if (line.starts_with(' ')) line.remove_prefix(1);
+    if (!yaml.empty() || line.starts_with("%ECSV")) yaml.append(line) += '\n';
+  }
+  return yaml.empty() ? std::nullopt : std::optional(AstropyDescription(yaml, path));
 }
 
-Columns named_by(const Lines& lines, bool is_named, const std::string& path) {
+/// Takes the first line off `text`.
+void skip_line(std::string_view& text, Body& body) {
+  const std::size_t length = std::min(text.find('\n'), text.size() - 1) + 1;
+  text.remove_prefix(length);
+  body.bytes.begin += length;
+  ++body.lines_before;
+}
+
+/// The line "sep=;" tells a spreadsheet the separator.
+std::optional<char> separator_in_hint(std::string_view text) {
+  std::string line(text.substr(0, text.find('\n')));
+  std::erase_if(line, [](char c) { return c == '"' || c == '\r'; });
+  const bool is_hint = line.size() == 5 && absl::StartsWithIgnoreCase(line, "sep=");
+  return is_hint ? std::optional(line.back()) : std::nullopt;
+}
+
+/// A spreadsheet saves the empty rows above a table as separators alone.
+void skip_empty_rows_above_names(std::string_view& text, const Dialect& dialect, Body& body) {
+  const std::string empty{dialect.separator, ' ', '\r', '\n'};
+  const std::size_t end = text.rfind('\n', text.find_first_not_of(empty)) + 1;
+  if (end == 0 || !Top(text.substr(end), dialect).starts_with_names()) return;
+  for (const std::size_t rest = text.size() - end; text.size() > rest;) skip_line(text, body);
+}
+
+Columns named_by(const Line& line, bool is_named, const std::string& place) {
   Columns columns;
   std::set<std::string> seen;
-  for (const std::string_view field : lines.fields()) {
+  for (const Field& field : line.fields) {
     columns.push_back(
-        {is_named && !field.empty() ? std::string(field) : fmt::format("col{}", seen.size() + 1)});
-    if (!seen.insert(columns.back().name).second) {
-      throw UsageError(fmt::format("{}: line {} has the name '{}' twice", path, lines.count(),
-                                   columns.back().name));
-    }
+        {is_named && !field.text.empty() ? field.text : fmt::format("col{}", seen.size() + 1)});
+    if (!seen.insert(columns.back().name).second)
+      throw UsageError(fmt::format("{} has the name '{}' twice", place, columns.back().name));
   }
   return columns;
 }
 
-/// VizieR puts a line of units and a line of dashes below the names. Moves `lines` past those.
-/// `text` is what `lines` has yet to read.
-void take_viziers_units(std::string_view text, Lines& lines, Head& head) {
-  const std::vector<std::string> next = absl::StrSplit(std::string(text), absl::MaxSplits('\n', 2));
-  const auto is_rule = [](const std::string& line) {
-    return line.starts_with('-') && line.find("--") != std::string::npos &&
-           line.find_first_not_of("-\t\r") == std::string::npos;
+/// VizieR and astropy put a rule of dashes below the names, or below a line of units. Returns how
+/// many of the lines belong to the head. "--" is no rule, but a missing value.
+std::size_t take_units_and_rule(std::span<const Line> lines, Columns& columns) {
+  const auto is_rule = [&](std::size_t index) {
+    const auto is_dashes = [](const Field& field) {
+      return !field.text.empty() && field.text.find_first_not_of('-') == std::string::npos;
+    };
+    const auto is_long = [](const Field& field) {
+      return field.text.size() > 2 && !field.is_quoted;
+    };
+    return index < lines.size() && std::ranges::all_of(lines[index].fields, is_dashes) &&
+           std::ranges::any_of(lines[index].fields, is_long);
   };
-  if (head.dialect.separator != '\t' || next.size() < 2 || !is_rule(next[1])) return;
-  const std::vector<std::string> units = absl::StrSplit(next[0], '\t');
-  for (std::size_t i = 0; i < std::min(units.size(), head.columns.size()); ++i)
-    head.columns[i].unit = tidy_unit(units[i]);
-  for (const std::uint32_t rule = lines.count() + 2; lines.count() < rule;) lines.next();
+  if (is_rule(1)) return 2;
+  if (!is_rule(2) || lines[1].fields.size() != columns.size() ||
+      std::ranges::any_of(lines[1].fields, &Field::is_number))
+    return 1;
+  for (std::size_t i = 0; i < columns.size(); ++i)
+    columns[i].unit = tidy_unit(lines[1].fields[i].text);
+  return 3;
+}
+
+/// Finds the columns that kTextColumns or quotes mark: see `is_word`.
+void take_marks_of_text(const Top& top, bool is_named, Head& head) {
+  if (const std::size_t at = top.comments.find(kTextColumns); at != std::string::npos) {
+    std::string names = top.comments.substr(at + kTextColumns.size());
+    const Dialect commas;
+    Lines lines(names, commas);
+    lines.next();
+    for (std::size_t i = 0; i < head.columns.size(); ++i) {
+      if (std::ranges::count(lines.fields(), head.columns[i].name) > 0)
+        head.declared[i] = Declared::text;
+    }
+  }
+  const std::vector<Field>& names = top.lines[0].fields;
+  const auto is_bare = [](const Field& name) { return is_word(name.text) && !name.is_quoted; };
+  if (!is_named || std::ranges::none_of(names, is_bare) || top.lines.size() < 2 ||
+      top.lines[1].fields.size() != names.size())
+    return;
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    if (is_word(names[i].text) && names[i].is_quoted && top.lines[1].fields[i].is_quoted)
+      head.declared[i] = Declared::text;
+  }
+}
+
+/// Whether `rows` begin with lines that have no number, and that alone make text of several columns
+/// of numbers. Those are names below a title, or units.
+bool begin_with_more_head(std::span<const Line> rows, const std::vector<Declared>& declared) {
+  const auto is_ragged = [&](const Line& line) { return line.fields.size() != declared.size(); };
+  rows = {rows.begin(), std::ranges::find_if(rows, is_ragged)};
+  const auto first = std::ranges::find_if(
+      rows, [](const Line& line) { return std::ranges::any_of(line.fields, &Field::is_number); });
+  int spoiled = 0;
+  for (std::size_t i = 0; first != rows.end() && i < declared.size(); ++i) {
+    const auto has_text = [&](const Line& line) { return line.fields[i].is_text(); };
+    if (declared[i] == Declared::nothing && first->fields[i].is_number &&
+        std::any_of(rows.begin(), first, has_text) && std::none_of(first, rows.end(), has_text))
+      ++spoiled;
+  }
+  return spoiled > 1;
+}
+
+Declared declared_by(std::string_view type) {
+  if (type.starts_with("str")) return Declared::text;
+  if (type.starts_with("float")) return Declared::real;
+  if (type.starts_with("int") || type.starts_with("uint")) return Declared::integer;
+  return type.starts_with("bool") ? Declared::truth : Declared::nothing;
 }
 
 /// A column with the subtype "float64[3]" becomes three, named as `export` names a vector's parts.
-void expand_lists(Head& head) {
-  Columns expanded;
-  const std::vector<std::string> subtypes =
-      astropy_property(head.comments, head.columns, "subtype");
-  for (std::size_t i = 0; i < subtypes.size(); ++i) {
-    const std::string_view shape = std::string_view(subtypes[i]).substr(subtypes[i].find('[') + 1);
+void take_columns_of_ecsv(const std::vector<AstropyDescription::Item>& items,
+                          const std::string& place, Head& head) {
+  head.declared.clear();
+  for (Column column : std::exchange(head.columns, {})) {
+    const auto item = std::ranges::find(items, column.name, &AstropyDescription::Item::name);
+    if (item == items.end()) {
+      throw UsageError(fmt::format("{} has the name '{}', which the header of ECSV above it lacks",
+                                   place, column.name));
+    }
+    const std::string_view subtype = item->subtype, shape = subtype.substr(subtype.find('[') + 1);
     std::uint32_t length = 0;
     const char* end = std::from_chars(shape.begin(), shape.end(), length).ptr;
     const bool is_list = length > 0 && length <= kMaxListLength &&
-                         std::string_view(end, shape.end()) == "]" &&
-                         !subtypes[i].starts_with("str");
+                         std::string_view(end, shape.end()) == "]" && !subtype.starts_with("str");
+    column.unit = item->unit;
     head.dialect.is_list.push_back(is_list);
-    if (!is_list) expanded.push_back(head.columns[i]);
-    for (std::uint32_t part = 0; is_list && part < length; ++part) {
-      expanded.emplace_back(head.columns[i]).name += fmt::format("_{}", part);
-    }
+    if (!is_list) head.columns.push_back(column);
+    for (std::uint32_t part = 0; is_list && part < length; ++part)
+      head.columns.emplace_back(column).name += fmt::format("_{}", part);
+    head.declared.resize(head.columns.size(), declared_by(is_list ? subtype : item->datatype));
   }
-  head.columns = std::move(expanded);
-}
-
-std::vector<std::string> text_columns_in_comment(std::string_view comments) {
-  const std::size_t start = comments.find(kTextColumns);
-  if (start == std::string_view::npos) return {};
-  std::string names(comments.substr(start + kTextColumns.size()));
-  const Dialect dialect;
-  Lines lines(names, dialect);
-  lines.next();
-  return {lines.fields().begin(), lines.fields().end()};
-}
-
-/// `text` begins with the line of names. See `is_word`.
-std::vector<std::string> text_columns_in_quotes(std::string_view text, const Dialect& dialect) {
-  std::string unquoted(text);
-  const auto is_quoted = [&](std::string_view field) {
-    return text.substr(field.data() - unquoted.data()).starts_with('"');
-  };
-  Lines lines(unquoted, dialect);
-  lines.next();
-  const std::vector<std::string_view> names = lines.fields();
-  const auto is_bare = [&](std::string_view name) { return is_word(name) && !is_quoted(name); };
-  if (std::ranges::none_of(names, is_bare) || !lines.next() ||
-      lines.fields().size() != names.size())
-    return {};
-  std::vector<std::string> marked;
-  for (std::size_t i = 0; i < names.size(); ++i) {
-    if (is_word(names[i]) && is_quoted(names[i]) && is_quoted(lines.fields()[i]))
-      marked.emplace_back(names[i]);
-  }
-  return marked;
 }
 
 }  // namespace
 
-// Text above a column of numbers must be a name. So must a quoted number above bare ones, in a line
-// that is quoted throughout, since no program quotes one row alone. Otherwise the line is a row if
-// it has a number, or a missing value above a column of numbers. An empty first field does not
-// count as a missing value, since pandas and R leave the name of their index column empty.
-bool starts_with_names(std::string_view text, const Dialect& dialect) {
-  std::string unquoted(text);
-  const auto is_quoted = [&](std::string_view field) {
-    return text.substr(field.data() - unquoted.data()).starts_with('"');
-  };
-  Lines lines(unquoted, dialect);
-  if (!lines.next()) return false;
-  std::vector<std::string_view> first = lines.fields();
-  std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
-  std::vector<bool> has_quotes(first.size());
-  for (std::uint32_t rows = 0;
-       rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == first.size(); ++rows) {
-    for (std::size_t i = 0; i < first.size(); ++i) {
-      const std::string_view field = lines.fields()[i];
-      if (is_number(field)) has_number[i] = true;
-      if (is_text(field)) has_text[i] = true;
-      if (is_finite_number(field) && is_quoted(field)) has_quotes[i] = true;
-    }
-  }
-  const bool is_all_quoted = std::ranges::all_of(first, is_quoted);
-  if (std::ranges::any_of(first, is_number))
-    std::ranges::replace_if(first, is_word_for_missing, "");
-  bool any_text = false, any_value = false;
-  for (std::size_t i = 0; i < first.size(); ++i) {
-    const bool heads_numbers = has_number[i] && !has_text[i];
-    const bool is_marked = is_all_quoted && is_finite_number(first[i]) && !has_quotes[i];
-    if ((is_text(first[i]) || is_marked) && heads_numbers) return true;
-    any_text |= is_text(first[i]);
-    const bool heads_index = i == 0 && first[i].empty();
-    any_value |= is_number(first[i]) || (heads_numbers && !heads_index);
-  }
-  return any_text && !any_value;
-}
-
 bool is_word(std::string_view name) {
-  return is_text(name) && absl::ascii_isalpha(name[0]) &&
+  return !is_missing(name) && !is_number(name) && absl::ascii_isalpha(name[0]) &&
          std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || c == '_'; });
 }
 
-Head read_head(const InputFile& file) {
-  const std::string& path = file.path();
-  std::string text = read_lines(file, {0, std::min(kHeadBytes, file.size())});
-  if (text.find('\n') == std::string::npos && text.find('\r') < text.find_last_not_of('\r')) {
-    throw UsageError(path + ": its lines end in CR alone; they must end in LF, or in CR and LF");
-  }
-  const std::size_t start = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  const std::size_t comments_end = start + length_of_comments(std::string_view(text).substr(start));
-  Head head{.comments = text.substr(start, comments_end - start), .data = {start, file.size()}};
-  const bool is_ecsv =
-      absl::StartsWith(absl::StripLeadingAsciiWhitespace(head.comments), "# %ECSV");
-  head.dialect = is_ecsv ? Dialect{separator_of_ecsv(head.comments)}
-                         : find_separator(path, std::string_view(text).substr(start));
-  const std::string original = text;  // `lines` rewrites quoted fields.
-  Lines lines(std::span<char>{text}.subspan(start), head.dialect);
-  if (!lines.next() || lines.fields().empty()) {
+Head parse_head(const std::string& path, std::string_view text, std::uint64_t size,
+                const Dialect* known) {
+  const bool is_whole = text.size() == size;
+  Head head{
+      .body = {.bytes = {text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0, size}}};
+  Body& body = head.body;
+  text.remove_prefix(body.bytes.begin);
+  const std::optional<char> hint = separator_in_hint(text);
+  if (hint) skip_line(text, body);
+  head.ecsv = description_of_ecsv(path, Top(text, {}).comments);
+  head.dialect = head.ecsv ? Dialect{head.ecsv->delimiter}
+                 : hint    ? Dialect{*hint}
+                 : known != nullptr
+                     ? Dialect{.separator = known->separator, .tab_is_space = known->tab_is_space}
+                     : find_separator(path, text);
+  skip_empty_rows_above_names(text, head.dialect, body);
+  if (const Top plain(text, head.dialect); plain.columns() == 0) {
+    if (plain.lines.empty() && is_whole) return {};
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
+
   Dialect spanning = head.dialect;  // The first rows tell whether that is allowed.
   spanning.quotes_span_lines = true;
-  const bool is_named =
-      is_ecsv || starts_with_names(std::string_view(original).substr(start), spanning);
-  head.columns = named_by(lines, is_named, path);
-  head.text_columns = text_columns_in_comment(head.comments);
+  const Top top(text, spanning);
+  const auto place = [&, skipped = body.lines_before](const Line& line) {
+    return fmt::format("{}: line {}", path, skipped + line.number);
+  };
+  std::span<const Line> rows = top.lines;
+  const bool is_named = head.ecsv || top.starts_with_names();
+  head.comments = top.comments;
+  head.columns = named_by(rows[0], is_named, place(rows[0]));
   if (is_named) {
-    add_new_names(text_columns_in_quotes(std::string_view(original).substr(start), spanning),
-                  head.text_columns);
-    take_viziers_units(std::string_view(original).substr(text.size() - lines.bytes_left()), lines,
-                       head);
-    head.data.begin = text.size() - lines.bytes_left();
-    head.lines = lines.count();
-  } else if (const auto names = names_in_comment(head); !names.empty()) {
+    const bool may_have_rule = !head.ecsv && head.dialect.separator != ',';
+    const std::size_t taken = may_have_rule ? take_units_and_rule(rows, head.columns) : 1;
+    body.bytes.begin += rows[taken - 1].end;
+    body.lines_before += rows[taken - 1].number;
+    rows = rows.subspan(taken);
+  } else if (const auto names = top.names_in_comments(); !names.empty()) {
     for (std::size_t i = 0; i < names.size(); ++i) head.columns[i].name = names[i];
-    head.data.begin = comments_end;
-    head.lines = std::ranges::count(head.comments, '\n');
-  } else if (are_column_numbers(lines.fields())) {
-    throw UsageError(
-        fmt::format("{}: line {} may be a row, or the numbers that pandas gives to columns. If it "
-                    "is a row, put "
-                    "a line of names above it. If not, put names in its place",
-                    path, lines.count()));
+    body.bytes.begin += top.comments.size();
+    body.lines_before += std::ranges::count(top.comments, '\n');
+    head.has_unread_names =
+        absl::EqualsIgnoreCase(names[0], "col1") && count_remarks(top.comments) > 1;
+  } else if (are_column_numbers(rows[0].fields)) {
+    throw UsageError(place(rows[0]) +
+                     " may be a row, or the numbers that pandas gives to columns. If it is a row, "
+                     "put a line of names above it. If not, put names in its place");
   } else {
-    head.has_unread_names = has_remarks(head.comments);
+    head.has_unread_names = count_remarks(top.comments) > 0;
   }
-  head.may_span_lines = is_named && !head.text_columns.empty();
-  read_astropy_units(head.comments, head.columns);
-  expand_lists(head);
+
+  head.declared.resize(head.columns.size());
+  if (head.ecsv) {
+    take_columns_of_ecsv(head.ecsv->items, place(top.lines[0]), head);
+  } else {
+    take_marks_of_text(top, is_named, head);
+    if (begin_with_more_head(rows, head.declared)) {
+      throw UsageError(fmt::format(
+          "{} has no number, but text above columns of numbers. If a title or units stand above or "
+          "below the names, put # before those lines, and give a search the units with --units. If "
+          "it is a row, begin the file with the line '{}NAME,NAME'",
+          place(rows[0]), kTextColumns));
+    }
+  }
+  head.has_rows = !rows.empty() || !is_whole;
+  body.may_span_lines = is_named && std::ranges::count(head.declared, Declared::text) > 0;
   head.dialect.fields_in_row = head.columns.size();
+  return head;
+}
+
+Head read_head(const InputFile& file, const Dialect* known) {
+  const Range first{0, std::min(kHeadBytes, file.size())};
+  std::string raw = read_text(file, first, '\n');
+  absl::StripTrailingAsciiWhitespace(&raw);
+  const char line_end = absl::StrContains(raw, '\r') && !absl::StrContains(raw, '\n') ? '\r' : '\n';
+  Head head = parse_head(file.path(), read_lines(file, first, line_end), file.size(), known);
+  head.body.line_end = line_end;
   return head;
 }
 

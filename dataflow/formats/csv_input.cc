@@ -17,6 +17,9 @@ constexpr std::uint64_t kMinChunkBytes = 256 << 10;
 /// The summaries of all chunks must fit in one sync's results.
 constexpr std::uint64_t kMaxChunks = 1 << 16;
 constexpr std::int64_t kNowhere = INT64_MAX;
+/// Stands for a missing value among integers that are declared as such, and too long for a double.
+constexpr std::int64_t kNull = INT64_MIN;
+constexpr std::string_view kDigitsOfNull = "-9223372036854775808";
 constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
 
 /// What the comments at the top of one file say of the columns that it has.
@@ -25,7 +28,7 @@ struct Comments : TableReader {
     origin = path;
     columns = head.columns;
     header.has_unread_names = head.has_unread_names;
-    decode_annotations(annotations_in_astropy(head.comments), *this);
+    if (head.ecsv) head.ecsv->annotate(*this);
     decode_annotation_comment(head.comments, *this);
     forget_stacked_kinds({head.comments}, header);
   }
@@ -38,12 +41,15 @@ struct Chunk {
   Range bytes;
   std::uint64_t lines_before = 0;  ///< In its file. Known after the scan.
   bool quotes_span_lines = false;
+  char line_end = '\n';
 };
 
 /// What the scan found in a chunk. The scan stops at a bad line, which is then the last of `lines`.
 struct Summary {
   std::uint32_t lines = 0;
   std::uint32_t rows = 0;
+  /// How many of the last rows have only separators. At the end of a file those are no rows.
+  std::uint32_t last_empty_rows = 0;
   std::int32_t fields_of_bad_line = -1;
   std::uint32_t doubtful_comment = 0;
 };
@@ -65,15 +71,15 @@ class CsvReader : public TableReader {
         parsed_(job.threads() + 1) {
     origin = paths_[0];
     if (paths_.size() > 1) origin += fmt::format(" and {} more files", paths_.size() - 1);
-    const std::vector<Head> heads = read_heads();
-    cut_into_chunks(heads);
+    const std::vector<Body> bodies = read_heads();
+    cut_into_chunks(bodies);
     Results results = scan_all(job);
-    if (has_field_that_may_span_lines(heads, results.gathered<Summary>("summaries"))) {
-      cut_between_rows(job, heads);
+    if (has_field_that_may_span_lines(bodies, results.gathered<Summary>("summaries"))) {
+      cut_between_rows(job, bodies);
       results = scan_all(job);
     }
     const std::vector<Summary> summaries = results.gathered<Summary>("summaries");
-    count_rows(heads, summaries);
+    count_rows(bodies, summaries);
     choose_types(results.integers("evidence"), results.integers("first_text"));
     take_decimal_commas(results.integers("commas"));
     check_comments(summaries);
@@ -89,51 +95,81 @@ class CsvReader : public TableReader {
   }
 
  private:
-  std::vector<Head> read_heads() {
-    std::vector<Head> heads;
+  /// The dialect of the first file that has rows. Names alone may not show it.
+  std::optional<Dialect> dialect_of_rows() const {
     for (const std::string& path : paths_) {
-      Head& head = heads.emplace_back(read_head(*inputs_.open(path)));
-      const Comments comments(path, head);
-      if (columns.empty()) {
-        columns = comments.columns;
-        header = comments.header;
-        dialect_ = head.dialect;
-      }
-      if (!std::ranges::equal(head.columns, columns, {}, &Column::name, &Column::name) ||
-          head.dialect.separator != dialect_.separator) {
-        throw UsageError(fmt::format("{}: its columns are not those of {}", path, paths_[0]));
-      }
-      text_columns_.insert(head.text_columns.begin(), head.text_columns.end());
-      head = {.data = head.data, .lines = head.lines, .may_span_lines = head.may_span_lines};
-      merge_annotations(comments, *this);
+      if (Head head = read_head(*inputs_.open(path)); head.has_rows) return std::move(head.dialect);
     }
-    return heads;
+    return std::nullopt;
   }
 
-  void cut_into_chunks(const std::vector<Head>& heads) {
+  std::vector<Body> read_heads() {
+    const std::optional<Dialect> known = paths_.size() > 1 ? dialect_of_rows() : std::nullopt;
+    std::vector<Body> bodies;
+    for (const std::string& path : paths_) {
+      const auto file = inputs_.open(path);
+      Head head = read_head(*file);
+      if (!head.has_rows && known) head = read_head(*file, &*known);
+      if (!head.columns.empty()) add_head(path, head);
+      bodies.push_back(head.body);
+    }
+    if (columns.empty())
+      throw UsageError(origin + ": it does not start with a line of names or of numbers");
+    return bodies;
+  }
+
+  void add_head(const std::string& path, const Head& head) {
+    const Comments comments(path, head);
+    if (columns.empty()) {
+      columns = comments.columns;
+      header = comments.header;
+      dialect_ = head.dialect;
+      declared_ = head.declared;
+      first_with_columns_ = path;
+    }
+    if (!std::ranges::equal(head.columns, columns, {}, &Column::name, &Column::name) ||
+        head.dialect.separator != dialect_.separator) {
+      throw UsageError(
+          fmt::format("{}: its columns are not those of {}", path, first_with_columns_));
+    }
+    for (std::size_t i = 0; i < columns.size(); ++i)
+      declared_[i] = std::max(declared_[i], head.declared[i]);
+    merge_annotations(comments, *this);
+  }
+
+  /// The field of that column, with a digit in place of "True" or "False" if it is declared so.
+  std::string_view field_of(const Lines& lines, std::size_t index) const {
+    const std::string_view field = lines.fields()[index];
+    if (declared_[index] != Declared::truth) return field;
+    if (field == "True" || field == "true") return "1";
+    return field == "False" || field == "false" ? "0" : field;
+  }
+
+  void cut_into_chunks(const std::vector<Body>& bodies) {
     std::uint64_t total = 0;
-    for (const Head& head : heads) total += head.data.size();
+    for (const Body& body : bodies) total += body.bytes.size();
     step_ = std::max(kMinChunkBytes, total / kMaxChunks);
-    for (std::size_t file = 0; file < heads.size(); ++file) {
-      const Range data = heads[file].data;
+    for (std::size_t file = 0; file < bodies.size(); ++file) {
+      const Range data = bodies[file].bytes;
       for (std::uint64_t begin = data.begin; begin < data.end; begin += step_) {
-        chunks_.push_back({file, {begin, std::min(begin + step_, data.end)}});
+        chunks_.push_back({.file = file,
+                           .bytes = {begin, std::min(begin + step_, data.end)},
+                           .line_end = bodies[file].line_end});
       }
     }
   }
 
-  bool has_field_that_may_span_lines(const std::vector<Head>& heads,
+  bool has_field_that_may_span_lines(const std::vector<Body>& bodies,
                                      const std::vector<Summary>& summaries) const {
     for (std::size_t index = 0; index < std::min(chunks_.size(), summaries.size()); ++index) {
-      if (summaries[index].fields_of_bad_line == 0 && heads[chunks_[index].file].may_span_lines)
+      if (summaries[index].fields_of_bad_line == 0 && bodies[chunks_[index].file].may_span_lines)
         return true;
     }
     return false;
   }
 
   Quotes quotes_in(const Chunk& chunk) const {
-    std::string text(chunk.bytes.size(), '\0');
-    file_of(chunk)->read(chunk.bytes.begin, std::as_writable_bytes(std::span(text)));
+    const std::string text = read_text(*file_of(chunk), chunk.bytes, chunk.line_end);
     Quotes quotes;
     for (std::uint32_t bytes = 0; const char c : text) {
       ++bytes;
@@ -146,7 +182,7 @@ class CsvReader : public TableReader {
 
   /// Moves each cut to the end of a line that has an even number of quotes before it. A stray quote
   /// misleads that count, but a field that is cut in two is not closed, and so is refused.
-  void cut_between_rows(Job& job, const std::vector<Head>& heads) {
+  void cut_between_rows(Job& job, const std::vector<Body>& bodies) {
     const Results results = job.phase("count the quotes of " + origin, [&](Phase& phase) {
       phase.for_each(chunks_.size(), [&](std::uint64_t chunk) {
         phase.gather("quotes", chunk, quotes_in(chunks_[chunk]));
@@ -155,12 +191,12 @@ class CsvReader : public TableReader {
     const std::vector<Quotes> all = results.gathered<Quotes>("quotes");
     std::uint32_t is_inside = 0;
     for (std::size_t index = 0; Chunk chunk : std::exchange(chunks_, {})) {
-      const Head& head = heads[chunk.file];
+      const Body& body = bodies[chunk.file];
       const Quotes& quotes = all.at(index++);
-      chunk.quotes_span_lines = head.may_span_lines;
-      if (chunk.bytes.begin == head.data.begin) {
+      chunk.quotes_span_lines = body.may_span_lines;
+      if (chunk.bytes.begin == body.bytes.begin) {
         is_inside = 0;
-      } else if (head.may_span_lines && chunks_.back().bytes.size() < step_ + kMaxLineBytes) {
+      } else if (body.may_span_lines && chunks_.back().bytes.size() < step_ + kMaxLineBytes) {
         const std::uint32_t bytes = quotes.line_ends[is_inside];
         chunk.bytes.begin = bytes > 0 ? chunk.bytes.begin + bytes : chunk.bytes.end;
         chunks_.back().bytes.end = chunk.bytes.begin;
@@ -182,10 +218,11 @@ class CsvReader : public TableReader {
 
   std::string text_of(const Chunk& chunk) const {
     const auto file = file_of(chunk);
-    if (chunk.bytes.begin != kByteOrderMark.size()) return read_lines(*file, chunk.bytes);
+    if (chunk.bytes.begin != kByteOrderMark.size())
+      return read_lines(*file, chunk.bytes, chunk.line_end);
     // The three bytes before this chunk may be a byte order mark. No newline follows a mark, so
     // read_lines would skip the first line unless it starts from 0.
-    return read_lines(*file, {0, chunk.bytes.end}).substr(kByteOrderMark.size());
+    return read_lines(*file, {0, chunk.bytes.end}, chunk.line_end).substr(kByteOrderMark.size());
   }
 
   Results scan_all(Job& job) const {
@@ -198,7 +235,7 @@ class CsvReader : public TableReader {
     std::string text = text_of(chunks_[chunk]);
     std::vector<Evidence> evidence(columns.size());
     std::vector<std::int64_t> text_places(columns.size(), kNowhere);
-    std::vector<std::int64_t> commas(dialect_.separator == ';' ? columns.size() : 0);
+    std::vector<std::int64_t> commas(dialect_.separator != ',' ? columns.size() : 0);
     Summary summary;
     const Dialect dialect = dialect_of(chunks_[chunk]);
     Lines lines(text, dialect);
@@ -207,14 +244,23 @@ class CsvReader : public TableReader {
         summary.fields_of_bad_line = static_cast<std::int32_t>(lines.fields().size());
         break;
       }
+      if (lines.has_only_separators()) {
+        ++summary.last_empty_rows;
+        continue;
+      }
+      const bool follows_empty_row = std::exchange(summary.last_empty_rows, 0) > 0;
       for (std::size_t index = 0; index < columns.size(); ++index) {
-        evidence[index].add(lines.fields()[index]);
+        if (follows_empty_row) evidence[index].has_gap = 1;
+        evidence[index].add(field_of(lines, index));
         if (evidence[index].has_text != 0 && text_places[index] == kNowhere) {
           text_places[index] = static_cast<std::int64_t>(chunk << 32 | lines.count());
         }
       }
-      for (std::size_t index = 0; index < commas.size(); ++index)
-        commas[index] = std::max<std::int64_t>(commas[index], commas_in(lines.fields()[index]));
+      for (std::size_t index = 0; index < commas.size(); ++index) {
+        const Commas found = commas_in(lines.fields()[index]);
+        commas[index] = std::max<std::int64_t>(commas[index], found);
+        if (found == kDecimalComma) evidence[index].has_number = 1;
+      }
     }
     summary.lines = lines.count();
     summary.doubtful_comment = lines.doubtful_comment();
@@ -237,12 +283,13 @@ class CsvReader : public TableReader {
     return advice;
   }
 
-  void count_rows(std::vector<Head> heads, const std::vector<Summary>& summaries) {
+  void count_rows(std::vector<Body> bodies, const std::vector<Summary>& summaries) {
     if (summaries.size() != chunks_.size()) throw UsageError(origin + ": it has changed");
     for (std::size_t index = 0; index < chunks_.size(); ++index) {
       Chunk& chunk = chunks_[index];
-      const auto [lines, row_count, fields, doubtful_comment] = summaries[index];
-      chunk.lines_before = std::exchange(heads[chunk.file].lines, heads[chunk.file].lines + lines);
+      const auto [lines, row_count, last_empty_rows, fields, doubtful_comment] = summaries[index];
+      chunk.lines_before = bodies[chunk.file].lines_before;
+      bodies[chunk.file].lines_before += lines;
       if (fields == 0) {
         throw UsageError(place(chunk, lines) + " has a quote that does not close its field");
       }
@@ -251,9 +298,37 @@ class CsvReader : public TableReader {
         throw UsageError(fmt::format("{} has {} fields, not {}{}", place(chunk, lines), fields,
                                      columns.size(), advice_on_fields(is_at_top)));
       }
-      rows_by_chunk_.add(row_count);
     }
+    std::vector<std::uint32_t> counts(chunks_.size());
+    std::vector<bool> has_later_row(bodies.size());
+    for (std::size_t index = chunks_.size(); index-- > 0;) {
+      const Summary& summary = summaries[index];
+      const std::size_t file = chunks_[index].file;
+      counts[index] = summary.rows - (has_later_row[file] ? 0 : summary.last_empty_rows);
+      has_empty_rows_ |= has_later_row[file] && summary.last_empty_rows > 0;
+      if (counts[index] > 0) has_later_row[file] = true;
+    }
+    for (const std::uint32_t count : counts) rows_by_chunk_.add(count);
     rows = rows_by_chunk_.rows();
+  }
+
+  static void choose_type(Column& column, Evidence evidence, Declared declared) {
+    if (declared == Declared::text) evidence.has_text = 1;
+    if (declared == Declared::real) {
+      evidence.has_real = 1;
+      evidence.has_inexact_integer = 0;
+    }
+    column.type = evidence.type();
+    if (declared == Declared::truth && column.type == "<i8" && evidence.integer_bits <= 1 &&
+        evidence.has_negative == 0)
+      column.type = "|b1";
+    evidence.has_gap = 0;
+    const bool may_have_null = evidence.has_negative != 0 && evidence.integer_bits == 63;
+    if (declared == Declared::integer && column.type[1] == 'S' && evidence.type() == "<i8" &&
+        !may_have_null && !column.null) {
+      column.type = "<i8";
+      column.null = kNull;
+    }
   }
 
   void choose_types(const std::vector<std::int64_t>& words,
@@ -263,32 +338,39 @@ class CsvReader : public TableReader {
       if (!chunks_.empty()) {
         std::memcpy(static_cast<void*>(&evidence), &words[index * kEvidenceWords], sizeof evidence);
       }
-      const bool has_text = evidence.has_text != 0;
-      if (text_columns_.contains(columns[index].name)) evidence.has_text = 1;
-      columns[index].type = evidence.type();
-      if (!has_text) continue;
+      if (has_empty_rows_) evidence.has_gap = 1;
+      choose_type(columns[index], evidence, declared_[index]);
+      if (evidence.has_text == 0) continue;
+      if (evidence.has_number != 0 && declared_[index] != Declared::text)
+        text_among_numbers.insert(columns[index].name);
       const std::int64_t at = text_places[index];
       first_text[columns[index].name] = place(chunks_[at >> 32], at & UINT32_MAX);
     }
   }
 
-  /// Spreadsheets write semicolons where the comma is the decimal mark. One number that shows this
-  /// settles it for the whole table.
-  void take_decimal_commas(const std::vector<std::int64_t>& commas) {
+  /// Spreadsheets write semicolons or tabs where the comma is the decimal mark. One number that
+  /// shows this settles it for the whole table. Beside numbers with points, and without semicolons,
+  /// "1,2" is a list.
+  void take_decimal_commas(std::vector<std::int64_t> commas) {
+    std::optional<std::size_t> with_points;
+    for (std::size_t index = commas.size(); index-- > 0;) {
+      if (declared_[index] != Declared::nothing) commas[index] = kNoComma;
+      if (commas[index] == kPointOrText && columns[index].type == "<f8") with_points = index;
+    }
     const auto sure = std::ranges::find(commas, kDecimalComma);
-    has_decimal_commas_ = sure != commas.end();
-    for (std::size_t index = 0; has_decimal_commas_ && index < columns.size(); ++index) {
-      Column& column = columns[index];
-      if (commas[index] == kNoComma || text_columns_.contains(column.name)) continue;
-      if (commas[index] != kPointOrText) {
-        column.type = "<f8";
-        first_text.erase(column.name);
-      } else if (column.type == "<f8") {
-        throw UsageError(fmt::format(
-            "{}: '{}' has decimal commas, so the points in '{}' may set off thousands. Write all "
-            "numbers with one decimal mark, and no other",
-            origin, columns[sure - commas.begin()].name, column.name));
-      }
+    if (sure == commas.end() || (with_points && dialect_.separator != ';')) return;
+    if (with_points) {
+      throw UsageError(fmt::format(
+          "{}: '{}' has decimal commas, so the points in '{}' may set off thousands. Write all "
+          "numbers with one decimal mark, and no other",
+          origin, columns[sure - commas.begin()].name, columns[*with_points].name));
+    }
+    has_decimal_commas_ = true;
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (commas[index] == kNoComma || commas[index] == kPointOrText) continue;
+      columns[index].type = "<f8";
+      first_text.erase(columns[index].name);
+      text_among_numbers.erase(columns[index].name);
     }
   }
 
@@ -315,8 +397,9 @@ class CsvReader : public TableReader {
     for (std::span<std::byte> rest = *all; !rest.empty(); rest = rest.subspan(bytes)) {
       bool fits = lines.next() && lines.fields().size() == columns.size();
       for (std::size_t i = 0; fits && i < columns.size(); ++i) {
-        const std::string_view field = lines.fields()[i];
+        std::string_view field = field_of(lines, i);
         const char kind = columns[i].type[1];
+        if (kind == 'i' && columns[i].null == kNull && has_no_value(field)) field = kDigitsOfNull;
         const std::span<std::byte> value = rest.subspan(places[i].offset, sizes[i]);
         fits = has_decimal_commas_ && kind == 'f' ? parse(with_decimal_point(field), kind, value)
                                                   : parse(field, kind, value);
@@ -332,7 +415,9 @@ class CsvReader : public TableReader {
   InputFiles inputs_;
   Dialect dialect_;
   bool has_decimal_commas_ = false;
-  std::set<std::string> text_columns_;
+  bool has_empty_rows_ = false;  // At the end of a chunk, where the scan did not count them.
+  std::vector<Declared> declared_;
+  std::string first_with_columns_;
   std::uint64_t step_ = 0;  // Between the first cuts, in bytes.
   std::vector<Chunk> chunks_;
   RowRanges rows_by_chunk_;

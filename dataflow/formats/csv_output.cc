@@ -126,7 +126,7 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
     const char* rivals_of_comma = fields.size() == 1 ? "; \t" : ";";
     if (!line.starts_with('"') && line.find_first_of(rivals_of_comma) != std::string::npos)
       continue;
-    if (csv::starts_with_names(rows > 0 ? line + row : line)) return line;
+    if (csv::Top(rows > 0 ? line + row : line, {}).starts_with_names()) return line;
   }
   throw UsageError(path +
                    ": the names of the columns would be read back as a row, since some look like "
@@ -156,7 +156,7 @@ class Readings {
     csv::Evidence number;
     number.add(text);
     if (number.has_real != 0) return raise(reals_, kReal);
-    raise(integers_, number.integer_bits > std::numeric_limits<double>::digits ? kLong : kShort);
+    raise(integers_, number.has_inexact_integer != 0 ? kLong : kShort);
   }
 
   void contribute(Phase& phase) const {

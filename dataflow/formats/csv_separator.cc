@@ -1,33 +1,43 @@
 #include "dataflow/formats/csv_separator.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <functional>
 
 namespace epocharray::dataflow::csv {
 namespace {
 
-constexpr int kLinesToTry = 100;
+bool has_field(const Top& top, const std::function<bool(const Top::Field&)>& is_such) {
+  return std::ranges::any_of(
+      top.lines, [&](const Top::Line& line) { return std::ranges::any_of(line.fields, is_such); });
+}
 
-/// What one separator makes of the first lines.
-struct Trial {
-  Dialect dialect;
-  bool splits = false;       ///< The first line has several fields.
-  bool fits = false;         ///< And the others have as many.
-  bool has_numbers = false;  ///< Some line has two numbers or more.
-};
+bool has_numbers(const Top& top) { return has_field(top, &Top::Field::is_number); }
 
-Trial try_separator(char separator, std::string_view text) {
-  Trial trial{{.separator = separator, .tab_is_space = separator == ' '}};
-  std::string unquoted(text);
-  Lines lines(unquoted, trial.dialect);
-  if (!lines.next() || lines.fields().size() < 2) return trial;
-  const std::size_t count = lines.fields().size();
-  trial.splits = trial.fits = true;
-  for (int line = 0; line < kLinesToTry && (line == 0 || lines.next()); ++line) {
-    const bool agrees = lines.fields().size() == count;
-    trial.fits &= agrees;
-    trial.has_numbers |= agrees && std::ranges::count_if(lines.fields(), is_number) >= 2;
-  }
-  return trial;
+[[noreturn]] void refuse(const std::string& path, const char* one, const char* other) {
+  throw UsageError(
+      fmt::format("{}: its fields may be separated by {} or by {}. Begin it with a line of names "
+                  "that has only one of the two",
+                  path, one, other));
+}
+
+/// Both fit. They differ if some field between tabs has blanks, as "NGC 300" or "1 2 3" has.
+const Top& tabs_or_blanks(const std::string& path, const Top& tabs, const Top& blanks,
+                          bool is_tsv) {
+  const auto joins_numbers = [](const Top::Field& field) {
+    const std::vector<std::string> words = absl::StrSplit(with_decimal_point(field.text), ' ');
+    return !field.is_quoted && std::ranges::count_if(words, is_number) > 1;
+  };
+  if (!has_field(tabs, joins_numbers)) return tabs;
+  if (blanks.starts_with_names()) return blanks;
+  const bool names_fit_tabs = !tabs.names_in_comments().empty();
+  const bool names_fit_blanks = !blanks.names_in_comments().empty();
+  if (names_fit_tabs != names_fit_blanks) return names_fit_tabs ? tabs : blanks;
+  if (!has_numbers(tabs)) return blanks;
+  if (!is_tsv) refuse(path, "tabs", "blanks");
+  return tabs;
 }
 
 }  // namespace
@@ -36,23 +46,41 @@ Dialect find_separator(const std::string& path, std::string_view text) {
   const std::string name(without_gz(path));
   const bool is_tsv = absl::EndsWithIgnoreCase(name, ".tsv");
   const bool is_csv = absl::EndsWithIgnoreCase(name, ".csv");
-  const Trial tabs = try_separator('\t', text);
-  if (is_tsv && tabs.splits) return tabs.dialect;
-  const Trial commas = try_separator(',', text), semicolons = try_separator(';', text);
-  if (commas.fits && semicolons.fits) {
-    throw UsageError(path +
-                     ": its fields may be separated by commas or by semicolons. Begin it with a "
-                     "line of names that has only one of the two");
-  }
-  if (is_csv && commas.splits && !semicolons.fits) return commas.dialect;
-  Trial blanks = try_separator(' ', text);
+  const Top commas(text, {','}), semicolons(text, {';'}), tabs(text, {'\t'});
+  Top blanks(text, {.separator = ' ', .tab_is_space = true});
   // One column of text, such as "NGC 300", has blanks too.
-  if ((is_csv || is_tsv) && !blanks.has_numbers) blanks = {};
-  // If none fits, the scan will name the first line that has another number of fields.
-  for (const auto quality : {&Trial::fits, &Trial::splits}) {
-    for (const Trial& trial : {semicolons, commas, tabs, blanks}) {
-      if (trial.*quality) return trial.dialect;
+  const auto has_two_numbers = [&](const Top::Line& line) {
+    return line.fields.size() == blanks.columns() &&
+           std::ranges::count_if(line.fields, &Top::Field::is_number) > 1;
+  };
+  if ((is_csv || is_tsv) && std::ranges::none_of(blanks.lines, has_two_numbers))
+    blanks.lines.clear();
+
+  const Top& spaced = !blanks.fits() ? tabs
+                      : !tabs.fits() ? blanks
+                                     : tabs_or_blanks(path, tabs, blanks, is_tsv);
+  if (is_tsv && tabs.columns() > 1) return tabs.fits() ? spaced.dialect : tabs.dialect;
+  if (commas.fits() && semicolons.fits()) refuse(path, "commas", "semicolons");
+  const Top& marked = semicolons.fits() ? semicolons : commas;
+  if (marked.fits() && spaced.fits()) {
+    // Text has blanks far more often than it has tabs, or a comma in every line.
+    const bool has_decimal_commas = !has_field(spaced, &Top::Field::is_text);
+    if (!has_decimal_commas && (&spaced == &blanks || !has_numbers(tabs))) return marked.dialect;
+    if (!has_numbers(marked)) return spaced.dialect;
+    const auto has_tab = [](const Top::Field& field) {
+      return !field.is_quoted && absl::StrContains(field.text, '\t');
+    };
+    if (has_decimal_commas || has_field(marked, has_tab)) {
+      refuse(path, &marked == &commas ? "commas" : "semicolons",
+             &spaced == &tabs ? "tabs" : "blanks");
     }
+  }
+  if (marked.fits()) return marked.dialect;
+  if (spaced.fits() && (&spaced == &tabs || !is_csv || commas.columns() < 2)) return spaced.dialect;
+  // None fits. The scan will name the first line that has another number of fields.
+  if (is_csv && commas.columns() > 1) return commas.dialect;
+  for (const Top* top : {&semicolons, &commas, &tabs, &std::as_const(blanks)}) {
+    if (top->columns() > 1) return top->dialect;
   }
   return is_tsv ? tabs.dialect : is_csv ? commas.dialect : blanks.dialect;
 }

@@ -1,12 +1,13 @@
 // What separates the fields of a text table.
 #pragma once
 
-#include "dataflow/formats/csv_text.h"
+#include "dataflow/formats/csv_top.h"
 
 namespace epocharray::dataflow::csv {
 
-/// Commas, tabs, semicolons or blanks, by the file's name and by `text`, its first lines. Throws
-/// UsageError if commas and semicolons fit equally well.
+/// Reads `text`, the first lines of a file, with commas, tabs, semicolons and blanks, and returns
+/// the way that explains their names and numbers. Throws UsageError if two do, and the file's name
+/// does not tell which is meant.
 Dialect find_separator(const std::string& path, std::string_view text);
 
 }  // namespace epocharray::dataflow::csv

@@ -11,7 +11,6 @@ namespace epocharray::dataflow::csv {
 namespace {
 
 constexpr std::uint64_t kBytesPerExtension = 16 << 10;
-constexpr int kExactBitsOfDouble = 53, kMoreThanAnyInteger = 65;
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
 
@@ -20,6 +19,15 @@ bool is_error_of_spreadsheet(std::string_view field) {
   constexpr std::string_view kErrors[] = {"#N/A",  "#DIV/0!", "#VALUE!", "#REF!",  "#NAME?",
                                           "#NUM!", "#NULL!",  "#SPILL!", "#CALC!", "#ERROR!"};
   return field.starts_with('#') && std::ranges::count(kErrors, field) > 0;
+}
+
+bool is_comment(std::string_view line, const Dialect& dialect) {
+  while (line.starts_with(' ') || (line.starts_with('\t') && dialect.separator != '\t'))
+    line.remove_prefix(1);
+  if (!line.starts_with('#')) return false;
+  line = line.substr(0, line.find_first_of(dialect.tab_is_space ? " \t" : ",;\t"));
+  while (is_blank(line.back())) line.remove_suffix(1);
+  return !is_error_of_spreadsheet(line);
 }
 
 template <class T>
@@ -64,16 +72,17 @@ std::optional<std::string_view> unquote(char*& at, const char* end) {
 
 }  // namespace
 
-std::string read_lines(const InputFile& file, Range range) {
+std::string read_text(const InputFile& file, Range range, char line_end) {
+  std::string text(range.size(), '\0');
+  file.read(range.begin, std::as_writable_bytes(std::span(text)));
+  if (line_end != '\n') std::ranges::replace(text, line_end, '\n');
+  return text;
+}
+
+std::string read_lines(const InputFile& file, Range range, char line_end) {
   const std::uint64_t size = file.size();
-  std::string text;
   const std::uint64_t first = range.begin - (range.begin > 0);  // Does a line end just before?
-  const auto extend = [&](std::uint64_t bytes) {
-    const std::size_t had = text.size();
-    text.resize(had + bytes);
-    file.read(first + had, std::as_writable_bytes(std::span(text).subspan(had)));
-  };
-  extend(range.end - first);
+  std::string text = read_text(file, {first, range.end}, line_end);
   const std::size_t before = range.begin > 0 ? text.find('\n') : 0;
   if (before == std::string::npos || text.empty()) return {};
 
@@ -84,7 +93,8 @@ std::string read_lines(const InputFile& file, Range range) {
       throw UsageError(fmt::format("{}: the line at byte {} is longer than {} bytes", file.path(),
                                    range.end, kMaxLineBytes));
     }
-    extend(std::min(kBytesPerExtension, size - first - had));
+    text +=
+        read_text(file, {first + had, std::min(first + had + kBytesPerExtension, size)}, line_end);
     newline = text.find('\n', had);
   }
   if (newline != std::string::npos) text.resize(newline + 1);
@@ -104,9 +114,12 @@ bool Lines::next() {
   while (!rest_.empty()) {
     char *const start = rest_.data(), *const end = take_line(start);
     ++count_;
-    if (is_comment({start, end}, dialect_->tab_is_space)) {
+    if (is_comment({start, end}, *dialect_)) {
       note_comment(start, end);
     } else if (!is_empty({start, end})) {
+      const auto is_filler = [&](char c) { return c == dialect_->separator || is_blank(c); };
+      start_ = start;
+      has_only_separators_ = dialect_->separator != '\t' && std::all_of(start, end, is_filler);
       split(start, end, dialect_->quotes_span_lines);
       return true;
     }
@@ -121,6 +134,7 @@ bool Lines::is_empty(std::string_view line) const {
 }
 
 void Lines::note_comment(char* at, char* end) {
+  at = std::find(at, end, '#');
   if (dialect_->fields_in_row == 0 || doubtful_comment_ > 0 || at + 1 == end || is_blank(at[1]))
     return;
   split(at, end, false);
@@ -173,33 +187,32 @@ void Lines::add_field(std::size_t index, std::string_view field) {
 
 void Evidence::add(std::string_view field) {
   width = std::max(width, std::ssize(field));
-  if (has_text != 0) return;
-  const auto note_integer = [&](std::uint64_t magnitude) {
-    integer_bits = std::max<std::int64_t>(integer_bits, std::bit_width(magnitude));
+  if (has_text != 0 && has_number != 0) return;
+  const auto note_integer = [&](std::uint64_t magnitude, std::uint64_t bits) {
+    has_number = 1;
+    integer_bits = std::max<std::int64_t>(integer_bits, std::bit_width(bits));
+    const int zeros = std::countl_zero(magnitude) + std::countr_zero(magnitude);
+    if (64 - zeros > std::numeric_limits<double>::digits) has_inexact_integer = 1;
   };
   if (const auto natural = number_in<std::uint64_t>(field)) {
-    note_integer(*natural);
+    note_integer(*natural, *natural);
   } else if (const auto negative = number_in<std::int64_t>(field)) {
     has_negative = 1;
-    note_integer(*negative < 0 ? ~*negative : 0);
+    note_integer(-static_cast<std::uint64_t>(*negative), *negative < 0 ? ~*negative : 0);
+  } else if (is_number(field)) {
+    has_number = has_real = 1;
+    if (loses_digits_as_double(field)) has_inexact_integer = 1;
   } else {
-    if (loses_digits_as_double(field)) integer_bits = kMoreThanAnyInteger;
-    (is_number(field) || has_no_value(field) ? has_real : has_text) = 1;
+    (has_no_value(field) ? has_gap : has_text) = 1;
   }
 }
 
 std::string Evidence::type() const {
-  if (has_text == 0 && has_real == 0 && integer_bits < 64) return "<i8";
-  if (has_text == 0 && has_real == 0 && has_negative == 0) return "<u8";
-  if (has_text == 0 && integer_bits <= kExactBitsOfDouble) return "<f8";
+  const bool is_whole = has_text == 0 && has_real == 0 && has_gap == 0;
+  if (is_whole && integer_bits < 64) return "<i8";
+  if (is_whole && has_negative == 0) return "<u8";
+  if (has_text == 0 && has_inexact_integer == 0) return "<f8";
   return fmt::format("|S{}", width);
-}
-
-bool is_comment(std::string_view text, bool blanks_separate) {
-  if (!text.starts_with('#')) return false;
-  text = text.substr(0, text.find_first_of(blanks_separate ? " \t\n" : ",;\t\n"));
-  while (is_blank(text.back())) text.remove_suffix(1);
-  return !is_error_of_spreadsheet(text);
 }
 
 bool is_missing(std::string_view field) {
@@ -223,7 +236,8 @@ std::string with_decimal_point(std::string_view field) {
 
 Commas commas_in(std::string_view field) {
   if (has_no_value(field)) return kNoComma;
-  if (field.find('.') != std::string_view::npos || !is_number(with_decimal_point(field)))
+  if (field.find('.') != std::string_view::npos || field.ends_with(',') ||
+      !is_number(with_decimal_point(field)))
     return kPointOrText;
   if (field.starts_with('+') || field.starts_with('-')) field.remove_prefix(1);
   const std::size_t comma = field.find(',');
@@ -246,6 +260,9 @@ bool is_plain_number(std::string_view field) {
 
 bool parse(std::string_view field, char kind, std::span<std::byte> value) {
   switch (kind) {
+    case 'b':
+      value[0] = std::byte{field == "1"};
+      return field == "0" || field == "1";
     case 'i':
       return store(number_in<std::int64_t>(field), value);
     case 'u':

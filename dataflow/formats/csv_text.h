@@ -10,8 +10,10 @@ namespace epocharray::dataflow::csv {
 
 inline constexpr std::uint64_t kMaxLineBytes = 16 << 20;
 
-/// The whole lines that begin within the bytes `range` of the file.
-std::string read_lines(const InputFile& file, Range range);
+/// The bytes `range` of a file whose lines end in `line_end`, with a newline in place of each such.
+std::string read_text(const InputFile& file, Range range, char line_end);
+/// The whole lines that begin within those bytes.
+std::string read_lines(const InputFile& file, Range range, char line_end);
 
 struct Dialect {
   /// A run of spaces counts as one.
@@ -43,6 +45,9 @@ class Lines {
   /// The number of the first comment so far that may as well be a row whose first field begins with
   /// '#', or 0.
   std::uint32_t doubtful_comment() const { return doubtful_comment_; }
+  /// Whether the line has commas or semicolons alone, as a spreadsheet's empty row has.
+  bool has_only_separators() const { return has_only_separators_; }
+  const char* start() const { return start_; }
   std::size_t bytes_left() const { return rest_.size(); }
 
  private:
@@ -57,22 +62,27 @@ class Lines {
   const Dialect* dialect_;
   std::vector<std::string_view> fields_;
   std::uint32_t count_ = 0, doubtful_comment_ = 0;
+  const char* start_ = nullptr;
+  bool has_only_separators_ = false;
 };
 
 /// What has been seen in a column. Two Evidences are combined by taking the maximum of each member.
 struct Evidence {
   std::int64_t width = 1;
   std::int64_t has_text = 0;
-  std::int64_t has_real = 0;  ///< Or a missing value, which is NaN.
+  std::int64_t has_number = 0;
+  std::int64_t has_real = 0;
+  std::int64_t has_gap = 0;  ///< A missing value.
   std::int64_t has_negative = 0;
   std::int64_t integer_bits = 0;
+  std::int64_t has_inexact_integer = 0;  ///< One that a double would change.
 
   void add(std::string_view field);
   /// The first of int64, uint64, float64 and text that loses no digit of an integer.
   std::string type() const;
 };
 
-/// What a field between semicolons tells of its column. The greatest over the column counts.
+/// What a field tells of its column's decimal mark. The greatest over the column counts.
 enum Commas : std::int64_t {
   kNoComma,        ///< "12", or no value.
   kDoubtfulComma,  ///< "1,234", whose comma may set off thousands.
@@ -82,8 +92,6 @@ enum Commas : std::int64_t {
 Commas commas_in(std::string_view field);
 std::string with_decimal_point(std::string_view field);
 
-/// Whether the text begins with a comment.
-bool is_comment(std::string_view text, bool blanks_separate = false);
 bool is_missing(std::string_view field);
 /// As R, astropy and databases write one. Unlike an empty field, it may also be a column's name.
 bool is_word_for_missing(std::string_view field);

@@ -8,6 +8,7 @@
 #include "dataflow/formats/fits.h"
 #include "dataflow/formats/fits_compressed.h"
 #include "dataflow/tables/annotations.h"
+#include "dataflow/tables/astropy.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/recent.h"
 #include "dataflow/tables/units.h"
@@ -212,10 +213,7 @@ class FitsReader : public TableReader {
     check(status == 0 && count > 0 && stored_row_bytes_ == 0 ? BAD_ROW_WIDTH : status, origin);
     for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL, unread);
     if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
-    const auto units = astropy_property(astropy_description(file_.get()), columns, "unit");
-    for (std::size_t index = 0; index < columns.size(); ++index) {
-      if (columns[index].unit.empty()) columns[index].unit = tidy_unit(units[index]);
-    }
+    AstropyDescription(astropy_description(file_.get()), origin).give_units(columns);
     decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);
     forget_stacked_kinds(cards_of(file_.get(), "HISTORY "), header);
     for (std::size_t index = 0; index < columns.size(); ++index) check_null(index);

@@ -9,6 +9,7 @@
 #include "dataflow/formats/snapshot_copies.h"
 #include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/annotations.h"
+#include "dataflow/tables/astropy.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/file.h"
 
@@ -69,7 +70,7 @@ class Hdf5Reader : public TableReader {
     snapshot.annotate(part, *this);
     if (type_of(part) != SIZE_MAX) snapshot_file = path;
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
-    decode_annotations(astropys_annotations_, *this);
+    astropys_.annotate(*this);
     forget_stacked_kinds(astropys_history_, header);
   }
 
@@ -176,6 +177,17 @@ class Hdf5Reader : public TableReader {
     return text;
   }
 
+  /// Without a description, astropy keeps a table's keywords as attributes.
+  AstropyDescription astropys_attributes(const std::string& name) const {
+    AstropyDescription found;
+    found.annotations = text_attribute(*file_, name, kAstropysAttribute);
+    if (has_attribute(*file_, name.c_str(), "BOXSIZE")) {
+      const std::vector<double> sizes = numbers_attribute(*file_, name, "BOXSIZE");
+      found.box_size = sizes.size() == 1 ? sizes[0] : NAN;
+    }
+    return found;
+  }
+
   void add(Dataset dataset, const std::string& name, const std::string& prefix) {
     const auto qualified = [&](const std::string& member) {
       return prefix + (prefix.empty() || member.empty() ? "" : ".") + member;
@@ -191,10 +203,10 @@ class Hdf5Reader : public TableReader {
     rows = dataset.rows();
     Columns added = dataset.columns();
     const std::string description = astropy_description(name);
-    read_astropy_units(description, added);
+    const AstropyDescription described(description, origin);
+    described.give_units(added);
     if (prefix.empty()) {
-      astropys_annotations_ = description.empty() ? text_attribute(*file_, name, kAstropysAttribute)
-                                                  : annotations_in_astropy(description);
+      astropys_ = description.empty() ? astropys_attributes(name) : described;
       astropys_history_ = texts_attribute(*file_, name, "HISTORY");
       astropys_history_.push_back(description);
     }
@@ -216,7 +228,7 @@ class Hdf5Reader : public TableReader {
   std::shared_ptr<Windows> windows_;
   std::vector<Dataset> datasets_;
   std::optional<std::uint64_t> key_rows_;  // If set, datasets of another length are left out.
-  std::string astropys_annotations_;
+  AstropyDescription astropys_;
   std::vector<std::string> astropys_history_;
   double common_mass_ = 0;  // If above 0, it is the last column.
 };

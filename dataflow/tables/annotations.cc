@@ -39,7 +39,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kCommentStart = "# epocharray: ";
 constexpr std::string_view kMarkStart = "epocharray-softening=";
 
 template <class T>
@@ -65,23 +64,6 @@ std::vector<std::string> lines_after(std::string_view start, std::string_view te
 struct NoRows : TableReader {
   void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
 };
-
-/// The value of `key` in "{a: b, c: d}" or in lines of "a: b", without its quotes.
-std::string yaml_value(const std::string& mapping, const std::string& key) {
-  std::size_t at = mapping.find(key + ": ");
-  const auto starts_entry = [&] {
-    const std::size_t before = mapping.find_last_not_of(' ', at - 1);
-    return at == 0 || before == std::string::npos ||
-           std::string_view("{,\n").find(mapping[before]) != std::string_view::npos;
-  };
-  while (at != std::string::npos && !starts_entry()) at = mapping.find(key + ": ", at + 1);
-  if (at == std::string::npos) return "";
-  at += key.size() + 2;
-  const bool is_quoted = mapping[at] == '\'' || mapping[at] == '"';
-  const std::size_t end =
-      is_quoted ? mapping.find(mapping[at], at + 1) : mapping.find_first_of(",}\r\n", at);
-  return mapping.substr(at + is_quoted, end - at - is_quoted);
-}
 
 /// The columns of numbers that have never had a unit, and so are taken to be in the header's.
 std::vector<std::string> bare_names(const Columns& columns) {
@@ -204,19 +186,19 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
     return degrees_in(column.unit).value_or(0) > 1 || (column.null && !has_empty_fields);
   };
   if (header == TableHeader() && std::ranges::none_of(columns, is_misread)) return "";
-  return std::string(kCommentStart) + encode_annotations(header, columns);
+  return std::string(kAnnotationComment) + encode_annotations(header, columns);
 }
 
 void decode_annotation_comment(std::string_view text, TableReader& table) {
-  const std::size_t start = text.find(kCommentStart);
+  const std::size_t start = text.find(kAnnotationComment);
   if (start == std::string_view::npos) return;
-  text.remove_prefix(start + kCommentStart.size());
+  text.remove_prefix(start + kAnnotationComment.size());
   const std::string_view first = text.substr(0, text.find('\n'));
   decode_annotations(std::string(first), table);
   // A stack of tables may have the comment of each.
   if (table.header.kinds.size() > 1) return;
   std::vector<std::string> marks = softening_marks(table.header);
-  for (const std::string& line : lines_after(kCommentStart, text)) {
+  for (const std::string& line : lines_after(kAnnotationComment, text)) {
     NoRows other;
     other.origin = table.origin;
     decode_annotations(line, other);
@@ -250,54 +232,6 @@ void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& 
   header.lost_softening.clear();
   for (const auto& [length, most] : marks) {
     if (length > 0) header.lost_softening.push_back(length);
-  }
-}
-
-std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
-                                          const std::string& key) {
-  // The list under `datatype:` has an item for each column, which may go on in indented lines.
-  std::vector<std::string> items;
-  bool is_in_list = false;
-  for (std::string line :
-       std::vector<std::string>(absl::StrSplit(description, '\n', absl::SkipWhitespace()))) {
-    if (line.starts_with("# ")) line.erase(0, 2);
-    if (is_in_list && line.starts_with('-')) {
-      items.push_back(line.substr(1));
-    } else if (is_in_list && line.starts_with(' ') && !items.empty()) {
-      items.back() += '\n' + line;
-    } else {
-      is_in_list = line.starts_with("datatype:");
-    }
-  }
-  std::vector<std::string> values(columns.size());
-  for (const std::string& item : items) {
-    const auto column = std::ranges::find(columns, yaml_value(item, "name"), &Column::name);
-    if (column != columns.end()) values[column - columns.begin()] = yaml_value(item, key);
-  }
-  return values;
-}
-
-std::string annotations_in_astropy(std::string_view description) {
-  constexpr std::string_view kStart = "EPOCHARR: '";
-  std::size_t at = description.find(kStart);
-  if (at == std::string_view::npos) return "";
-  std::string text;
-  for (at += kStart.size(); at < description.size(); ++at) {
-    if (description[at] == '\'' && !description.substr(++at).starts_with('\'')) break;
-    if (description[at] != '\r' && description[at] != '\n') {
-      text += description[at];
-    } else {  // YAML folds a long line at a space.
-      text += ' ';
-      at = std::min(description.find_first_not_of("\r\n# ", at), description.size()) - 1;
-    }
-  }
-  return text;
-}
-
-void read_astropy_units(const std::string& description, Columns& columns) {
-  const std::vector<std::string> units = astropy_property(description, columns, "unit");
-  for (std::size_t i = 0; i < columns.size(); ++i) {
-    if (!units[i].empty()) columns[i].unit = tidy_unit(units[i]);
   }
 }
 

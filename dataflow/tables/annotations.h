@@ -18,6 +18,7 @@ void decode_annotations(const std::string& text, TableReader& table);
 /// The attribute in which a store keeps the annotations of an array. It is dropped with the array.
 inline std::string annotations_attribute(const std::string& array) { return array + ":header"; }
 
+inline constexpr std::string_view kAnnotationComment = "# epocharray: ";
 /// The comment in which a .npy or CSV file records the annotations, without a newline. Not every
 /// program that reads such files expects a comment. So the comment is empty unless the numbers
 /// would be misread without it: if there is a header, an angle in radians or hours, or a null value
@@ -34,15 +35,5 @@ std::vector<std::string> softening_marks(const TableHeader& header);
 /// If the texts hold marks that differ, a single softening no longer holds for all rows. It is then
 /// lost, and so is the header's only kind.
 void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& header);
-
-/// The annotations among the `meta` of astropy's description of a table, or an empty string.
-std::string annotations_in_astropy(std::string_view description);
-
-/// Sets the units that astropy's description of a table gives to its columns. That is YAML, at the
-/// top of an ECSV file or beside a dataset of HDF5.
-void read_astropy_units(const std::string& description, Columns& columns);
-/// For each column, the value of `key` in astropy's description, or an empty string.
-std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
-                                          const std::string& key);
 
 }  // namespace epocharray::dataflow

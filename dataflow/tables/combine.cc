@@ -161,6 +161,7 @@ class Selection : public TableReader {
     header = whole_->header;
     header.left_out.clear();  // Like the other columns that the user has not named.
     first_text = whole_->first_text;
+    text_among_numbers = whole_->text_among_numbers;
     snapshot_file = whole_->snapshot_file;
     for (const std::string& name : names) {
       const std::size_t index = column_named(*whole_, name);

@@ -22,8 +22,10 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
     with rewording_errors(lambda text: with_arguments(text, "import_file", has_job=True)):
-        left_out, others = _science.import_file(job._job, os.fspath(path), name, _names(columns),
-                                                check)
+        left_out, others, text = _science.import_file(job._job, os.fspath(path), name,
+                                                      _names(columns), check)
+    if text:
+        warnings.warn(text, stacklevel=2)
     if others:
         warnings.warn(f"{path}: imported {others}", stacklevel=2)
     if left_out:

@@ -13,14 +13,15 @@ using Names = std::vector<std::string>;
 
 constexpr std::uint64_t kBytesPerRead = 1 << 20;
 
-/// Returns the columns and the kinds of particle that were left out.
-std::pair<Names, std::string> import_file(Session& session, const std::string& path,
-                                          const std::string& name, const Names& columns,
-                                          bool check) {
+/// Returns the columns and the kinds of particle that were left out, and what became text.
+std::tuple<Names, std::string, std::string> import_file(Session& session, const std::string& path,
+                                                        const std::string& name,
+                                                        const Names& columns, bool check) {
   return session.call([&](Job& job) {
     const auto table = select_columns(open_file(job, path, columns), columns);
     import_table(job, name, table, check);
-    return std::pair(table->header.left_out, describe_other_particles(*table));
+    return std::tuple(table->header.left_out, describe_other_particles(*table),
+                      describe_text_among_numbers(*table));
   });
 }
 

@@ -473,7 +473,6 @@ def test_what_would_lose_data_or_hang_is_refused_at_once(start, folder):
         file["loose/link"] = h5py.SoftLink("/gone")
     before = (folder / "in.h5").read_bytes()
     (folder / "flat.csv").write_text("x,y,z,vx,vy\n1,2,3,4,5\n")
-    (folder / "old.csv").write_bytes(b"x,y\r1,2\r")
     os.mkfifo(folder / "pipe.csv")
     (folder / "folder.npy").mkdir()
 
@@ -482,7 +481,6 @@ def test_what_would_lose_data_or_hang_is_refused_at_once(start, folder):
             ("would replace this input", "nbody", "in.h5:stars", "--steps", 0, "-o", "in.h5"),
             ("folder.npy: it is a folder", "knn", "in.h5:stars", "-o", "folder.npy"),
             ("it has 'vx', but not all three", "nbody", "flat.csv", "--steps", 0),
-            ("old.csv: its lines end in CR alone", "import", "old.csv", "x"),
             ("pipe.csv: it is not a regular file", "import", "pipe.csv", "x"),
             ("lacks its filter 'lzf'", "import", "in.h5:packed", "x"),
             ("'loose/link' is a link to something that is missing", "import", "in.h5:loose", "x"))):

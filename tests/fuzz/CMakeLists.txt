@@ -34,7 +34,8 @@ ea_fuzzer(metadata_fuzzer SOURCES metadata_fuzzer.cc DEPENDS ea_sim ea_commit)
 ea_fuzzer(request_fuzzer SOURCES request_fuzzer.cc DEPENDS ea_sim ea_worker)
 ea_fuzzer(run_list_fuzzer SOURCES run_list_fuzzer.cc DEPENDS ea_base)
 ea_fuzzer(codec_fuzzer SOURCES codec_fuzzer.cc DEPENDS ea_codec)
-# With its one source rather than ea_formats, which would bring in HDF5 and CFITSIO.
-ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${PROJECT_SOURCE_DIR}/dataflow/formats/csv_text.cc
-          DEPENDS ea_tables)
+# With its sources rather than ea_formats, which would bring in HDF5 and CFITSIO.
+set(csv_sources csv_head.cc csv_separator.cc csv_text.cc csv_top.cc)
+list(TRANSFORM csv_sources PREPEND ${PROJECT_SOURCE_DIR}/dataflow/formats/)
+ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${csv_sources} DEPENDS ea_tables CORPUS csv_corpus)
 target_include_directories(csv_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})

@@ -41,8 +41,14 @@ Names all_present(const Columns& columns, const Names& lower_case) {
   return found;
 }
 
+/// A choice that begins with NAME_0 stands for all parts of that vector, however many there are.
 Names first_present(const Columns& columns, const std::vector<Names>& choices) {
-  for (const Names& choice : choices) {
+  for (Names choice : choices) {
+    while (choice[0].ends_with("_0")) {
+      std::string next = choice[0].substr(0, choice[0].size() - 1) + std::to_string(choice.size());
+      if (all_present(columns, {next}).empty()) break;
+      choice.push_back(std::move(next));
+    }
     if (Names found = all_present(columns, choice); !found.empty()) return found;
   }
   return {};
@@ -93,13 +99,6 @@ Names usual_velocity(const Columns& columns) {
                                  {"vx", "vy", "vz"},
                                  {"v_x", "v_y", "v_z"},
                                  {"velocities_0", "velocities_1", "velocities_2"}});
-}
-
-/// Whether the name is that of an id, or of something else that is surely no velocity or mass.
-bool is_label(const std::string& path) {
-  const std::string name = absl::AsciiStrToLower(path.substr(path.rfind('/') + 1));
-  return name == "id" || name == "ids" || name == "particleids" || name.ends_with("_id") ||
-         name == "name" || name == "names" || name.ends_with("_name") || name == "header";
 }
 
 /// The columns that nothing has been chosen for, and that may hold numbers other than ids. Text
@@ -180,6 +179,12 @@ void check_may_have_unit_masses(const TableReader& table, Columns unused) {
 }
 
 }  // namespace
+
+bool is_label(const std::string& path) {
+  const std::string name = absl::AsciiStrToLower(path.substr(path.rfind('/') + 1));
+  return name == "id" || name == "ids" || name == "particleids" || name.ends_with("_id") ||
+         name == "name" || name == "names" || name.ends_with("_name") || name == "header";
+}
 
 bool is_vector(const Column& column) {
   return column.shape == std::vector<std::uint64_t>{3} && holds_numbers(column);

@@ -28,6 +28,8 @@ struct ColumnChoice {
 /// The table's columns, with the units that `chosen` gives them.
 Columns with_chosen_units(const TableReader& table, const ColumnChoice& chosen);
 
+/// Whether the name is that of an id, or of something else that is surely no velocity or mass.
+bool is_label(const std::string& path);
 /// The columns that may hold the coordinates: those that are chosen, or else all usual names.
 std::vector<std::string> coordinate_names(const ColumnChoice& chosen);
 /// Fills in `position` or `sky`.

@@ -132,6 +132,16 @@ RawArray import_table(Job& job, const std::string& name,
   return job.open(name);
 }
 
+std::string describe_text_among_numbers(const TableReader& table) {
+  std::vector<std::string> parts;
+  for (const Column& column : table.columns) {
+    if (!table.text_among_numbers.contains(column.name)) continue;
+    parts.push_back(fmt::format("'{}' is text, since {} has no number there", column.name,
+                                table.first_text.at(column.name)));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
 bool replace_array(Job& job, const std::string& name, const TableReader& table, bool is_wanted) {
   const Results results = job.phase("replace " + name, [&](Phase& phase) {
     if (!is_wanted) return phase.max("skipped", 1);

@@ -62,6 +62,7 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
       columns_(with_chosen_units(*table_, chosen)),
       wanted_(columns_.size()),
       dynamics_(dynamics) {
+  const bool is_guessed = chosen.position.empty();
   choose_coordinates(*table_, chosen);
   if (chosen.sky.empty()) {
     position_ =
@@ -70,6 +71,11 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
     describe(is_in_plane() ? "positions in a plane, not on the sky," : "positions", position_);
   } else {
     take_sky(chosen.sky);
+  }
+  for (std::size_t index = 0; is_guessed && is_in_plane() && index < columns_.size(); ++index) {
+    if (columns_[index].type[1] != 'S' || is_label(columns_[index].name)) continue;
+    wanted_[index] = true;
+    text_beside_plane_.push_back(index);
   }
   if (!chosen.weight.empty()) take_weight(chosen.weight);
   if (dynamics == Dynamics::ignored || (dynamics == Dynamics::read && is_on_sky())) return;

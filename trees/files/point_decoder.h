@@ -131,6 +131,7 @@ class PointDecoder {
   void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;
   double mass_in(const std::byte* row) const;
+  void check_is_no_coordinate(std::size_t text, std::uint64_t number, const std::byte* row) const;
   void check_kind(std::uint64_t number, const std::byte* row) const;
   double find_mass_scale() const;
 
@@ -138,6 +139,7 @@ class PointDecoder {
   Columns columns_;  // The table's, with the units that the user gave.
   TableReader::Wanted wanted_;
   Fields position_, sky_, velocity_, mass_, weight_, kind_;
+  std::vector<std::size_t> text_beside_plane_;  // Those columns, if the plane was only guessed.
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.
   double mass_scale_ = 1;

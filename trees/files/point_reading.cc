@@ -125,6 +125,20 @@ void PointDecoder::check_kind(std::uint64_t number, const std::byte* row) const 
   }
 }
 
+// One field such as "?" makes text of a whole column of numbers.
+void PointDecoder::check_is_no_coordinate(std::size_t text, std::uint64_t number,
+                                          const std::byte* row) const {
+  const std::string_view value(reinterpret_cast<const char*>(row + offset_of(columns_, text)),
+                               columns_[text].element_bytes());
+  const std::size_t digit = value.find_first_of("0123456789");
+  if (digit == std::string_view::npos || digit != value.find_first_not_of(" +-.")) return;
+  throw UsageError(fmt::format(
+      "{}: '{}' is text, but has a number in row {}, so it may be a third coordinate. If the "
+      "points "
+      "lie in a plane, name their columns with --position. If not, write NA for what is no number",
+      table_->origin, columns_[text].name, number));
+}
+
 void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> rows,
                           std::span<Point> points) const {
   const std::uint64_t bytes = row_bytes(table_->columns);
@@ -135,6 +149,8 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
   for (std::size_t i = 0; i < points.size(); ++i) {
     const std::byte* row = &rows[i * bytes];
     if (!kind_.empty()) check_kind(first_row + i, row);
+    for (const std::size_t text : text_beside_plane_)
+      check_is_no_coordinate(text, first_row + i, row);
     const double mass = mass_in(row) * per_mass;
     Point& point = points[i];
     bool is_good = true;

@@ -1,0 +1,135 @@
+#include "dataflow/formats/csv_top.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+namespace epocharray::dataflow::csv {
+namespace {
+
+using Field = Top::Field;
+using Line = Top::Line;
+
+constexpr std::size_t kRowsToJudge = 100;
+
+/// Some programs that quote no other number quote "nan" and "inf".
+bool is_finite_number(const Field& field) {
+  return field.is_number && field.text.find_first_of("nN") == std::string::npos;
+}
+
+/// Such as a date, or an angle in degrees, minutes and seconds.
+bool is_made_of_numbers(const Field& field) {
+  return std::ranges::any_of(field.text, absl::ascii_isdigit) &&
+         field.text.find_first_not_of("0123456789+-.,:/ \t") == std::string::npos;
+}
+
+/// R's write.table quotes the names of the rows and columns, and has no name above the former.
+bool lacks_first_name(std::span<const Line> lines) {
+  const auto has_name_of_row = [&](const Line& line) {
+    return line.fields.size() == lines[0].fields.size() + 1 && line.fields[0].is_quoted;
+  };
+  return lines.size() > 1 && lines[0].fields.size() > 1 &&
+         std::ranges::all_of(lines[0].fields, &Field::is_quoted) &&
+         std::ranges::all_of(lines.subspan(1), has_name_of_row);
+}
+
+/// Returns no names unless this line of a comment has one word for each column.
+std::vector<std::string> names_in_line(std::string line, const Top& top) {
+  const std::size_t count = top.columns();
+  if (count < 2) return {};
+  line.erase(0, line.find_first_not_of("# \t"));
+  std::ranges::replace(line, '\r', ' ');
+  std::ranges::replace(line, '\t', ',');
+  if (top.dialect.separator == ';') std::ranges::replace(line, ';', ',');
+  const char separator = line.find(',') != std::string::npos ? ',' : ' ';
+  std::vector<std::string> names = absl::StrSplit(line, separator, absl::SkipWhitespace());
+  for (std::string& name : names) {
+    absl::StripAsciiWhitespace(&name);
+    const bool has_unit = name.ends_with(']') || name.ends_with(')');
+    if (is_missing(name) || is_number(name) || (name.find(' ') != std::string::npos && !has_unit))
+      return {};
+  }
+  const bool are_distinct = std::set(names.begin(), names.end()).size() == names.size();
+  return names.size() == count && are_distinct ? names : std::vector<std::string>();
+}
+
+/// Whether the two give one name to different columns.
+bool contradict(const std::vector<std::string>& names, const std::vector<std::string>& others) {
+  for (std::size_t i = 0; i < std::min(names.size(), others.size()); ++i) {
+    const auto is_same = [&](const std::string& name) {
+      return absl::EqualsIgnoreCase(name, others[i]);
+    };
+    if (!is_same(names[i]) && std::ranges::any_of(names, is_same)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Top::Top(std::string_view text, Dialect dialect) : dialect(std::move(dialect)) {
+  std::string unquoted(text);
+  Lines source(unquoted, this->dialect);
+  while (lines.size() <= kRowsToJudge && source.next()) {
+    if (lines.empty()) comments = text.substr(0, source.start() - unquoted.data());
+    lines.push_back({.number = source.count(), .end = text.size() - source.bytes_left()});
+    for (const std::string_view field : source.fields()) {
+      const bool has_decimal_comma = this->dialect.separator != ',' && !has_no_value(field) &&
+                                     commas_in(field) != kPointOrText;
+      lines.back().fields.push_back({std::string(field),
+                                     text.substr(field.data() - unquoted.data()).starts_with('"'),
+                                     is_number(field) || has_decimal_comma});
+    }
+  }
+  if (lacks_first_name(lines)) lines[0].fields.insert(lines[0].fields.begin(), {.is_quoted = true});
+}
+
+bool Top::fits() const {
+  const auto agrees = [&](const Line& line) { return line.fields.size() == columns(); };
+  return columns() > 1 && std::ranges::all_of(lines, agrees);
+}
+
+// Text above a column of numbers must be a name. So must a quoted number above bare ones, in a line
+// that is quoted throughout, since no program quotes one row alone. Otherwise the line is a row if
+// it has a number, or a missing value above a column of numbers. An empty first field does not
+// count as a missing value, since pandas and R leave the name of their index column empty.
+bool Top::starts_with_names() const {
+  if (lines.empty()) return false;
+  const std::vector<Field>& first = lines[0].fields;
+  const bool is_all_quoted = std::ranges::all_of(first, &Field::is_quoted);
+  const bool has_any_number = std::ranges::any_of(first, &Field::is_number);
+  bool any_text = false, any_value = has_any_number;
+  for (std::size_t i = 0; i < first.size(); ++i) {
+    bool has_number = false, has_text = false, has_quotes = false;  // Below the line.
+    for (const Line& line : std::span(lines).subspan(1)) {
+      if (line.fields.size() != first.size()) break;
+      const Field& field = line.fields[i];
+      has_number |= field.is_number;
+      has_text |= field.is_text();
+      has_quotes |= is_finite_number(field) && field.is_quoted;
+    }
+    const bool heads_numbers = has_number && !has_text;
+    const bool is_marked = is_all_quoted && is_finite_number(first[i]) && !has_quotes;
+    const bool is_text =
+        first[i].is_text() || (!has_any_number && is_word_for_missing(first[i].text));
+    if ((is_text || is_marked) && heads_numbers) return true;
+    any_text |= is_text && !is_made_of_numbers(first[i]);
+    const bool heads_index = i == 0 && first[i].text.empty();
+    any_value |= heads_numbers && !heads_index;
+  }
+  return any_text && !any_value;
+}
+
+std::vector<std::string> Top::names_in_comments() const {
+  const std::vector<std::string> all = absl::StrSplit(comments, '\n');
+  std::vector<std::string> names;
+  for (std::size_t end = all.size(); end > 0 && names.empty(); --end) {
+    if (end == all.size() || absl::StripAsciiWhitespace(all[end]).empty())
+      names = names_in_line(all[end - 1], *this);
+  }
+  for (const std::string& line : all) {
+    if (contradict(names, names_in_line(line, *this))) return {};
+  }
+  return names;
+}
+
+}  // namespace epocharray::dataflow::csv

@@ -1,0 +1,248 @@
+"""Text tables as programs and people write them give the rows of a clean one, or a refusal."""
+
+import itertools
+import sys
+import warnings
+
+import numpy as np
+import pytest
+from astropy.table import MaskedColumn, Table
+from numpy.testing import assert_allclose, assert_array_equal
+
+from harness import BUILD
+
+sys.path.insert(0, str(BUILD / "python"))
+ea = pytest.importorskip("epocharray")
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*does not record the unit")
+
+NUMBERS = itertools.count()
+ROWS = [(1.5, 2.25, 3.5), (4, 5.5, 6.75), (7.25, 8.5, 9.5)]
+XYZ, UNNAMED = ("x", "y", "z"), ("col1", "col2", "col3")
+
+
+def lines(separator=",", end="\n", point=".", start=""):
+    return "".join(
+        start + separator.join(str(value).replace(".", point) for value in row) + end
+        for row in ROWS
+    )
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    monkeypatch.setenv("EPOCHARRAY_DIR", str(tmp_path / "store"))
+    with ea.join() as joined:
+        yield joined
+
+
+@pytest.fixture
+def read(job, tmp_path):
+    def of(name, text=None):
+        if text is not None:
+            (tmp_path / name).write_bytes(text.encode())
+        array = ea.import_file(job, tmp_path / name, f"table{next(NUMBERS)}", check=False)
+        ea.export(array, tmp_path / "rows.npy")
+        return np.load(tmp_path / "rows.npy")
+
+    return of
+
+
+@pytest.mark.parametrize(
+    "name, text, names",
+    [
+        ("a.csv", lines(";", point=","), UNNAMED),
+        ("a.csv", "# x;y;z\n" + lines(";", point=","), XYZ),
+        ("a.txt", "x\ty\tz\n" + lines("\t", point=","), XYZ),
+        ("a.txt", "x y z\n" + lines(" ", point=","), XYZ),
+        ("a.dat", "# x y z\n1.5 2.25\t3.5\n4 5.5\t6.75\n7.25 8.5\t9.5\n", XYZ),
+        ("a.tsv", "x y\tz\n1.5 2.25\t3.5\n4 5.5\t6.75\n7.25 8.5\t9.5\n", XYZ),
+        ("a.dat", lines(" ", "\t\n"), UNNAMED),
+        ("a.dat", lines(" ", start="\t"), UNNAMED),
+        ("a.dat", " # x y z\n" + lines(" ", start=" ") + "\t# the end\n", XYZ),
+        ("a.csv", "  # a remark\nx,y,z\n \n" + lines() + " # the end", XYZ),
+        ("a.csv", "x,y,z\r" + lines(end="\r"), XYZ),
+        ("a.csv", "\ufeff" + lines(end="\r") + "\n", UNNAMED),
+        ("a.csv", "\ufeffsep=;\r\nx;y;z\r\n" + lines(";", "\r\n", ","), XYZ),
+        ("a.csv", "sep=|\n" + lines("|"), UNNAMED),
+        ("a.csv", ",,\r\n,,\r\nx,y,z\r\n" + lines() + ",,\r\n,,\r\n\r\n", XYZ),
+        ("a.csv", "x;y;z\n" + lines(";") + ";;\n" * 200_000, XYZ),
+        ("a.tsv", "x;y;z\npc;pc;pc\n----;---;--\n" + lines(";"), XYZ),
+        ("a.tsv", "x\ty\tz\n \t \t \n----\t---\t--\n" + lines("\t"), XYZ),
+        ("a.txt", "x y z\n---- --- ---\n" + lines(" "), XYZ),
+        ("a.txt", lines(", "), UNNAMED),
+        ("a.txt", lines(",\t"), UNNAMED),
+    ],
+    ids=lambda value: repr(value)[:40],
+)
+def test_an_ordinary_file_has_the_rows_of_a_clean_one(read, name, text, names):
+    rows = read(name, text)
+    assert (rows.dtype.names, rows.tolist()) == (names, ROWS)
+
+
+@pytest.mark.parametrize(
+    "name, text, rows",
+    [
+        ("a.txt", "Smith, J\t1\t2\nLi, X\t3\t4\n", [(b"Smith, J", 1, 2), (b"Li, X", 3, 4)]),
+        ("a.txt", "the name\tn\nNGC 300\t5\n", [(b"NGC 300", 5)]),
+        ("a.csv", "NGC 300,5\nNGC 55,6\n", [(b"NGC 300", 5), (b"NGC 55", 6)]),
+        ("a.tsv", "M1\t05 34\t8.4\nM2\t21 33\t6.5\n", [(b"M1", b"05 34", 8.4),
+                                                       (b"M2", b"21 33", 6.5)]),
+        ("a.csv", "05:34,+22:00\n21:33,-00:49\n", [(b"05:34", b"+22:00"), (b"21:33", b"-00:49")]),
+        ("a.tsv", "x\trefs\n1.5\t1,2\n", [(1.5, b"1,2")]),
+        ("a.txt", '"x" "y"\n"1" 0.5 1\n"2" 1.5 2\n', [(1, 0.5, 1), (2, 1.5, 2)]),
+        ("a.csv", "x\n87651234567890128\n1.5\n", [(87651234567890128.0,), (1.5,)]),
+        ("a.csv", "x\n-9007199254740993\n1.5\n", [(b"-9007199254740993",), (b"1.5",)]),
+    ],
+)
+def test_each_field_keeps_its_value(read, name, text, rows):
+    assert read(name, text).tolist() == rows
+
+
+@pytest.mark.parametrize(
+    "name, text, count",
+    [
+        ("a.tsv", "x\ty\n1\t2\n--\t--\n3\t4\n", 1),
+        ("a.csv", "x,y\n1,2\n,\n3,4\n,\n", 1),
+        ("a.csv", "x,y\n1,2\n" + ",\n" * ((1 << 17) - 2) + "3,4\n", (1 << 17) - 2),
+    ],
+    ids=["dashes", "commas", "up to the end of a chunk"],
+)
+def test_a_row_without_values_keeps_its_number(read, name, text, count):
+    assert_array_equal(read(name, text)["x"], [1] + [np.nan] * count + [3])
+
+
+@pytest.mark.parametrize(
+    "name, text, cause",
+    [
+        ("a.csv", "Bright stars,,\nx,y,z\n" + lines(), "line 2 has no number.*title"),
+        ("a.csv", "x,y,z\n,pc,pc\n" + lines(), "line 2 has no number.*units"),
+        ("a.dat", "7\t1 2 3\n8\t4 5 6\n", "by tabs or by blanks"),
+        ("a.txt", "1,5\t2,5\n3,5\t4,5\n", "by commas or by tabs"),
+        ("a.txt", "1,5 2,5\n3,5 4,5\n", "by commas or by blanks"),
+        ("a.txt", "# x y z\n", "does not start with a line of names"),
+        ("a.ecsv", "# %ECSV 1.0\n# ---\n# datatype: [{name: x\nx\n1\n", "description.*malformed"),
+        ("a.ecsv", "# %ECSV 1.0\n# ---\n# datatype: [{name: x}]\nra\n1\n", "'ra', which the head"),
+    ],
+)
+def test_a_doubtful_file_is_refused_with_the_cause(read, name, text, cause):
+    with pytest.raises(ea.UsageError, match=cause):
+        read(name, text)
+
+
+def test_a_first_row_without_numbers_can_be_marked_as_advised(read):
+    assert len(read("a.csv", "# epocharray reads as text: a,b\na,b\nX,Y\n1,2\n")) == 2
+
+
+def test_an_import_names_the_line_that_makes_text_of_numbers(read):
+    with pytest.warns(UserWarning, match="'y' is text, since .*a.csv: line 5 has no number"):
+        read("a.csv", "x,y,z\n" + lines() + "1,?,1\n")
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        read("a.csv", "name,x\nM1,1\n")
+
+
+@pytest.mark.parametrize("empty", ["", "# x y z\n", "x y z\n"])
+@pytest.mark.parametrize("place", [0, 2])
+def test_a_piece_without_rows_adds_none(read, tmp_path, empty, place):
+    (tmp_path / "tile1.csv").write_text("# x y z\n" + lines(" "))
+    (tmp_path / f"tile{place}.csv").write_text(empty)
+    assert read("tile*.csv").tolist() == ROWS
+    (tmp_path / "tile3.csv").write_text("a b c\n")
+    with pytest.raises(ea.UsageError, match="its columns are not those of"):
+        read("tile?.csv")
+
+
+def test_rows_below_very_long_comments_are_not_left_out(read, tmp_path):
+    (tmp_path / "tile1.csv").write_text(lines())
+    (tmp_path / "tile2.csv").write_text("# ...\n" * 200_000 + lines())
+    with pytest.raises(ea.UsageError, match="tile2"):
+        read("tile*.csv")
+
+
+@pytest.mark.parametrize("delimiter", " ,")
+def test_ecsv_has_the_types_that_it_declares(read, tmp_path, delimiter):
+    table = Table({"tile": ["0012", "012", "12E3"], "ok": [True, False, True],
+                   "id": MaskedColumn([2**62 + 1, 0, 5], mask=[0, 1, 0]),
+                   "flags": [[True, False]] * 3, "note": ["a\nb", "NA", "c"]})
+    table.write(tmp_path / "a.ecsv", delimiter=delimiter)
+    rows = read("a.ecsv")
+    assert rows["tile"].tolist() == [b"0012", b"012", b"12E3"]
+    assert rows["note"].tolist() == [b"a\nb", b"NA", b"c"]
+    assert rows["ok"].dtype == rows["flags_1"].dtype == bool
+    assert rows["ok"].tolist() == [True, False, True]
+    assert rows["id"].tolist() == [2**62 + 1, -(2**63), 5]
+    with pytest.raises(ea.UsageError, match="row 1 has .* in 'id', which is masked"):
+        ea.knn(tmp_path / "a.ecsv", k=1, position=["id", "id", "id"])
+
+
+SAVED = [("a.ecsv", {}), ("a.h5", {"serialize_meta": True, "path": "t"})]
+
+
+@pytest.mark.parametrize("name, options", SAVED)
+@pytest.mark.parametrize("names", [("\u03b1", "\u03b4"), ("l'a", "b: {c}"), ("null", "1")])
+def test_any_name_keeps_its_unit(tmp_path, name, options, names):
+    Table([[0, 0.1], [0.0, 0]], names=names, units=["rad", "rad"]).write(tmp_path / name, **options)
+    assert_allclose(ea.knn(tmp_path / name, k=1, sky=list(names))["distances"], np.degrees(0.1))
+
+
+@pytest.mark.parametrize("name, options", [*SAVED, ("a.h5", {"path": "t"})])
+def test_boxsize_stays_in_astropys_files(tmp_path, name, options):
+    table = Table({"x": [0.5, 9.5], "y": [1.0, 1], "z": [1.0, 1]}, meta={"BOXSIZE": 10})
+    table.write(tmp_path / name, **options)
+    assert_allclose(ea.knn(tmp_path / name, k=1)["distances"], 1)
+    table.meta["BOXSIZE"] = "10 Mpc"
+    table.write(tmp_path / f"b{name}", **options)
+    with pytest.raises(ea.UsageError, match="BOXSIZE"):
+        ea.knn(tmp_path / f"b{name}", k=1)
+
+
+def test_a_vector_in_text_has_all_its_parts(tmp_path):
+    Table({"position": np.eye(4)}).write(tmp_path / "a.ecsv")
+    with pytest.raises(ea.UsageError, match="a position takes 3 numbers"):
+        ea.knn(tmp_path / "a.ecsv", k=1)
+    Table({"position": np.eye(4, 3), "velocity": np.eye(4)}).write(tmp_path / "b.ecsv")
+    with pytest.raises(ea.UsageError, match="a velocity takes 3 numbers"):
+        ea.nbody(tmp_path / "b.ecsv", steps=0, softening=0.1)
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.fits", None])
+def test_text_with_numbers_may_be_a_third_coordinate(tmp_path, name):
+    def search(third, **options):
+        table = Table({"x": [0.0, 0, 0], "y": [0.0, 1, 3], "third": np.array(third, "S")})
+        if name:
+            table.write(tmp_path / name, overwrite=True)
+        return ea.knn(tmp_path / name if name else table, k=1, **options)["ids"].ravel().tolist()
+
+    with pytest.raises(ea.UsageError, match="'third'.*position"):
+        search(["-", "100", "0"], skip_bad=True)
+    assert search(["-", "100", "0"], position=["x", "y"]) == search(["a", "b", "M1"]) == [1, 0, 1]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_tables_in_random_dialects(read, seed):
+    random = np.random.default_rng(seed)
+
+    def pick(*choices):
+        return choices[random.integers(len(choices))]
+
+    refused = 0
+    for _ in range(50):
+        values = random.normal(size=(pick(1, 2, 5), pick(2, 3, 4))) * 10.0 ** pick(0, 2, 17)
+        separator, form = pick(",", ", ", ";", "\t", " ", "   "), pick("%.17g", "%.2f", "%g", "%e")
+        fields = [[form % value for value in row] for row in values]
+        point = "." if "," in separator else pick(".", ",")
+        names = ["ra", "dec", "z", "m"][: values.shape[1]]
+        heading = pick(None, "", "# ", " # ")
+        text = [separator.join(field.replace(".", point) for field in row) for row in fields]
+        text = [heading + separator.join(names), *text] if heading is not None else text
+        text.insert(random.integers(len(text) + 1), pick("", " "))
+        text = pick("", "\ufeff") + pick("\n", "\r\n", "\r").join(text + pick([], [""]))
+        try:
+            rows = read("a" + pick(".csv", ".tsv", ".txt"), text)
+        except ea.UsageError as refusal:
+            assert point == "," and heading != "" and "separated by" in str(refusal), text
+            refused += 1
+            continue
+        assert rows.tolist() == [tuple(map(float, row)) for row in fields], text
+        assert heading is None or list(rows.dtype.names) == names, text
+    assert refused < 20

@@ -1,10 +1,13 @@
 """Sums, minima and maxima into a shared array, to which all workers may contribute at once."""
-import numpy as np
-from numpy.typing import ArrayLike
+from typing import Any
 
-from . import _native, _units
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _masks, _native, _units
 from ._selection import row_indices
 from .array import Array
+from .errors import UsageError
 
 
 class Accumulator:
@@ -12,10 +15,12 @@ class Accumulator:
 
     The sync combines each row with all values that were added to it. Until then no read sees them.
     Integer sums are exact, and wrap around. The order of a floating-point sum may vary.
+    A masked value contributes nothing. An integer that would be the minimum or maximum, but does
+    not fit the array's type, raises UsageError.
     """
 
-    def __init__(self, native: _native.Accumulator, array: Array) -> None:
-        self._native, self._array = native, array
+    def __init__(self, native: _native.Accumulator, array: Array, operator: str) -> None:
+        self._native, self._array, self._operator = native, array, operator
 
     def add(self, rows: ArrayLike, values: ArrayLike) -> None:
         """As `np.add.at(array, rows, values)`, for the first axis: rows may repeat, and the values
@@ -25,8 +30,10 @@ class Accumulator:
         if isinstance(rows, tuple) and len(rows) != 1 and (array.ndim > 1 or np.ndim(rows) > 1):
             raise IndexError(f"only whole rows of {array!r} can be added to, and a tuple would index "
                              "several axes; for a mesh, use a flat array and np.ravel_multi_index")
+        _masks.check_indices(rows)
         indices = row_indices(rows, len(array))
         _units.check_is_plain(values, "an accumulator")
+        values = _masks.with_masks(values)
         given = np.asarray(values)
         if given.size > 0 and given.dtype.kind not in ("biuf" if array.dtype.kind == "f" else "biu"):
             raise TypeError(f"values of {given.dtype} can't be added to {array!r}")
@@ -36,4 +43,21 @@ class Accumulator:
             indices = np.add.outer(indices * per_row, np.arange(per_row))
         if array._row.chunks:
             indices = array._native.records_of(indices.ravel())
-        self._native.add(indices.ravel(), np.ascontiguousarray(records, array.dtype))
+        if _masks.is_masked(values):
+            counts = ~np.broadcast_to(np.ma.getmask(values), records.shape)  # type: ignore
+            indices, records = indices.ravel()[counts.ravel()], records[counts]
+        self._native.add(indices.ravel(), np.ascontiguousarray(self._clipped(records), array.dtype))
+
+    def _clipped(self, values: NDArray[Any]) -> NDArray[Any]:
+        """A cast would wrap, which is right only for a sum."""
+        dtype = self._array.dtype
+        if (self._operator == "sum" or dtype.kind == "f" or values.size == 0
+                or np.can_cast(values.dtype, dtype)):
+            return values
+        limits, own = np.iinfo(dtype), np.iinfo(values.dtype)
+        is_min = self._operator == "min"
+        best = int(values.min() if is_min else values.max())
+        if best < limits.min if is_min else best > limits.max:
+            raise UsageError(f"the {self._operator}imum {best} does not fit in {self._array!r}")
+        bounds = np.array([max(limits.min, own.min), min(limits.max, own.max)], values.dtype)
+        return values.clip(bounds[0], bounds[1])

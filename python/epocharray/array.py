@@ -8,7 +8,7 @@ from typing import Any, ContextManager, Optional, Sequence, Union
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _attempts, _native, _views
+from . import _attempts, _masks, _native, _views
 from ._native import Intent
 from ._places import Place, locked
 from ._readable import PLAIN_INDICES, Readable, Rows, fields_of
@@ -50,7 +50,8 @@ class Array(Readable):
 
     def __setitem__(self, key: Any, value: Any) -> None:
         """`x[indices] = values` is a scatter: of repeated indices the last wins, as in NumPy.
-        Fields are matched by name, as in h5py.
+        Fields are matched by name, as in h5py. A masked value is stored as NaN, NaT or empty text,
+        and refused in an array of integers.
 
         If this raises, it has written nothing. Failing that, as when a value far into a large
         assignment can't be converted, the phase or the next sync fails too, and is rolled back.
@@ -59,11 +60,14 @@ class Array(Readable):
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             self._native.put([key], np.asarray(value, self.dtype).reshape(1))
             return _views.show_write(lambda: Place(self.name, key, key + 1))
+        _masks.check_indices(key)
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         values = as_values(value, dtype.base)
         if self._row.chunks:
             values = np.asarray(values, dtype.base)  # Before broadcasting makes it large.
+        while values.ndim > len(chosen.shape + dtype.shape) and len(values) == 1:
+            values = np.asarray(values)[0, ...]
         values = np.broadcast_to(values, chosen.shape + dtype.shape)
         values = values.reshape(chosen.lengths + dtype.shape)
         if values.size == 0:
@@ -155,8 +159,12 @@ class Array(Readable):
         for rows in edges:
             self._claim([rows, *map(range, self.shape[1:])])
         self._native.discard(first, last)
-        for rows in edges:
-            self[rows.start:rows.stop] = np.zeros((), self.dtype)
+        try:
+            for rows in edges:
+                self[rows.start:rows.stop] = np.zeros((), self.dtype)
+        except BaseException as error:
+            self._native.note_torn_write(_describe(error))
+            raise
         _views.show_write(lambda: self._place_of_records(begin, end))
 
     def resize(self, rows: Union[int, Sequence[int]]) -> None:

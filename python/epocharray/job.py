@@ -177,19 +177,14 @@ class Job(Reductions):
     def __init__(self, native: _native.Job) -> None:
         super().__init__(native)
         self._collected_generation = self.generation
-        self._begin_own_attempt()
+        # A notebook's cells are tasks, and no work of an attempt.
+        self._own_loop = None if _is_at_prompt() else _attempts.OwnLoop(native)
 
     def _collect_after_abort(self) -> None:
         """An abort's traceback may keep a generator, with its open views, in a cycle."""
         if self._collected_generation != self.generation:
             self._collected_generation = self.generation
             gc.collect()
-
-    def _begin_own_attempt(self) -> None:
-        """For a program that calls `sync` itself. Each cell of a notebook has its own context."""
-        self._own_attempt, self._own_generation = _attempts.Attempt(self._job), self.generation
-        if not _is_at_prompt():
-            self._own_attempt.enter()
 
     def parameter(self, name: str, value: Value) -> Value:
         """Declares an outside input that must be the same for the whole run, and returns it.
@@ -313,18 +308,16 @@ class Job(Reductions):
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
         self._collect_after_abort()
         results = Results(self._job.sync())
-        self._begin_own_attempt()
+        if self._own_loop:
+            self._own_loop.begin_attempt()
         return results
 
     def recover(self) -> None:
         """After EpochAborted, Fenced or a sync that was refused: waits until the job runs again,
         at its last commit. The reductions given since then are forgotten."""
         self._job.recover()
-        if self.generation != self._own_generation:
-            self._own_attempt.is_aborted = True
-            self._begin_own_attempt()
-        elif not _is_at_prompt():
-            self._own_attempt.enter()  # Another task may have seen to the last abort.
+        if self._own_loop:
+            self._own_loop.after_recover()
 
     def leave(self) -> None:
         """Collective. Serves the others until all have left. Raises UsageError instead if this

@@ -7,7 +7,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _attempts, _native, _units
+from . import _attempts, _masks, _native, _units
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -101,12 +101,12 @@ class Reductions:
         _attempts.check(self._attempt)
         native = self._job.accumulate(array._native, getattr(_native.Reduce, operator),
                                       array.dtype.str)
-        return Accumulator(native, array)
+        return Accumulator(native, array, operator)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
         _attempts.check(self._attempt)
         _units.check_is_plain(value, f"the reduction '{name}'")
-        value = _with_masks(value)
+        value = _masks.with_masks(value)
         mask = np.ma.getmask(value)  # type: ignore
         if mask.dtype == bool and mask.any():
             if mask.all():
@@ -123,14 +123,6 @@ class Reductions:
             self._receiver.reduce_integers(name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
-
-
-def _with_masks(value: Any) -> Any:
-    """NumPy would drop the masks of what is in a list."""
-    if not isinstance(value, (list, tuple)):
-        return value
-    parts = [_with_masks(part) for part in value]
-    return np.ma.stack(parts) if any(map(np.ma.is_masked, parts)) else value
 
 
 class _SharedItems(Iterator[int]):

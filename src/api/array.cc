@@ -78,6 +78,7 @@ void RawArray::resize(uint64_t records) const {
 void RawArray::drop() const {
   const ArrayState& array = existing(state_);
   array.client->edit(edit_of(array, wire::Edit::DROP), attempt_);
+  array.client->forget_attributes_of(array.info.name);
 }
 
 RawArray Accumulating::on(const RawArray& array) const {

@@ -51,7 +51,7 @@ void Attempts::enter_generation(Generation generation) {
 
 void Attempts::begin_next_locked() {
   running_ = latest_ = AttemptId{++g_last_number};
-  has_thrown_abort_ = false;
+  seems_aborted_ = false;
   unnamed_change_.clear();
   half_done_work_.clear();
 }
@@ -128,7 +128,7 @@ void Attempts::check_not_aborted(AttemptId attempt) {
 }
 
 void Attempts::refuse_old_work(const std::string& message) {
-  has_thrown_abort_ = true;
+  seems_aborted_ = true;
   throw EpochAborted(message);
 }
 

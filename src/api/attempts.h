@@ -48,8 +48,10 @@ class Attempts {
   void check_is_complete();
   /// The first cause that `note_half_done` was given in this attempt, if any.
   std::string half_done_work();
-  /// Whether a thread has got EpochAborted from `check` while this attempt ran.
-  bool has_thrown_abort() const { return has_thrown_abort_; }
+  /// Whether the program may think that this attempt is over: a thread has got EpochAborted from
+  /// `check` while it ran, or a sync was refused.
+  bool seems_aborted() const { return seems_aborted_; }
+  void note_refused_sync() { seems_aborted_ = true; }
 
   // ---- For any thread
 
@@ -85,7 +87,7 @@ class Attempts {
   std::atomic<uint64_t> leader_ = 0;
   std::atomic<AttemptId> running_{};  // None while the latest is closed.
   std::atomic<AttemptId> last_aborted_{};
-  std::atomic<bool> has_thrown_abort_ = false;
+  std::atomic<bool> seems_aborted_ = false;
   Generation generation_{};  // Used on the loop.
   std::mutex mutex_;         // For changing `running_`, and for the members below.
   AttemptId latest_{};

@@ -135,6 +135,12 @@ std::vector<Checkout<std::byte>> detail::open_writes(Target target, std::span<co
   return checkouts;
 }
 
+void detail::check_cache_has_room(Target target) {
+  target.array.client->runtime().change<void>(target.attempt, [](Attempt& attempt) -> Task<> {
+    const Buffer frame = co_await attempt.view().allocate();
+  });
+}
+
 std::optional<size_t> detail::wants_single_reads(const ArrayState& array,
                                                  std::span<const Range> ranges) {
   KeptReads& kept = array.client->kept_reads();
@@ -287,9 +293,18 @@ bool RawArray::cached(uint64_t record) const {
 
 void RawArray::discard(Range range) const {
   const Target target = for_discarding(state_, attempt_, range);
-  target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
-    return attempt.access().discard(target.array.id, range);
-  });
+  // Only a part of a block needs a frame.
+  const bool needs_frame_late = range.end % target.array.records_per_block != 0 &&
+                                target.array.end_of_blocks(range.begin, 1, range.end) < range.end;
+  if (needs_frame_late) check_cache_has_room(target);
+  try {
+    target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
+      return attempt.access().discard(target.array.id, range);
+    });
+  } catch (const CacheExhausted& error) {
+    if (needs_frame_late) note_torn_write(error.what());
+    throw;
+  }
   if (!range.empty()) target.array.client->rules().note_write();
 }
 

@@ -30,6 +30,10 @@ inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range ran
 std::vector<Checkout<std::byte>> open_writes(Target target, std::span<const Range> ranges,
                                              Intent intent);
 
+/// For a change of several blocks, which must not fail halfway. Throws CacheExhausted if the
+/// program has pinned every frame.
+void check_cache_has_room(Target target);
+
 /// As KeptReads::wants_single_reads. If it does, this returns the size of the ranges.
 std::optional<size_t> wants_single_reads(const ArrayState& array, std::span<const Range> ranges);
 

@@ -156,6 +156,13 @@ void Client::contribute(AttemptId handle, const std::function<void(Contribution&
 
 void Client::hold_contributions_in(Contribution* held) { t_held_contribution = held; }
 
+void Client::forget_attributes_of(const std::string& array) {
+  runtime_.enter([&](Worker&) {
+    contribution_.forget_attributes(
+        [&](const std::string& name) { return replay_.catalogue().is_attribute_of(array, name); });
+  });
+}
+
 // ---- Phases
 
 void Client::begin_phases(std::string_view call) {
@@ -172,7 +179,9 @@ void Client::begin_phases(std::string_view call) {
 /// What an interactive program has done between phases must not share the fate of the next phase.
 /// Only its reductions wait for that phase, which has Results to put them in.
 void Client::save_interactive_epoch() {
-  if (!rules_.is_interactive() || !(rules_.has_changes() || has_unsaved_edits_)) return;
+  if (!rules_.is_interactive()) return;
+  runtime_.attempts().check_all_were_named();
+  if (!rules_.has_changes() && !has_unsaved_edits_) return;
   abort_if_half_done();
   wire::Outcome attributes = contribution_.close(), reductions;
   reductions.mutable_reductions()->Swap(attributes.mutable_reductions());
@@ -453,10 +462,13 @@ void Client::retry_between_phases(const std::function<void()>& action) {
 
 // ---- Programs that call sync and recover themselves
 
-Results Client::sync() {
+Results Client::sync() try {
   Results results = commit_own_epoch(Reads::stop);
   told_rank_ = 0;  // What the program did with it is committed.
   return results;
+} catch (const UsageError&) {
+  runtime_.attempts().note_refused_sync();
+  throw;
 }
 
 Results Client::commit_own_epoch(Reads reads) {
@@ -500,7 +512,7 @@ void Client::recover() {
     });
   }
   runtime_.attempts().lead();
-  abort_if_a_handle_said_so();
+  abort_if_it_seemed_so();
   try {
     roll_back(wait_until_running);
   } catch (const Fenced&) {
@@ -510,12 +522,13 @@ void Client::recover() {
   }
 }
 
-/// The program may have caught an old handle's EpochAborted in an epoch that is going on. Without a
-/// rollback, it would do that epoch's work a second time.
-void Client::abort_if_a_handle_said_so() {
+/// The program may have caught an old handle's EpochAborted, or the refusal of a sync, in an epoch
+/// that is going on. Without a rollback, it would do that epoch's work a second time.
+void Client::abort_if_it_seemed_so() {
   const auto goes_on = [](Worker& worker) { return worker.attempt() != nullptr; };
-  if (!runtime_.attempts().has_thrown_abort() || !runtime_.enter(goes_on)) return;
-  const Cause mine{ErrorKind::epoch_aborted, "a handle of an aborted attempt was used again"};
+  if (!runtime_.attempts().seems_aborted() || !runtime_.enter(goes_on)) return;
+  const Cause mine{ErrorKind::epoch_aborted,
+                   "`recover` followed a refused sync, or the use of an aborted attempt's handle"};
   const Cause cause = runtime_.wait([&](Worker& worker) { return worker.abort(mine); });
   if (!cause.worth_retrying()) throw_error(cause.kind, cause.message);
 }

@@ -125,6 +125,8 @@ class Client {
   RawArray open_or_create(const ArrayInfo& info);
   /// Makes the edit in the running epoch, in the setup, or as a small phase of its own.
   void edit(const wire::Edit& wanted, AttemptId handle = {});
+  /// After a drop: the array's attributes that this epoch has set so far go with it too.
+  void forget_attributes_of(const std::string& array);
   /// Like `edit`, but between phases it leaves the creation to the next phase.
   void defer(const wire::Edit& creation);
   /// See Job::leave.
@@ -179,7 +181,7 @@ class Client {
   void forget_epoch();
   void roll_back(Worker::RankInfo (*wait)(Runtime&));
   void roll_back_or_retire();
-  void abort_if_a_handle_said_so();
+  void abort_if_it_seemed_so();
   void abort_if_half_done();
   void check_all_is_saved();
 

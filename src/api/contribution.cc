@@ -27,6 +27,11 @@ void Contribution::add(wire::Outcome outcome) {
   for (wire::Attribute& attribute : *outcome.mutable_attributes()) set(std::move(attribute));
 }
 
+void Contribution::forget_attributes(const std::function<bool(const std::string&)>& is_chosen) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(attributes_, [&](const auto& attribute) { return is_chosen(attribute.first); });
+}
+
 wire::Outcome Contribution::outcome() const {
   const std::lock_guard lock(mutex_);
   wire::Outcome outcome;

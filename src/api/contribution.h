@@ -1,6 +1,7 @@
 // A worker's contribution to the next sync's results.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -16,6 +17,7 @@ class Contribution {
   void add(wire::Reduction reduction);
   void set(wire::Attribute attribute);
   void add(wire::Outcome outcome);
+  void forget_attributes(const std::function<bool(const std::string& name)>& is_chosen);
   wire::Outcome outcome() const;
   /// The outcome, for a sync. Whatever came later would be lost, so until `reopen` or `clear` the
   /// calls that add throw UsageError.

@@ -239,12 +239,16 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
     const Range part{record, array.end_of_blocks(record, window, range.end)};
     const size_t record_bytes = array.info.record_bytes;
     try {
+      // The first block may be pinned, and so have a frame where the next gets none.
+      if (record == first && window == 1) check_cache_has_room(target);
       put_records(target, part,
                   from.subspan((record - first) * record_bytes, part.size() * record_bytes));
       record = part.end;
-    } catch (const CacheExhausted&) {
+    } catch (const CacheExhausted& error) {
       // The program's own checkouts may have left fewer frames.
-      if (std::exchange(window, 1) == 1) throw;
+      if (std::exchange(window, 1) != 1) continue;
+      if (record != first) note_torn_write(error.what());
+      throw;
     }
   }
 }

@@ -1,6 +1,7 @@
 """The programs of test_half_done.py: half_done.py NAME."""
 import asyncio
 import contextlib
+import itertools
 import os
 import pathlib
 import sys
@@ -170,6 +171,195 @@ def old_coroutines_before_recover(job):
     job.sync()
     asyncio.run(main())
     assert_array_equal(x[:], 1)
+
+
+def refuse_a_sync(job):
+    job.attrs["rank"] = job.rank  # Workers that disagree roll the epoch back.
+    with raises(ea.Error):
+        job.sync()
+
+
+def coroutines_that_sync_or_recover(job):
+    x, events = job.array("x", job.size, "i8"), asyncio.new_event_loop()
+
+    def add_one():
+        x[job.rank] += 1
+
+    async def call(action):
+        action()
+
+    def in_a_task(action):
+        events.run_until_complete(call(action))
+
+    def outside(action):
+        action()
+
+    async def wait_and_add(go):
+        await go
+        add_one()
+
+    async def wait_and_let_another_add(go):
+        await go
+        await asyncio.ensure_future(call(add_one))
+
+    async def leave_tasks(go):
+        return [asyncio.ensure_future(task(go))
+                for task in (wait_and_add, wait_and_let_another_add)]
+
+    job.recover()
+    places = list(itertools.product((in_a_task, outside), repeat=3))
+    for sync_at, recover_at, ask_at in places:
+        sync_at(job.sync)
+        ask_at(job.recover)  # Nothing is wrong yet.
+        go = events.create_future()
+        left = events.run_until_complete(leave_tasks(go))
+        refuse_a_sync(job)
+        recover_at(job.recover)
+        go.set_result(None)
+        events.run_until_complete(asyncio.wait(left))
+        assert all(isinstance(task.exception(), ea.EpochAborted) for task in left)
+        in_a_task(add_one)
+        asyncio.run(call(add_one))
+        add_one()
+    job.sync()
+    assert_array_equal(x[:], 3 * len(places))
+
+
+def coroutines_that_drive_steps(job):
+    x = job.array("x", job.size, "i8")
+
+    async def step(fails):
+        x[job.rank] += 1
+        if fails:
+            refuse_a_sync(job)
+            return job.recover()
+        job.sync()
+
+    async def main():
+        for fails in False, True, False:
+            await asyncio.ensure_future(step(fails))
+
+    job.recover()
+    for fails in True, False, True, False:
+        asyncio.run(step(fails))
+    asyncio.run(main())
+    assert_array_equal(x[:], 4)
+
+
+def recover_after_refused_syncs(job):
+    x, counts = job.array("x", job.size, "i8"), job.array("counts", 1, "i8")
+
+    def open_a_view(views):
+        views.enter_context(x.write(job.rank))
+
+    def use_no_handle(_):
+        with ThreadPoolExecutor() as pool:
+            pool.submit(job.sum, "extra", 1)
+
+    def step(mistake):
+        with contextlib.ExitStack() as views:
+            x[job.rank] += 1
+            job.accumulate(counts).add([0], 1)
+            job.sum("steps", 1)
+            mistake(views)
+            return job.sync()["steps"]
+
+    job.sync()
+    for done, mistake in enumerate((open_a_view, use_no_handle,
+                                    lambda _: job.rank and use_no_handle(_)), 1):
+        with raises(ea.Error):
+            step(mistake)
+        job.recover()
+        assert step(id) == job.size
+        assert (x[job.rank], counts[0]) == (done, done * job.size)
+        job.sync()
+
+
+def changes_in_a_full_cache(job):
+    x = job.array("x", 4_000_000, "i8")
+    if job.rank == 0:
+        x[:] = 1
+    job.sync()
+    with contextlib.ExitStack() as views:
+        if job.rank == 0:
+            with raises(ea.CacheExhausted):
+                for rows in x.blocks():
+                    views.enter_context(x.read(rows))
+            with raises(ea.CacheExhausted):
+                x[5:] = np.full(len(x) - 5, 2)
+            with raises(ea.CacheExhausted):
+                x.discard(5, len(x) - 5)
+    job.sync()
+    assert (x[:] == 1).all()
+
+
+def extremes_beyond_the_type(job):
+    most, least = job.array("most", 2, "u4"), job.array("least", 2, "i1")
+    job.sync()
+    maxima, minima = job.accumulate(most, "max"), job.accumulate(least, "min")
+    maxima.add([0, 0, 1], [7, -1, -2**40])
+    minima.add([0, 0], [-3, 200])
+    minima.add([1], np.array([2**64 - 1], "u8"))
+    for accumulator, value in (maxima, 2**32), (minima, -129):
+        with raises(ea.UsageError, match="does not fit"):
+            accumulator.add([1, 1], [value // 2, value])
+    job.sync()
+    assert (most[:].tolist(), least[:].tolist()) == ([7, 0], [-3, 0])
+
+
+def masked_values(job):
+    from astropy.table import Table
+    column = np.ma.array([5, 999, 7], mask=[False, True, False])
+    sums, tiles = job.array("sums", 2, "i8"), job.array("tiles", (2, 3), "i8", chunks=2)
+    whole, real = job.array("whole", 3, "i8"), job.array("real", 3)
+    pairs = job.array("pairs", 3, PAIR)
+    job.sync()
+    adder = job.accumulate(sums)
+    adder.add([0, 0, 1], column)
+    with raises(IndexError, match="masked"):
+        adder.add(column % 2, 1)
+    job.accumulate(tiles, "max").add([0, 1], [column, column[::-1]])
+    if job.rank == 0:
+        for value in column, list(column), np.ma.masked:
+            with raises(ea.UsageError, match="masked"):
+                whole[:] = value
+        with raises(IndexError, match="masked"):
+            whole[column % 3] = 1
+        whole[:] = np.ma.array([1, 2, 3], mask=False)
+        for value in column, list(column):
+            real[:] = value
+            assert_array_equal(real[:], [5, np.nan, 7])
+        table = Table({"b": column, "a": [1, 2, 3]})
+        for value in table, list(table), table.as_array(), list(zip([1, 2, 3], column)):
+            pairs[:] = value
+            assert_array_equal(pairs[:].view("f8"), [1, 5, 2, np.nan, 3, 7])
+    job.sync()
+    assert sums[:].tolist() == [5 * job.size, 7 * job.size]
+    assert tiles[:].tolist() == [[5, 0, 7], [7, 0, 5]] and whole[:].tolist() == [1, 2, 3]
+
+
+def leading_axes_of_one(job):
+    x, expected = job.array("x", (5, 3)), np.zeros((5, 3))
+    for key, shape in (0, (1, 3)), (slice(1, 3), (1, 1, 2, 3)), ((4, slice(1, 2)), (1, 1)):
+        expected[key] = value = 1 + np.arange(np.prod(shape)).reshape(shape)
+        if job.rank == 0:
+            x[key] = value
+    with raises(ValueError):
+        x[0] = np.ones((2, 3))
+    job.sync()
+    assert_array_equal(x[:], expected)
+
+
+def attributes_of_a_dropped_array(job):
+    def replace(phase):
+        phase.attrs.update({"x:unit": "Mpc", "x:y:unit": "s", "xy:unit": "kg"})
+        job["x"].drop()
+        job.array("x", 9)
+        phase.attrs["x:name"] = "new"
+
+    job.array("x", 5), job.array("x:y", 5)
+    job.phase("replace", replace)
+    assert sorted(job.attrs) == ["x:name", "x:y:unit", "xy:unit"]
 
 
 if __name__ == "__main__":

@@ -23,7 +23,10 @@ def run(start, *arguments):
 @pytest.mark.parametrize("program", [
     "shares_that_are_left_early", "refused_assignments", "torn_assignments",
     "torn_assignment_in_a_phase", "threads_that_write_columns", "old_coroutines",
-    "old_coroutines_before_recover"])
+    "old_coroutines_before_recover", "coroutines_that_sync_or_recover",
+    "coroutines_that_drive_steps", "recover_after_refused_syncs", "changes_in_a_full_cache",
+    "extremes_beyond_the_type", "masked_values", "leading_axes_of_one",
+    "attributes_of_a_dropped_array"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 
@@ -55,3 +58,40 @@ def test_so_does_a_job_in_which_one_worker_has_some(start):
 def test_an_exit_inside_a_phase_fails_the_job(start, source):
     job = run(start, "-c", PREAMBLE + source)
     assert job.wait(60) == 1 and "'make x'" in job.cause and "sys.exit after the phase" in job.cause
+
+
+def at_a_prompt(folder, lines):
+    return subprocess.run([sys.executable, "-i"], input=PREAMBLE + lines, cwd=folder, text=True,
+                          env=os.environ | ENVIRONMENT, capture_output=True, timeout=120)
+
+
+def test_a_phase_at_a_prompt_reports_a_threads_refused_write(folder):
+    done = at_a_prompt(folder, """
+from concurrent.futures import ThreadPoolExecutor
+_ = ThreadPoolExecutor().submit(x.__setitem__, 0, 1).exception()
+job.phase("first", lambda _: print("the first has run"))
+job.phase("second", lambda _: print("the second has run"))
+""")
+    assert "without naming its attempt" in done.stderr
+    assert "the first" not in done.stdout and "the second" in done.stdout
+
+
+def test_a_failed_derive_at_a_prompt_keeps_what_came_before(folder):
+    done = at_a_prompt(folder, """
+y = job.array("y", 10); x[:] = 1; job.attrs["x:unit"] = "Mpc"; job.sync()
+x[:] = 1000; job.attrs["x:unit"] = "kpc"
+job.derive(y, [x], lambda rows: typo)
+job.sync()
+print("found", x[0], job.attrs["x:unit"])
+""")
+    assert "NameError" in done.stderr and "found 1000.0 kpc" in done.stdout
+
+
+def test_a_view_that_is_kept_at_a_prompt_stops_no_science_call(folder):
+    calls = 'ea.knn(job, p)', 'ea.export(p, "out.npy")', 'ea.import_file(job, "points.npy", "q")'
+    done = at_a_prompt(folder, """
+import numpy as np
+np.save("points.npy", np.random.default_rng(1).random((500, 3)))
+p = ea.import_file(job, "points.npy", "p")
+""" + "".join(f"with p.read(0, 5) as view: pass\n\n{call}; print('returned')\n" for call in calls))
+    assert done.stdout.count("returned") == len(calls), done.stderr

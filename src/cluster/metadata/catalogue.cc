@@ -105,18 +105,20 @@ void Catalogue::erase_attribute(const std::string& name) {
   attribute_bytes_ -= name.size() + erased.mapped().size();
 }
 
+bool Catalogue::is_attribute_of(const std::string& array_name, std::string_view name,
+                                bool with_colons) const {
+  for (size_t end = array_name.size() + 1; (end = name.find(':', end)) != name.npos; ++end) {
+    if (!with_colons || find(name.substr(0, end)) != nullptr) return false;
+  }
+  return name.starts_with(array_name + ':');
+}
+
 void Catalogue::drop_attributes_of(const std::string& array_name, bool with_colons) {
   const std::string prefix = array_name + ':';
-  const auto is_its_own = [&](std::string_view name) {
-    for (size_t end = prefix.size(); (end = name.find(':', end)) != name.npos; ++end) {
-      if (!with_colons || find(name.substr(0, end)) != nullptr) return false;
-    }
-    return true;
-  };
   std::vector<std::string> dropped;
   for (auto entry = attributes_->lower_bound(prefix);
        entry != attributes_->end() && entry->first.starts_with(prefix); ++entry) {
-    if (is_its_own(entry->first)) dropped.push_back(entry->first);
+    if (is_attribute_of(array_name, entry->first, with_colons)) dropped.push_back(entry->first);
   }
   for (const std::string& name : dropped) erase_attribute(name);
 }

@@ -46,6 +46,9 @@ class Catalogue {
   /// The derived arrays whose recipes are in the program of another run than `run`.
   std::vector<ArrayId> derived_by_others(uint64_t run) const;
   std::optional<std::string> attribute(std::string_view name) const;
+  /// Whether an attribute of that name goes when the array is dropped.
+  bool is_attribute_of(const std::string& array_name, std::string_view name,
+                       bool with_colons = true) const;
   const auto& attributes() const { return *attributes_; }
   ArrayId unused_id() const { return ArrayId{last_id_ + 1}; }
 

@@ -11,6 +11,9 @@ namespace {
 /// A machine that is no confirmer hears of a commit one hop later. Among so few machines, that
 /// would cost more than the fsyncs that it saves.
 constexpr int kFewMachines = 4;
+/// With more machines than this, so many record each commit, even where two racks of one machine
+/// are a quorum.
+constexpr int kFewestRecorders = 3;
 
 /// The workers whose answers, with this machine's own record, confirm a commit. Apart from the
 /// first, they are on machines for which `may_ask` is true.
@@ -24,8 +27,9 @@ std::vector<WorkerId> whom_to_ask(const Roster& roster, WorkerId self,
   // A disk is not put back under a running worker, so every member counts as marked.
   const Quorums quorums(machines_of_members(record));
   MachineNames machines{roster.machine_name(self), roster.machine_name(asked.front())};
+  const int fewest = roster.machines() > kFewestRecorders ? kFewestRecorders : 0;
   for (const int machine : roster.machines_to_ask(roster.member(self).machine)) {
-    if (quorums.is_quorum(machines, machines)) break;
+    if (std::ssize(machines) >= fewest && quorums.is_quorum(machines, machines)) break;
     if (!may_ask[machine]) continue;
     const WorkerId worker = roster.members_on(machine).front().id;
     if (machines.insert(roster.machine_name(worker)).second) asked.push_back(worker);

@@ -1,6 +1,6 @@
 #include "recovery/margin.h"
 
-#include "ledger/record/quorum.h"
+#include "ledger/record/listed_hosts.h"
 
 namespace epocharray {
 namespace {
@@ -15,7 +15,7 @@ bool can_spread_ledger(const std::vector<std::vector<int>>& racks, size_t machin
 }  // namespace
 
 Margin margin_of(const wire::LedgerRecord& record, uint64_t epoch) {
-  MachineList members = machines_of_members(record);
+  const MachineList members = machines_of_members(record);
   if (members.size() < 3) return Margin::nothing;
   if (!needs_quorums(record)) return Margin::pretend_machine;
   const bool is_by_members = epoch > record.commit_epoch() || record.commit_machines().empty();
@@ -24,10 +24,14 @@ Margin margin_of(const wire::LedgerRecord& record, uint64_t epoch) {
   // A ledger that is lost is made again from the disks, but only once they have a commit.
   const bool keeps_a_ledger = epoch != 0 || can_spread_ledger(racks, members.size());
   if (racks.size() >= 3 && keeps_a_ledger && quorums.outlast_any_rack(members) &&
+      can_be_found_without_any(racks, members, record) &&
       std::ranges::any_of(members, [](const wire::Machine& each) { return !each.rack().empty(); }))
     return Margin::rack;
-  for (wire::Machine& machine : members) machine.clear_rack();
-  return quorums.outlast_any_rack(members) ? Margin::machine : Margin::nothing;
+  MachineList singles = members;
+  for (wire::Machine& machine : singles) machine.clear_rack();
+  const bool outlasts_machine = quorums.outlast_any_rack(singles) &&
+                                can_be_found_without_any(group_by_rack(singles), members, record);
+  return outlasts_machine ? Margin::machine : Margin::nothing;
 }
 
 }  // namespace epocharray

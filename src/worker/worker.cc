@@ -99,6 +99,8 @@ Task<> Worker::open() {
                                .table_bytes = store_table_bytes(settings)};
   std::unique_ptr<Store> store = co_await Store::open(context_.loop, seams_.disk, options);
   co_await ledger_.refresh();
+  if (settings.launcher_port != 0 && !settings.etcd_endpoints.empty())
+    co_await ledger_.wait_for_record();
   if (!ledger_.exists() && store->id() != StoreId::none) {
     throw UsageError(settings.data_folder +
                      " belongs to a store, but the ledger is empty. Nothing was erased, and "

@@ -47,6 +47,17 @@ def test_most_hosts_leave_and_the_store_opens_without_them(make_hosts, folder):
     assert late.wait() == 1 and "no job is running" in late.stderr
 
 
+def test_status_on_a_drained_host_says_so(make_hosts, start, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2, failure_timeout_s=5)
+    job.goes_on()
+    job.hosts.drain(2).succeeds(90)
+    job.stop()
+    status = json.loads(start("status", "--dir", job.hosts.folder(2), "--json").succeeds().stdout)
+    assert (status["state"], status["exit_code"]) == ("drained", 0)
+    start("status", "--dir", job.hosts.folder(2), "--watch").succeeds(60)
+
+
 def test_a_host_rejoins_although_the_ledger_is_lost_before_it_is_admitted(make_hosts, folder):
     job = Committing(make_hosts(3), folder)
     job.launch(0, 1, 2, failure_timeout_s=5)

@@ -1,12 +1,15 @@
 """Jobs that lose a whole rack, with its disks."""
 import json
+import re
 import shutil
 import signal
+import sys
 
 import pytest
 
-from harness import EPOCHARRAY, wait_until
+from harness import BUILD, EPOCHARRAY, send, wait_until
 from probed import Committing
+from test_full_disks import fill, mount  # noqa: F401
 
 
 class Fresh(Committing):
@@ -110,3 +113,142 @@ def test_a_rack_that_returns_keeps_its_old_copies_until_it_has_new_ones(
     for each in export("after.npy", "--rebuild-ledger", on=rack):
         each.succeeds(90)
     assert (folder / "after.npy").read_bytes() == (folder / "before.npy").read_bytes()
+
+
+def job_in_racks(hosts, folder, racks, *options):
+    """On the first hosts. Any others may be added."""
+    job = Committing(hosts, folder)
+    for host, rack in enumerate(racks):
+        job.launch(host, among=range(len(racks)), options=("--rack", rack, *options),
+                   failure_timeout_s=2)
+    job.goes_on()
+    return job
+
+
+def add(job, host, rack, among):
+    job.launch(host, among=among, options=("--rack", rack, "--host", job.hosts.addresses[host]),
+               failure_timeout_s=2)
+
+
+@pytest.mark.parametrize("is_spared", [False, True])
+def test_a_rack_that_takes_the_ledger_with_it_has_one_host_left(make_hosts, folder, is_spared):
+    job = job_in_racks(make_hosts(6), folder, "aaaabc")
+    wait_for_margin(job, 5, "rack")
+    voters = wait_until(lambda: len(now := job.voters(5)) == 5 and now > {4, 5} and now, "voters")
+    last, = set(range(4)) - voters
+    if not is_spared:
+        job.hosts.crash(*range(4))
+    destroy(job, *voters - {4, 5})
+    if not is_spared:
+        job.launch(last, options=("--rack", "a"), failure_timeout_s=2)
+    job.goes_on()
+    job.goes_on()
+    job.stop()
+
+
+def test_a_rack_is_lost_before_the_others_know_that_a_leaver_has_no_vote(make_hosts, folder):
+    job = job_in_racks(make_hosts(5), folder, "aabbc")
+    hosts, leaver, left = job.hosts, 2, [3, 4]
+    # They read the list of voters now and then, so the drain is repeated until it ends in between.
+    for tries_left in reversed(range(6)):
+        wait_until(lambda: all(len(job.voters(host)) == 5 for host in range(5)), "five voters")
+        rack = hosts.pids(0) + hosts.pids(1)
+        drain = hosts.drain(leaver)
+        drain.succeeds(90)
+        if not tries_left or all(leaver in job.voters(host) for host in left):
+            break
+        job.launchers[leaver].succeeds()
+        job.launch(leaver, options=("--rack", "b", "--rejoin"), failure_timeout_s=2)
+        job.goes_on()
+    for pid in rack:
+        send(pid, signal.SIGSTOP)
+    destroy(job, 0, 1, leaver)
+    job.goes_on()
+    job.goes_on()
+    job.stop()
+
+
+def test_an_added_host_that_would_block_the_job_waits_for_a_listed_one(make_hosts, folder):
+    job = job_in_racks(make_hosts(5), folder, "aaab")
+    job.wait_for_voters([0, 1, 2, 3])
+    job.destroy(3)
+    for _ in range(3):
+        job.goes_on()
+    add(job, 4, "c", among=range(4))
+    wait_until(lambda: "joins once listed hosts" in job.launchers[4].stderr, "its warning")
+    # It registers in the view change that this starts.
+    for pid in job.hosts.pids(2, "commit_probe"):
+        send(pid, signal.SIGKILL)
+    for _ in range(3):
+        job.goes_on(0, 1, 2)
+    assert "won" not in job.launchers[4].stdout
+    add(job, 3, "b", among=range(4))
+    job.goes_on()
+    job.stop()
+
+
+def test_status_counts_on_no_loss_that_leaves_too_few_listed_hosts(make_hosts, folder):
+    job = job_in_racks(make_hosts(4), folder, "ab")
+    add(job, 2, "c", among=[0, 1])
+    add(job, 3, "d", among=[0, 1])
+    job.goes_on()
+
+    def status():
+        return json.loads((job.hosts.launcher_folder(3) / "status.json").read_text())
+
+    joined = wait_until(lambda: status()["epoch"], "its status")
+    wait_until(lambda: status()["epoch"] > joined + 2, "more commits")
+    assert status()["survives"] == "nothing"
+
+
+def test_a_rack_without_room_beside_its_old_folder_is_refilled(
+        mount, make_hosts, folder):  # noqa: F811
+    hosts = make_hosts(3)
+    disk, job = mount("ext4", hosts.folder(2)), Fresh(hosts, folder)
+
+    def run(*command):
+        for each in [hosts.launch(host, "--rack", rack, "--", EPOCHARRAY, *command)
+                     for host, rack in enumerate("aab")]:
+            each.succeeds(90)
+
+    run("generate", "uniform", "-n", 6_000_000, "--array", "points")
+    for host, rack in enumerate("aab"):
+        job.launch(host, options=("--rack", rack), failure_timeout_s=2)
+    job.goes_on()
+    job.wait_for_voters([0, 1, 2])
+    fill(disk, leaving=30 << 20)
+    hosts.signal(2, signal.SIGSTOP)
+    for _ in range(3):
+        job.goes_on(0, 1)
+    hosts.signal(2, signal.SIGCONT)
+    job.goes_on()
+    job.stop()
+    assert "does not fit beside it" in job.launchers[2].stderr
+    run("verify")
+
+
+NOTES = """
+import time
+import epocharray as ea
+job = ea.join()
+for number in range(1, 6):
+    job.phase("note", lambda phase: job.attrs.__setitem__("number", number))
+print("all are saved", flush=True)
+time.sleep(200)
+"""
+
+
+@pytest.mark.parametrize("racks", ["abccc", "acccb"])
+def test_three_disks_record_a_commit_although_two_are_a_quorum(make_hosts, start, racks):
+    """The program saves no block, so `ls` can read each host's folder by itself."""
+    hosts = make_hosts(len(racks))
+    launchers = [hosts.launch(host, "--rack", rack, "--", sys.executable, "-c", NOTES,
+                              env={"PYTHONPATH": str(BUILD / "python")})
+                 for host, rack in enumerate(racks)]
+    for launcher in launchers:
+        launcher.wait_for_output("all are saved")
+    hosts.crash(*range(len(racks)))
+    listings = [start("ls", "--dir", hosts.folder(host)) for host in range(len(racks))]
+    for listing in listings:
+        listing.wait()
+    assert sum(bool(re.search(r"number\W+5\b", each.stdout)) for each in listings) >= 3

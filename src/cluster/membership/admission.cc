@@ -58,12 +58,13 @@ Task<bool> Admission::join() {
     if (record.state() == Record::ENDED) {
       cause.message = "a job is starting";
     } else if (record.state() == Record::OPEN) {
-      if (!joiner_.is_backing_off()) co_await registrar_.advance(has_commit);
+      if (!joiner_.is_backing_off()) co_await registrar_.advance(has_commit, joiner_.unreached());
     } else if (listed == nullptr) {
       const bool are_gone = co_await is_job_gone(pause);
       if (are_gone) cause.message = "no member of the job answers any more";
     } else if (listed->process() == process_) {
       run_ = record.run();
+      joiner_.forget_probes();
       co_return true;
     } else if (run_ != 0) {
       throw Fenced(fmt::format("another process has taken the place of worker {}", name));

@@ -5,6 +5,7 @@
 #include "cluster/membership/reach.h"
 #include "cluster/membership/timeouts.h"
 #include "ledger/record/exclusion.h"
+#include "ledger/record/listed_hosts.h"
 #include "ledger/record/sick_leave.h"
 #include "ledger/record/transitions.h"
 
@@ -14,15 +15,21 @@ namespace {
 using namespace std::chrono_literals;
 using Record = wire::LedgerRecord;
 
+/// All workers of a rack may register with such a list.
+constexpr size_t kMostUnreachedNamed = 8;
+
 }  // namespace
 
 Task<> Joiner::ask_to_join() {
   const Generation generation{ledger_.record().generation()};
   back_off_if_excluded();
-  if (is_backing_off() || find_sick_leave(ledger_.record(), context_.settings.machine) != nullptr)
+  if (find_sick_leave(ledger_.record(), context_.settings.machine) != nullptr ||
+      must_wait_for_listed_host())
     co_return;
 
+  // Also during a back-off, which may end in the middle of a view change.
   co_await try_links();
+  if (is_backing_off()) co_return;
   const LedgerClient::Change change = [&](Record& record) {
     if (!is_running(record, generation) ||
         !request_to_join(record, context_.settings, unreached_.empty())) {
@@ -46,13 +53,23 @@ void Joiner::back_off_if_excluded() {
                            std::chrono::duration<double>(back_off).count()));
 }
 
+bool Joiner::must_wait_for_listed_host() {
+  const Generation generation{ledger_.record().generation()};
+  if (std::exchange(judged_list_in_, generation) != generation) {
+    const std::string why = why_added_host_must_wait(ledger_.record(), context_.settings);
+    if (std::exchange(why_kept_out_, why) != why && !why.empty())
+      context_.log(LogLevel::warning, why);
+  }
+  return !why_kept_out_.empty();
+}
+
 /// Probes the links to the job's machines. Later tries probe only the machines that were silent
 /// before, because in a large, busy job some machine is silent at every try.
 Task<> Joiner::try_links() {
   const Generation generation{ledger_.record().generation()};
   if (std::exchange(tried_links_in_, generation) != generation) {
     unreached_ = co_await find_silent_machines(context_, network_, ledger_.record());
-    if (unreached_.empty()) co_return;
+    if (unreached_.empty()) co_return forget_probes();
     context_.log(LogLevel::warning,
                  fmt::format("{} of the job's machines don't answer; joining later. If that lasts, "
                              "a firewall may have closed the workers' ports",
@@ -62,6 +79,8 @@ Task<> Joiner::try_links() {
     const Duration limit = shortest_window(ledger_.record(), context_.settings) * 2 / 3;
     unreached_ = co_await find_silent(context_, network_, unreached_, limit);
   }
+  unreached_processes_ = processes_at(unreached_, ledger_.record());
+  unreached_processes_.resize(std::min(unreached_processes_.size(), kMostUnreachedNamed));
   next_try_of_links_ = context_.loop.now() + context_.settings.failure_timeout / 2;
 }
 

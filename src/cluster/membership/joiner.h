@@ -20,6 +20,10 @@ class Joiner {
   /// A worker that was excluded joins no generation for a while. That time doubles with each
   /// back-off.
   bool is_backing_off() const { return context_.loop.now() < back_off_until_; }
+  /// A few of the processes that have not answered the last probes. They keep this worker out of a
+  /// view change in which they register (`leave_out_unfit`).
+  const std::vector<uint64_t>& unreached() const { return unreached_processes_; }
+  void forget_probes() { unreached_processes_.clear(); }
 
   /// If all members die, only a joiner is left to start a view change. But a joiner that merely
   /// can't reach the members must not abort them. So it asks through the ledger whether they are
@@ -33,6 +37,7 @@ class Joiner {
 
  private:
   void back_off_if_excluded();
+  bool must_wait_for_listed_host();
   Task<> try_links();
 
   Context& context_;
@@ -44,7 +49,11 @@ class Joiner {
 
   Generation tried_links_in_{};
   std::set<std::string> unreached_;  // The addresses that have not answered.
+  std::vector<uint64_t> unreached_processes_;
   Time next_try_of_links_{};
+
+  Generation judged_list_in_{};
+  std::string why_kept_out_;
 
   Generation probed_in_{};
   uint64_t liveness_probe_ = 0;    // The last one seen, or 0 for none,

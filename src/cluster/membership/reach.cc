@@ -75,6 +75,15 @@ Task<std::set<std::string>> find_silent(Context& context, Network& network,
   co_return silent;
 }
 
+std::vector<uint64_t> processes_at(const std::set<std::string>& addresses,
+                                   const wire::LedgerRecord& record) {
+  std::vector<uint64_t> processes;
+  for (const wire::Member& member : record.members()) {
+    if (addresses.contains(member.address())) processes.push_back(member.process());
+  }
+  return processes;
+}
+
 void ProbeServer::answer(Incoming probe) {
   if (probe.request().probe().call_back().empty()) return probe.reply({}, probe.take_payload());
   scope_.spawn(call_back_and_answer(std::move(probe)));

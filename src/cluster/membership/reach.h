@@ -18,6 +18,9 @@ Task<std::set<std::string>> find_silent_machines(Context& context, Network& netw
 /// The same for these addresses, which get `timeout` to answer.
 Task<std::set<std::string>> find_silent(Context& context, Network& network,
                                         std::set<std::string> addresses, Duration timeout);
+/// The processes of the record's members that listen at these addresses.
+std::vector<uint64_t> processes_at(const std::set<std::string>& addresses,
+                                   const wire::LedgerRecord& record);
 
 /// Answers the probes of others, whether or not this worker is in a generation.
 class ProbeServer {

@@ -38,7 +38,7 @@ std::string describe_odd_builds(std::span<const wire::Registration> registration
 
 }  // namespace
 
-Task<> Registrar::advance(bool has_commit) {
+Task<> Registrar::advance(bool has_commit, std::vector<uint64_t> unreached) {
   const uint64_t generation = ledger_.record().generation();
   if (view_change_.generation != generation) {
     const Time now = context_.loop.now();
@@ -49,8 +49,9 @@ Task<> Registrar::advance(bool has_commit) {
     if (listed != nullptr && registered_for_ != Generation{generation} &&
         is_in_repeated_partition(ledger_.record(), listed->worker())) {
       const auto silent = co_await find_silent_machines(context_, network_, ledger_.record());
-      registration.mutable_member()->set_unreached(silent.size());
+      unreached = processes_at(silent, ledger_.record());
     }
+    registration.mutable_member()->mutable_unreached()->Assign(unreached.begin(), unreached.end());
     registered_for_ = Generation{generation};
     const bool posted = co_await ledger_.try_post(registration);
     if (!posted) co_return;

@@ -16,8 +16,8 @@ class Registrar {
 
   /// Takes one step, based on the record as last read, and is called again and again. It registers
   /// this worker if it has not done so yet, and tries to finish the view change when this worker is
-  /// due to.
-  Task<> advance(bool has_commit);
+  /// due to. `unreached` is what this worker has found as a joiner.
+  Task<> advance(bool has_commit, std::vector<uint64_t> unreached);
 
   /// The latest generation that this worker has registered for.
   Generation generation() const { return registered_for_; }

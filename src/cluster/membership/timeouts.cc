@@ -6,6 +6,7 @@
 #include <set>
 
 #include "ledger/record/drains.h"
+#include "ledger/record/exclusion.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
 
@@ -126,7 +127,11 @@ bool all_registered(const wire::LedgerRecord& record,
     return false;
   }
   const std::set<std::string_view> present = names_in(registrations);
-  return machines_with_missing_members(record, present) == 0 && joiners_are_in(record, present);
+  // With all members back, joiners that can't reach them would be left out anyway.
+  const bool are_all_unfit =
+      record.unfit_size() == record.waiting_size() && !follows_blocked_generation(record);
+  return machines_with_missing_members(record, present) == 0 &&
+         (are_all_unfit || joiners_are_in(record, present));
 }
 
 const wire::Member* silent_member(const wire::LedgerRecord& record) {

@@ -139,6 +139,15 @@ Store::KeepOldFiles DurableState::keeper_of_old_files(const wire::LedgerRecord& 
   if (!lies_in_one_other_rack(later, record, context_.settings.rack)) return nullptr;
   // What an unfinished refill has brought is no whole commit, unlike the folder before it.
   if (!kept_for_refill_.empty() && store_->committed().epoch == refilled_from_) return nullptr;
+  // To stay out would leave every later commit in that one rack too.
+  if (!store_->has_room_to_keep_old_files()) {
+    context_.log(
+        LogLevel::warning,
+        fmt::format("the old folder {} is erased, since its refill does not fit beside it. "
+                    "Until the next commit, one rack has the only copies",
+                    context_.settings.data_folder));
+    return nullptr;
+  }
   return [this](const std::string& path) {
     kept_for_refill_ = path;
     context_.log(LogLevel::warning,

@@ -248,6 +248,9 @@ class HostLauncher final : LedgerAgent::Workers {
   bool is_host_sick() const override {
     return supervisor_.monitor().is_sick(first_worker_.machine);
   }
+  bool have_seen_drain_of(const std::string& host) const override {
+    return supervisor_.monitor().is_drained(host);
+  }
 
   Task<> stop_for_opening() override {
     if (stage_ != Stage::working) co_return;
@@ -317,16 +320,10 @@ class HostLauncher final : LedgerAgent::Workers {
     co_return co_await relay->answer(std::move(request));
   }
 
-  /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.
+  /// Fails if the site's etcd can't be used. Otherwise each worker would, minutes later.
   Task<> try_site_etcd() {
     const std::vector<std::string>& urls = options_.worker.etcd_endpoints;
-    uint64_t cluster = 0;
-    try {
-      cluster = co_await cluster_at(urls);
-    } catch (const std::runtime_error&) {
-      // The time may have run out while this host was paused, so only a second failure counts.
-    }
-    if (cluster == 0) cluster = co_await cluster_at(urls);
+    const uint64_t cluster = co_await wait_for_site_etcd();
     for (size_t index = 0; urls.size() > 1 && index < urls.size(); ++index) {
       const std::vector<std::string> one{urls[index]};
       uint64_t found = cluster;
@@ -344,6 +341,26 @@ class HostLauncher final : LedgerAgent::Workers {
           "--etcd must list members of one etcd, but {} is of another cluster than some of the "
           "others. Nothing was changed",
           urls[index]));
+    }
+  }
+
+  /// An etcd that does not answer may be restarting, so it gets the start timeout.
+  Task<uint64_t> wait_for_site_etcd() {
+    const Time deadline = loop_.now() + options_.worker.start_timeout;
+    // The time may have run out while this host was paused, so the first failure never counts.
+    for (bool is_first_try = true;; is_first_try = false) {
+      try {
+        co_return co_await cluster_at(options_.worker.etcd_endpoints);
+      } catch (const EtcdClient::NoAnswer& error) {
+        if (!is_first_try && loop_.now() >= deadline) throw;
+        if (is_first_try) {
+          monitoring::announce(
+              LogLevel::warning,
+              fmt::format("{}. Waiting for it, until --start-timeout", error.what()));
+        }
+      } catch (const std::runtime_error&) {
+        if (!is_first_try) throw;
+      }
     }
   }
 

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/free_space.h"
 #include "epocharray/errors.hpp"
+#include "ledger/record/quorum.h"
 
 namespace epocharray {
 namespace {
@@ -62,13 +63,20 @@ const LauncherStatus* with_newest_ledger(const std::vector<LauncherStatus>& answ
   return newest;
 }
 
-/// Whether these are one host, or are all in a rack from which nobody answers.
-bool are_one_failure(const std::vector<EtcdMember>& silent,
+/// Whether an opening could do without the `silent` members, among the hosts that are known here.
+bool are_one_failure(const std::vector<EtcdMember>& silent, const std::vector<EtcdMember>& members,
                      const std::vector<LauncherStatus>& answers) {
-  if (silent.size() <= 1) return !silent.empty();
-  const std::string& rack = silent.front().rack;
-  return count_in_rack(silent, rack) == std::ssize(silent) &&
-         std::ranges::count(answers, rack, &LauncherStatus::rack) == 0;
+  std::map<std::string, std::string> racks;
+  for (const EtcdMember& member : members) racks[member.host] = member.rack;
+  for (const LauncherStatus& answer : answers) racks[answer.host] = answer.rack;
+  MachineList machines;
+  for (const auto& [host, rack] : racks) {
+    wire::Machine& machine = *machines.Add();
+    machine.set_name(host);
+    machine.set_rack(rack);
+  }
+  const std::vector<std::string> hosts = hosts_of(silent);
+  return Quorums(machines).is_one_rack({hosts.begin(), hosts.end()});
 }
 
 }  // namespace
@@ -309,6 +317,12 @@ void LedgerAgent::look_for_ledger(const Answers& answers, uint64_t store) {
   const LauncherStatus* peer = with_newest_ledger(answers, store);
   if (peer == nullptr || peer->binding.number < heard_of_.number) return;
   const LedgerBinding& ledger = peer->binding;
+  // Whatever the silent hosts may say, a job stays on the store that two of its hosts work on.
+  const bool is_in_use = std::ranges::count_if(answers, [&](const LauncherStatus& answer) {
+                           return answer.binding.ledger == ledger.ledger &&
+                                  answer.state == State::ready && answer.busy &&
+                                  !answer.job_is_over;
+                         }) >= 2;
   if (ledger.members.empty() != options_.at_site) {
     self_.obstacle = fmt::format("other hosts were started {} --etcd, unlike this one",
                                  options_.at_site ? "without" : "with");
@@ -317,7 +331,7 @@ void LedgerAgent::look_for_ledger(const Answers& answers, uint64_t store) {
         "this host's folder has been opened since the job on {} began, and may be from a copy of "
         "the store. Put the right folder back, or run: {}",
         peer->host, options_.move_aside_command);
-  } else if (!has_heard_enough() && ledger.opening != self_.promised.first) {
+  } else if (!is_in_use && !has_heard_enough() && ledger.opening != self_.promised.first) {
     self_.obstacle = "there is one, but few of the listed hosts have answered yet";
   } else {
     if (ledger.ledger != left_ledger_ && !options_.at_site) {
@@ -570,10 +584,12 @@ bool LedgerAgent::is_beyond_hope(const Answers& answers) {
   if (silent.empty() || answers.size() < 2 || 2 * (ended + std::ssize(silent)) < voters)
     return false;
   // No opening needs a drained host, which has a member only until it learns that it is drained.
-  std::erase_if(silent, [this](const EtcdMember& each) { return opener_.is_drained(each.host); });
+  std::erase_if(silent, [this](const EtcdMember& each) {
+    return opener_.is_drained(each.host) || workers_.have_seen_drain_of(each.host);
+  });
   // One voter is all that two hosts get. With more hosts, the ledger was lost before it had grown.
-  return silent.empty() ||
-         (are_one_failure(silent, answers) && (voters > 1 || options_.hosts.size() > 2));
+  return silent.empty() || (are_one_failure(silent, self_.binding.members, answers) &&
+                            (voters > 1 || options_.hosts.size() > 2));
 }
 
 Task<> LedgerAgent::leave_ledger(std::string why) {

@@ -47,6 +47,8 @@ class LedgerAgent {
     virtual bool is_job_over() const = 0;
     /// Whether the job has found this host much slower than the others.
     virtual bool is_host_sick() const { return false; }
+    /// Whether they know that host to be drained for good.
+    virtual bool have_seen_drain_of(const std::string& /*host*/) const { return false; }
     /// Returns once none is left. They may start again after the next `wait_until_ready`.
     virtual Task<> stop_for_opening() = 0;
   };

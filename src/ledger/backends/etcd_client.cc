@@ -159,10 +159,13 @@ Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, boo
       co_return reply;
     } catch (const std::runtime_error& error) {
       move_on_from(cursor);
-      if (loop_.now() - start >= limit) try_limit = limit + limit / 2;
+      const bool is_overdue = loop_.now() - start >= limit;
+      if (is_overdue) try_limit = limit + limit / 2;
       const bool sent = dynamic_cast<const NotSent*>(&error) == nullptr;
       if ((sent && !repeatable) || loop_.now() >= deadline) {
-        throw std::runtime_error(fmt::format("etcd at {}: {}", url.text(), error.what()));
+        const std::string why = fmt::format("etcd at {}: {}", url.text(), error.what());
+        if (is_overdue || dynamic_cast<const NotConnected*>(&error) != nullptr) throw NoAnswer(why);
+        throw std::runtime_error(why);
       }
     }
     co_await sleep(loop_, kPauseBetweenTries + extra_timeout_ / kTimeoutsPerPause);

@@ -17,6 +17,10 @@ class EtcdClient {
  public:
   /// Of a request and its answer. The timeout of a try follows what earlier ones of its size took.
   enum class Size { small, large };
+  /// A call's last try has found nobody there, or has run out of time.
+  struct NoAnswer : std::runtime_error {
+    using std::runtime_error::runtime_error;
+  };
 
   /// `on_trouble` is called when a try fails: a good time to look for newer endpoints.
   EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble = nullptr);

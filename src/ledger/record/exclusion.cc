@@ -5,6 +5,9 @@
 #include <optional>
 #include <set>
 
+#include "ledger/record/ledger_record.h"
+#include "ledger/record/quorum.h"
+
 namespace epocharray {
 namespace {
 
@@ -69,15 +72,33 @@ Workers failing_worker(const wire::LedgerRecord& record, const std::vector<wire:
   return {};
 }
 
-/// What is known of a machine that took part in a partial partition.
+/// The machines that must be out together with this one for a cut to end: those of its rack that
+/// the other side can't reach either.
+MachineNames side_of(const std::string& machine, const wire::LedgerRecord& record,
+                     const std::vector<wire::Member>& members, const Quorums& quorums) {
+  for (const wire::Member& prober : members) {
+    if (!is_in_repeated_partition(record, prober.worker())) continue;
+    const std::set<uint64_t> unreached(prober.unreached().begin(), prober.unreached().end());
+    MachineNames side;
+    for (const wire::Member& member : members) {
+      const std::string& other = machine_of(record, member.worker());
+      if (unreached.contains(member.process()) && quorums.is_one_rack({machine, other}))
+        side.insert(other);
+    }
+    if (side.contains(machine)) return side;
+  }
+  return {machine};
+}
+
+/// What is known of one side of a partial partition.
 struct Suspect {
   Suspect(const wire::LedgerRecord& record, const std::vector<wire::Member>& members,
-          const std::string& machine) {
+          const MachineNames& side) {
     for (const wire::Member& member : members) {
-      if (machine_of(record, member.worker()) != machine) continue;
+      if (!side.contains(machine_of(record, member.worker()))) continue;
       workers.insert(member.worker());
       has_commit |= member.has_commit();
-      unreached = std::max(unreached, member.unreached());
+      unreached = std::max(unreached, member.unreached_size());
     }
     for (const wire::Exclusion& exclusion : record.exclusions()) {
       if (workers.contains(exclusion.worker())) last_excluded = exclusion.generation();
@@ -94,14 +115,14 @@ struct Suspect {
 
   Workers workers;
   bool has_commit = false;
-  uint32_t unreached = 0;
+  int unreached = 0;
   uint64_t last_excluded = 0;  // A generation.
 };
 
-/// Returns the workers of the machine with the most partial partitions, if it has enough of them.
-/// That machine is cut off from machines that are alive.
+/// Returns the workers of the side with the most partial partitions, if it has enough of them.
+/// That side is cut off from machines that are alive.
 Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
-  std::map<std::string, int> partial_partitions;
+  std::map<std::string, int> by_machine;
   for (const wire::Suspicion& suspicion : record.suspicions()) {
     const wire::Member* suspected = find(members, suspicion.suspected());
     if (suspected == nullptr || suspected->process() != suspicion.suspected_process() ||
@@ -110,18 +131,23 @@ Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Me
     }
     const std::string& reporting = machine_of(record, suspicion.reporter());
     if (reporting == machine_of(record, suspicion.suspected())) continue;
-    ++partial_partitions[reporting];
-    ++partial_partitions[machine_of(record, suspicion.suspected())];
+    ++by_machine[reporting];
+    ++by_machine[machine_of(record, suspicion.suspected())];
   }
+  if (by_machine.empty()) return {};
+  const Quorums quorums(machines_of_members(record));
+  std::map<MachineNames, int> partial_partitions;
+  for (const auto& [machine, count] : by_machine)
+    partial_partitions[side_of(machine, record, members, quorums)] += count;
 
-  // On a tie, exclude the machine that reaches fewer others, and then the one whose disks lack the
+  // On a tie, exclude the side that reaches fewer others, and then the one whose disks lack the
   // last commit. If that is a tie too, exclude the one that was excluded less recently. The two
   // sides then alternate, so if the job can't go on without one, the next exclusion tries the
   // other.
-  std::optional<std::tuple<int, uint32_t, bool, int64_t>> worst;
+  std::optional<std::tuple<int, int, bool, int64_t>> worst;
   Workers excluded;
-  for (const auto& [machine, count] : partial_partitions) {
-    const Suspect suspect(record, members, machine);
+  for (const auto& [side, count] : partial_partitions) {
+    const Suspect suspect(record, members, side);
     const std::tuple blame(suspect.weigh(count), suspect.unreached, !suspect.has_commit,
                            -static_cast<int64_t>(suspect.last_excluded));
     if (suspect.weigh(count) >= kSuspicionsForExclusion && blame > worst) {
@@ -150,6 +176,34 @@ void add_backoff(wire::LedgerRecord& record, uint32_t worker, bool is_for_cut) {
 std::chrono::milliseconds back_off_after(uint32_t backoffs, const Settings& settings) {
   const auto doubled = settings.failure_timeout * (1 << std::min(backoffs, kMaxBackOffDoublings));
   return std::clamp(settings.unavailable_timeout / 2, std::chrono::milliseconds(1), doubled);
+}
+
+void leave_out_unfit(const wire::LedgerRecord& record, std::vector<wire::Member>& members) {
+  if (follows_blocked_generation(record)) return;
+  std::set<uint64_t> old_processes, staying;
+  std::set<std::string_view> spared, unfit;
+  for (const wire::Member& member : record.members()) {
+    old_processes.insert(member.process());
+    spared.insert(machine_of(record, member.worker()));
+  }
+  // A machine's workers probe at different times, so one may not know yet that a cut has ended.
+  std::set<std::string_view> fit(record.waiting().begin(), record.waiting().end());
+  for (const std::string& name : record.unfit()) fit.erase(name);
+  for (const wire::Member& member : members) {
+    if (old_processes.contains(member.process())) staying.insert(member.process());
+    const wire::Identity& identity = member_identity(record, member);
+    if (fit.contains(identity.name())) spared.insert(identity.machine());
+  }
+  // A probe of a process that has since died says nothing about the link.
+  for (const wire::Member& member : members) {
+    const std::string& machine = machine_of(record, member.worker());
+    const auto stays = [&](uint64_t process) { return staying.contains(process); };
+    if (!spared.contains(machine) && std::ranges::any_of(member.unreached(), stays))
+      unfit.insert(machine);
+  }
+  std::erase_if(members, [&](const wire::Member& member) {
+    return unfit.contains(machine_of(record, member.worker()));
+  });
 }
 
 void exclude_failing_workers(wire::LedgerRecord& record, std::vector<wire::Member>& members) {

@@ -151,6 +151,19 @@ Task<> LedgerClient::create(uint32_t block_bytes) {
   co_await update(change);
 }
 
+Task<> LedgerClient::wait_for_record() {
+  const Settings& settings = context_.settings;
+  const Duration pause = Duration(settings.failure_timeout) / 2;
+  for (Duration waited{}; !exists(); waited += pause) {
+    if (waited >= settings.unavailable_timeout + settings.failure_timeout) {
+      throw Fenced(
+          fmt::format("worker {} can't reach the ledger: etcd has lost its record", settings.name));
+    }
+    co_await sleep(context_.loop, pause);
+    co_await try_refresh();
+  }
+}
+
 Task<> LedgerClient::start_view_change(Generation generation, Cause cause, WorkerId reporter) {
   const Change change = [&](wire::LedgerRecord& record) {
     if (record.generation() != raw(generation)) return false;
@@ -163,7 +176,7 @@ Task<> LedgerClient::start_view_change(Generation generation, Cause cause, Worke
 
 Task<> LedgerClient::note_blocked(Generation generation) {
   const Change change = [&](wire::LedgerRecord& record) {
-    if (!is_running(record, generation) || !record.has_displaced()) return false;
+    if (!is_running(record, generation)) return false;
     record.set_blocked_generation(raw(generation));
     return true;
   };

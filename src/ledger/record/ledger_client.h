@@ -60,9 +60,12 @@ class LedgerClient {
 
   /// Makes the first record of a new store, unless there is one.
   Task<> create(uint32_t block_bytes);
+  /// On several hosts only an opening makes a record. If there is none, etcd has lost its keys, and
+  /// the launcher is about to replace this worker. Throws Fenced if that does not come about.
+  Task<> wait_for_record();
   /// Ends `generation`, unless somebody else has. The record then tells whose cause came first.
   Task<> start_view_change(Generation generation, Cause cause, WorkerId reporter = WorkerId::none);
-  /// Tells a displaced job, if there is one, that `generation` can't commit.
+  /// Tells the next view change, and a displaced job, that `generation` can't commit.
   Task<> note_blocked(Generation generation);
 
   Task<bool> try_post(const wire::Registration& registration);

@@ -9,6 +9,7 @@
 #include "ledger/record/drains.h"
 #include "ledger/record/exclusion.h"
 #include "ledger/record/incarnation.h"
+#include "ledger/record/listed_hosts.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/retry_limit.h"
 #include "ledger/record/sick_leave.h"
@@ -184,7 +185,10 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   std::erase_if(members, [&](const wire::Member& member) {
     return is_drained_for_good(record, member_identity(record, member).machine());
   });
+  leave_out_unfit(record, members);
   exclude_failing_workers(record, members);
+  for (wire::Member& member : members) member.clear_unreached();
+  leave_out_added_hosts_that_block(record, members);
   leave_out_sick(record, members);
   if (!settings.leaves_two_copies) call_off_drains(record, "this job moves no copies");
   apply_drains(record, members);

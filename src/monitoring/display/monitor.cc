@@ -152,6 +152,12 @@ bool Monitor::is_sick(const std::string& machine) const {
   });
 }
 
+bool Monitor::is_drained(const std::string& machine) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::max_element(status_.workers, {}, &WorkerState::generation)
+      ->drained_machines.contains(machine);
+}
+
 void Monitor::finish(int exit_code, std::string outcome) {
   stop_showing();
   {

@@ -43,6 +43,8 @@ class Monitor {
   Status status() const;
   /// As far as this host's first worker knows.
   bool is_sick(const std::string& machine) const;
+  /// Going by the worker that has been in the latest generation.
+  bool is_drained(const std::string& machine) const;
 
  private:
   using Clock = std::chrono::steady_clock;

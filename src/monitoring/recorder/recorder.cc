@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "ledger/record/drains.h"
 #include "ledger/record/sick_leave.h"
 #include "monitoring/recorder/accounts.h"
 #include "monitoring/status/history.h"
@@ -372,6 +373,7 @@ monitoring::Update Recorder::take_update() {
   state.is_count_stale = state.stage <= Stage::recovering && !is_blocked && !worker_->has_failure();
   state.traffic = traffic();
   state.sick_machines = sick_machines_in(worker_->ward());
+  state.drained_machines = drained_for_good(worker_->ledger_record());
   state.counters = counters();
   state.run.fraction_done = pace_.fraction_done();
   state.run.seconds_left = pace_.seconds_left(context_.loop.now()).value_or(-1);

@@ -139,7 +139,7 @@ void Status::add_host(Status other) {
   // The job's own facts come from one host: one that is still at work if there is any, or else one
   // that saw the job succeed.
   const auto authority = [](const Status& status) {
-    return std::tuple(!status.is_drained, !status.workers.empty(), !status.exit_code,
+    return std::tuple(!status.workers.empty(), !status.is_drained, !status.exit_code,
                       status.exit_code == 0, status.history.total().epochs);
   };
   if (authority(other) > authority(*this)) {
@@ -275,7 +275,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stal
                                                 survives, generation, epoch, phase, phase_s,
                                                 trouble, repairing, awaits_repairs, run, items_done,
                                                 items, disk_quota_bytes, traffic, counters,
-                                                sick_machines)
+                                                sick_machines, drained_machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)

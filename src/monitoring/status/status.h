@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "base/margin.h"
@@ -68,6 +69,7 @@ struct WorkerState {
   bool awaits_repairs = false;  ///< Of any worker, on whatever host.
   RunProgress run;
   std::vector<SickMachine> sick_machines;
+  std::set<std::string> drained_machines;  ///< For good.
 
   /// For the present parallel loop: the items that this worker has finished, and its finished and
   /// remaining items together.

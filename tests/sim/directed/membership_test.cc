@@ -305,6 +305,42 @@ TEST(Membership, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
   });
 }
 
+TEST(Membership, AMachineWhoseProbesFailStaysOutWhenOthersCrash) {
+  with_many_seeds({1, 1, 1, 2, 2}, [](const Scenario& scenario) {
+    std::vector<Body> bodies(15, computing_for(scenario.failure_timeout));
+    bodies.front() = create_and_fill;
+    Script script(scenario, bodies);
+    script.run_to_epoch(1);
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    const Machine& cut = script.machine(3);
+    script.faults.cut({cut.id}, script.faults.all_but(cut), kForEver);
+    script.run_to_epoch(3);
+    script.cluster.on_swap = [&](const wire::LedgerRecord&) {
+      for (const Node* node : cut.nodes) EXPECT_EQ(find_member(ledger, node->name), nullptr);
+    };
+    for (uint64_t epoch = 5; epoch < 14; epoch += 2) {
+      script.faults.crash(*script.machine(4).nodes[epoch / 2 % 2], 50ms);
+      script.run_to_epoch(epoch);
+    }
+    return script.finish();
+  });
+}
+
+TEST(Membership, AJobThatIsBlockedTriesAMachineWhoseProbesFail) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(60s), read_all});
+    script.run_to_epoch(1);
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    script.faults.cut({MachineId{2}}, {MachineId{0}, MachineId{1}}, 30 * script.timeout());
+    script.run_until([&] { return ledger.unfit_size() == 1; });
+    script.faults.cut_power(script.machine(1), 30 * script.timeout());
+    script.run_until([&] { return find_member(ledger, "m2/0") != nullptr; });
+    EXPECT_EQ(ledger.blocked_generation() + 1, ledger.generation());
+    EXPECT_EQ(find_member(ledger, "m1/0"), nullptr);
+    return script.finish();
+  });
+}
+
 /// As `rewrite`, but a worker leaves out the last byte of its second extent. That extent therefore
 /// stays with its replicas, and every machine is sure to be sent blocks by another. Extents that
 /// move get backups at random, and those may all miss one machine.

@@ -62,6 +62,33 @@ TEST(Racks, NothingIsCommittedInOneOfTwoWhileTheOtherIsBrieflyAway) {
   });
 }
 
+/// The first two racks lose the links between them, and both still reach the third.
+void expect_one_side_to_go(const std::string& racks) {
+  with_many_seeds(std::vector(racks.size(), 1), [&](const Scenario& scenario) {
+    Script script(with_racks(scenario, racks),
+                  {create_and_fill, computing_for(1s), read_all, rewrite, read_all});
+    script.run_to_epoch(1);
+    std::map<std::string, std::vector<MachineId>> in_rack;
+    for (const Machine& machine : script.cluster.machines)
+      in_rack[machine.rack].push_back(machine.id);
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    script.faults.cut(in_rack["a"], in_rack["b"], kForEver);
+    for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
+      const uint64_t before = ledger.commit_generation();
+      script.run_to_epoch(epoch);
+      EXPECT_LE(ledger.commit_generation(), before + 2) << racks;
+    }
+    auto counts = script.finish();
+    EXPECT_EQ(counts["generations_blocked"], 0) << racks;
+    return counts;
+  });
+}
+
+TEST(Racks, OneOfTwoThatAreCutApartGoesAsAWhole) {
+  for (const std::string racks : {"aabbcc", "ccaabb", "abcabcabc", "aaaabbcc"})
+    expect_one_side_to_go(racks);
+}
+
 TEST(Racks, AStoreThatGetsThemLaterHasItsCopiesMoved) {
   with_many_seeds(std::vector(6, 1), [](const Scenario& scenario) {
     Script script(with_racks(scenario, ""),

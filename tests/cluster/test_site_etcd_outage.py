@@ -3,7 +3,7 @@ import signal
 import time
 
 import pytest
-from harness import send, wait_until
+from harness import send
 from probed import Committing
 from test_rebuild_ledger import empty_etcd
 
@@ -31,7 +31,8 @@ def test_a_launcher_gives_a_silent_etcd_up_after_the_start_timeout(make_hosts):
 @pytest.mark.parametrize("is_new", [False, True])
 def test_workers_that_find_it_empty_wait_for_their_launchers(make_hosts, folder, is_new):
     job, listed = Committing(make_hosts(4), folder), [0, 1, 2]
-    job.wrapper = "sh", "-c", 'while [ -e "$1.late" ]; do echo late; sleep 0.1; done; exec "$0" "$1"'
+    script = 'while [ -e "$1.late" ]; do echo late; sleep 0.1; done; exec "$0" "$1"'
+    job.wrapper = "sh", "-c", script
 
     def signal_launchers(number):
         for launcher in job.launchers.values():

@@ -184,11 +184,14 @@ struct Recipe {
   std::vector<RawArray> sources;  ///< All arrays that `make` reads. None may be derived.
   std::uint64_t parts = 0;
   /// The records that a part makes in each array. The parts must cover the arrays in order. It is
-  /// called inside a phase, so it may read the sources.
+  /// called inside a phase, so it may read the sources. Several threads may call it at once.
   std::function<Range(std::uint64_t part)> records_of;
-  /// Overwrites those records. It runs as an item of a loop. In a remake its reductions are
-  /// dropped.
+  /// Fills those records, which start as zeros. It runs as an item of a loop. In a remake its
+  /// reductions are dropped.
   std::function<void(Phase&, std::uint64_t part)> make;
+  /// Says that `make_all` computes no record from what it has saved in the arrays before. Without
+  /// this, a loss during `make_all` costs a remake of all parts afterwards.
+  bool has_one_pass = false;
 };
 
 /// One worker's membership of a job. A process has one, which a child that it forks can't use.
@@ -300,10 +303,10 @@ class Job : public Accumulating {
   ///     const Array<float> speed = job.array<float>("speed", stars.size());
   ///     job.derive(speed.chunks(speed.records_per_extent()), {stars}, [=](Range range) { ... });
   ///
-  /// So `make` must stay valid until the array is dropped. It must overwrite its range, and depend
-  /// only on `sources` and on values that a replay sees again: not on files, the time or the rank.
-  /// If it gives other bytes than it did at first, as another processor's rounding may, that phase
-  /// throws DataUnavailable, and nothing changes. Padding within a record counts too.
+  /// So `make` must stay valid until the array is dropped. Its range starts as zeros. It must
+  /// depend only on `sources` and on values that a replay sees again: not on files, the time or the
+  /// rank. If it gives other bytes than it did at first, as another processor's rounding may, that
+  /// phase throws DataUnavailable, and nothing changes. Padding within a record counts too.
   ///
   /// Until the array is dropped, its sources can't be written, resized or dropped. Nor can the
   /// array be written or resized, except that whole extents may be discarded. It belongs to this
@@ -316,6 +319,8 @@ class Job : public Accumulating {
   void derive(const Chunks& chunks, std::vector<RawArray> sources, std::function<void(Range)> make);
   /// The same for several arrays that are made together, or for uneven parts. If `make_all` is
   /// given, it fills the arrays the first time, in phases of its own that may do other work too.
+  /// After a loss those may find the recipe's values in place of half-made ones, so the other work
+  /// must not depend on half-made values.
   void derive(const Recipe& recipe, const std::function<void()>& make_all = nullptr);
 
   // ---- Phases, or explicit syncs
@@ -331,9 +336,8 @@ class Job : public Accumulating {
   /// crash, a pause or a network partition is retried only eleven times, and then all workers get
   /// JobFailed.
   ///
-  /// A replay knows only the saved phases, and can't repeat such an error. So if a program catches
-  /// the error and goes on, even by running the same phase again, the job can no longer take in a
-  /// replacement worker or be resumed. Trying either ends in a UsageError.
+  /// A program may catch the error and go on. A replay then gets JobFailed at that place, whatever
+  /// the error was, so the program must go on in the same way after both.
   Results phase(std::string_view name, const std::function<void(Phase&)>& body);
 
   /// Collective. Does `while (goes_on()) step();` for a long run, where `step` runs phases. After

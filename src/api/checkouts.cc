@@ -20,8 +20,8 @@ namespace {
 
 using detail::ArrayState;
 using detail::Hold;
+using detail::ReadGuard;
 using detail::Target;
-using monitoring::Use;
 
 /// If the range lies within one block, and that block is cached, asks the cache to keep the block
 /// and returns true. In that common case a prefetch need not take the loop's lock.
@@ -32,15 +32,17 @@ bool keep_if_one_cached_block(const ArrayState& array, Range range) {
          array.client->cache().keep(block_at(array.id, index));
 }
 
-void prefetch_for_reads(const ArrayState& array, std::span<const Range> ranges) {
+void prefetch_for_reads(const ArrayState& array, const ReadGuard& guard,
+                        std::span<const Range> ranges) {
   if (ranges.size() == 1 && keep_if_one_cached_block(array, ranges[0])) return;
   for (const Range range : ranges) array.check_bounds(range);
   absl::InlinedVector<Range, 1> copied(ranges.begin(), ranges.end());
   array.client->runtime().hint(
-      [client = array.client, id = array.id, copied = std::move(copied)](Worker& worker) {
+      [client = array.client, id = array.id, guard, copied = std::move(copied)](Worker& worker) {
         Attempt* const attempt = worker.attempt_for_reads();
         try {
-          if (attempt != nullptr && attempt->access().prefetch(id, copied, Intent::read)) {
+          if (attempt != nullptr && !guard.refuses(*attempt) &&
+              attempt->access().prefetch(id, copied, Intent::read)) {
             client->note_prefetched_part();
           }
         } catch (const UsageError&) {
@@ -51,12 +53,11 @@ void prefetch_for_reads(const ArrayState& array, std::span<const Range> ranges) 
       });
 }
 
-std::vector<Checkout<const std::byte>> open_reads(const ArrayState& array,
+std::vector<Checkout<const std::byte>> open_reads(const ArrayState& array, const ReadGuard& guard,
                                                   std::span<const Range> ranges) {
-  std::vector<Segment> segments =
-      array.client->runtime().in_attempt<std::vector<Segment>>(Use::reads, [&](Attempt& attempt) {
-        return attempt.access().read(array.id, {ranges.begin(), ranges.end()});
-      });
+  std::vector<Segment> segments = guard.read<std::vector<Segment>>([&](Attempt& attempt) {
+    return attempt.access().read(array.id, {ranges.begin(), ranges.end()});
+  });
   std::vector<Checkout<const std::byte>> checkouts;
   checkouts.reserve(segments.size());
   for (Segment& segment : segments) {
@@ -135,6 +136,12 @@ std::vector<Checkout<std::byte>> detail::open_writes(Target target, std::span<co
   return checkouts;
 }
 
+bool detail::ReadGuard::refuses(const Attempt& attempt) const {
+  if (!is_needed_) return false;
+  if (!client_->is_remaking()) return has_extent_of(attempt.layout().lost(), array_);
+  return handle_ == AttemptId{} || !client_->runtime().attempts().is_running(handle_);
+}
+
 void detail::check_cache_has_room(Target target) {
   target.array.client->runtime().change<void>(target.attempt, [](Attempt& attempt) -> Task<> {
     const Buffer frame = co_await attempt.view().allocate();
@@ -168,12 +175,15 @@ std::optional<size_t> detail::wants_single_reads(const ArrayState& array,
     return {};
   }
   Client& client = *array->client;
+  const uint32_t remake_edges = client.remake_edges();
   const Cache::Pin pin = client.cache().try_pin(block_at(array->id, index));
   if (pin.count == nullptr) [[unlikely]] {
     return {};
   }
   const Hit hit{pin.data + offset * array->info.record_bytes, pin.count};
-  if (client.allows_hits() && (!client.may_run_recipe() || recipe_may_use(*array))) [[likely]] {
+  if (client.allows_hits() &&
+      (!client.may_recipes_refuse_hits() || client.recipes_allow_hit(*array)) &&
+      client.remake_edges() == remake_edges) [[likely]] {
     return hit;
   }
   Cache::unpin(pin.count);
@@ -206,7 +216,9 @@ Checkout<const std::byte> RawArray::read(Range range) const {
   }
   check_in_one_block(for_access(state_), range);
   detail::KeptReads& kept = state_->client->kept_reads();
-  const auto read_from_store = [&] { return only(open_reads(*state_, {&range, 1})); };
+  const auto read_from_store = [&] {
+    return only(open_reads(*state_, {*state_, attempt_}, {&range, 1}));
+  };
   if (kept.is_serving()) return kept.read(*state_, range, read_from_store);
   const detail::SmallCall timed(*state_, range.size(), monitoring::SmallCalls::reads);
   Checkout<const std::byte> checkout = read_from_store();
@@ -227,7 +239,7 @@ Checkout<std::byte> RawArray::overwrite(Range range) const {
 
 std::vector<Checkout<const std::byte>> RawArray::read_batch(std::span<const Range> ranges) const {
   const ArrayState& array = for_access(state_);
-  if (!wants_single_reads(array, ranges)) return open_reads(array, ranges);
+  if (!wants_single_reads(array, ranges)) return open_reads(array, {array, attempt_}, ranges);
   std::vector<Checkout<const std::byte>> checkouts;
   for (Range rest : ranges) {
     while (!rest.empty()) {
@@ -251,9 +263,11 @@ std::vector<Checkout<std::byte>> RawArray::overwrite_batch(std::span<const Range
 void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
   const ArrayState& array = for_access(state_);
   if (array.client->kept_reads().is_serving()) return;
-  if (intent == Intent::read) return prefetch_for_reads(array, ranges);
+  const ReadGuard guard(array, attempt_);
+  if (intent == Intent::read) return prefetch_for_reads(array, guard, ranges);
   array.client->runtime().enter([&](Worker& worker) {
-    if (worker.attempt() != nullptr) worker.attempt()->access().prefetch(array.id, ranges, intent);
+    if (worker.attempt() == nullptr || guard.refuses(*worker.attempt())) return;
+    worker.attempt()->access().prefetch(array.id, ranges, intent);
   });
 }
 

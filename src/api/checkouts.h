@@ -30,6 +30,47 @@ inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range ran
 std::vector<Checkout<std::byte>> open_writes(Target target, std::span<const Range> ranges,
                                              Intent intent);
 
+/// A lost extent reads as zeros, and a remake shows half-made values. Only recipes may see those.
+/// Whoever else reads a derived array then is late with an aborted attempt's work.
+class ReadGuard {
+ public:
+  /// Make it on the reading thread. `handle` is the attempt that the RawArray names, if any.
+  ReadGuard(const ArrayState& array, AttemptId handle)
+      : client_(array.client),
+        array_(array.id),
+        handle_(handle),
+        is_needed_(array.is_derived() && !is_running_recipe()) {}
+
+  /// Call it on the loop, where no recovery can come between the check and the read.
+  bool refuses(const Attempt& attempt) const;
+
+  /// As Runtime::in_attempt. Throws EpochAborted if the read is refused.
+  template <class T>
+  T read(const auto& operation) const {
+    bool is_refused = false;
+    const auto checked = [&](Attempt& attempt) {
+      // An EpochAborted that is thrown on the loop would abort the running attempt.
+      is_refused = refuses(attempt);
+      if (is_refused) throw UsageError("the array is being remade");
+      return operation(attempt);
+    };
+    try {
+      return client_->runtime().in_attempt<T>(monitoring::Use::reads, std::cref(checked));
+    } catch (const UsageError&) {
+      if (!is_refused) throw;
+    }
+    throw EpochAborted(
+        "a derived array was read while its lost records are being remade. A thread that works "
+        "for the recipe must read that array through a handle from `on`");
+  }
+
+ private:
+  Client* client_;
+  ArrayId array_;
+  AttemptId handle_;
+  bool is_needed_;
+};
+
 /// For a change of several blocks, which must not fail halfway. Throws CacheExhausted if the
 /// program has pinned every frame.
 void check_cache_has_room(Target target);

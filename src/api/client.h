@@ -91,6 +91,7 @@ class Client {
   wire::Outcome save_phase(std::string_view name, Reads reads);
   /// What the run has saved in the place of the program's next phase, if anything.
   std::optional<wire::Outcome> peek_at_saved_phase();
+  bool is_failure_due(const wire::Step& saved) const { return replay_.is_failure_due(saved); }
   /// As Job::parameter.
   void declare_parameter(std::string_view name, std::string_view value);
   /// As in Job.
@@ -107,7 +108,14 @@ class Client {
   /// For a derived array. Throws DataUnavailable, or UsageError if its making has failed.
   void check_is_whole(const ArrayState& array);
   static ArrayId id_of(const RawArray& array);
-  bool may_run_recipe() const { return is_remaking_ || recipe_at_work_ != ArrayId{}; }
+  bool is_remaking() const { return remake_edges_ % 2 != 0; }
+  /// Counts the beginnings and the ends of remakes.
+  uint32_t remake_edges() const { return remake_edges_; }
+  /// Whether a cache hit must ask `recipes_allow_hit`.
+  bool may_recipes_refuse_hits() const {
+    return is_remaking() || recipe_at_work_ != ArrayId{} || recipes_.has_any_ever_failed();
+  }
+  bool recipes_allow_hit(const ArrayState& array) const;
 
   /// Returns `question(catalogue)`, asked on the loop, for the catalogue at the program's present
   /// position. During a replay that is older than the store's.
@@ -188,7 +196,8 @@ class Client {
   std::string lost_extents();
   bool is_remake_due();
   wire::Outcome commit_remake();
-  void run_recipes(const std::string& lost);
+  bool must_settle(ArrayId recipe);
+  void run_recipes(const std::string& lost, wire::Step& step);
   wire::Outcome commit_between_phases(wire::Outcome mine);
   bool try_to_drop_derived();
 
@@ -222,7 +231,8 @@ class Client {
   KeptReads kept_reads_;
   Recipes recipes_;
   std::atomic<ArrayId> recipe_at_work_{};  // It is making its arrays for the first time.
-  std::atomic<bool> is_remaking_ = false;
+  std::set<ArrayId> between_passes_;  // The recipes whose `make_all` is running, and has passes.
+  std::atomic<uint32_t> remake_edges_ = 0;
   const Generation first_generation_ = rank_info_.stamp.generation;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;

@@ -12,8 +12,8 @@ namespace epocharray {
 namespace {
 
 using detail::ArrayState;
+using detail::ReadGuard;
 using detail::Target;
-using monitoring::Use;
 
 /// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
 constexpr uint64_t kGetAheadBlocks = 128;
@@ -100,7 +100,8 @@ size_t share_of(const ArrayState& array, size_t all) {
   return std::max<size_t>(1, all / array.client->runtime().settings().threads);
 }
 
-void gather_window(const ArrayState& array, std::span<const uint64_t> indices, std::byte* into) {
+void gather_window(const ArrayState& array, const ReadGuard& guard,
+                   std::span<const uint64_t> indices, std::byte* into) {
   const size_t record_bytes = array.info.record_bytes;
   // Hits need no lock, so only the misses go to the loop.
   std::vector<uint32_t> misses;
@@ -128,8 +129,7 @@ void gather_window(const ArrayState& array, std::span<const uint64_t> indices, s
                         into + position * record_bytes});
     }
     rest = rest.subspan(wanted.size());
-    array.client->runtime().in_attempt<void>(
-        Use::reads, [&](Attempt& attempt) { return attempt.scattered_reads().copy(wanted); });
+    guard.read<void>([&](Attempt& attempt) { return attempt.scattered_reads().copy(wanted); });
   }
 }
 
@@ -167,7 +167,8 @@ void RawArray::gather(std::span<const uint64_t> indices, std::span<std::byte> in
   }
   const size_t window = share_of(array, kGatherWindow);
   for (size_t first = 0; first < indices.size(); first += window) {
-    gather_window(array, indices.subspan(first, std::min(window, indices.size() - first)),
+    gather_window(array, {array, attempt_},
+                  indices.subspan(first, std::min(window, indices.size() - first)),
                   into.data() + first * array.info.record_bytes);
   }
 }
@@ -182,7 +183,7 @@ void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte>
     }
     return;
   }
-  array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {
+  ReadGuard(array, attempt_).read<void>([&](Attempt& attempt) {
     return attempt.access().get_scattered(array.id, ranges, into);
   });
 }

@@ -4,6 +4,8 @@
 // workers see the same lost extents, and so all begin it before the first phase that is not saved.
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "api/client.h"
 #include "base/log.h"
 
@@ -70,6 +72,28 @@ void check_holds_no_data(ArrayId id, const Metadata& store) {
       array->name()));
 }
 
+/// A part may have been made before: by a remake, an earlier `derive`, or in another extent than
+/// the lost one. A recipe that adds to its records must not see that. Zeros are not written again,
+/// so that a block which the recipe leaves out has the same checksum in every making.
+void clear_part(Runtime& runtime, const RawArray& array, Range records) {
+  const uint64_t per_extent = array.records_per_extent();
+  const auto may_be_saved = [&](Worker& worker) {
+    const BlockId block = block_at(Client::id_of(array), records.begin / array.records_per_block());
+    return worker.attempt() == nullptr || bool(worker.layout().at(extent_of(block)));
+  };
+  while (records.begin < records.end) {
+    if (!runtime.enter(may_be_saved)) {
+      records.begin += per_extent - records.begin % per_extent;
+      continue;
+    }
+    const Range part{records.begin, std::min(records.end, array.block_of(records.begin).end)};
+    if (std::ranges::any_of(array.read(part), [](std::byte each) { return each != std::byte{}; })) {
+      SaveGate::repeatable([&] { array.discard(part); });
+    }
+    records.begin = part.end;
+  }
+}
+
 }  // namespace
 
 ArrayId Client::id_of(const RawArray& array) { return existing(array.state_).id; }
@@ -94,10 +118,17 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
   });
   if (!edits.empty()) edit_in_small_phase(name_of(edits.front()), edits);
   const bool must_make = recipes_.was_given(arrays.front()) || !edits.empty();
-  const Recipe checked = recipes_.add(recipe, arrays, ids_of(recipe.sources)).recipe;
+  const Recipe checked = recipes_
+                             .add(recipe, arrays, ids_of(recipe.sources),
+                                  std::bind_front(clear_part, std::ref(runtime_)))
+                             .recipe;
   if (!must_make) return;
   const ArrayId outer = recipe_at_work_.exchange(arrays.front());
-  const Finally end([&] { recipe_at_work_ = outer; });
+  if (!recipe.has_one_pass) between_passes_.insert(arrays.front());
+  const Finally end([&] {
+    recipe_at_work_ = outer;
+    between_passes_.erase(arrays.front());
+  });
   try {
     make_all(checked);
   } catch (...) {
@@ -108,13 +139,19 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
 
 void Client::check_may_write(const ArrayState& array) const {
   array.check_is_no_source();
-  if (array.is_derived() && !is_remaking_ && array.recipe != recipe_at_work_) {
+  if (array.is_derived() && !is_remaking() && array.recipe != recipe_at_work_) {
     throw UsageError(
         fmt::format("array '{}' is derived, so only its recipe may write it", array.info.name));
   }
 }
 
-/// Inside a phase nothing is lost. Outside one, a lost extent would read as zeros.
+bool Client::recipes_allow_hit(const ArrayState& array) const {
+  if (!recipe_may_use(array)) return false;
+  if (!array.is_derived()) return true;
+  return !recipes_.has_failed(array.recipe) && (!is_remaking() || is_running_recipe());
+}
+
+/// A phase begins only once nothing is lost. What an aborted one has left meets a ReadGuard.
 void Client::check_is_whole(const ArrayState& array) {
   if (recipes_.has_failed(array.recipe)) {
     throw UsageError(fmt::format("the making of array '{}' has failed. Derive it again, or drop it",
@@ -135,13 +172,24 @@ std::string Client::lost_extents() {
 
 bool Client::is_remake_due() {
   recipes_.match(runtime_.enter([this](Worker&) { return replay_.catalogue(); }));
-  return !recipes_.all().empty() && !lost_extents().empty();
+  const auto settles = [this](const auto& entry) { return must_settle(entry.first); };
+  return (!recipes_.all().empty() && !lost_extents().empty()) ||
+         std::ranges::any_of(recipes_.all(), settles);
+}
+
+bool Client::must_settle(ArrayId recipe) {
+  return !between_passes_.contains(recipe) && runtime_.enter([&](Worker& worker) {
+    return worker.attempt() != nullptr && worker.metadata().derived().is_unsettled(recipe);
+  });
 }
 
 void Client::remake_if_due() {
   runtime_.attempts().lead();
   replay_.count_failure_of([this] {
-    if (is_remake_due()) try_epoch("remake", [this] { return commit_remake(); });
+    if (!is_remake_due()) return;
+    ++remake_edges_;
+    const Finally end([this] { ++remake_edges_; });
+    try_epoch("remake", [this] { return commit_remake(); });
   });
 }
 
@@ -149,8 +197,8 @@ wire::Outcome Client::commit_remake() {
   const bool must_release_first = runtime_.enter([](Worker& worker) {
     return worker.attempt() != nullptr && worker.layout().has_damaged_copies();
   });
-  if (!must_release_first) run_recipes(lost_extents());
   wire::Outcome mine;
+  if (!must_release_first) run_recipes(lost_extents(), *mine.mutable_step());
   mine.mutable_step()->set_is_remake(!must_release_first);
   return commit_between_phases(std::move(mine));
 }
@@ -164,21 +212,25 @@ wire::Outcome Client::commit_between_phases(wire::Outcome mine) {
   return outcome;
 }
 
-void Client::run_recipes(const std::string& lost) {
+void Client::run_recipes(const std::string& lost, wire::Step& step) {
   rules_.enter_phase();
-  is_remaking_ = true;
-  const Finally end([this] {
-    is_remaking_ = false;
-    end_phase();  // This drops the recipes' reductions, which the first making has counted.
-  });
+  // This drops the recipes' reductions, which the first making has counted.
+  const Finally end([this] { end_phase(); });
   contribution_.clear();
   Phase phase(this);
   std::set<uint32_t> finished;
   for (const auto& [id, entry] : recipes_.all()) {
     const Recipe& recipe = entry.recipe;
-    const std::vector<uint64_t> parts = entry.parts_in(lost);
+    std::vector<uint64_t> parts = entry.parts_in(lost);
     check_parts(recipe);
-    if (id != recipe_at_work_) finished.insert(raw(id));
+    if (must_settle(id)) {
+      parts.resize(recipe.parts);
+      std::iota(parts.begin(), parts.end(), 0);
+      step.add_settles(raw(id));
+    } else if (id != recipe_at_work_) {
+      finished.insert(raw(id));
+    }
+    if (between_passes_.contains(id) && !parts.empty()) step.add_unsettles(raw(id));
     if (rank_info_.rank == 0 && !parts.empty()) {
       write_log_line(LogLevel::info,
                      fmt::format("remaking {} of the {} parts of '{}'", parts.size(), recipe.parts,
@@ -217,7 +269,9 @@ bool Client::try_to_drop_derived() {
 }  // namespace detail
 
 void Job::derive(const Recipe& recipe, const std::function<void()>& make_all) {
-  client_->derive(recipe, [&](const Recipe& checked) {
+  Recipe given = recipe;
+  if (!make_all) given.has_one_pass = true;
+  client_->derive(given, [&](const Recipe& checked) {
     if (make_all) return make_all();
     const auto describe = [&] {
       if (client_->rules().is_in_phase()) detail::check_parts(checked);

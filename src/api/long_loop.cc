@@ -60,7 +60,7 @@ bool LongLoop::run_threads() {
 /// that it saw when the loop began.
 void LongLoop::check_saved_count() {
   const std::optional<wire::Outcome> first = client_.peek_at_saved_phase();
-  if (!first || first->step().name() != name_) return;
+  if (!first || first->step().name() != name_ || client_.is_failure_due(first->step())) return;
   const Results saved = results_of(*first);
   if (saved.integer(kIsCheckable) == 0) return;
   uint64_t count = 0;

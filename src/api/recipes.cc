@@ -13,6 +13,8 @@ thread_local const std::vector<ArrayId>* t_usable = nullptr;
 
 }  // namespace
 
+bool is_running_recipe() { return t_usable != nullptr; }
+
 bool recipe_may_use(const ArrayState& array) {
   return t_usable == nullptr || std::ranges::count(*t_usable, array.id) > 0;
 }
@@ -45,16 +47,22 @@ std::vector<uint64_t> Recipes::Entry::parts_in(std::string_view extents) const {
 }
 
 const Recipes::Entry& Recipes::add(Recipe recipe, std::vector<ArrayId> arrays,
-                                   std::vector<ArrayId> sources) {
+                                   std::vector<ArrayId> sources,
+                                   std::function<void(const RawArray&, Range)> clear) {
   sources.insert(sources.end(), arrays.begin(), arrays.end());
-  recipe.make = [make = std::move(recipe.make), usable = std::move(sources)](Phase& phase,
-                                                                             uint64_t part) {
+  recipe.make = [given = recipe, usable = std::move(sources), clear = std::move(clear)](
+                    Phase& phase, uint64_t part) {
+    const Range records = given.records_of(part);
     t_usable = &usable;
     const Finally end([] { t_usable = nullptr; });
-    make(phase, part);
+    for (const RawArray& array : given.arrays) clear(array, records);
+    given.make(phase, part);
   };
   const ArrayId id = arrays.front();
-  failed_.erase(id);
+  {
+    const std::lock_guard lock(failed_mutex_);
+    failed_.erase(id);
+  }
   return entries_[id] = {std::move(recipe), std::move(arrays), loop_depth_};
 }
 
@@ -68,7 +76,15 @@ bool Recipes::was_given(ArrayId id) const {
 
 void Recipes::note_failed(ArrayId id) {
   entries_.erase(id);
+  const std::lock_guard lock(failed_mutex_);
   failed_[id] = loop_depth_;
+  has_any_ever_failed_ = true;
+}
+
+bool Recipes::has_failed(ArrayId id) const {
+  if (!has_any_ever_failed_) return false;
+  const std::lock_guard lock(failed_mutex_);
+  return failed_.contains(id);
 }
 
 void Recipes::match(const Catalogue& catalogue) {

@@ -1,14 +1,16 @@
 // The recipes that the program has given for its derived arrays (Job::derive).
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <mutex>
 
 #include "cluster/metadata/catalogue.h"
 #include "epocharray/job.hpp"
 
 namespace epocharray::detail {
 
-/// For collective calls only.
+/// For collective calls only, except `has_failed`.
 class Recipes {
  public:
   struct Entry {
@@ -20,14 +22,17 @@ class Recipes {
     std::vector<uint64_t> parts_in(std::string_view extents) const;
   };
 
-  /// Returns the entry, whose `make` may use only the recipe's arrays and sources.
-  const Entry& add(Recipe recipe, std::vector<ArrayId> arrays, std::vector<ArrayId> sources);
+  /// Returns the entry, whose `make` may use only the recipe's arrays and sources. It first calls
+  /// `clear` for the part's records in each array.
+  const Entry& add(Recipe recipe, std::vector<ArrayId> arrays, std::vector<ArrayId> sources,
+                   std::function<void(const RawArray&, Range)> clear);
   /// Whether the program gave this recipe in the present step, or tried to. Throws UsageError if it
   /// gave it outside the present loop.
   bool was_given(ArrayId id) const;
   /// The first making has failed, so the arrays are of no use until the recipe is given again.
   void note_failed(ArrayId id);
-  bool has_failed(ArrayId id) const { return failed_.contains(id); }
+  bool has_failed(ArrayId id) const;
+  bool has_any_ever_failed() const { return has_any_ever_failed_; }
   const std::map<ArrayId, Entry>& all() const { return entries_; }
 
   /// Forgets the recipes of dropped arrays. Throws UsageError if a derived array has none, unless
@@ -47,6 +52,8 @@ class Recipes {
  private:
   std::map<ArrayId, Entry> entries_;  // By the recipe's first array.
   size_t loop_depth_ = 0;
+  std::atomic<bool> has_any_ever_failed_ = false;
+  mutable std::mutex failed_mutex_;   // For changing `failed_`, and for other threads.
   std::map<ArrayId, size_t> failed_;  // With the loop depth at the failure.
 };
 
@@ -54,6 +61,7 @@ class Recipes {
 /// reads might change, and what it writes might not be there, by the time of a remake.
 void check_recipe_may_use(const ArrayState& array);
 bool recipe_may_use(const ArrayState& array);
+bool is_running_recipe();
 
 /// Ends a long loop's threads, so that the calling thread can remake what is lost.
 struct RemakeDue {};

@@ -47,7 +47,7 @@ std::string releases_among(std::string_view moves) {
 }  // namespace
 
 std::string moves_with_losses(const wire::Changes& changes, const Layout& layout) {
-  if (layout.lost().empty()) return changes.moves();
+  if (layout.lost().empty() && !changes.outcome().step().is_remake()) return changes.moves();
   RunWriter unwanted;
   if (changes.outcome().step().is_remake()) {
     RunReader lost(layout.lost());
@@ -75,6 +75,8 @@ Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metada
   }
   if (changes.outcome().step().is_remake()) {
     derived = judge_remake(metadata, layout.lost(), derived.checksums(), finished_recipes);
+    *derived.mutable_unsettled() = changes.outcome().step().unsettles();
+    if (derived.lost().empty()) *derived.mutable_settled() = changes.outcome().step().settles();
   } else if (changes.outcome().step().drops_derived()) {
     RunWriter all;
     for_each_in(metadata.derived().checksums(),

@@ -51,6 +51,7 @@ class Attempt {
   Access& access() { return access_; }
   Accumulations& accumulations() { return accumulations_; }
   ScatteredReads& scattered_reads() { return scattered_; }
+  const Layout& layout() const { return layout_; }
   View& view() { return view_; }
   Fetcher& fetcher() { return fetcher_; }
   Writer& writer() { return writer_; }

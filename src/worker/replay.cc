@@ -46,10 +46,21 @@ std::optional<wire::Outcome> Replay::skip_if_saved(std::string_view name,
   if (is_past_saved_phases(metadata)) return std::nullopt;
   wire::Outcome saved = metadata.saved_phase(ordinal_);
   throw_if_overtaken(saved);
+  if (is_failure_due(saved.step())) {
+    ++failures_;
+    throw JobFailed(fmt::format(
+        "phase '{}' is at a place where a phase has failed in the run that this program continues. "
+        "Catch this error and go on as that run did, or start again with --start-over",
+        name));
+  }
   check_is_next(name, saved.step());
   committed(saved);
   heed_changes_between_phases(metadata);
   return saved;
+}
+
+bool Replay::is_failure_due(const wire::Step& saved) const {
+  return failures_ < (saved.has_loop() ? saved.loop().failed_before() : saved.failed_before());
 }
 
 void Replay::heed_changes_between_phases(const Metadata& metadata) {
@@ -140,10 +151,11 @@ void Replay::jump_to(const Catalogue& catalogue) {
 
 void Replay::Loop::mark(wire::Outcome& contribution) const {
   contribution.mutable_step()->mutable_loop()->set_first_ordinal(first_ordinal);
+  contribution.mutable_step()->mutable_loop()->set_failed_before(failed_before);
 }
 
 Replay::Loop Replay::enter_loop(std::string_view name) {
-  return open_loops_.emplace_back(Loop{fmt::format("loop {}", name), ordinal_});
+  return open_loops_.emplace_back(Loop{fmt::format("loop {}", name), ordinal_, failures_});
 }
 
 void Replay::throw_if_overtaken(const wire::Outcome& saved) {

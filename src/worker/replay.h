@@ -16,7 +16,8 @@ namespace epocharray {
 ///
 /// A phase is known by its *ordinal*, which is the number of saved phases before it. A phase that
 /// throws is not saved and takes no ordinal, so failed phases are counted separately. Otherwise a
-/// worker that missed a failure could take the program's next phase for the one that failed.
+/// worker that missed a failure could take the program's next phase for the one that failed. Such
+/// a worker gets JobFailed in its place, as those did whose bodies had not thrown.
 ///
 /// It does no I/O and never waits, so the public API and the simulator both drive it:
 ///
@@ -40,10 +41,12 @@ class Replay {
   /// If the run has saved the program's next phase, advances past that phase and returns what its
   /// sync returned. Throws UsageError if a different phase was saved at this position. Throws
   /// Overtaken if an enclosing loop has saved a later state in the phase's place: the program must
-  /// then unwind to that loop.
+  /// then unwind to that loop. Throws JobFailed if the phase has failed in the run.
   std::optional<wire::Outcome> skip_if_saved(std::string_view name, const Metadata& metadata);
   /// What the run has saved at the program's position, if anything.
   std::optional<wire::Outcome> next_saved(const Metadata& metadata) const;
+  /// Whether the run has had more failed phases before `saved` than the program so far.
+  bool is_failure_due(const wire::Step& saved) const;
   bool is_past_saved_phases(const Metadata& metadata) const;
   /// Shows what has changed in the catalogue between the skipped phases and the next one. All
   /// workers so see such a change at the same point of the program. `skip_if_saved` calls it.
@@ -82,6 +85,7 @@ class Replay {
   struct Loop {
     std::string phase_name;
     uint64_t first_ordinal;
+    uint32_t failed_before;
 
     /// Marks a worker's contribution to the sync as that of the phase which saves this loop's
     /// state.

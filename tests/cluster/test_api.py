@@ -169,7 +169,7 @@ def test_a_replay_does_not_take_a_phase_that_failed_for_the_next_of_that_name(ma
     store = make_store()
     assert store.passes("Driven.GoesOnAfterAFailedPhase").stdout.count("accepted 2") == 4
     resumed = store.passes("Driven.GoesOnAfterAFailedPhase", "--resume")
-    assert resumed.stdout.count("accepted 0") == 4 and "after 1 that failed" in resumed.stdout
+    assert resumed.stdout.count("accepted 2") == 4 and "a phase has failed" in resumed.stdout
 
 
 def test_scratch_can_be_taken_between_phases_in_spite_of_an_abort(make_store):

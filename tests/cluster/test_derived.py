@@ -35,8 +35,27 @@ def test_a_death_just_before_a_loop_saves_its_state(make_store):
                                   *ALONE)
 
 
-def test_discarded_extents_stay_zeros(make_store):
-    make_store(machines=4).passes("Driven.DiscardedExtentsOfADerivedArrayAreNotRemade", *ALONE)
+@pytest.mark.parametrize("pinned", [0, 8])
+def test_discarded_extents_stay_zeros(make_store, pinned):
+    make_store(machines=4).passes("Driven.DiscardedExtentsOfADerivedArrayAreNotRemade", *ALONE,
+                                  pinned=pinned)
+
+
+def test_old_work_never_reads_lost_records(make_store):
+    make_store(machines=4).passes("Driven.AThreadReadsADerivedArrayThroughItsRemake", *ALONE)
+
+
+def test_a_part_always_starts_as_zeros(make_store):
+    make_store(machines=4).passes("Driven.ARecipeThatAddsLosesAnOwnerDuringAndAfterItsMaking",
+                                  *ALONE, "--save-interval", "10ms")
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_loss_between_two_passes_applies_neither_twice(make_store, is_resumed):
+    store, name = make_store(machines=4), "Driven.AnOwnerIsLostBetweenThePassesOfAMaking"
+    if is_resumed:
+        assert store.run(name, *ALONE, stop=1).wait() != 0
+    store.passes(name, *ALONE, *["--resume"] * is_resumed, stop=0)
 
 
 @pytest.mark.parametrize("way", range(4), ids=["one pass", "two passes", "full sort", "settled"])

@@ -369,3 +369,9 @@ def test_the_outside_check_builds_and_its_judge_can_fail(shell, folder):
     shell(f"g++ -std=c++20 -pthread {outside}/*.cc $(pkg-config --cflags --libs epocharray) -lz",
           folder)
     shell(f"python3 -m pytest -p no:cacheprovider {outside}/test_judge.py", folder)
+
+
+def test_fortran_is_aborted_before_each_call(folder, shell):
+    shell("gfortran $(pkg-config --variable=fortran_module epocharray) "
+          f"{pathlib.Path(__file__).with_name('aborts.f90')} "
+          "$(pkg-config --libs epocharray) && ./a.out", folder)

@@ -229,3 +229,32 @@ def test_a_search_that_ran_out_of_disk_can_be_called_again(start, folder, ballas
                 env=ENVIRONMENT)
     assert f"had searched: {ballast_mib == 0}" in job.succeeds().stdout
     assert np.load(folder / "pairs.npy")[["row", "reference_row"]].tolist() == [(5, 7)]
+
+
+CATCHES = """
+import contextlib, os, epocharray
+job = epocharray.join()
+x = job.array("x", 100_000)
+
+def add_up(phase):
+    if job.rank == 1 and not os.path.exists("killed"):
+        open("killed", "w").close()
+        os.kill(os.getpid(), 9)
+    for rows in phase.share(x):
+        phase.sum("total", x[rows].sum())
+
+try:
+    job.derive(x, [], lambda rows: 1 / 0, rows=1000)
+except (ZeroDivisionError, epocharray.JobFailed):
+    job.derive(x, [], lambda rows: x.__setitem__(rows, 2))
+with contextlib.suppress(ZeroDivisionError, epocharray.JobFailed):
+    job.phase("before a loop", lambda _: 1 / 0)
+job.loop("steps", 0, lambda done: done < 2, lambda done: done + 1)
+print("total", job.phase("add up", add_up)["total"])
+"""
+
+
+def test_a_replay_meets_the_errors_that_the_program_has_caught(start):
+    job = start("run", "--workers", 2, "--machines", 2, "--cache", "16MiB", "--threads", 1, "--dir",
+                "store", "--", sys.executable, "-c", CATCHES, env=ENVIRONMENT)
+    assert job.succeeds().stdout.count("total 200000") == 2

@@ -31,6 +31,12 @@ def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 
 
+@pytest.mark.parametrize("carrier", ["threads", "tasks"])
+@pytest.mark.parametrize("style", ["phases", "own_loop", "own_loop_in_tasks"])
+def test_an_abort_before_each_call(start, style, carrier):
+    run(start, pathlib.Path(__file__).with_name("aborts.py"), style, carrier).succeeds()
+
+
 @pytest.mark.parametrize("source, code", [
     ("x[:] = 2", 1),
     ("with job: x[:] = 2", 1),

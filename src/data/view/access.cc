@@ -192,15 +192,20 @@ Task<> Access::discard(ArrayId array, Range range) {
   }
 }
 
-/// Returns false, and does nothing, if the segment is only a part of its block, or if the program
-/// has that block pinned.
+/// Returns false, and does nothing, if the segment is only a part of its block. A pinned block
+/// must count as discarded too, or a derived extent would be kept, and remade after a loss.
 bool Access::discard_whole(const ArrayShape& shape, const Writer::Permit& permit,
                            const Segment& segment) {
   if (shape.with_padding(segment.bytes).size() != block_bytes_) return false;
-  if (Cache::Entry* entry = cache_.find(segment.block)) {
-    if (!cache_.try_take(*entry)) return false;
-  }
+  Cache::Entry* const entry = cache_.find(segment.block);
+  const bool is_pinned = entry != nullptr && !cache_.try_take(*entry);
   writer_.discard(permit, segment.block);
+  if (is_pinned) {
+    cache_.before_write(*entry);
+    std::ranges::fill(entry->frame.span(), std::byte{0});
+    cache_.make_visible(*entry);
+    if (entry->dirty) cache_.make_clean(*entry);
+  }
   return true;
 }
 

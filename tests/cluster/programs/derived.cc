@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "api/client.h"
 #include "program.h"
@@ -112,6 +113,23 @@ TEST(Derived, ARecipeMayUseOnlyItsOwnArrays) {
   job.phase("go on without it", [&](Phase&) { other.get(0); });
 }
 
+TEST(Derived, AFailedMakingIsNotReadFromTheCache) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  arrays.derive();
+  arrays.check();
+  const Range last = arrays.derived.block_of(arrays.derived.size() - 1);
+  const Recipe recipe{.arrays = {arrays.derived},
+                      .sources = {arrays.source},
+                      .records_of = [](uint64_t) { return Range(); },
+                      .make = [](Phase&, uint64_t) {}};
+  EXPECT_THROW(job.derive(recipe, [] { throw JobFailed("no good"); }), JobFailed);
+  job.phase("use", [&](Phase&) {
+    EXPECT_TRUE(arrays.derived.cached(last.begin));
+    EXPECT_THAT([&] { arrays.derived.read(last); }, throws<UsageError>("has failed"));
+  });
+}
+
 TEST(Derived, AStepMustGiveTheRecipesOfEarlierSteps) {
   Job job = Job::join();
   const Doubled arrays(job);
@@ -205,9 +223,15 @@ TEST(Driven, DiscardedExtentsOfADerivedArrayAreNotRemade) {
   arrays.derive();
   const Chunks extents = arrays.derived.chunks(arrays.derived.records_per_extent());
   job.phase("discard", [&](Phase& phase) {
-    phase.for_each(6, [&](uint64_t item) { arrays.derived.discard(extents[2 * item + 1]); });
+    phase.for_each(6, [&](uint64_t item) {
+      const Range extent = extents[2 * item + 1];
+      const auto pinned = arrays.derived.read({extent.begin, extent.begin + parameter("PINNED")});
+      arrays.derived.discard(extent);
+      for (const uint64_t word : pinned) EXPECT_EQ(word, 0);
+    });
   });
   job.phase("check", [&](Phase&) {
+    EXPECT_EQ(arrays.derived.home_of(extents[1].begin), -1);
     arrays.lose_an_owner("after the discard");
     for (uint64_t extent = 0; extent < extents.count(); ++extent) {
       const uint64_t first = extents[extent].begin;
@@ -215,6 +239,101 @@ TEST(Driven, DiscardedExtentsOfADerivedArrayAreNotRemade) {
     }
   });
   EXPECT_GT(arrays.parts_remade(), 0);
+}
+
+TEST(Driven, AThreadReadsADerivedArrayThroughItsRemake) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  std::atomic<bool> is_made = false;
+  std::atomic<int> tries = 0, wrong = 0;
+  arrays.derive([&] {
+    for (const int before = tries; is_made && tries < before + 2;) usleep(1000);
+    return 0;
+  });
+  const auto look = [&](uint64_t index, int way) {
+    uint64_t word = 0;
+    const Range range{index, index + 1};
+    try {
+      if (way == 0) word = arrays.derived.read(range)[0];
+      if (way == 1) arrays.derived.gather({&index, 1}, {&word, 1});
+      if (way == 2) arrays.derived.get_scattered({&range, 1}, {&word, 1});
+      if (way == 3) word = arrays.derived.read_batch({&range, 1})[0][0];
+      if (word != 2 * word_at(index, 1)) ++wrong;
+    } catch (const Error&) {
+      // Old work may be refused, but never misled.
+    }
+  };
+  const uint64_t per_extent = arrays.derived.records_per_extent();
+  std::jthread old_work;
+  const auto read_on = [&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++tries, usleep(1000)) {
+      for (int each = 0; each < 48; ++each) look(each / 4 * per_extent + 1, each % 4);
+    }
+  };
+  job.phase("read", [&](Phase&) {
+    is_made = job.size() == 4;
+    old_work = is_made ? std::jthread(read_on) : std::jthread();
+    arrays.lose_an_owner("in the phase");
+  });
+  EXPECT_EQ(wrong, 0);
+  EXPECT_GT(arrays.parts_remade(), 0);
+}
+
+void add_to(const Words& array, Range range, uint64_t factor, uint64_t term) {
+  std::vector<uint64_t> words(range.size());
+  array.get(range.begin, words);
+  for (uint64_t& word : words) word = word * factor + term;
+  array.put(range.begin, words);
+}
+
+void expect_all(Job& job, const Words& array, uint64_t expected) {
+  job.phase("check", [&](Phase&) {
+    std::vector<uint64_t> words(array.size());
+    array.get(0, words);
+    EXPECT_EQ(std::ranges::count(words, expected), std::ssize(words));
+  });
+}
+
+TEST(Driven, ARecipeThatAddsLosesAnOwnerDuringAndAfterItsMaking) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  const Words& sums = arrays.derived;
+  const Chunks extents = sums.chunks(sums.records_per_extent());
+  job.derive(sums.chunks(sums.records_per_extent() / 9 + 5), {}, [&](Range range) {
+    add_to(sums, range, 1, 7);
+    if (job.size() < 4) return;
+    usleep(20'000);
+    for (uint64_t extent = 0; extent < extents.count() && job.rank() == 1; ++extent) {
+      if (sums.home_of(extents[extent].begin) == 1) kill(getpid(), SIGKILL);
+    }
+  });
+  expect_all(job, sums, 7);
+  arrays.lose_an_owner("after the making");
+  expect_all(job, sums, 7);
+  EXPECT_GT(arrays.parts_remade(), 0);
+}
+
+TEST(Driven, AnOwnerIsLostBetweenThePassesOfAMaking) {
+  Job job = Job::join();
+  const Doubled arrays(job);
+  const Words& scaled = arrays.derived;
+  const Chunks parts = scaled.chunks(scaled.records_per_extent() / 2);
+  const auto set = [&](Range range) { add_to(scaled, range, 0, 1); };
+  const auto scale = [&](Range range) { add_to(scaled, range, 10, 0); };
+  const Recipe recipe{.arrays = {scaled},
+                      .parts = parts.count(),
+                      .records_of = [&](uint64_t part) { return parts[part]; },
+                      .make = [&](Phase&, uint64_t part) { set(parts[part]), scale(parts[part]); }};
+  job.derive(recipe, [&] {
+    job.phase("set", [&](Phase& phase) { phase.for_each(parts, set); });
+    arrays.lose_an_owner("between the passes");
+    job.phase("scale", [&](Phase& phase) { phase.for_each(parts, scale); });
+  });
+  if (parameter("STOP") != 0) throw std::runtime_error("out of coffee");
+  expect_all(job, scaled, 10);
+  const int64_t remade = arrays.parts_remade();
+  EXPECT_GT(remade, 0);
+  EXPECT_EQ(arrays.parts_remade(), remade);
 }
 
 /// `derive` refuses a written array, so this makes the edit that 0.2.0 made for one.

@@ -14,7 +14,8 @@ constexpr char kInputGroup[] = "Columns, units and space";
 /// Takes the units off a command's lengths, one length after another.
 class LengthUnits {
  public:
-  LengthUnits(const CLI::Option* option, std::string& common) : option_(option), common_(common) {}
+  LengthUnits(const CLI::Option* option, trees::InputOptions& options)
+      : option_(option), common_(options.length_unit), is_implied_(options.is_unit_implied) {}
 
   /// The number alone, in the common unit: that of --length-unit, or else of the first length.
   std::string convert(const std::string& name, const std::string& text) {
@@ -32,6 +33,7 @@ class LengthUnits {
     }
     if (unit.empty()) return text;
     if (common_.empty()) common_ = unit;
+    is_implied_ = option_->count() == 0;
     const std::optional<double> factor = dataflow::conversion_factor(unit, common_);
     if (!factor)
       throw UsageError(fmt::format("{}, which can't be converted to '{}'", with_unit_, common_));
@@ -53,6 +55,7 @@ class LengthUnits {
 
   const CLI::Option* option_;
   std::string& common_;
+  bool& is_implied_;
   std::string bare_, with_unit_;  // The last length of each kind, for messages.
 };
 
@@ -85,6 +88,8 @@ void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOpt
   app.add_option("--length-unit", options.length_unit,
                  "Of the lengths or angles among the options, as in arcsec or kpc/h")
       ->type_name("UNIT");
+  // For Python, which has taken the units off its lengths already.
+  app.add_flag("--implied-unit", options.is_unit_implied)->group("");
   // This gains an answer from a catalogue with bad rows. It is off so that no row is left out
   // unasked, and since it reads the input once more: 14.0 core-seconds against 12.7, for 16 million
   // rows. Use it if such rows may be left out (journal/catalogues.md).
@@ -94,8 +99,7 @@ void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOpt
 }
 
 void accept_units_in_lengths(CLI::App& app, trees::InputOptions& options) {
-  const auto units =
-      std::make_shared<LengthUnits>(app.get_option("--length-unit"), options.length_unit);
+  const auto units = std::make_shared<LengthUnits>(app.get_option("--length-unit"), options);
   for (const char* name : {"--box", "--radius", "--link", "--edges", "--softening"}) {
     if (CLI::Option* option = app.get_option_no_throw(name))
       option->transform(

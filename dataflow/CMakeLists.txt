@@ -16,6 +16,7 @@ ea_numeric_library(shuffle
 ea_numeric_library(tables
   SOURCES tables/annotations.cc tables/astropy.cc tables/combine.cc tables/dtype.cc tables/file.cc
           tables/chunk_grid.cc tables/input_file.cc tables/table.cc tables/units.cc
+          tables/column_names.cc
   DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json ${YAML_LIBRARY})
 
 ea_numeric_library(formats

@@ -17,6 +17,7 @@
 #include "temporary_store.h"
 #include "trees/files/input.h"
 #include "trees/files/output.h"
+#include "trees/files/saved_tree.h"
 #include "trees/files/saved_tree_parts.h"
 #include "trees/generate.h"
 #include "worker_program.h"
@@ -126,15 +127,17 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
 int export_as_worker(const Options& options) {
   Job job = join_to_read(*settings_from_launcher());
   const auto table =
-      select_columns(table_of(job, job.open(options.array, kAnyLayout)), options.columns);
+      select_columns(table_to_export(job, job.open(options.array, kAnyLayout)), options.columns);
   return to_file(job, *table, options.path);
 }
 
 /// Files are written by a job. So this process becomes a job of one worker, on a temporary store.
 int export_in_this_process(const SavedCommit& commit, const Options& options,
                            const Settings& worker) {
-  const auto table =
-      select_columns(std::make_shared<SavedTable>(commit, options.array), options.columns);
+  std::shared_ptr<const TableReader> table = std::make_shared<SavedTable>(commit, options.array);
+  if (const auto tree = commit.metadata().catalogue().attribute(tree_attribute_of(options.array)))
+    table = described_by(recipe_in(*tree), table);
+  table = select_columns(table, options.columns);
   const TemporaryStore store;
   Job job = join_to_read(store.only_worker(worker));
   try {

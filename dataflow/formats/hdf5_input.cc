@@ -10,6 +10,7 @@
 #include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/astropy.h"
+#include "dataflow/tables/column_names.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/file.h"
 
@@ -72,6 +73,13 @@ class Hdf5Reader : public TableReader {
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
     astropys_.annotate(*this);
     forget_stacked_kinds(astropys_history_, header);
+    // The column of a single dataset has no name that could tell this later.
+    if (header.box && columns[0].name.empty() &&
+        is_named_motion(part.substr(part.rfind('/') + 1))) {
+      header.box.reset();
+      header.box_doubt =
+          fmt::format("'{}' does not seem to hold positions in its file's box", part);
+    }
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,

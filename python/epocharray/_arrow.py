@@ -16,13 +16,22 @@ def is_column(value: Any) -> bool:
     return _units.comes_from("pyarrow", value) and hasattr(value, "null_count")
 
 
-def columns_of(table: Any) -> Iterator[tuple[str, Any, Optional[str]]]:
-    """Each name, column and unit. The unit is that of astropy's header, or of the field."""
-    described = {column["name"]: column.get("unit")
-                 for column in _astropy_header(table).get("datatype", ())}
+def columns_of(table: Any) -> Iterator[tuple[str, Any, Optional[str], str]]:
+    """Each name, column, unit and doubt. The unit is that of astropy's header, or of the field."""
+    header = _astropy_header(table)
+    described = {column["name"]: column.get("unit") for column in header.get("datatype", ())}
+    serialized = header.get("meta", {}).get("__serialized_columns__", {})
     for field, column in zip(table.schema, table.columns):
         own = (field.metadata or {}).get(b"unit", b"").decode()
-        yield field.name, column, described.get(field.name) or own or None
+        mask = serialized.get(field.name, {}).get("mask", {}).get("name")
+        is_whole = mask is None or mask in table.schema.names
+        doubt = "" if is_whole else f"its mask is the column '{mask}', so read that too"
+        yield field.name, column, described.get(field.name) or own or None, doubt
+    # pandas saves an index that is a range only in the header.
+    for index in (table.schema.pandas_metadata or {}).get("index_columns", ()):
+        if isinstance(index, dict) and index.get("name") not in (None, *table.schema.names):
+            yield (index["name"], np.zeros(len(table)), None,
+                   "it is an index of pandas, so give the table's `to_pandas()`")
 
 
 def meta_of(table: Any) -> Any:

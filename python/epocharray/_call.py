@@ -13,7 +13,6 @@ from .array import Array
 from .errors import UsageError
 from .job import Job, _has_launcher, _is_at_prompt, join
 from .phase import Phase
-from .store import SavedArray
 
 # The options that may have units: lengths, and others with their powers of length,
 # velocity and mass.
@@ -22,6 +21,9 @@ DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "snapshot_at": (1, -1, 0), 
 # The options that take either a column's name or the values themselves, each with the input that it
 # belongs to.
 VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
+# The column for such weights, so that no reference's column passes for the same. As in
+# trees/tasks/inputs.cc.
+UNNAMED_WEIGHTS = "the given array"
 # What messages call the rows that were given in memory.
 WORDS = {"input": "the points", "reference": "the reference"}
 SEARCHES = ("knn", "match", "pairs", "fof")
@@ -174,7 +176,10 @@ class Call(contextlib.ExitStack):
             if name in VALUES and _holds_values(value):
                 if VALUES[name] not in rows:
                     raise TypeError(f"for points in a file or a store, `{name}` names their columns")
-                value = rows[VALUES[name]].add_values(name, value)
+                is_unnamed = (name == "weight" and "reference" in options
+                              and "reference_weight" not in options)
+                value = rows[VALUES[name]].add_values(name, value,
+                                                      UNNAMED_WEIGHTS if is_unnamed else name)
             if name not in (*WORDS, *LENGTHS, *DIMENSIONS, "units", "reference_units"):
                 _units.check_is_plain(value, f"`{name}`")
             options[name] = _plain(name, _units.with_duration_as_quantity(value))
@@ -195,12 +200,9 @@ class Call(contextlib.ExitStack):
         prefix = "" if role == "input" else "reference_"
         given = [name for name in (prefix + "position", prefix + "sky") if name in self.options]
         named = [column for name in given for column in _plain(name, self.options[name])]
-        table = self.options[role]
-        if isinstance(table, SavedArray):
-            table = _tables.of_saved(table)
-        if "reference" in self.options:
-            table = _tables.with_single_point_as_row(table, named)
-        rows = _tables.Rows(table, keeps_text=self.command == "nbody", named=named)
+        rows = _tables.Rows(self.options[role], keeps_text=self.command == "nbody", named=named,
+                            may_be_single="reference" in self.options)
+        self.enter_context(_wording.rewording_errors(lambda text: text + rows.describe_doubts()))
         for option, columns in rows.choice.items():
             del self.options[given[0]]
             self.options[prefix + option] = columns
@@ -242,6 +244,8 @@ class Call(contextlib.ExitStack):
             self.options[name] = value.to_value(unit).tolist()
         if text := _units.text_of(unit):
             self.options["length_unit"] = text
+            if self.command == "tree":
+                self.options["implied_unit"] = True
 
     def _in_units_of(self, rows: Optional[_tables.Rows], name: str) -> Any:
         wanted = 1
@@ -266,6 +270,8 @@ class Call(contextlib.ExitStack):
     def _name_of(self, role: str, table: Any) -> str:
         if isinstance(table, Array):
             len(table)  # Raises if it was dropped: its name may stand for another array by now.
+            if seen_as := table._other_type():
+                self.options[role + "_type"] = seen_as
             return table.name
         if not isinstance(table, _tables.Rows):
             return str(os.fspath(table))

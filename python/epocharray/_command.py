@@ -72,7 +72,7 @@ def _check_keywords(command: str, options: Mapping[str, Any]) -> None:
     """The command's help lists its options. It is asked only once the command has refused."""
     usage = subprocess.run([_executable(), command, "--help"], capture_output=True, text=True,
                            check=True).stdout
-    known = {"input", *re.findall(r"(?:^  |,)--?(\w[\w-]*)", usage, re.MULTILINE)}
+    known = {"input", "implied-unit", *re.findall(r"(?:^  |,)--?(\w[\w-]*)", usage, re.MULTILINE)}
     for name in options:
         if name.replace("_", "-") not in known:
             raise TypeError(f"{command}() got an unexpected keyword argument '{name}'")

@@ -21,7 +21,7 @@ OPTIONS = {"knn": {*_OF_POINTS, *_OF_REFERENCE, "k", "kth_only"},
            "pairs": {*_OF_POINTS, *_OF_REFERENCE, "edges", "log_bins", "weight",
                      "reference_weight"},
            "fof": {*_OF_POINTS, "link", "min_members", "velocity", "mass"},
-           "tree": _OF_POINTS}
+           "tree": {*_OF_POINTS, "implied_unit"}}
 
 
 def has_room(points: int, more_bytes: int = 0) -> bool:

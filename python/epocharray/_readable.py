@@ -1,11 +1,12 @@
 """What a job's arrays and saved arrays have in common: a shape, a dtype, and slicing to read."""
 import math
 import operator
-from typing import Any, Iterator, Optional, Sequence, Union
+from typing import Any, Iterator, Mapping, Optional, Sequence, Union
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from ._described import Bodies
 from ._records import Records, Row
 from ._selection import (Axis, Selection, are_whole, is_run, numpy_index, pieces, run_starts,
                          select, starts_by_axis)
@@ -25,6 +26,8 @@ PLAIN_INDICES = (int, np.int64)
 
 
 class Readable:
+    _meta: Mapping[str, str] = {}  # The header that its rows take along, if it has one.
+
     def __init__(self, native: Records, row: Row) -> None:
         self._native, self._row = native, row
         self._records_per_row = row.nbytes // native.record_bytes
@@ -88,10 +91,10 @@ class Readable:
     def __getitem__(self, key: Any) -> Any:
         # The general way would be most of the time of a small read.
         if type(key) in PLAIN_INDICES and 0 <= key < len(self):
-            return self._get_rows(key, 1)[0]
+            return Bodies.of(self._get_rows(key, 1), self._meta)[0]
         if type(key) is slice and key.step is None:
             rows = range(len(self))[key]
-            return self._get_rows(rows.start, len(rows))
+            return Bodies.of(self._get_rows(rows.start, len(rows)), self._meta)
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         result = np.empty(chosen.lengths, dtype)
@@ -103,7 +106,9 @@ class Readable:
             for place, axes in self._pieces(chosen):
                 records = fields_of(self._get_records(axes), chosen.fields)
                 result[place] = records[self._within_records(chosen)]
-        return result.reshape(chosen.shape + dtype.shape)[()]
+        is_table = len(chosen.fields) != 1 and are_whole(chosen.axes[1:], self._row.shape)
+        result = result.reshape(chosen.shape + dtype.shape)
+        return Bodies.of(result, self._meta if is_table else {})[()]
 
     def read_direct(self, into: NDArray[Any], start: int = 0) -> None:
         """Fills a C-contiguous array from row `start` on, and so saves allocating one."""
@@ -119,6 +124,11 @@ class Readable:
         step = max(1, self._native.records_per_block() // self._records_per_row)
         for first in range(begin - begin % step, end if begin < end else 0, step):
             yield slice(max(first, begin), min(first + step, end))
+
+    def _other_type(self) -> str:
+        """The type that it was opened with. Empty if that is the store's own."""
+        stored = Row.parse(self._native.type, self._native.record_bytes)
+        return "" if self._row == stored else self._row.text()
 
     def _records(self, start: Rows, stop: Optional[int] = None) -> tuple[int, int]:
         if isinstance(start, slice):

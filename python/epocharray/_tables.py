@@ -14,17 +14,13 @@ import numpy as np
 from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
-from . import _arrow, _coordinates, _units
+from . import _arrow, _coordinates, _hdf5, _labels, _units
+from ._described import HEADER_KEY, PLAIN, SOFTENING_MARK, Bodies, header_in
+from ._labels import AXES
 from ._readable import Readable
 from .errors import UsageError
-from .store import SavedArray
 
-HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
-# When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So that
-# gets a line for each softening, as from `softening_marks` in dataflow/tables/annotations.h.
-SOFTENING_MARK = "epocharray-softening={}/{}"
 MASK = ".mask"  # The column `a.mask` is the mask of `a`, as in astropy's files.
-AXES = ({"x", "y", "z"}, {"ra", "dec"})
 BYTES_PER_WRITE = 16 << 20
 # The columns that nbody writes itself.
 COMPUTED = ("position", "velocity", "mass", "acceleration", "potential")
@@ -47,81 +43,32 @@ def is_from_astropy(value: Any) -> bool:
 
 
 class Column(NamedTuple):
-    """`mask` has the shape of `values`, or is False."""
+    """`mask` has the shape of `values`, or is False. A `doubt` says why they can't be used."""
 
     values: NDArray[Any]
     unit: Any = None
     mask: Any = False
-
-
-class Bodies(np.ndarray):  # type: ignore
-    """A structured array whose `meta` has its units, box, G and time, as that of a QTable would.
-
-    Its rows keep that, but a single column is a plain array.
-    """
-
-    meta: Mapping[str, str]
-
-    @staticmethod
-    def of(records: NDArray[Any], meta: Mapping[str, str]) -> NDArray[Any]:
-        if not meta:
-            return records
-        bodies = records.view(Bodies)
-        bodies.meta = meta
-        return bodies
-
-    def __array_finalize__(self, source: Any) -> None:
-        self.meta = getattr(source, "meta", {}) if self.dtype.names else {}
-
-    def __array_wrap__(self, result: Any, *_: Any) -> Any:
-        plain = np.asarray(result)
-        return Bodies.of(plain, self.meta) if plain.dtype.names else plain[()]
-
-    def __array_function__(self, func: Any, types: Any, args: Any, kwargs: Any) -> Any:
-        result = super().__array_function__(func, types, args, kwargs)
-        if func is not np.concatenate or not result.dtype.names or kwargs.get("out") is not None:
-            return result
-        metas = [part.meta for part in args[0] if getattr(part, "meta", None)]
-        return Bodies.of(np.asarray(result), _shared_meta(metas))
-
-    def __getitem__(self, key: Any) -> Any:
-        part = super().__getitem__(key)
-        return np.asarray(part) if isinstance(key, str) else part
-
-    def __reduce_ex__(self, _protocol: Any) -> Any:
-        return Bodies.of, (np.asarray(self), self.meta)
-
-
-def _shared_meta(metas: Sequence[Mapping[str, str]]) -> Mapping[str, str]:
-    """What the headers of joined bodies agree on. If their forces differ, a run must ask."""
-    headers = [_header_in(meta) for meta in metas]
-    if not headers:
-        return {}
-    shared = {key: value for key, value in headers[0].items()
-              if all(header.get(key) == value for header in headers)}
-    records = [record for header in headers
-               for record in (header.get("run", {}), *header.get("kinds", ()))]
-    lengths = {record.get("softening", 0) for record in records}
-    lengths.update(*(header.get("lost_softening", ()) for header in headers))
-    differing = set().union(*headers) - set(shared)
-    if differing & {"run", "kinds", "lost_softening"}:
-        shared["lost_softening"] = sorted(lengths - {0})
-    if differing & {"G", "unknown_G"}:
-        shared["unknown_G"] = "a different constant for each joined part"
-    return {HEADER_KEY: json.dumps(shared)}
+    doubt: str = ""
 
 
 class Rows:
-    """An array, a Table, a SkyCoord, a DataFrame or a dict of arrays, with its units and masks.
+    """The one way in for any table in memory, with its units, masks and header.
 
     Its columns are not copied. Those of Python objects are left out, and so is Unicode text unless
-    it `keeps_text`. `named` has the columns that the user has named as the points.
+    it `keeps_text`. `named` has the columns that the user has named as the points. If it
+    `may_be_single`, one point counts as a table of one row.
     """
 
-    def __init__(self, table: Any, keeps_text: bool = False, named: Sequence[str] = ()) -> None:
+    def __init__(self, table: Any, keeps_text: bool = False, named: Sequence[str] = (),
+                 may_be_single: bool = False) -> None:
+        table = _in_memory(table)
+        if may_be_single:
+            table = _with_single_point_as_row(table, named)
         self.columns: dict[str, Any] = {}
         meta = _arrow.meta_of(table) if _arrow.is_table(table) else getattr(table, "meta", {})
-        self.annotations = _header_in(meta)
+        self.annotations = header_in(meta)
+        # The columns that are left out although they hold numbers, and why.
+        self.doubts: dict[str, str] = self.annotations.pop("doubts", {})
         self.given_units: dict[str, Any] = {}
         self._keeps_text = keeps_text
         columns = {str(name): column for name, column in columns_of(table).items()}
@@ -139,6 +86,8 @@ class Rows:
         if chosen is None and not named:
             self._check_points_were_not_left_out(plain)
         lengths = {len(values) for values in self.columns.values()}
+        if self.doubts and not lengths:
+            raise UsageError("no column can be used" + self.describe_doubts())
         if len(lengths) != 1:
             raise ValueError("the points must be an array or a table of numbers, whose columns are "
                              f"equally long; this {type(table).__name__} is not")
@@ -154,6 +103,10 @@ class Rows:
                 kind.get("softening", 0) for kind in self.annotations.pop("kinds")
                 if kind.get("softening", 0) > 0 or "softening_doubt" in kind]
 
+    def describe_doubts(self) -> str:
+        """For the end of a refusal."""
+        return "".join(f". '{name}' is left out: {why}" for name, why in self.doubts.items())
+
     def _has_its_kinds_in_order(self) -> bool:
         """A snapshot's kinds are ranges of rows, and the user may have sorted or cut the table."""
         kinds = self.annotations.get("kinds", ())
@@ -161,17 +114,19 @@ class Rows:
             self.columns.get("PartType", ()),
             np.repeat([kind["type"] for kind in kinds], [kind["rows"] for kind in kinds]))
 
-    def add_values(self, name: str, values: Any) -> str:
+    def add_values(self, option: str, values: Any, name: str) -> str:
         """Adds the values as a column, and returns its name. One number stands for all rows."""
-        values, unit, mask = _as_column(values)
+        values, unit, mask, doubt = _as_column(values)
         if values.ndim == 0:
             values, mask = np.broadcast_to(values, self.count), np.broadcast_to(mask, self.count)
         if len(values) != self.count:
-            raise ValueError(f"there are {self.count} points, but `{name}` has {len(values)} values")
+            raise ValueError(
+                f"there are {self.count} points, but `{option}` has {len(values)} values")
         self.annotations.get("units", {}).pop(name, None)
         self.annotations.get("nulls", {}).pop(name, None)
         self.columns.pop(name + MASK, None)
-        self._add(name, Column(values, unit, mask))
+        self.doubts.pop(name, None)
+        self._add(name, Column(values, unit, mask, doubt))
         return name
 
     @property
@@ -180,10 +135,12 @@ class Rows:
                          for name, values in self.columns.items()])
 
     def _add(self, name: str, column: Column) -> None:
-        values, unit, mask = column
+        values, unit, mask, doubt = column
+        if doubt:
+            self.doubts[name] = doubt
         if self._keeps_text and values.dtype.kind == "U":
             values = np.char.encode(values, "utf-8")
-        if values.dtype.kind not in "biufS" or values.ndim == 0:
+        if values.dtype.kind not in "biufS" or values.ndim == 0 or name in self.doubts:
             self._leave_out(name)
             return
         if unit is not None:
@@ -202,6 +159,7 @@ class Rows:
 
     def _leave_out(self, name: str) -> None:
         """It may hold velocities or masses, so those then have no default."""
+        self.columns.pop(name, None)
         self.annotations.setdefault("left_out", []).append(name)
 
     def _add_coordinates(self, name: str, places: Any, others: Mapping[str, Column],
@@ -227,6 +185,8 @@ class Rows:
         if any(name.lower() in _coordinates.POSITION_NAMES for name in self.columns):
             return
         for name, column in plain.items():
+            if name in self.doubts and name.lower() in (*_coordinates.POSITION_NAMES, "x", "ra"):
+                raise UsageError(f"'{name}' may hold the points" + self.describe_doubts())
             if name in self.columns or column.values.dtype.kind not in "OV":
                 continue
             is_text = isinstance(next(column.values.flat, ""), str)
@@ -275,19 +235,13 @@ class Rows:
                 file.write(self[first:first + step].data)
 
 
-def stored_header(array: Readable, attrs: Mapping[str, Any]) -> dict[str, Any]:
-    """Of an array in a store. There the one column of a plain array has no name."""
-    header: dict[str, Any] = attrs.get(array.name + ":header", {})
-    for by_column in header.get("units", {}), header.get("nulls", {}):
-        if "" in by_column and not array.dtype.names:
-            by_column["position"] = by_column.pop("")
-    return header
-
-
-def of_saved(array: SavedArray) -> NDArray[Any]:
-    """All of its rows, with their header."""
-    header = stored_header(array, array._store_attrs())
-    return Bodies.of(array[:], {HEADER_KEY: json.dumps(header)} if header else {})
+def _in_memory(given: Any) -> Any:
+    """Fetches a table or column that is kept elsewhere. np.asarray would fetch only its numbers."""
+    if isinstance(given, Readable):
+        return given[:]
+    if _units.comes_from("h5py", given):
+        return _hdf5.load(given)
+    return given.compute() if _units.comes_from("dask", given) else given
 
 
 def _table_of_row(row: Any, named: Sequence[str]) -> Any:
@@ -310,7 +264,7 @@ def _table_of_row(row: Any, named: Sequence[str]) -> Any:
     return None
 
 
-def with_single_point_as_row(table: Any, named: Sequence[str]) -> Any:
+def _with_single_point_as_row(table: Any, named: Sequence[str]) -> Any:
     """Two or three numbers, or one row of a table, become a table of one row."""
     if _coordinates.are_coordinates(table):
         return table
@@ -331,10 +285,12 @@ def with_single_point_as_row(table: Any, named: Sequence[str]) -> Any:
 def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given
-    if isinstance(given, SavedArray) and not given.dtype.names:
-        header, saved = stored_header(given, given._store_attrs()), given[:]
-        return Column(saved, header.get("units", {}).get("position"),
-                      _marked_as_missing({"position": saved}, "position", header.get("nulls", {})))
+    given = _in_memory(given)
+    if isinstance(given, Bodies) and not given.dtype.names:
+        header, saved = header_in(given.meta), np.asarray(given)
+        return Column(saved, header.get("units", {}).get(PLAIN),
+                      _marked_as_missing({PLAIN: saved}, PLAIN, header.get("nulls", {})),
+                      header.get("doubts", {}).get(PLAIN, ""))
     if _arrow.is_column(given):
         values, nulls = _arrow.split(given)
         return Column(values, None, nulls)
@@ -376,9 +332,10 @@ def _hides_any(mask: Any) -> bool:
 
 
 def _holds_arrays(items: Any) -> bool:
-    """Whether a list has items of subclasses, whose units and masks np.asarray would drop."""
+    """Whether a list has other arrays than NumPy's, whose units and masks np.asarray would drop."""
     return any(_holds_arrays(item) if isinstance(item, (list, tuple))
-               else isinstance(item, np.ndarray) and type(item) is not np.ndarray for item in items)
+               else hasattr(item, "__array__") and type(item) is not np.ndarray
+               and not isinstance(item, np.generic) for item in items)
 
 
 def _stack(rows: list[Column]) -> Column:
@@ -409,11 +366,13 @@ def _unused_null(values: NDArray[Any], mask: NDArray[Any]) -> Any:
 
 
 def columns_of(table: Any) -> Mapping[Any, Any]:
+    if _labels.is_table(table):
+        return _labels.columns_of(table)
     if isinstance(table, Mapping):
         return table
     if _arrow.is_table(table):
-        return {name: _as_column(column)._replace(unit=unit)
-                for name, column, unit in _arrow.columns_of(table)}
+        return {name: _as_column(column)._replace(unit=unit, doubt=doubt)
+                for name, column, unit, doubt in _arrow.columns_of(table)}
     if isinstance(table, (list, tuple)) and table and all(map(_is_row_of_fits, table)):
         return _columns_of_fits_rows(table)
     if hasattr(table, "colnames"):
@@ -450,21 +409,6 @@ def _columns_of_fits_rows(rows: Sequence[Any]) -> dict[str, Column]:
     return dict(list(columns.items())[first.start:first.end:first.step])
 
 
-def _header_in(meta: Any) -> dict[str, Any]:
-    if not isinstance(meta, Mapping):
-        return {}
-    header: dict[str, Any] = json.loads(meta.get(HEADER_KEY) or "{}")
-    if meta.get("BOXSIZE", 0) > 0:
-        header.setdefault("box", [float(meta["BOXSIZE"])] * 3)
-    number = r"([-+.e\d]+)"
-    marks = {(float(length), float(most)) for length, most in
-             re.findall(SOFTENING_MARK.format(number, number), str(meta.get("HISTORY")))}
-    if len(header.get("kinds", ())) <= 1 and len(marks) > 1:
-        header.pop("kinds", None)
-        header["lost_softening"] = sorted(length for length, _ in marks if length > 0)
-    return header
-
-
 def read(path: str, part: str) -> RawTable:
     """A part of an HDF5 file."""
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
@@ -472,7 +416,7 @@ def read(path: str, part: str) -> RawTable:
 
 
 def for_user(raw: RawTable, as_astropy: Optional[bool], given_units: Mapping[str, Any]) -> Any:
-    """A structured array, or a QTable with its units. Bodies keep their header.
+    """The one way out: a structured array, or a QTable with its units. Points keep their header.
 
     By default a snapshot is a QTable, since its numbers would be misread without those.
     `given_units` are those of the columns that were only copied from the user's table. A column
@@ -484,8 +428,8 @@ def for_user(raw: RawTable, as_astropy: Optional[bool], given_units: Mapping[str
     if as_astropy is None and annotations.get("snapshot"):
         as_astropy = importlib.util.find_spec("astropy") is not None
     if not as_astropy:
-        is_bodies = {"position", "Coordinates"} & set(records.dtype.names or ())
-        return Bodies.of(records, {HEADER_KEY: text} if is_bodies and text else {})
+        has_points = {"position", "Coordinates", "centre"} & set(records.dtype.names or ())
+        return Bodies.of(records, {HEADER_KEY: text} if has_points and text else {})
     units, nulls = annotations.pop("units", {}), annotations.pop("nulls", {})
     tables = importlib.import_module("astropy.table")
     table = tables.QTable(records, copy=False)
@@ -597,7 +541,7 @@ def _h_is_an_hour(column: str, texts: Mapping[str, str]) -> Optional[bool]:
             return True
         if above and not with_hubble and not words & CGS:
             return True
-    return False if with_hubble else None
+    return None
 
 
 def _words_in(unit: str) -> set[str]:

@@ -37,7 +37,8 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
 def export(array: Array, path: Path, columns: Names = ()) -> None:
     """Writes a .npy, .h5, .fits or .csv file, which has its name only once it is whole."""
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
-    lost = _science.export_array(array._native, os.fspath(path), _names(columns))
+    lost = _science.export_array(array._native, array._other_type(), os.fspath(path),
+                                 _names(columns))
     if lost:
         warnings.warn(f"{path}: unlike .h5 and .fits, it does not record the unit or null value of: "
                       f"{', '.join(lost)}", stacklevel=2)

@@ -17,8 +17,10 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _attempts, _code, _deadlock, _native, _units
+from ._described import stored_meta
 from ._records import Chunks, Row, row_of
 from .array import Array
+from .attributes import SavedAttributes
 from .errors import Error, UsageError, _describe
 from .phase import Phase, Reductions, Results
 
@@ -216,7 +218,9 @@ class Job(Reductions):
     def open(self, name: str, dtype: DTypeLike = None) -> Array:
         """An array that exists. With `dtype`, its records are seen as that: for a C++ struct."""
         native = self._job.open(name)
-        return Array(native, row_of(native, dtype))
+        array = Array(native, row_of(native, dtype))
+        array._meta = stored_meta(SavedAttributes(self._job), name, array.dtype)
+        return array
 
     def __getitem__(self, name: str) -> Array:
         try:

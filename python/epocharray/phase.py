@@ -69,7 +69,9 @@ class Reductions:
         sync. Call it in the body, in an item of `for_each`, or on the thread that calls `sync`.
         """
         attempt = self._attempt_for_handle()
-        return Array(self._job.on(array._native), array._row, attempt)
+        handle = Array(self._job.on(array._native), array._row, attempt)
+        handle._meta = array._meta
+        return handle
 
     def reductions(self) -> "Reductions":
         """As `on`, for reductions and `attrs`. A Phase is such a handle already."""

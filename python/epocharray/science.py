@@ -114,7 +114,7 @@ def tree(points: Any, name: str, **options: Any) -> Any:
 
     Every call then takes `name` for the points or the reference, or the Array that this returns if
     it has a job. `velocity` and `mass` are as for `fof`, and `weight` as for `pairs`. The options become
-    the defaults of those calls. So if `box` is a Quantity, their plain lengths are in its unit.
+    the defaults of those calls. If `box` has another unit than the points, their lengths need one.
     """
     with Call("tree", points, dict(options, name=name)) as call:
         call.run(None)

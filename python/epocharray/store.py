@@ -7,6 +7,7 @@ from typing import Any, Iterator, Mapping, NamedTuple, Optional, Union
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _native
+from ._described import stored_meta
 from ._readable import Readable
 from ._records import row_of
 from .attributes import SavedAttributes
@@ -84,9 +85,6 @@ class SavedArray(Readable):
 
     _native: _Records
 
-    def _store_attrs(self) -> SavedAttributes:
-        return SavedAttributes(self._native.source.native())
-
     def __dask_tokenize__(self) -> tuple[Any, ...]:
         return (*self._native.source.commit, self.name, repr(self._row))
 
@@ -110,7 +108,9 @@ class Store(Mapping[str, SavedArray]):
     def open(self, name: str, dtype: DTypeLike = None) -> SavedArray:
         """With `dtype`, the array's records are seen as that: for a C++ struct."""
         records = _Records(self._source, name)
-        return SavedArray(records, row_of(records, dtype))
+        array = SavedArray(records, row_of(records, dtype))
+        array._meta = stored_meta(self.attrs, name, array.dtype)
+        return array
 
     def close(self) -> None:
         """Closes the files now. Otherwise they stay open as long as one of the arrays lives."""

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from . import _command, _in_process, _tables, _units, _wording, science, store
 from ._call import Call
+from ._described import header_in
 from .array import Array
 from .errors import UsageError
 from .files import Names, _names
@@ -74,7 +75,6 @@ class Tree:
             self._job = join()
         self._source: Any = None  # What stands for the tree in a science call.
         self._defaults: dict[str, Any] = {"job": self._job, "quiet": True}
-        self._box_has_unit = _units.has_unit(options.get("box"))
         if self._job is None:
             self._build_in_memory(points, dict(options, quiet=quiet))
         else:
@@ -84,8 +84,8 @@ class Tree:
         from . import _science  # Only now, since it loads HDF5 and CFITSIO.
         if isinstance(points, (str, os.PathLike)):
             points = _read_file(os.fspath(points))
-        call = Call("tree", points, options)
-        self._source, rows = call.build_resident_tree()
+        with Call("tree", points, options) as call:
+            self._source, rows = call.build_resident_tree()
         self._table: Any = rows.columns
         self._nulls: dict[str, int] = rows.annotations.get("nulls", {})
         self._open = _science.OpenTree(self._source.held)
@@ -103,7 +103,7 @@ class Tree:
         self._open = _science.OpenTree(job._job, name)
         self._source = job.open(name)
         self._table = job.open(_science.rows_of_tree(job._job, name))
-        self._nulls = _tables.stored_header(self._table, job.attrs).get("nulls", {})
+        self._nulls = header_in(self._table._meta).get("nulls", {})
 
     def __len__(self) -> int:
         """The rows of the input, also those that `skip_bad` has left out."""
@@ -118,13 +118,7 @@ class Tree:
 
     def match(self, queries: Any = None, *, radius: Any, **options: Any) -> Any:
         """`ea.match(queries, points, ...)`, or without queries `ea.match(points, ...)`."""
-        self._check_unit_of(radius)
         return science.match(radius=radius, **self._arguments(queries, options))
-
-    def _check_unit_of(self, radius: Any) -> None:
-        """A plain radius would be taken in the box's unit, while distances are in the points'."""
-        if self._box_has_unit and radius is not None and not _units.has_unit(radius):
-            raise TypeError("the tree's `box` has a unit, so give one to `radius` too")
 
     def _arguments(self, queries: Any, options: dict[str, Any]) -> dict[str, Any]:
         if "reference" in options:
@@ -159,7 +153,6 @@ class Tree:
         from . import _science
         if (radius is None) == (k is None):
             raise TypeError("give either `radius` or `k`")
-        self._check_unit_of(radius)
         unit = ""
         if _units.has_unit(radius):
             length = _units.quantity(radius, "radius")
@@ -208,4 +201,4 @@ def _read_file(path: str) -> NDArray[Any]:
             if not _in_process.has_room(len(table), more_bytes=2 * table.nbytes):
                 raise UsageError(f"{path} is too large for a tree in memory: give a job first, "
                                  "as in Tree(ea.join(), path)")
-            return _tables.of_saved(table)
+            return np.asanyarray(table[:])

@@ -26,9 +26,10 @@ std::tuple<Names, std::string, std::string> import_file(Session& session, const 
 }
 
 /// Returns the columns whose unit or null value the file does not record.
-Names export_array(const ArrayHandle& handle, const std::string& path, const Names& columns) {
+Names export_array(const ArrayHandle& handle, const std::string& type, const std::string& path,
+                   const Names& columns) {
   return handle.session->call([&](Job& job) {
-    const auto table = select_columns(table_of(job, handle.existing()), columns);
+    const auto table = select_columns(table_to_export(job, handle.existing(), type), columns);
     OutputTable(job, {path}, table->rows, table->columns, table->header).copy_from(*table);
     return annotations_lost_in(path, *table);
   });
@@ -37,7 +38,7 @@ Names export_array(const ArrayHandle& handle, const std::string& path, const Nam
 /// Returns the rows' type as NumPy spells it, their units and header as JSON, and their bytes.
 py::tuple read_hdf5(const std::string& path, const std::string& part) {
   auto table = open_hdf5_alone({{path}, part});
-  if (!table->kind_tables.empty()) table = open_hdf5_alone({{path}, "all"});
+  if (part.empty() && !table->kind_tables.empty()) table = open_hdf5_alone({{path}, "all"});
   const std::uint64_t bytes = row_bytes(table->columns), step = kBytesPerRead / bytes + 1;
   const py::object contents = empty_array<std::uint8_t>(table->rows * bytes);
   const WritableBuffer buffer(contents);

@@ -60,7 +60,9 @@ class NeighbourQuery {
  public:
   NeighbourQuery(OpenTree tree, std::optional<double> radius, const std::string& unit, int k)
       : tree_(std::move(tree)),
-        distances_(open_inputs({.held = tree_.held}, {}, {.open = true, .length_unit = unit})),
+        distances_(
+            open_inputs({.held = tree_.held}, {},
+                        {.open = true, .length_unit = unit, .has_lengths = radius.has_value()})),
         reach_{.k = k} {
     if (radius) {
       check_length("--radius", *radius);

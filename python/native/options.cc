@@ -37,6 +37,7 @@ trees::PointInput Options::table(const std::string& role, const std::string& pre
     input.name = role;
   } else {
     take(role, input.name);
+    take(role + "_type", input.type);
   }
   return input;
 }
@@ -47,6 +48,7 @@ trees::InputOptions Options::input() {
   take("open", options.open);
   take("skip_bad", options.skip_bad);
   take("length_unit", options.length_unit);
+  take("implied_unit", options.is_unit_implied);
   take("refuses_two_readings", options.refuses_two_readings);
   take("explain", explain_);
   options.explain = [this](const std::string& line) { call_back(explain_, printable(line)); };

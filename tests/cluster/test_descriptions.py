@@ -117,6 +117,7 @@ def test_a_third_sky_column_needs_a_unit_or_the_name_of_a_distance(nearest, fold
     "source",
     [
         "snap.h5 --position Velocities",
+        "snap.h5:PartType1/Velocities",
         "snap.h5:Group --position GroupVel",
         "in.fits --position drift",
     ],
@@ -129,6 +130,13 @@ def test_velocities_are_not_wrapped_into_the_box(nearest, folder, source):
             file[name] = SPEEDS
     assert "does not seem to hold positions" in nearest(*source.split())
     assert nearest(*source.split(), "--open") == 48
+
+
+def test_a_box_without_a_unit_is_refused_for_axes_in_different_units(nearest, folder):
+    table = Table(SPEEDS, names=list("xyz"), units=["kpc", "pc", "kpc"], meta={"BOXSIZE": 50.0})
+    table.write(folder / "in.fits")
+    assert "its box has no unit" in nearest("in.fits")
+    assert nearest("in.fits", "--box", 50) == 2
 
 
 def test_bfloat16_keeps_its_range(copied, folder):

@@ -1,15 +1,18 @@
 """A table gives one answer, or a refusal, whatever holds it or one of its rows."""
 
 import collections
+import decimal
 import importlib.util
 import os
 import subprocess
 import sys
 
+import astropy.units as u
 import numpy as np
 import pytest
 from astropy.io import fits
 from astropy.table import MaskedColumn, Table
+from numpy.lib import recfunctions
 from numpy.testing import assert_allclose, assert_array_equal
 
 from harness import BUILD
@@ -156,3 +159,141 @@ def test_every_kind_of_tree_leaves_masked_values_out_of_a_sum():
         assert [batch.sum(batch.columns[name]).sum() for name in types] == [expected] * 3
     epocharray("run", *SMALL, "--dir", "job", "--", sys.executable, "-c", IN_A_JOB)
     assert_allclose(np.load("sums.npy"), expected)
+
+
+def test_the_catalogue_of_fof_keeps_its_box():
+    catalogue = ea.fof(POINTS, 0.06, box=1).catalogue
+    expected = ea.pairs(catalogue["centre"], [0, 0.3], box=1)
+    assert ea.pairs(catalogue, [0, 0.3], position="centre") == expected
+
+
+def test_an_array_of_weights_names_no_column_of_the_reference():
+    randoms = Table({"position": POINTS[:4], "WEIGHT": [10.0] * 4})
+    randoms.write("in.fits")
+    given = {"points": POINTS[:5], "edges": [0, 9], "weight": np.full(5, 2.0)}
+    for reference in randoms, "in.fits":
+        with pytest.raises(ea.UsageError, match="reference_weight"):
+            ea.pairs(**given, reference=reference)
+    assert ea.pairs(**given, reference=randoms, reference_weight="weight") == [400]
+    assert ea.pairs(**given, reference=randoms, reference_weight=1) == [40]
+    assert ea.pairs(**given, reference=POINTS[:4]) == [40]
+
+
+def test_weights_that_are_left_out_of_a_reference_do_not_count_as_1():
+    points = {"position": POINTS, "w": np.ones(200)}
+    with pytest.raises(ea.UsageError, match="'w'"):
+        ea.pairs(points, [0, 9], reference=points | {"w": [decimal.Decimal(2)] * 200}, weight="w")
+
+
+def test_an_index_or_a_coordinate_is_a_column():
+    pandas, xarray = pytest.importorskip("pandas"), pytest.importorskip("xarray")
+    frame = pandas.DataFrame({"x": [0.0, 3], "y": [0.0, 4], "z": [0.0, 12], "mass": 5.0})
+    array = xarray.DataArray(frame[list("xyz")].values, dims=["star", "axis"])
+    for table in (
+        frame.set_index("z"),
+        frame.set_index(["mass", "z"]),
+        frame.set_index("z", drop=False),
+        frame.to_xarray().set_coords(["z", "mass"]),
+        array.assign_coords(mass=("star", [5.0, 5]), axis=[0, 1, 2]),
+        xarray.DataArray(frame),
+    ):
+        assert ea.knn(table, 1)["distances"].max() == 13
+        assert ea.fof(table, 20).catalogue["mass"] == [10]
+    plane = frame[["x", "y"]].set_index(pandas.Index(["a", "b"], name="star"))
+    for table in plane, frame[["x", "y"]].to_xarray():
+        assert ea.knn(table, 1)["distances"].max() == 5
+
+
+def write_snapshot(file):
+    file.create_group("Header").attrs.update(
+        NumPart_Total=[7, 400], NumFilesPerSnapshot=2, MassTable=[0, 3.0], BoxSize=1.0
+    )
+    file.create_group("Parameters").attrs.update(
+        UnitLength_in_cm=3.085678e21, UnitMass_in_g=1.989e43, UnitVelocity_in_cm_per_s=1e5
+    )
+    file["PartType1/Coordinates"] = file["Group/GroupPos"] = POINTS
+
+
+def test_a_part_of_an_open_snapshot_has_its_box_units_and_mass():
+    expected = ea.knn(POINTS, 1, box=1)["ids"]
+    with h5py.File("snap.0.h5", "w") as file:
+        write_snapshot(file)
+        for part in "Group", "Group/GroupPos", "PartType1/Coordinates", "PartType1":
+            found = ea.knn(file[part], 1, table=True)
+            assert_array_equal(found["ids"], expected)
+            assert found["distances"].unit == (u.kpc if "PartType" in part else None)
+        assert ea.fof(file["PartType1"], 9).catalogue["mass"] == [600]
+
+
+def test_a_dataset_of_h5py_has_its_unit_and_fill_value():
+    with h5py.File("in.h5", "w") as file:
+        for name, values in ANGLES.items():
+            file.create_dataset(name, data=values, compression="lzf").attrs["units"] = "rad"
+        file.create_dataset("w", data=[-9.0] + [1] * 199).attrs["_FillValue"] = -9.0
+        file.create_dataset("packed", data=np.ones(200, "i2")).attrs["add_offset"] = 5
+        STARS.write(file, path="astropy/stars", serialize_meta=True)
+        for table in file, {name: file[name] for name in ANGLES}, file["astropy"]:
+            found = ea.pairs(table, [0, 9], weight=file["w"], skip_bad=True)
+            assert found == ea.pairs(STARS[1:], [0, 9])
+        with pytest.raises(ea.UsageError, match="netCDF has packed it"):
+            ea.pairs(file, [0, 9], weight="packed")
+
+
+def test_rows_of_a_plain_array_keep_its_box_but_arithmetic_does_not():
+    with h5py.File("in.h5", "w") as file:
+        file["data"], file.attrs["BoxSize"] = POINTS, 1.0
+    saved = opened("in.h5")
+    for rows in saved[:99], saved[:][:99, :], np.copy(saved[:99]), saved[:99].astype("f4"):
+        assert ea.pairs(rows, [0, 0.3]) == ea.pairs(POINTS[:99], [0, 0.3], box=1)
+    for change in (
+        lambda rows: rows[:] * 2,
+        lambda rows: rows[:].dot(2 * np.eye(3)),
+        lambda rows: rows[:, :2],
+    ):
+        assert ea.pairs(change(saved), [0, 0.3]) == ea.pairs(change(POINTS), [0, 0.3])
+
+
+def test_renamed_fields_keep_their_units():
+    STARS.write("in.fits")
+    rows = recfunctions.rename_fields(opened("in.fits")[:], {"ra": "a", "dec": "d"})
+    assert ea.pairs(rows, [0, 9], sky="a,d") == ea.pairs(STARS, [0, 9])
+
+
+@pytest.mark.parametrize(
+    "unit, box, words", [("Mpc", 1.0, "differ in the unit"), ("kpc", 2.0, "differ in their box")]
+)
+def test_joined_rows_that_disagree_are_refused(unit, box, words):
+    Table({"position": POINTS}, units=["kpc"], meta={"BOXSIZE": 1.0}).write("a.fits")
+    Table({"position": POINTS}, units=[unit], meta={"BOXSIZE": box}).write("b.fits")
+    with pytest.raises(ea.UsageError, match=words):
+        ea.knn(np.concatenate([opened(f"{name}.fits", name)[:] for name in "ab"]))
+
+
+WITH_A_DTYPE = """
+import epocharray as ea
+import numpy as np
+import pytest
+
+sky = np.dtype([("ra", "f8"), ("dec", "f8")])
+stars = (np.random.default_rng(1).random((500, 2)) * [360, 89]).view(sky)[:, 0]
+job = ea.join()
+for name, stored in ("pairs", "(2,)f8"), ("structs", "V16"):
+    job.array(name, 500, stored)
+    seen = job.open(name, sky)
+    job.phase("fill", lambda _: seen.__setitem__(slice(None), stars))
+    expected = ea.pairs(job, stars, [0, 5], reference=stars)
+    assert ea.pairs(job, seen, [0, 5], reference=seen) == expected
+    ea.export(seen, "out.npy")
+    assert np.array_equal(np.load("out.npy"), stars)
+radians = ea.import_file(job, "in.fits", "radians")
+slices = []
+job.phase("read", lambda phase: slices.append(phase.on(radians)[:]))
+assert ea.pairs(job, slices[0], [0, 5]) == ea.pairs(job, radians, [0, 5])
+with pytest.raises(ea.UsageError, match="would lose the unit"):
+    ea.pairs(job, job.open("radians", "(2,)f8"), [0, 5])
+"""
+
+
+def test_an_array_is_searched_and_exported_with_the_dtype_of_its_handle():
+    STARS.write("in.fits")
+    epocharray("run", *SMALL, "--dir", "job", "--", sys.executable, "-c", WITH_A_DTYPE)

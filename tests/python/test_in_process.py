@@ -225,10 +225,20 @@ def test_a_trees_box_stays_in_its_own_unit():
 def test_a_plain_radius_is_not_taken_in_the_unit_of_the_box():
     tree = ea.Tree([[0.1, 0, 0], [9.9, 0, 0]] * u.kpc, box=10_000 * u.pc)
     for search in tree.match, tree.neighbours:
-        with pytest.raises(TypeError, match="give one to `radius`"):
+        with pytest.raises(ea.UsageError, match="box was given in 'pc'"):
             search(radius=1)
+    with pytest.raises(ea.UsageError, match="box was given in 'pc'"):
+        tree.knn(k=1, box=10)
+    assert_allclose(tree.knn(k=1)["distances"].value, 0.2)
     assert len(tree.match(radius=1 * u.kpc)) == 1
     assert_allclose(next(tree.neighbours(k=1)).distances, [0.2, 0.2])
+
+
+def test_a_plain_radius_is_refused_for_queries_in_another_unit_than_the_trees():
+    tree, queries = ea.Tree([[1, 0, 0]] * u.kpc), [[900, 0, 0]] * u.pc
+    with pytest.raises(ea.UsageError, match="the tree's are in 'kpc'"):
+        tree.match(queries, radius=0.2)
+    assert len(tree.match(queries, radius=0.2 * u.kpc)) == len(tree.knn(queries, 1)) == 1
 
 
 def test_a_batch_does_not_sum_the_numbers_under_a_mask():

@@ -15,13 +15,14 @@ constexpr std::uint64_t kReadAheadBlocks = 32;
 
 class ArrayReader : public TableReader {
  public:
-  ArrayReader(const Job& job, const RawArray& array)
+  ArrayReader(const Job& job, const RawArray& array, const std::string& type = "")
       : array_(array), grid_(ChunkGrid::of(array.info())) {
     origin = fmt::format("array '{}'", array.name());
     columns = columns_of_record(array.info().type, array.info().record_bytes);
+    decode_annotations(job.attribute(annotations_attribute(array.name())).value_or(""), *this);
+    if (!type.empty()) see_as(columns_of_record(type, array.info().record_bytes));
     records_per_row_ = row_bytes(columns) / array.info().record_bytes;
     rows = array.size() / records_per_row_;
-    decode_annotations(job.attribute(annotations_attribute(array.name())).value_or(""), *this);
     drop_stale_kinds(*this);
     this->array = array.name();
   }
@@ -44,6 +45,24 @@ class ArrayReader : public TableReader {
   }
 
  private:
+  void see_as(Columns others) {
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      const Column& column = columns[index];
+      const std::optional<std::size_t> same = find_column(others, column.name);
+      if (same && others[*same].type == column.type && others[*same].shape == column.shape &&
+          offset_of(others, *same) == offset_of(columns, index)) {
+        others[*same].unit = column.unit;
+        others[*same].null = column.null;
+        others[*same].needs_unit = column.needs_unit;
+      } else if (!column.unit.empty() || column.null) {
+        throw UsageError(fmt::format(
+            "{}: the dtype that it was opened with would lose the unit or null value of '{}'",
+            origin, column.name));
+      }
+    }
+    columns = std::move(others);
+  }
+
   void read_chunks(std::vector<Range> wanted_rows, std::span<std::byte> into) const {
     grid_->read(grid_->select_rows(std::move(wanted_rows)), into.data(),
                 std::bind_front(&RawArray::get_scattered, &array_));
@@ -75,13 +94,21 @@ void copy_chunk(Phase& phase, const TableReader& table, const PointDecoder* deco
 
 }  // namespace
 
-std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array) {
+std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array,
+                                            const std::string& type) {
   const std::string rows = array_with_rows(job, array.name());
-  if (rows == array.name()) return std::make_shared<ArrayReader>(job, array);
+  if (rows == array.name()) return std::make_shared<ArrayReader>(job, array, type);
   const auto table = std::make_shared<ArrayReader>(job, job.open(rows));
   table->origin = fmt::format("tree '{}'", array.name());
   table->array = array.name();  // Its rows go when that is replaced.
   return table;
+}
+
+std::shared_ptr<const TableReader> table_to_export(Job& job, const RawArray& array,
+                                                   const std::string& type) {
+  const std::optional<TreeRecipe> recipe = saved_recipe(job, array.name());
+  const auto table = table_of(job, array, type);
+  return recipe ? described_by(*recipe, table) : table;
 }
 
 RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std::uint64_t rows,

@@ -11,7 +11,13 @@ namespace epocharray::trees {
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path,
                                               const std::vector<std::string>& key_columns = {});
 /// The table in an array. If the array is a saved tree, the table that the tree was built from.
-std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array);
+/// With a `type`, as in ArrayInfo, the records are seen as that. It must keep any columns that have
+/// a unit or a null.
+std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array,
+                                            const std::string& type = "");
+/// The same, but a saved tree's table also has the units and the box that the tree was given.
+std::shared_ptr<const TableReader> table_to_export(Job& job, const RawArray& array,
+                                                   const std::string& type = "");
 
 /// Describes an array for such rows. Normally each row is one record. But if a row is a plain array
 /// of numbers and is larger than a block, each number is a record, and only the array's type gives

@@ -6,9 +6,9 @@
 #include <cmath>
 
 #include "dataflow/formats/snapshot_kinds.h"
+#include "dataflow/tables/column_names.h"
 #include "dataflow/tables/numbers.h"
 #include "dataflow/tables/units.h"
-#include "trees/files/column_names.h"
 
 namespace epocharray::trees {
 namespace {
@@ -385,8 +385,16 @@ std::optional<Position> PointDecoder::sure_box() const {
                      "those with --box, or give --open");
   }
   const std::optional<Position> lengths = box();
-  if (lengths) {
-    for (const Field& field : position_) check_may_be_in_box(columns_[field.column]);
+  if (!lengths) return lengths;
+  const bool has_unit = header.units_of_constant && !(*header.units_of_constant)[kOfLength].empty();
+  const Column& first = table_->columns[position_[0].column];
+  for (const Field& field : position_) {
+    check_may_be_in_box(columns_[field.column]);
+    const Column& own = table_->columns[field.column];
+    if (has_unit || field.factor == position_[0].factor || own.unit == first.unit) continue;
+    throw UsageError(fmt::format(
+        "{}: its box has no unit, and '{}' and '{}' differ in theirs. Give --box or --open",
+        table_->origin, first.name, own.name));
   }
   return lengths;
 }

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "dataflow/tables/units.h"
 #include "trees/files/input.h"
 #include "trees/sort/plan_layout.h"
 #include "trees/stored/description.h"
@@ -12,7 +13,8 @@ namespace epocharray::trees {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnChoice, position, sky, velocity, mass, units, weight)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TreeRecipe, columns, box, open, skip_bad,
-                                                length_unit, options_unit, keeps_bad_dynamics)
+                                                length_unit, options_unit, keeps_bad_dynamics,
+                                                is_unit_implied)
 
 namespace {
 
@@ -24,7 +26,54 @@ std::optional<json> find_saved(const Job& job, const std::string& name) {
   return json::parse(*text);
 }
 
+class DescribedTable : public TableReader {
+ public:
+  DescribedTable(const TreeRecipe& recipe, std::shared_ptr<const TableReader> table)
+      : TableReader(*table), table_(std::move(table)) {
+    columns = with_chosen_units(*table_, recipe.columns);
+    if (columns != table_->columns && header.units_of_constant) follow_corrected_units(recipe);
+    if (!recipe.open && recipe.box.empty()) return;
+    header.box.reset();
+    header.box_doubt.clear();
+    if (recipe.open) return;
+    if (!recipe.columns.sky.empty()) {
+      header.box_doubt = "its tree had a box, which a header can't give to sky coordinates";
+      return;
+    }
+    const std::string unit = header.units_of_constant ? (*header.units_of_constant)[kOfLength] : "";
+    const double factor = conversion_factor(recipe.length_unit, unit).value_or(1);
+    const std::vector<double>& box = recipe.box;
+    header.box = {box.front() * factor, box[box.size() / 2] * factor, box.back() * factor};
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    table_->read(wanted, first_row, into);
+  }
+
+ private:
+  /// A corrected unit converts no number of the header, and its G no longer counts.
+  void follow_corrected_units(const TreeRecipe& recipe) try {
+    const PointDecoder input(table_, recipe.columns, PointDecoder::Dynamics::if_clear);
+    if (!input.has_corrected_units()) return;
+    header = input.converted_header();
+    header.gravitational_constant.reset();
+    header.units_of_constant = {input.units().length, input.units().velocity, input.units().mass};
+  } catch (const UsageError&) {
+    return;  // The header's units don't convert, and a reader of the export will be told so too.
+  }
+
+  std::shared_ptr<const TableReader> table_;
+};
+
 }  // namespace
+
+TreeRecipe recipe_in(const std::string& attribute) { return json::parse(attribute).at("recipe"); }
+
+std::shared_ptr<const TableReader> described_by(const TreeRecipe& recipe,
+                                                std::shared_ptr<const TableReader> table) {
+  return std::make_shared<DescribedTable>(recipe, std::move(table));
+}
 
 std::optional<TreeRecipe> saved_recipe(const Job& job, const std::string& name) {
   const std::optional<json> saved = find_saved(job, name);

@@ -22,10 +22,17 @@ struct TreeRecipe {
   std::string options_unit;  ///< What --length-unit gave, if anything.
   /// Whether the tree has the rows that lack only a velocity or a mass. Older trees don't.
   bool keeps_bad_dynamics = false;
+  /// `options_unit` is only what the box came with, so it does not speak for later lengths.
+  bool is_unit_implied = false;
 };
 
 /// Runs no phase. Nothing if there is no saved tree of that name.
 std::optional<TreeRecipe> saved_recipe(const Job& job, const std::string& name);
+/// From the text of a tree's attribute.
+TreeRecipe recipe_in(const std::string& attribute);
+/// A tree's table, whose columns and header also say what the recipe does of units and space.
+std::shared_ptr<const TableReader> described_by(const TreeRecipe& recipe,
+                                                std::shared_ptr<const TableReader> table);
 /// The name of the array with the table, if `name` is a saved tree; and otherwise `name`.
 std::string array_with_rows(const Job& job, const std::string& name);
 

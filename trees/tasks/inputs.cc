@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "dataflow/passes/pass.h"
+#include "dataflow/tables/chunk_grid.h"
 #include "dataflow/tables/units.h"
 #include "trees/files/input.h"
 
@@ -19,6 +20,9 @@ constexpr double kBoxRounding = 1e-6;
 constexpr double kRoundingOfG = 2e-3;
 constexpr char kExamplesOfG[] =
     "It is 43009.2 in kpc, km/s and 1e10 solar masses, and 43.0092 in Mpc";
+
+/// The column for weights that Python was given as an array. _call.py has this name too.
+constexpr char kUnnamedWeights[] = "the given array";
 
 /// Every pass works on one thread in the least cache, which can pin about so many blocks.
 constexpr std::uint64_t kPinnedBlocksPerThread = 24;
@@ -182,12 +186,10 @@ PointInput with_saved_choice(const Job* job, PointInput input) {
   return input;
 }
 
-/// Unless the options say what the space is, a saved tree's recipe does.
-void take_saved_space(const TreeRecipe& recipe, const ColumnChoice& chosen, const PointDecoder& set,
-                      InputOptions& options) {
-  if (options.open || !options.box.empty()) return;
-  options.open = recipe.open;
-  if (recipe.box.empty()) return;
+/// The recipe's box, in the unit of the decoded positions.
+std::vector<double> saved_box(const TreeRecipe& recipe, const ColumnChoice& chosen,
+                              const PointDecoder& set) {
+  if (recipe.box.empty()) return {};
   // A box that was given without a unit is in that of the tree's columns, which `chosen` may
   // correct.
   const ColumnChoice corrected{
@@ -199,7 +201,9 @@ void take_saved_space(const TreeRecipe& recipe, const ColumnChoice& chosen, cons
                 .length
           : recipe.length_unit;
   const double factor = conversion_factor(unit, set.units().length).value_or(1);
-  for (const double length : recipe.box) options.box.push_back(length * factor);
+  std::vector<double> box = recipe.box;
+  for (double& length : box) length *= factor;
+  return box;
 }
 
 /// Throws if the queries have the columns that the tree was told of, but are read by others.
@@ -263,17 +267,57 @@ void make_comparable(const PointDecoder& points, PointDecoder& references) {
   }
 }
 
+Position sides_of(const std::vector<double>& box) {
+  return {box.front(), box[box.size() / 2], box.back()};
+}
+
+void check_boxes_agree(const PointDecoder& one, const Position& first, const PointDecoder& other,
+                       const Position& second) {
+  for (int axis = 0; axis < (one.is_in_plane() ? 2 : 3); ++axis) {
+    if (std::abs(first[axis] / second[axis] - 1) <= kBoxRounding) continue;
+    throw UsageError(fmt::format(
+        "{} has a box of {:.7g}, but {} one of {:.7g}. Choose with --box, or give --open",
+        one.table().origin, fmt::join(first, " x "), other.table().origin,
+        fmt::join(second, " x ")));
+  }
+}
+
 /// The box that the headers agree on, if any has one.
 std::optional<Position> box_in_headers(const std::vector<PointDecoder>& sets) {
   const std::optional<Position> first = sets.front().sure_box(), second = sets.back().sure_box();
-  for (int axis = 0; first && second && axis < 3; ++axis) {
-    if (std::abs((*first)[axis] / (*second)[axis] - 1) <= kBoxRounding) continue;
-    throw UsageError(fmt::format(
-        "{} has a box of {:.7g}, but {} one of {:.7g}. Choose with --box, or give --open",
-        sets.front().table().origin, fmt::join(*first, " x "), sets.back().table().origin,
-        fmt::join(*second, " x ")));
-  }
+  if (first && second) check_boxes_agree(sets.front(), *first, sets.back(), *second);
   return first ? first : second;
+}
+
+/// Unless the options say what the space is, the saved trees' recipes do. A recipe overrules only
+/// the header of its own table, so the other input must agree with it, or have that header's box.
+void take_saved_space(const Job* job, OpenedInputs& inputs) {
+  InputOptions& options = inputs.options;
+  if (options.open || !options.box.empty()) return;
+  const PointDecoder *speaker = nullptr, *silent = nullptr;
+  for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
+    const PointDecoder& set = inputs.sets[i];
+    const TreeRecipe recipe = recipe_of(job, inputs.origins[i]).value_or(TreeRecipe());
+    const std::vector<double> box = saved_box(recipe, inputs.origins[i].columns, set);
+    if (!recipe.open && box.empty()) {
+      silent = &set;
+    } else if (speaker == nullptr) {
+      speaker = &set;
+      options.open = recipe.open;
+      options.box = box;
+    } else if (recipe.open != options.open) {
+      throw UsageError(fmt::format(
+          "of {} and {}, one has a box and the other is open. Choose with --box or --open",
+          speaker->table().origin, set.table().origin));
+    } else if (!box.empty()) {
+      check_boxes_agree(*speaker, sides_of(options.box), set, sides_of(box));
+    }
+  }
+  if (speaker == nullptr || silent == nullptr || options.open ||
+      silent->table().header.box == speaker->table().header.box)
+    return;
+  if (const std::optional<Position> box = silent->box())
+    check_boxes_agree(*speaker, sides_of(options.box), *silent, *box);
 }
 
 Space given_space(const InputOptions& options, const PointDecoder& points) {
@@ -286,7 +330,7 @@ Space given_space(const InputOptions& options, const PointDecoder& points) {
     throw UsageError(fmt::format("--box takes one length or {}, not {}",
                                  points.is_in_plane() ? "two" : "three", box.size()));
   }
-  return Space({box.front(), box[box.size() / 2], box.back()});
+  return Space(sides_of(box));
 }
 
 void choose_space(const InputOptions& options, OpenedInputs& inputs) {
@@ -309,17 +353,31 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
                   options.box.empty() ? "from the header (--open turns that off)" : "as given"));
 }
 
-/// The --length-unit that the saved trees among the inputs were given, if any.
-std::string saved_options_unit(const Job* job, const std::vector<PointInput>& origins) {
-  std::set<std::string> units;
-  for (const PointInput& input : origins)
-    units.insert(recipe_of(job, input).value_or(TreeRecipe()).options_unit);
-  units.erase("");
-  if (units.size() > 1) {
-    throw UsageError(fmt::format("the trees take options in {}: choose with --length-unit",
-                                 fmt::join(units, " and in ")));
+/// Takes the --length-unit that the saved trees among the inputs were given, if any. Throws if a
+/// plain length may be meant in either of two units.
+void choose_unit_of_plain_lengths(const Job* job, OpenedInputs& inputs) {
+  InputOptions& options = inputs.options;
+  std::set<std::string> given, implied;
+  for (const PointInput& input : inputs.origins) {
+    const TreeRecipe recipe = recipe_of(job, input).value_or(TreeRecipe());
+    if (!recipe.options_unit.empty())
+      (recipe.is_unit_implied ? implied : given).insert(recipe.options_unit);
   }
-  return units.empty() ? "" : *units.begin();
+  if (given.size() > 1) {
+    throw UsageError(fmt::format("the trees take options in {}: choose with --length-unit",
+                                 fmt::join(given, " and in ")));
+  }
+  if (!given.empty()) options.length_unit = *given.begin();
+  if (!given.empty() || (!options.has_lengths && options.box.empty())) return;
+  const std::string& own = inputs.points().units().length;
+  const auto check = [&](const std::string& unit, const char* owner) {
+    if (own.empty() || conversion_factor(unit, own).value_or(1) == 1) return;
+    throw UsageError(fmt::format(
+        "{}: its lengths are in '{}', but {} in '{}'. So give each length among the options a unit",
+        inputs.points().table().origin, own, owner, unit));
+  };
+  for (const std::string& unit : implied) check(unit, "the tree's box was given");
+  if (options.refuses_two_readings) check(inputs.references().units().length, "the tree's are");
 }
 
 void take_length_unit(OpenedInputs& inputs) {
@@ -360,6 +418,20 @@ void refuse_columns_of_no_reference(const ColumnChoice& columns) {
   }
 }
 
+/// The references use their column of the name that the points' `weight` has, or else 1.
+std::string default_weight(const TableReader& references, const TableReader& points,
+                           const std::string& weight) {
+  const auto has = [&](const std::string& name) {
+    return find_column(references.columns, name) || was_left_out(references, name);
+  };
+  if (weight == kUnnamedWeights && has("weight")) {
+    throw UsageError(references.origin +
+                     ": it has a column 'weight', but the points' weights have no name. Give "
+                     "--reference-weight that name, or give --reference-weight 1");
+  }
+  return has(weight) && find_column(points.columns, weight) ? weight : as_constant(references, "1");
+}
+
 OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& references,
                        const InputOptions& options, PointDecoder::Dynamics dynamics) {
   OpenedInputs inputs{
@@ -374,17 +446,20 @@ OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& ref
     inputs.origins.push_back(with_saved_choice(job, references));
   }
   const std::string& weight = inputs.origins[0].columns.weight;
-  for (auto& [name, columns, held] : inputs.origins) {
-    auto table = job ? open_table(*job, name, coordinate_names(columns)) : held.value().table;
+  for (auto& [name, columns, held, type] : inputs.origins) {
+    auto table = !job           ? held.value().table
+                 : type.empty() ? open_table(*job, name, coordinate_names(columns))
+                                : table_of(*job, job->open(name, kAnyLayout), type);
     if (!references.name.empty() && SinglePoint::fits(*table))
       table = std::make_shared<SinglePoint>(table);
     if (columns.weight.empty() && !(weight + references.columns.weight).empty()) {
-      const bool has_it_too = !inputs.sets.empty() && find_column(table->columns, weight) &&
-                              find_column(inputs.points().table().columns, weight);
-      columns.weight = has_it_too ? weight : as_constant(*table, "1");
+      columns.weight = inputs.sets.empty()
+                           ? as_constant(*table, "1")
+                           : default_weight(*table, inputs.points().table(), weight);
     }
     inputs.sets.emplace_back(table, columns, dynamics);
   }
+  if (options.length_unit.empty()) choose_unit_of_plain_lengths(job, inputs);
   if (inputs.sets.size() > 1 && options.refuses_two_readings) check_has_one_reading(inputs);
   if (inputs.sets.size() > 1) make_comparable(inputs.sets[0], inputs.sets[1]);
   for (const PointDecoder& set : inputs.sets) inputs.explanation.push_back(describe(set));
@@ -392,17 +467,14 @@ OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& ref
     inputs.explanation.emplace_back(
         "only one input has a unit of length, and the other is taken to be in the same");
   }
-  if (options.length_unit.empty())
-    inputs.options.length_unit = saved_options_unit(job, inputs.origins);
   take_length_unit(inputs);
   for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
     if (dynamics != PointDecoder::Dynamics::ignored)
       job ? inputs.sets[i].fit_masses(*job) : inputs.sets[i].fit_masses();
     const std::optional<TreeRecipe> recipe = recipe_of(job, inputs.origins[i]);
-    if (recipe)
-      take_saved_space(*recipe, inputs.origins[i].columns, inputs.sets[i], inputs.options);
     if (options.skip_bad || (recipe && recipe->skip_bad)) skip_bad_rows(options.explain, i, inputs);
   }
+  take_saved_space(job, inputs);
   choose_space(inputs.options, inputs);
   return inputs;
 }

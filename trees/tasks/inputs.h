@@ -20,6 +20,7 @@ struct PointInput {
   std::string name;  ///< As for open_table.
   ColumnChoice columns;
   std::optional<HeldInput> held = std::nullopt;  ///< What the name stands for, if there is no job.
+  std::string type{};                            ///< For an array, as for table_of.
 };
 
 /// Called on every worker before the work begins, with each line that tells the user how the input
@@ -40,11 +41,23 @@ struct InputOptions {
   /// The unit of the lengths or angles among the options. By default that of the points, or
   /// degrees.
   std::string length_unit;
-  /// Refuse points that the references' choice of columns and units fits, but would read otherwise.
+  /// The lengths came with that unit themselves. A saved tree then does not pass it on to plain
+  /// ones.
+  bool is_unit_implied = false;
+  /// Whether the command has lengths beside the box, such as a radius.
+  bool has_lengths = true;
+  /// Refuse points that the references' choice of columns and units fits, but would read otherwise,
+  /// and plain lengths if the two differ in their unit.
   /// It is for callers that show no explanation, as Python's Tree does not
   /// (journal/bugs/tree-reads-its-queries-by-other-columns-and-units.md).
   bool refuses_two_readings = false;
 };
+
+/// For a command whose only length is the box.
+inline InputOptions without_lengths(InputOptions options) {
+  options.has_lengths = false;
+  return options;
+}
 
 struct OpenedInputs {
   /// The points, and then the references if there are any. Both decoders give lengths in the

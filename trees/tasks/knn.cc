@@ -100,7 +100,8 @@ InputTrees build_trees(Job& job, const OpenedInputs& inputs, const OutputTable& 
 }  // namespace
 
 KnnOutcome run_knn(Job& job, const KnnTask& task) {
-  const OpenedInputs opened = open_inputs(job, task.queries, task.references, task.input);
+  const OpenedInputs opened =
+      open_inputs(job, task.queries, task.references, without_lengths(task.input));
   const std::vector<PointDecoder>& inputs = opened.sets;
   KnnOutcome outcome{inputs.front().table().rows, inputs.front().is_on_sky()};
   const TableReader& references = inputs.back().table();
@@ -122,7 +123,8 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
 }
 
 void run_knn(const Process& process, const KnnTask& task) {
-  const OpenedInputs inputs = open_inputs(task.queries, task.references, task.input);
+  const OpenedInputs inputs =
+      open_inputs(task.queries, task.references, without_lengths(task.input));
   const std::uint64_t rows = inputs.points().table().rows;
   const TableReader& references = inputs.references().table();
   check_k(settings_of(task), rows > 0 ? references.rows : UINT64_MAX, references.origin);

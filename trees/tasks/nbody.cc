@@ -362,8 +362,9 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
       (task.snapshot_every > 0 || !task.snapshot_at.empty() || task.with_forces)) {
     throw UsageError("--snapshot-every, --snapshot-at and --forces need an --output");
   }
-  const OpenedInputs opened =
-      open_inputs(job, task.bodies, {}, task.input, PointDecoder::Dynamics::read);
+  const OpenedInputs opened = open_inputs(
+      job, task.bodies, {}, task.softening.empty() ? without_lengths(task.input) : task.input,
+      PointDecoder::Dynamics::read);
   PointDecoder input = opened.points();
   input.keep_remainders();
   if (input.is_on_sky()) {

@@ -177,9 +177,10 @@ TreeShape shape_with_weights(const PointDecoder& input) {
 
 TreeRecipe recipe_of(const OpenedInputs& inputs) {
   const PointDecoder& input = inputs.points();
-  return {inputs.origins[0].columns,     inputs.options.box,   inputs.options.open,
-          input.on_skipped() != nullptr, input.units().length, inputs.options.length_unit,
-          /*keeps_bad_dynamics=*/true};
+  return {inputs.origins[0].columns,   inputs.options.box,
+          inputs.options.open,         input.on_skipped() != nullptr,
+          input.units().length,        inputs.options.length_unit,
+          /*keeps_bad_dynamics=*/true, inputs.options.is_unit_implied};
 }
 
 }  // namespace
@@ -274,8 +275,8 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
 
 TreeOutcome run_tree(Job& job, const TreeTask& task) {
   const std::string stem = prepare_to_save(job, task.name);
-  const OpenedInputs inputs =
-      open_inputs(job, task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
+  const OpenedInputs inputs = open_inputs(job, task.points, {}, without_lengths(task.input),
+                                          PointDecoder::Dynamics::if_clear);
   const PointDecoder& input = inputs.points();
   begin_task(job, fmt::format("a tree of '{}' called '{}'", task.points.name, task.name),
              inputs.explanation, task.input.explain);
@@ -333,7 +334,7 @@ PairTotals run_pairs(const Process& process, const PairsTask& task) {
 }
 
 HeldInput run_tree(const Process& process, const TreeTask& task) {
-  const OpenedInputs inputs = open_inputs(task.points, {}, task.input);
+  const OpenedInputs inputs = open_inputs(task.points, {}, without_lengths(task.input));
   const ResidentTrees trees(process.threads, inputs, kSearchTreeShape);
   return {inputs.points().shared_table(), recipe_of(inputs), trees.shared_points()};
 }

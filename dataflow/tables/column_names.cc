@@ -1,4 +1,4 @@
-#include "trees/files/column_names.h"
+#include "dataflow/tables/column_names.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -8,7 +8,7 @@
 
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 using Texts = std::initializer_list<std::string_view>;
@@ -42,7 +42,7 @@ bool has_part(const std::string& name, Texts wanted) {
 std::string angle_in_name(const std::string& name) {
   const std::string stem = name.substr(0, name.find_last_not_of(" ])}") + 1);
   const auto word = std::find_if_not(stem.rbegin(), stem.rend(), absl::ascii_isalnum).base();
-  if (std::string last(word, stem.end()); word != stem.begin() && dataflow::degrees_in(last)) {
+  if (std::string last(word, stem.end()); word != stem.begin() && degrees_in(last)) {
     // "ra_h" may just as well be a position in the H band.
     if (last.size() > 1 || absl::StrContains(" /[({", word[-1])) return last;
   }
@@ -67,4 +67,4 @@ bool is_named_motion(const std::string& name) {
          !has_part(name, {"pos", "coord", "cent"});
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

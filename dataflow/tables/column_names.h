@@ -3,7 +3,7 @@
 
 #include <string>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The unit in a name such as "ra_rad", "RArad" or "RA [h]", or else degrees.
 std::string angle_in_name(const std::string& name);
@@ -12,4 +12,4 @@ bool is_named_distance(const std::string& name);
 /// A velocity, or another vector of a body that is no position, such as its acceleration.
 bool is_named_motion(const std::string& name);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

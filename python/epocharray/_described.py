@@ -1,0 +1,184 @@
+"""Arrays that keep their units, nulls, box, G and time while NumPy cuts, copies and joins them."""
+import json
+import re
+from typing import Any, Iterator, Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
+# When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So that
+# gets a line for each softening, as from `softening_marks` in dataflow/tables/annotations.h.
+SOFTENING_MARK = "epocharray-softening={}/{}"
+# What a header has by the columns' names. Only Python has `doubts`: why a column can't be used.
+BY_COLUMN = ("units", "nulls", "doubts")
+PLAIN = "position"  # The name of the one column of an array without fields.
+MIXED_UNITS = "mixed"  # As Column::kMixedUnits in dataflow/tables/table.h.
+# NumPy's functions that give an array without fields back with the same kind of rows.
+_KEEP_ROWS = {"copy", "concatenate", "vstack", "append", "delete", "take", "compress", "unique"}
+
+
+class Bodies(np.ndarray):  # type: ignore
+    """An array whose `meta` has its units, box, G and time, as that of a QTable would.
+
+    Its rows keep that, but a single column, or a result of arithmetic, is a plain array.
+    """
+
+    meta: Mapping[str, str]
+
+    @staticmethod
+    def of(records: NDArray[Any], meta: Mapping[str, str]) -> NDArray[Any]:
+        if not meta:
+            return records
+        bodies = records.view(Bodies)
+        bodies.meta = meta
+        return bodies
+
+    def __array_finalize__(self, source: Any) -> None:
+        # Without fields, a product would look just like a copy here.
+        self.meta = getattr(source, "meta", {}) if self.dtype.names else {}
+
+    def copy(self, order: Any = "C") -> Any:
+        return Bodies.of(super().copy(order), self.meta)
+
+    def astype(self, *args: Any, **kwargs: Any) -> Any:
+        result = super().astype(*args, **kwargs)
+        return Bodies.of(result, self.meta) if isinstance(result, Bodies) else result
+
+    def __copy__(self) -> Any:
+        return self.copy("K")
+
+    def __deepcopy__(self, memo: Any) -> Any:
+        return Bodies.of(super().__deepcopy__(memo), self.meta)
+
+    def __array_wrap__(self, result: Any, *_: Any) -> Any:
+        plain = np.asarray(result)
+        return Bodies.of(plain, self.meta) if plain.dtype.names else plain[()]
+
+    def __array_function__(self, func: Any, types: Any, args: Any, kwargs: Any) -> Any:
+        result = super().__array_function__(func, types, args, kwargs)
+        if (type(result) not in (np.ndarray, Bodies, np.recarray, np.ma.MaskedArray)
+                or not (result.dtype.names or func.__name__ in _KEEP_ROWS)
+                or kwargs.get("out") is not None):
+            return result
+        header = _shared_header([header_in(part.meta) for part in _bodies_in([args, kwargs])
+                                 if part.meta and _has_rows_like(result, part)])
+        if func.__name__ == "rename_fields":
+            rename_columns(header, kwargs.get("namemapper", args[-1] if args else {}))
+        if isinstance(result, np.recarray):
+            vars(result)["meta"] = meta_of(header)
+            return result
+        rows = Bodies.of(np.asarray(result), meta_of(header))
+        return np.ma.MaskedArray(rows, result.mask) if np.ma.isMA(result) else rows  # type: ignore
+
+    def __getitem__(self, key: Any) -> Any:
+        part = super().__getitem__(key)
+        cuts_rows = isinstance(key, tuple) and not self.dtype.names and not all(
+            each is Ellipsis or (isinstance(each, slice) and each == slice(None))
+            for each in key[1:])
+        if not isinstance(part, Bodies):
+            return part
+        return np.asarray(part) if isinstance(key, str) or cuts_rows else Bodies.of(part, self.meta)
+
+    def __repr__(self) -> str:
+        return repr(np.asarray(self))
+
+    def __reduce_ex__(self, _protocol: Any) -> Any:
+        return Bodies.of, (np.asarray(self), self.meta)
+
+
+def _has_rows_like(array: NDArray[Any], source: NDArray[Any]) -> bool:
+    if array.dtype.names or source.dtype.names:
+        return bool(array.dtype.names and source.dtype.names)
+    return (array.ndim > 0 and array.shape[1:] == source.shape[1:]
+            and array.dtype.kind in (source.dtype.kind, "f"))
+
+
+def _bodies_in(value: Any) -> Iterator[Bodies]:
+    if isinstance(value, Bodies):
+        yield value
+    elif isinstance(value, (list, tuple, dict)):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _bodies_in(item)
+
+
+def rename_columns(header: dict[str, Any], names: Mapping[str, str]) -> None:
+    for key in header.keys() & BY_COLUMN:
+        header[key] = {names.get(name, name): value for name, value in header[key].items()}
+    if "bare" in header:
+        header["bare"] = [names.get(name, name) for name in header["bare"]]
+
+
+def _shared_header(headers: Sequence[dict[str, Any]]) -> dict[str, Any]:
+    """What the headers of joined rows agree on. The rest is marked, so that a call must ask."""
+    if not headers:
+        return {}
+    shared = {key: value for key, value in headers[0].items()
+              if all(header.get(key) == value for header in headers)}
+    records = [record for header in headers
+               for record in (header.get("run", {}), *header.get("kinds", ()))]
+    lengths = {record.get("softening", 0) for record in records}
+    lengths.update(*(header.get("lost_softening", ()) for header in headers))
+    differing = set().union(*headers) - set(shared)
+    if differing & {"run", "kinds", "lost_softening"}:
+        shared["lost_softening"] = sorted(lengths - {0})
+    if differing & {"G", "unknown_G"}:
+        shared["unknown_G"] = "a different constant for each joined part"
+    if differing & {"box", "box_doubt"}:
+        shared["box_doubt"] = "its joined parts differ in their box"
+    if "left_out" in differing:
+        shared["left_out"] = sorted({name for each in headers for name in each.get("left_out", ())})
+    if differing & set(BY_COLUMN):
+        shared.update(_shared_by_column(headers))
+    return shared
+
+
+def _shared_by_column(headers: Sequence[dict[str, Any]]) -> dict[str, Any]:
+    shared: dict[str, Any] = {key: {} for key in BY_COLUMN}
+    for key in BY_COLUMN:
+        for name in sorted({name for header in headers for name in header.get(key, ())}):
+            values = {header.get(key, {}).get(name) for header in headers}
+            if len(values) == 1 or key == "units":
+                shared[key][name] = values.pop() if len(values) == 1 else MIXED_UNITS
+            else:
+                shared["doubts"][name] = "its joined parts mark missing values differently"
+    return shared
+
+
+def meta_of(header: Mapping[str, Any]) -> dict[str, str]:
+    return {HEADER_KEY: json.dumps(header)} if header else {}
+
+
+def header_in(meta: Any) -> dict[str, Any]:
+    if not isinstance(meta, Mapping):
+        return {}
+    header: dict[str, Any] = json.loads(meta.get(HEADER_KEY) or "{}")
+    if meta.get("BOXSIZE", 0) > 0:
+        header.setdefault("box", [float(meta["BOXSIZE"])] * 3)
+    number = r"([-+.e\d]+)"
+    marks = {(float(length), float(most)) for length, most in
+             re.findall(SOFTENING_MARK.format(number, number), str(meta.get("HISTORY")))}
+    if len(header.get("kinds", ())) <= 1 and len(marks) > 1:
+        header.pop("kinds", None)
+        header["lost_softening"] = sorted(length for length, _ in marks if length > 0)
+    return header
+
+
+def with_plain_column_named(header: dict[str, Any]) -> dict[str, Any]:
+    """The library's header of an array without fields, in which the one column has no name."""
+    if "G_units" in header and "" not in header.get("units", ()):
+        header["G_units"][0] = ""  # Or under its new name it would seem to have lost that unit.
+    rename_columns(header, {"": PLAIN})
+    return header
+
+
+def stored_meta(attrs: Mapping[str, Any], name: str, dtype: np.dtype[Any]) -> dict[str, str]:
+    """Of the store's array of that name, if it is seen as `dtype`."""
+    header = attrs.get(name + ":header")
+    if not isinstance(header, dict):
+        return {}
+    names = dtype.names or ("",)
+    if any(column not in names for key in BY_COLUMN for column in header.get(key, ())):
+        header["doubts"] = dict.fromkeys(
+            names, "the array was opened with a dtype that renames columns with units or nulls")
+    return meta_of(header if dtype.names else with_plain_column_named(header))

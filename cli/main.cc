@@ -8,6 +8,7 @@
 #include "help.h"
 #include "launcher/link/launcher_link.h"
 #include "monitoring/display/console.h"
+#include "numbers.h"
 
 namespace epocharray::cli {
 namespace {
@@ -79,6 +80,9 @@ void add_commands(CLI::App& parent, std::span<const Command> commands, Action& c
     CLI::App* added = parent.add_subcommand(command.name, command.summary);
     added->preparse_callback([&chosen, &command, added](size_t) {
       added->callback([&chosen, action = command.define(*added)] { chosen = action; });
+      for (CLI::Option* option : added->get_options()) {
+        if (option->get_type_name().starts_with("FLOAT")) option->transform(rounded_once);
+      }
     });
   }
 }

@@ -5,6 +5,7 @@
 
 #include "dataflow/tables/units.h"
 #include "help.h"
+#include "numbers.h"
 
 namespace epocharray::cli {
 namespace {
@@ -80,6 +81,7 @@ void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOpt
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(above_zero())
+      ->transform(rounded_once)
       ->type_name("L|LX,LY,LZ");
   // This gains right answers for an isolated system whose header has a box (not measured). It is
   // off since it gives wrong ones near the faces of a box that really is periodic. Use it for a

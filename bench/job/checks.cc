@@ -18,9 +18,9 @@ using trees::Point;
 
 constexpr std::uint64_t kScanPoints = 1 << 10;
 constexpr std::uint64_t kReadAheadPoints = 1 << 16;
-/// Probes with the right distances have far fewer candidates than this. The limit keeps a probe
-/// with a wrong distance from flooding the sync.
-constexpr std::size_t kMaxCandidatesPerItem = 4096;
+/// A probe with the right distance has far fewer candidates than this. The limits keep probes with
+/// wrong distances from flooding the sync: an item gives no more to a probe once both are reached.
+constexpr std::size_t kMaxCandidatesOfProbe = 64, kMaxCandidatesPerItem = 4096;
 
 using Expected = std::unordered_map<std::uint64_t, const Point*>;
 
@@ -142,6 +142,7 @@ struct Candidate {
 struct CandidateCollector {
   std::span<const Point> probes;
   std::vector<Candidate> candidates;
+  std::vector<std::size_t> counts = std::vector<std::size_t>(probes.size());
 
   void add(std::uint64_t, std::span<const Point> points) {
     const trees::Box box = trees::box_of(points);
@@ -152,7 +153,7 @@ struct CandidateCollector {
       for (const Point& point : points) {
         const double squared = trees::squared_distance(centre, point.position);
         if (squared > radius * radius || point.id == probes[i].id) continue;
-        if (candidates.size() < kMaxCandidatesPerItem) {
+        if (counts[i]++ < kMaxCandidatesOfProbe || candidates.size() < kMaxCandidatesPerItem) {
           candidates.push_back({i, {squared, point.id}});
         }
       }

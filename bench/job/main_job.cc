@@ -24,6 +24,8 @@ constexpr int kNeighbours = 8;
 constexpr trees::gravity::Settings kGravity{.softening = 1e-6, .accuracy = 1e-3};
 constexpr double kTimeStep = trees::kClusteredTimeStep;
 constexpr double kLeastMedianMove = 2;  // In distances to the 8th neighbour.
+/// Fewer points lie too far apart for such a move, and are too few for a timing.
+constexpr std::uint64_t kLeastPointsThatMove = 10'000;
 constexpr std::size_t kProbes = 1000;
 
 /// The first kick is half of one, which puts the velocities between the positions' times.
@@ -216,7 +218,7 @@ class MainJob {
     }
     std::ranges::sort(moves);
     median_moves_.push_back(moves[moves.size() / 2]);
-    require(median_moves_.back() >= kLeastMedianMove,
+    require(median_moves_.back() >= kLeastMedianMove || options_.points < kLeastPointsThatMove,
             fmt::format("step {} moves too little", step));
   }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "launcher/link/launcher_link.h"
+#include "numbers.h"
 #include "point_options.h"
 #include "trees/tasks/tasks.h"
 #include "worker_program.h"
@@ -131,6 +132,7 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
                  "Of flat LCDM, for initial conditions whose header has a redshift but no Omega_m")
       ->delimiter(',')
       ->allow_extra_args(false)
+      ->transform(rounded_once)
       ->type_name("OMEGA_M,h");
 }
 
@@ -154,6 +156,7 @@ Action define_nbody(CLI::App& app) {
                  "redshifts if comoving")
       ->delimiter(',')
       ->allow_extra_args(false)
+      ->transform(rounded_once)
       ->type_name("T1,T2,...");
   // For repeating a run under its name. It is off since those files may be all that is left of
   // another run (journal/bugs/continued-run-replaces-the-earlier-snapshots.md).

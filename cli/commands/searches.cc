@@ -8,6 +8,7 @@
 
 #include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
+#include "numbers.h"
 #include "point_options.h"
 #include "worker_program.h"
 
@@ -153,6 +154,7 @@ Action define_pairs(CLI::App& app) {
       ->required()
       ->delimiter(',')
       ->allow_extra_args(false)
+      ->transform(rounded_once)
       ->type_name("E0,E1,...");
   // CLI11 takes the options in the order of their definition, so the edges are known by then.
   app.add_option_function<int>(

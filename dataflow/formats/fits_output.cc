@@ -1,9 +1,10 @@
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <filesystem>
+#include <cstdlib>
 
 #include "dataflow/formats/fits.h"
 #include "dataflow/formats/fits_library.h"
@@ -65,15 +66,17 @@ void add_column(fitsfile* file, int number, const Column& column, std::string na
   check(status, fmt::format("{}: column '{}'", path, name));
 }
 
-/// Returns where the table's header starts.
+/// Returns where the table's header starts. The library would replace the file by one with other
+/// permissions, so it works in memory.
 std::uint64_t create_without_rows(const std::string& path, const Columns& columns,
                                   const TableHeader& header) {
-  { const File says_why_not(path, O_WRONLY | O_CREAT); }
-  std::filesystem::remove(path);
+  void* memory = nullptr;
+  std::size_t room = 0;
+  const absl::Cleanup frees = [&] { std::free(memory); };
   const auto held = lock();
   fitsfile* created = nullptr;
   int status = 0;
-  fits_create_diskfile(&created, path.c_str(), &status);
+  fits_create_memfile(&created, &memory, &room, kRecordBytes, std::realloc, &status);
   check(status, path);
   Handle file(created);
   fits_create_tbl(created, BINARY_TBL, 0, 0, nullptr, nullptr, nullptr, nullptr, &status);
@@ -87,10 +90,14 @@ std::uint64_t create_without_rows(const std::string& path, const Columns& column
   }
   for (const std::string& mark : softening_marks(header))
     fits_write_history(created, mark.c_str(), &status);
-  LONGLONG header_offset = 0;
-  fits_get_hduaddrll(created, &header_offset, nullptr, nullptr, &status);
+  LONGLONG header_offset = 0, data_offset = 0;
+  fits_flush_file(created, &status);
+  fits_get_hduaddrll(created, &header_offset, &data_offset, nullptr, &status);
   fits_close_file(file.release(), &status);
   check(status, path);
+  File written(path, O_WRONLY | O_CREAT | O_TRUNC);
+  written.write(0, {static_cast<const std::byte*>(memory), static_cast<std::size_t>(data_offset)});
+  written.close();
   return header_offset;
 }
 

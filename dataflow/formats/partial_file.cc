@@ -78,9 +78,9 @@ EmptyFile create_durably(const std::string& path, const std::string& name,
   std::error_code ignored;
   if (fs::is_directory(name, ignored)) throw UsageError(name + ": it is a folder");
   try {
+    create_like(path, name);
     EmptyFile made = create(path);
     written.add_file_except(path, made.room);
-    take_permissions(path, name, S_IRUSR | S_IWUSR);
     const File file(path, O_WRONLY);
     if (file.size() >= kLargeFileBytes) file.allocate();
     file.sync();
@@ -143,8 +143,8 @@ bool lacks_room(const std::string& folder, const std::string& copy, std::uint64_
 void copy_durably(const std::string& from, const std::string& to, Range range) {
   constexpr std::uint64_t kBytesPerWrite = 2 << 20;
   const File source(from, O_RDONLY);
-  File copy(to, O_WRONLY | O_CREAT);
-  take_permissions(to, from, S_IRUSR | S_IWUSR);
+  create_like(to, from);
+  File copy(to, O_WRONLY);
   source.forget_cached(range.begin, range.end - range.begin);
   std::vector<std::byte> bytes;
   for (std::uint64_t offset = range.begin; offset < range.end; offset += bytes.size()) {

@@ -1,5 +1,6 @@
 #include "dataflow/formats/permissions.h"
 
+#include <fcntl.h>
 #include <linux/limits.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -7,6 +8,8 @@
 
 #include <cerrno>
 #include <vector>
+
+#include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow {
 namespace {
@@ -48,6 +51,14 @@ void take_permissions(const std::string& path, const std::string& of, mode_t mor
   // Some NFS servers drop the ACL at any chmod.
   if (::stat(path.c_str(), &now) != 0 || (now.st_mode & ACCESSPERMS) != mode)
     ::chmod(path.c_str(), mode);
+}
+
+void create_like(const std::string& path, const std::string& of) {
+  constexpr mode_t kOwners = S_IRUSR | S_IWUSR;
+  struct stat old {};
+  const bool replaces = ::stat(of.c_str(), &old) == 0 && S_ISREG(old.st_mode);
+  File(path, O_WRONLY | O_CREAT, replaces ? kOwners : DEFFILEMODE).close();
+  take_permissions(path, of, kOwners);
 }
 
 }  // namespace epocharray::dataflow

@@ -46,12 +46,14 @@ double magnitude_of(const std::int64_t* digits, int sign) {
     carried[digit + 1] = total >> kDigitBits;
   }
   if (carried.back() < 0) return 0;
-  long double value = 0;
-  for (int digit = 0; digit <= kDigits; ++digit) {
-    value +=
-        std::ldexp(static_cast<long double>(carried[digit]), kLowestExponent + digit * kDigitBits);
-  }
-  return static_cast<double>(value);
+  // The three highest digits have more bits than a double. Of the rest, only their presence counts.
+  int digit = kDigits;
+  while (digit > 2 && carried[digit] == 0) --digit;
+  const int lowest = digit - 2;
+  __uint128_t bits = 0;
+  for (; digit >= lowest; --digit) bits = bits << kDigitBits | carried[digit];
+  if (std::count(carried.begin(), carried.begin() + lowest, 0) != lowest) bits |= 1;
+  return std::ldexp(static_cast<double>(bits), kLowestExponent + lowest * kDigitBits);
 }
 
 double decode(const std::int64_t* digits) {

@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_
                                                 omega_matter, omega_lambda, velocity_exponent,
                                                 hubble_constant, dark_energy_w0, dark_energy_wa)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunRecord, kernel, softening, accuracy,
-                                                step_accuracy, dt, individual_steps)
+                                                step_accuracy, dt, individual_steps,
+                                                lacks_matter_unasked)
 
 void to_json(nlohmann::json& json, const ParticleKind& kind) {
   json = {{"type", kind.type},           {"first_row", kind.first_row},

@@ -15,8 +15,8 @@
 #include "epocharray/errors.hpp"
 
 namespace epocharray::dataflow {
-File::File(std::string path, int flags)
-    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0666)) {
+File::File(std::string path, int flags, unsigned mode)
+    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, mode)) {
   check(descriptor_ >= 0);
 }
 

@@ -15,7 +15,7 @@ namespace epocharray::dataflow {
 class File {
  public:
   /// `flags` as for open(2).
-  File(std::string path, int flags);
+  File(std::string path, int flags, unsigned mode = 0666);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File();

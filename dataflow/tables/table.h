@@ -83,7 +83,7 @@ struct ParticleKind {
 };
 
 /// The options of the `nbody` run that wrote the rows, as far as the header has no other place for
-/// them. A run that starts from those rows takes them as its defaults, except for the last two.
+/// them. A run that starts from those rows takes them as its defaults, up to `step_accuracy`.
 struct RunRecord {
   std::string kernel;    ///< "plummer" or "spline".
   double softening = 0;  ///< Of all rows. 0 if the kinds of particle have the lengths.
@@ -91,6 +91,9 @@ struct RunRecord {
   double step_accuracy = 0;
   double dt = 0;  ///< 0 if the accelerations chose the steps.
   bool individual_steps = false;
+  /// It only converted some kinds of a snapshot, so nobody has chosen to do without the others'
+  /// pull.
+  bool lacks_matter_unasked = false;
 
   friend bool operator==(const RunRecord&, const RunRecord&) = default;
 };

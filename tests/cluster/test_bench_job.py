@@ -106,3 +106,8 @@ def test_saves_in_the_middle_of_items_change_no_bit_of_the_result(start):
     figures = job.succeeds().result()
     assert figures["ok"] and figures["recoveries"] >= 2
     assert [figures[key] for key in DIGESTS] == [clean[key] for key in DIGESTS]
+
+
+@pytest.mark.parametrize("points", [9, 100, 1000, 2000])
+def test_a_small_job_passes_its_checks(start, points):
+    start(*JOB, "-n", points).succeeds()

@@ -21,6 +21,18 @@ def test_a_resume_reaches_its_end_although_snapshots_have_cut_steps(nbody, folde
     assert resumed.succeeds().result()["last"]["time"] == 2
 
 
+def test_each_snapshot_of_counted_steps_is_written_or_refused(nbody, folder):
+    np.save(folder / "in.npy", plummer(20))
+    fixed = ("in.npy", "--steps", 3, "--dt", 0.3, "-o", "run.npy", "--snapshot-at")
+    assert "7 is after the end" in refusal(nbody(*fixed, "0.3,7"))
+    assert nbody(*fixed, "0.55,0.9").succeeds().result()["last"]["time"] == 0.9
+    assert (folder / "run_t0.55.npy").exists() and (folder / "run_t0.9.npy").exists()
+    chosen = ("in.npy", "--softening", 0.1, "-o", "own.npy", "--snapshot-at", 2, *STORE)
+    assert "before --snapshot-at 2" in refusal(nbody(*chosen, "--steps", 1))
+    nbody(*chosen, "--resume").succeeds()
+    assert (folder / "own_t2.npy").exists()
+
+
 def test_a_figure_eight_within_a_cluster_stays_bound(nbody, folder):
     size, bodies = 2e-4, plummer(1000)
     place, speed = np.array([0.97000436, -0.24308753, 0]), np.array([-0.93240737, -0.86473146, 0])
@@ -56,7 +68,9 @@ def test_gas_is_left_out_only_on_request(nbody, start, folder):
             shares = (0.16, 0.84) if name == "MassTable" else (1, 1)
             header[name] = [*np.multiply(shares, header[name][1]), *header[name][2:]]
     start("import", "ics.hdf5", "ics", *STORE, *CLUSTER).succeeds()
-    for words in (("ics.hdf5", *COMOVING), ("ics", *COMOVING, *STORE),
+    nbody("ics.hdf5", "--steps", 0, "-o", "first.hdf5").succeeds()
+    nbody("first.hdf5", "--steps", 0, "-o", "copy.hdf5").succeeds()
+    for words in (("ics.hdf5", *COMOVING), ("ics", *COMOVING, *STORE), ("copy.hdf5", *COMOVING),
                   ("ics.hdf5", "--open", "--G", 1, "--dt", 0.001)):
         assert "FILE:all" in refusal(nbody(*words))
     assert "Warning" not in nbody("ics.hdf5:all", *COMOVING).succeeds().stdout

@@ -1,5 +1,7 @@
 """Input as users have it: in a plane, with units in options, and in other programs' tables."""
 
+import re
+
 import h5py
 import numpy as np
 import pytest
@@ -234,3 +236,23 @@ def test_an_import_remembers_a_comment_that_was_not_understood(start, refusal, f
     (folder / "in2.txt").write_text("# columns: ra dec z\n" + GALAXIES)
     start("import", "in*.txt", "all", "--dir", "store", *SMALL).succeeds()
     assert "--sky col1,col2" in refusal("knn", "all", "-k", 1, "--dir", "store")
+
+
+def test_a_number_in_an_option_is_the_same_double_as_in_python(result, folder):
+    np.save(folder / "in.npy", [[0, 0, 0], [0.023859, 0, 0]])
+    assert len(result("match", "in.npy", "--radius", "0.023859")) == 1
+    assert result("fof", "in.npy", "--link", "0.023859")["group"].tolist() == [0, 0]
+    assert result("pairs", "in.npy", "--edges", "0,0.002877,1")["upper"][0] == 0.002877
+    result("nbody", "in.npy", "--softening", 1, "--snapshot-at", "0.002877", "--until", "0.023859")
+    assert (folder / "out_t0.002877.npy").exists()
+    assert float(re.search(rb'"time":([\d.]+)', (folder / "out.npy").read_bytes())[1]) == 0.023859
+
+
+def test_long_doubles_keep_their_type_in_hdf5(start, folder):
+    times = np.array([1, 2], np.longdouble) / 3
+    np.save(folder / "in.npy", np.rec.fromarrays([times], names="time"))
+    for words in ("import in.npy a", "export a out.h5", "import out.h5 b", "export b out.npy"):
+        start(*words.split(), "--dir", "store", *SMALL).succeeds()
+    with h5py.File(folder / "out.h5") as file:
+        assert_array_equal(file["time"], times)
+    assert_array_equal(np.load(folder / "out.npy")["time"], times)

@@ -532,7 +532,8 @@ def test_a_run_goes_on_from_its_snapshot_and_yt_opens_that(run, folder, write, a
         assert_array_equal(file["acceleration"], in_file(folder / "end.hdf5", "Acceleration"))
         ours = {"other_particles": ["PartType0"],
                 "run": {"accuracy": 1e-5, "dt": 0.1 if a else 0.003, "kernel": "spline",
-                        "softening": 0, "step_accuracy": 0.025, "individual_steps": False}}
+                        "softening": 0, "step_accuracy": 0.025, "individual_steps": False,
+                        "lacks_matter_unasked": False}}
         assert store or json.loads(file.attrs["epocharray"]) == ours, \
             "the code's own header says all else"
 

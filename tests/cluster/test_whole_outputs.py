@@ -169,6 +169,19 @@ def test_an_output_has_the_permissions_of_the_file_that_it_replaces(start, folde
     assert (folder / "out.npy").stat().st_mode & 0o777 == mode
 
 
+@pytest.mark.parametrize("name", ["out.npy", "out.h5", "out.fits", "out.csv"])
+def test_what_replaces_a_private_file_is_private_from_its_creation(start, folder, bodies, name):
+    without_chmod = ["strace", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=/chmod",
+                     "-e", "inject=/chmod:retval=0"]
+    if subprocess.run(["env", *without_chmod, "true"]).returncode != 0:
+        pytest.skip("needs strace")
+    (folder / name).touch(0o600)
+    start("knn", "in.npy", "-o", name, *STORE,
+          wrapper=["sh", "-c", 'umask 022 && exec "$@"', "sh", *without_chmod]).succeeds()
+    made = (folder / name).stat()
+    assert made.st_size > 0 and made.st_mode & 0o777 == 0o600
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_an_output_that_cannot_take_the_old_group_gives_its_own_no_more_than_others(start, folder, bodies):
     (folder / "out.npy").touch(0o640)

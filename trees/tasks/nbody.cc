@@ -100,6 +100,13 @@ class Run {
       if (!contents_.empty())
         expect_contents(job_, output_.name, FileContents::decode(contents_), kRemedy);
     }
+    if (moments_.done < moments_.all.size()) {
+      throw UsageError(
+          fmt::format("the run has ended at {}, before --snapshot-at {}. To go on to the last "
+                      "snapshot, resume it "
+                      "without --steps",
+                      place_in_words(now().step, now().time), moments_.all[moments_.done]));
+    }
     if (!task_.keeps_bodies)
       job_.phase("drop the bodies", [&](Phase&) { simulation_->tree().drop(); });
     return {input_.table().rows, setup_.physics.gravitational_constant,

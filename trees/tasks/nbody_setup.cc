@@ -180,6 +180,9 @@ void check_has_the_gas(const TableReader& table) {
 
 // ---- Time
 
+/// Three steps of 0.3 end at 0.9, although their product is a little less.
+constexpr double kRoundingOfEnd = 1e-12;
+
 /// How a run's saved phases name its steps.
 constexpr std::string_view kSavedGlobal = "nbody with --global-step";
 constexpr std::string_view kSavedIndividual = "nbody without --global-step";
@@ -302,6 +305,12 @@ void NbodySetup::choose_steps(const NbodyTask& task) {
         "--individual-steps needs an end, such as --until, and none of --steps, --dt and "
         "--global-step");
   }
+  if (!end && !snapshot_at.empty() && (task.dt || goal.steps == 0)) {
+    const double length = static_cast<double>(goal.steps) * dt, last = time_of(snapshot_at.back());
+    end = physics.expansion ? start * std::exp(length) : start + length;
+    if (std::abs(last - *end) <= kRoundingOfEnd * std::abs(*end - start)) end = last;
+    if (goal.steps > 0) goal = {.time = end};
+  }
   for (const double moment : snapshot_at) {
     const double sign = physics.runs_backward ? -1 : 1, time = time_of(moment);
     const bool is_early = sign * time < sign * start;
@@ -326,9 +335,9 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened,
   const bool takes_steps = !gravity::Leapfrog(physics).has_reached(goal);
   if (is_comoving && takes_steps) check_flat_lcdm(*header.cosmology, input.table().origin);
   // An output of `nbody` has the bodies that were chosen for the run that wrote it.
-  allows_partial_matter_ = task.partial_matter || names_kinds(task.bodies.name) ||
-                           next_saved_phase == kBeginPhase ||
-                           (header.run && !header.other_particles.empty());
+  allows_partial_matter_ =
+      task.partial_matter || names_kinds(task.bodies.name) || next_saved_phase == kBeginPhase ||
+      (header.run && !header.run->lacks_matter_unasked && !header.other_particles.empty());
   if (!allows_partial_matter_ && (takes_steps || task.with_forces))
     check_has_the_gas(input.table());
 
@@ -360,6 +369,9 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened,
     explanation.push_back(*line);
   if (const auto line = choose_accuracies(task, header, physics)) explanation.push_back(*line);
   header.run = record_of(physics, header, takes_steps);
+  if (header.run)
+    header.run->lacks_matter_unasked =
+        !takes_steps && !allows_partial_matter_ && !header.other_particles.empty();
   gravity::validate(physics.settings, opened.space);
   if (takes_steps && physics.dt == 0 && !is_softened(physics.settings)) {
     throw UsageError(

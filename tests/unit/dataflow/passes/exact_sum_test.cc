@@ -36,6 +36,17 @@ TEST(ExactSum, LargeTermsThatCancelLeaveTheSmallOne) {
   EXPECT_EQ(sum_of({0x1p60, -1}), 0x1p60);
 }
 
+TEST(ExactSum, ASumIsRoundedOnce) {
+  for (int exponent = -800; exponent < 800; exponent += 7) {
+    const double one = std::ldexp(1, exponent), half_bit = one * 0x1p-53;
+    EXPECT_EQ(sum_of({one, half_bit}), one);
+    for (const double tiny : {one * 0x1p-70, one * 0x1p-200}) {
+      EXPECT_EQ(sum_of({one, half_bit, tiny}), one + 2 * half_bit);
+      EXPECT_EQ(sum_of({-one, -3 * half_bit, tiny}), -one - 2 * half_bit);
+    }
+  }
+}
+
 TEST(ExactSum, InfinitiesAndNaNsActAsInAnOrdinarySum) {
   EXPECT_EQ(sum_of({DBL_MAX, DBL_MAX}), INFINITY);
   EXPECT_EQ(sum_of({1, -INFINITY}), -INFINITY);

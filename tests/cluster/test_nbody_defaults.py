@@ -68,7 +68,7 @@ def test_gas_is_left_out_only_on_request(nbody, start, folder):
             shares = (0.16, 0.84) if name == "MassTable" else (1, 1)
             header[name] = [*np.multiply(shares, header[name][1]), *header[name][2:]]
     start("import", "ics.hdf5", "ics", *STORE, *CLUSTER).succeeds()
-    nbody("ics.hdf5", "--steps", 0, "-o", "first.hdf5").succeeds()
+    nbody("ics.hdf5", "--steps", 0, "--softening", 2, "-o", "first.hdf5").succeeds()
     nbody("first.hdf5", "--steps", 0, "-o", "copy.hdf5").succeeds()
     for words in (("ics.hdf5", *COMOVING), ("ics", *COMOVING, *STORE), ("copy.hdf5", *COMOVING),
                   ("ics.hdf5", "--open", "--G", 1, "--dt", 0.001)):

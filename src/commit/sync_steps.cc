@@ -56,8 +56,8 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, const Layout& layout, Rep
     contribution.mutable_step()->mutable_edits()->Assign(attempt.edits().begin(),
                                                          attempt.edits().end());
     if (may_skip_repairs_ && repairs.repairer) {
-      const bool is_short = co_await lacks_room(layout, repairs, contribution.step());
-      mine.set_skips_repairs(is_short);
+      const bool must_skip = co_await cannot_repair(layout, repairs, contribution.step());
+      mine.set_skips_repairs(must_skip);
     }
   }
   check_size(contribution);  // It may be too large even to send.
@@ -74,11 +74,12 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, const Layout& layout, Rep
   co_return co_await all;
 }
 
-Task<bool> SyncSteps::lacks_room(const Layout& layout, Repairs& repairs, const wire::Step& step) {
+Task<bool> SyncSteps::cannot_repair(const Layout& layout, Repairs& repairs,
+                                    const wire::Step& step) {
   wire::Delta edits;
   *edits.mutable_outcome()->mutable_step() = step;
   CommitPlan plan(durable_state_.metadata(), layout, edits, peers_.self(), {});
-  return repairs.repairer->lacks_room(std::move(plan.leaving));
+  return repairs.repairer->cannot_finish(std::move(plan.leaving));
 }
 
 /// The disks that have the unavailable extents may only be late. A commit that changes a block

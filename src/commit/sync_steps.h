@@ -73,7 +73,7 @@ class SyncSteps {
   void give_up_unavailable() { gives_up_unavailable_ = true; }
 
  private:
-  Task<bool> lacks_room(const Layout& layout, Repairs& repairs, const wire::Step& step);
+  Task<bool> cannot_repair(const Layout& layout, Repairs& repairs, const wire::Step& step);
   Task<> decide_on_changes(wire::Changes& changes, const Layout& layout);
   void decide_on_unavailable(wire::Changes& changes, const Layout& layout) const;
   Task<> wait_if_curable(Task<> step);

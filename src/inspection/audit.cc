@@ -231,8 +231,9 @@ std::vector<DiskAudit> audits_of_all(DiskAudit own, const LastCommit& commit) {
 
 Findings list_lost_records(std::string_view blocks, const Metadata& metadata) {
   Findings ranges = Findings::array();
-  for (const auto& [array, records] : records_in(blocks, metadata)) {
-    ranges.push_back({{"array", array}, {"begin", records.begin}, {"end", records.end}});
+  for (const LostRange& lost : rows_in(blocks, metadata)) {
+    ranges.push_back({{"array", lost.array}, {"begin", lost.rows.begin}, {"end", lost.rows.end}});
+    if (lost.rows.is_chunked) ranges.back()["in_part"] = true;
   }
   return ranges;
 }
@@ -257,8 +258,9 @@ std::string format_findings(const Findings& findings) {
   std::string text;
   for (const std::string problem : findings["problems"]) text += problem + "\n";
   for (const Findings& lost : findings["lost"]) {
+    const RowRange rows{lost["begin"], lost["end"], lost.contains("in_part")};
     text += fmt::format("no sound copy: {}\n",
-                        describe(LostRange{lost["array"], {lost["begin"], lost["end"]}}));
+                        describe(LostRange{.array = lost["array"], .rows = rows}));
   }
   if (findings.contains("checkpoint_files")) {
     return text + fmt::format("read {} blocks of the checkpoint of epoch {}: {}",

@@ -54,14 +54,24 @@ std::vector<LostRange> records_in(std::string_view blocks, const Metadata& metad
     const uint64_t begin = index_in_array(first) * per_block;
     const uint64_t end =
         std::min(begin + (runs.peek()->end - raw(first)) * per_block, array.size());
-    if (begin < end) ranges.push_back({array.name(), {begin, end}});
+    if (begin < end) ranges.push_back({array.name(), {begin, end}, rows_with(array, begin, end)});
   }
   return ranges;
 }
 
+std::vector<LostRange> rows_in(std::string_view blocks, const Metadata& metadata) {
+  std::vector<LostRange> joined;
+  for (const LostRange& range : records_in(blocks, metadata)) {
+    if (joined.empty() || joined.back().array != range.array ||
+        joined.back().rows.end <= range.rows.begin)
+      joined.push_back({.array = range.array, .rows = range.rows});
+    joined.back().rows.end = range.rows.end;
+  }
+  return joined;
+}
+
 std::string describe(const LostRange& range) {
-  return fmt::format("array '{}', records [{}, {})", range.array, range.records.begin,
-                     range.records.end);
+  return fmt::format("array '{}', {}", range.array, describe_rows(range.rows));
 }
 
 GivenUp give_up_lost_records(Settings worker, const std::vector<std::string>& gone,
@@ -73,7 +83,7 @@ GivenUp give_up_lost_records(Settings worker, const std::vector<std::string>& go
     const LastCommit commit = last_commit_seen_by(worker);
     const std::string unavailable = unavailable_extents();
     const std::string corrupt = outside_extents(find_lost_blocks(worker, commit), unavailable);
-    const auto lost = records_in(merge_runs(corrupt, blocks_of(unavailable)), commit.metadata);
+    const auto lost = rows_in(merge_runs(corrupt, blocks_of(unavailable)), commit.metadata);
     if (lost.empty()) {
       given_up.has_committed = has_job_committed();
       if (!given_up.has_committed) given_up.ranges.clear();

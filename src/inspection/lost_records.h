@@ -13,11 +13,15 @@ namespace epocharray {
 
 struct LostRange {
   std::string array;
-  Range records;
+  Range records;  ///< As they are stored.
+  RowRange rows;
 };
 
 /// The records of a run list of blocks.
 std::vector<LostRange> records_in(std::string_view blocks, const Metadata& metadata);
+
+/// The same for a user: ranges whose rows overlap are joined, so `records` means nothing.
+std::vector<LostRange> rows_in(std::string_view blocks, const Metadata& metadata);
 
 std::string describe(const LostRange& range);
 

@@ -6,7 +6,9 @@
 
 #include "base/log.h"
 #include "launcher/link/store_folder.h"
+#include "ledger/backends/ledger_folder.h"
 #include "ledger/record/incarnation.h"
+#include "ledger/record/ledger_record.h"
 #include "recovery/reopen/reopen.h"
 #include "rpc/wire/convert.h"
 
@@ -32,6 +34,23 @@ std::set<fs::path> worker_folders_in(const fs::path& folder, int depth = 2) {
   return found;
 }
 
+/// The power may have failed between a commit in the ledger and its records on the disks. The next
+/// job would go by the ledger.
+void follow_ledger(const fs::path& store_folder, std::vector<DiskSummary>& disks) try {
+  if (has_only_disks(store_folder)) return;
+  const Ledger::Reading reading = LedgerFolder(ledger_folder_of(store_folder)).read(0);
+  if (reading.version == 0) return;
+  const CommitId last = last_commit_id(parse_ledger_record(reading.record));
+  for (DiskSummary& disk : disks) {
+    if (!disk.has_prepared() || decode(disk.prepared().commit()) != last) continue;
+    *disk.mutable_committed() = disk.prepared();
+    disk.clear_prepared();
+    disk.clear_under_way();
+  }
+} catch (const std::runtime_error&) {
+  // A damaged ledger says no more than a lost one.
+}
+
 }  // namespace
 
 bool has_disks(const fs::path& store_folder) { return !worker_folders_in(store_folder).empty(); }
@@ -51,6 +70,7 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
   for (const fs::path& folder : folders) summaries.push_back(summarize_folder(folder, folder));
   // If this host's disks are empty, the data may be on the store's other hosts.
   if (std::ranges::none_of(folders, has_written_files)) check_is_for_one_host(store_folder);
+  follow_ledger(store_folder, summaries);
   // The record goes into no ledger, so it needs no new incarnation and no lease.
   const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{}, back_to_epoch);
   for (const auto& [folder, commit] : plan.usable_disks) {

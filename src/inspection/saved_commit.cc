@@ -64,8 +64,10 @@ std::string SavedCommit::describe(BlockId block) const {
   const wire::Array& array = *metadata().catalogue().find(array_of(block));
   const uint64_t records = Geometry(array, metadata().block_bytes()).records_per_block;
   const uint64_t first = index_in_array(block) * records;
-  return fmt::format("records [{}, {}) of array '{}'", first,
-                     std::min(first + records, array.size()), array.name());
+  return fmt::format(
+      "{} of array '{}'",
+      describe_rows(rows_with(array, first, std::min(first + records, array.size()))),
+      array.name());
 }
 
 bool names_checkpoints(const std::string& location) {

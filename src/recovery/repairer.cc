@@ -182,8 +182,10 @@ Task<> Repairer::wait_without(std::vector<ExtentId> unwanted) {
   return wait();
 }
 
-Task<bool> Repairer::lacks_room(std::vector<ExtentId> unwanted) {
+Task<bool> Repairer::cannot_finish(std::vector<ExtentId> unwanted) {
   co_await wait_without(std::move(unwanted));
+  const auto is_needed = [this](const auto& loss) { return is_wanted(loss.first); };
+  if (layout_.copies() > 1 && std::ranges::any_of(losses_, is_needed)) co_return true;
   co_return std::ranges::any_of(failures_, [this](const auto& failure) {
     return is_wanted(failure.first) && cause_of(failure.second).kind == ErrorKind::out_of_disk;
   });

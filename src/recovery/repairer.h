@@ -28,8 +28,8 @@ class Repairer {
   /// After `finish`: the extents that only staged blocks complete, ascending. The prepare gains
   /// them.
   const std::vector<ExtentId>& gained() const { return gained_; }
-  /// Waits as `finish` does, but only says whether a copy was refused for lack of room.
-  Task<bool> lacks_room(std::vector<ExtentId> unwanted);
+  /// Waits as `finish` does, but only says whether some copy lacks room, or a sound source.
+  Task<bool> cannot_finish(std::vector<ExtentId> unwanted);
   Task<> wait() const;
   /// Gives up the `unwanted` extents, as `finish` does, and waits for the rest.
   Task<> wait_without(std::vector<ExtentId> unwanted);

@@ -265,3 +265,51 @@ def test_status_claims_no_copies_while_the_job_waits_for_two_hosts(make_hosts, s
     hosts.crash(2, 3)
     waiting = wait_until(lambda: (now := status())["state"] == "recovering" and now, "a recovery")
     assert (waiting["copies"], waiting["copies_known"]) == (0, False)
+
+
+CHUNKED = """
+import epocharray as ea, numpy as np
+job, values = ea.join(), np.load("values.npy")
+x = job.array("x", values.shape, "i8", chunks={})
+def fill(phase):
+    for _ in phase.share(1):
+        x[:] = values
+job.phase("fill", fill)
+"""
+
+
+@pytest.mark.parametrize("shape, chunks, rows", [((8192, 4), (1024, 1), slice(0, 1024)),
+                                                 ((250, 7, 30), (100, 2, 8), slice(200, 250))])
+def test_the_lost_elements_of_a_chunked_array_are_named_by_their_rows(
+        start, folder, shape, chunks, rows):
+    store = OneHost(start, folder / "store")
+    values = np.random.default_rng(1).integers(-2**63, 2**63, shape)
+    np.save(folder / "values.npy", values)
+    start("run", *SMALL, "--workers", 2, "--dir", store.path, "--", sys.executable, "-c",
+          CHUNKED.format(chunks), env=ENVIRONMENT).succeeds()
+    value = values[rows.start + 10].flat[values[0].size // 2 + 1].tobytes()
+    for blocks in store.path.glob("*/*/blocks"):
+        blocks.write_bytes(blocks.read_bytes().replace(value, b"damaged!"))
+
+    words = f"array 'x', parts of rows [{rows.start}, {rows.stop})"
+    assert lost_in(store) == {"x": [rows]}
+    verify = store("verify")
+    assert verify.wait() == 1 and verify.stdout.count(words) == 3  # Each copy, and the loss.
+    assert words in store("drop", "--lost", "x").succeeds().stdout
+    changed = np.nonzero(exported(store, "x", folder) != values)[0]
+    assert rows.start <= changed.min() and changed.max() < rows.stop
+
+
+def test_a_lost_disk_and_a_corrupt_block_leave_verify_and_drop_working(make_hosts, folder):
+    hosts = make_hosts(2)
+    store = OnHosts(hosts)
+    store.fill().succeeds()
+    blocks = hosts.launcher_folder(0) / "worker-0/blocks"
+    with blocks.open("r+b") as file:
+        file.seek(len(blocks.read_bytes().rstrip(b"\0")) // 2)
+        file.write(b"damaged!" * 2048)
+    hosts.destroy(1)
+    lost = lost_in(store)
+    store("drop", next(name for name in WHOLE if name not in lost)).succeeds()
+    assert lost_in(store) == lost
+    gives_up(store, lost, folder)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <vector>
 
 #include "base/malformed.h"
@@ -160,14 +161,39 @@ uint32_t end_of_records(const Catalogue& catalogue, uint32_t block_bytes, BlockI
   return static_cast<uint32_t>(std::min(records, array->size() - first)) * array->record_bytes();
 }
 
+RowRange rows_with(const wire::Array& array, uint64_t begin, uint64_t end) {
+  // Such a type is "chunks(100, 10, 10) of (20, 30)<f8".
+  const std::string_view type = array.type();
+  if (!type.starts_with("chunks(")) return {begin, end};
+  const auto number_after = [type](size_t at) {
+    uint64_t number = 1;
+    at = std::min(type.find_first_not_of(' ', at + 1), type.size());
+    std::from_chars(type.data() + at, type.data() + type.size(), number);
+    return std::max<uint64_t>(number, 1);
+  };
+  const uint64_t chunk_rows = number_after(type.find('('));
+  uint64_t first = begin, last = std::max<uint64_t>(end, 1) - 1, rows = array.size();
+  const size_t shape = type.find('(', type.find(')')), shape_end = type.find(')', shape);
+  for (size_t at = shape; at < shape_end; at = type.find(',', at + 1)) {
+    for (uint64_t* count : {&first, &last, &rows}) *count /= number_after(at);
+  }
+  return {first - first % chunk_rows, std::min(last - last % chunk_rows + chunk_rows, rows), true};
+}
+
+std::string describe_rows(RowRange rows) {
+  return fmt::format("{} [{}, {})", rows.is_chunked ? "parts of rows" : "records", rows.begin,
+                     rows.end);
+}
+
 std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
                             BlockId end) {
   const wire::Array* array = catalogue.find(array_of(begin));
   if (array == nullptr) return "a block of a dropped array";
   const uint64_t records = Geometry(*array, block_bytes).records_per_block;
   const uint64_t first = index_in_array(begin) * records;
-  return fmt::format("array '{}', records [{}, {})", array->name(), first,
-                     std::min(first + (raw(end) - raw(begin)) * records, array->size()));
+  const uint64_t last = std::min(first + (raw(end) - raw(begin)) * records, array->size());
+  return fmt::format("array '{}', {}", array->name(),
+                     describe_rows(rows_with(*array, first, last)));
 }
 
 std::string describe_extents(const Catalogue& catalogue, uint32_t block_bytes,

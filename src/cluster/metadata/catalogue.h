@@ -76,6 +76,17 @@ class Catalogue {
 /// Where the last record in `block` ends. The bytes from there on are zeros.
 uint32_t end_of_records(const Catalogue& catalogue, uint32_t block_bytes, BlockId block);
 
+/// Where some stored records are, as a user counts. An array with `chunks` stores its elements
+/// chunk by chunk, so its records are parts of a range of rows.
+struct RowRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  bool is_chunked = false;
+};
+RowRange rows_with(const wire::Array& array, uint64_t begin, uint64_t end);
+/// "records [10, 20)", or "parts of rows [10, 20)".
+std::string describe_rows(RowRange rows);
+
 /// "array 'stars', records [10, 20)", for messages. The blocks need not be in any array.
 std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
                             BlockId end);

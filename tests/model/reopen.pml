@@ -33,6 +33,7 @@ typedef Disk {
   byte incarnation; /* Only durable state is here. */
   byte commit;
   byte prepared = NONE;
+  byte parent = NONE; /* While `commit` is tentative: the one before, whose blocks it still has. */
   bool has_blocks = true /* False from catching up until the next commit has rebuilt them. */
 };
 Disk disk[MACHINES];
@@ -55,6 +56,8 @@ short rolled_back;       /* Those that a program has found to be gone. */
 bool old_lease;          /* A worker that was left out can still answer from its cache. */
 byte left_out = NOBODY;  /* By the last reopening. */
 
+hidden byte m, was_undone;
+
 #define me disk[_pid]
 #define NEXT COMMIT(incarnation, EPOCH(last_commit) + 1)
 #define IS_MEMBER (!is_lost && follows[_pid] == incarnation && (members & BIT(_pid)))
@@ -65,6 +68,7 @@ byte left_out = NOBODY;  /* By the last reopening. */
 #endif
 
 inline record() {
+  me.parent = (me.has_blocks -> me.commit : NONE);
   me.commit = me.prepared;
   me.prepared = NONE;
   me.has_blocks = true;
@@ -74,19 +78,31 @@ inline record() {
 active [MACHINES] proctype Worker() {
 end:
   do
-  /* The new ledger says whether its prepared epoch committed. This step can reach the disk alone. */
+  /* The new ledger says whether its prepared epoch committed. One that it undoes is kept for now,
+   * since no disk may know of this reopening yet, and the next one may choose that epoch. */
   :: d_step { IS_MEMBER && !(reconciled & BIT(_pid)) ->
               if
               :: IS_LAST(me.prepared) -> record()
+#ifdef PREPARE_DROPPED_AT_ONCE
               :: else -> me.prepared = NONE
+#else
+              :: else
+#endif
               fi;
               reconciled = reconciled | BIT(_pid) }
   /* It moves its disk to the new incarnation, with its blocks or as an empty one. */
   :: d_step { IS_MEMBER && (reconciled & ~ready & BIT(_pid)) ->
+              was_undone = me.parent == last_commit;
               if
               :: IS_LAST(me.commit) -> assert(me.commit == last_commit)
-              :: else -> me.commit = last_commit; me.has_blocks = false
+#ifndef TENTATIVE_COMMIT_IS_FINAL
+              :: !IS_LAST(me.commit) && me.parent == last_commit ->
+                 me.prepared = me.commit; me.commit = me.parent
+#endif
+              :: else -> me.commit = last_commit; me.prepared = NONE; me.has_blocks = false
               fi;
+              assert(me.has_blocks || !was_undone);
+              me.parent = NONE;
 #ifndef INCARNATION_NOT_RECORDED
               me.incarnation = incarnation;
 #endif
@@ -109,6 +125,7 @@ end:
               (made & BIT(syncing[_pid])) ->
               assert(history[last_commit] & BIT(syncing[_pid]));
               told = told | BIT(syncing[_pid]);
+              me.parent = NONE;
               syncing[_pid] = NONE }
   /* After it was left out, it is started again, and joins between two syncs. */
   :: d_step { !is_lost && !(members & BIT(_pid)) &&
@@ -129,6 +146,9 @@ end:
   /* The block report is over, and the programs go on from the last commit. */
   :: d_step { !is_lost && !running && ready == members ->
               running = true;
+              for (m : 0 .. MACHINES - 1) {
+                disk[m].prepared = (members & BIT(m) -> NONE : disk[m].prepared)
+              };
               told = told | BIT(last_commit);
               rolled_back = made & ~history[last_commit] }
   :: d_step { !is_lost && running && EPOCH(last_commit) < EPOCHS &&
@@ -146,7 +166,7 @@ end:
 
 /* ---- The plan. Its variables are not part of the state. */
 
-hidden byte m, other, listed, leading, chosen, base, copies, refused;
+hidden byte other, listed, leading, chosen, base, copies, refused;
 hidden byte best[MACHINES];
 
 #define LISTED(m) (listed & BIT(m))
@@ -188,6 +208,13 @@ inline choose_commit() {
 #ifndef ABANDONED_REOPENINGS_COUNT
     for (other : 0 .. MACHINES - 1) {
       chosen = ((leading & BIT(other)) && !KNOWS(m, best[other]) -> chosen & ~BIT(m) : chosen)
+    }
+  };
+  /* Any two reopenings share a host, whose promise gives the later one the higher number. */
+  for (m : 0 .. MACHINES - 1) {
+    for (other : 0 .. MACHINES - 1) {
+      chosen = ((chosen & BIT(other)) && disk[other].incarnation > disk[m].incarnation ->
+                chosen & ~BIT(m) : chosen)
     };
 #endif
 #endif
@@ -205,7 +232,8 @@ inline find_copies() {
 #ifdef OLD_DISKS_AT_THE_SAME_COMMIT_DO_NOT_COUNT
        (leading & BIT(m)) &&
 #endif
-       (disk[m].commit == base && disk[m].has_blocks || disk[m].prepared == base) ->
+       (disk[m].commit == base && disk[m].has_blocks || disk[m].prepared == base ||
+        disk[m].parent == base) ->
        copies = copies | BIT(m)
     :: else
     fi
@@ -254,9 +282,10 @@ inline reopen(absent) {
   :: else
   fi;
   if
-  /* A reopening must work if it is the first, if it repeats the last one with the same hosts, or if
-   * a sync has returned since the last one. */
-  :: refused -> assert(incarnation > 0 && (absent != left_out || members != listed));
+  /* A reopening must work if it has all hosts, if it is the first, if it repeats the last one with
+   * the same hosts, or if a sync has returned since the last one. */
+  :: refused -> assert(absent != NOBODY);
+                assert(incarnation > 0 && (absent != left_out || members != listed));
                 assert(!(told >> COMMIT(incarnation, 1)))
   :: else -> make_ledger(absent)
   fi;

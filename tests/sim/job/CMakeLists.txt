@@ -1,7 +1,7 @@
 # Whole jobs of real workers on the simulated seams.
 ea_library(sim_job SOURCES audit.cc checkpoint_audit.cc client.cc client_overlap.cc client_phases.cc client_remake.cc cluster.cc fault_kinds.cc faults.cc
            ledger_loss.cc moments.cc nemesis.cc oracle.cc program.cc scenario.cc simulation.cc
-           block_bytes.cc workload.cc
+           block_bytes.cc opening_audit.cc workload.cc
            DEPENDS ea_reopen ea_sim ea_worker)
 target_compile_definitions(ea_sim_job PRIVATE PAGES_PER_BLOCK=1)
 

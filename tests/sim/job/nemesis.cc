@@ -164,6 +164,16 @@ bool Nemesis::may_lose_ledger(const Kind& kind, const Machine& victim) const {
          cluster_.oracle.last_seen_commit().copies == 2;
 }
 
+bool Nemesis::do_disks_suffice() const {
+  return severity_ != Severity::disaster && cluster_.oracle.has_any_program_run() &&
+         recent_losses() <= 1;
+}
+
+bool Nemesis::do_disks_suffice_without_any_one() const {
+  return severity_ != Severity::rot && recent_losses() == 0 && is_fully_copied() &&
+         cluster_.oracle.last_seen_commit().copies == 2;
+}
+
 int Nemesis::recent_losses() const {
   const bool are_mended =
       !last_loss_ || cluster_.oracle.last_seen_commit().stamp.generation > *last_loss_;

@@ -15,6 +15,10 @@ class Nemesis {
   bool is_done() const { return left_ == 0 && faults_.are_over(); }
   /// Whether the faults so far can explain that a program got this error.
   bool explains(const Error& error) const;
+  /// Whether the faults so far let the disks stand in for the ledger, and do so without any one
+  /// machine.
+  bool do_disks_suffice() const;
+  bool do_disks_suffice_without_any_one() const;
 
  private:
   using Kind = FaultKind;

@@ -5,6 +5,7 @@
 #include "ledger/record/quorum.h"
 #include "sim/job/checkpoint_audit.h"
 #include "sim/job/nemesis.h"
+#include "sim/job/opening_audit.h"
 #include "sim/job/program.h"
 
 namespace epocharray::sim {
@@ -28,7 +29,11 @@ class Simulation {
   }
 
   Report run() {
-    const auto is_over = [this] { return cluster_.report.failed() || cluster_.is_finished(); };
+    const auto is_over = [this] {
+      if (openings_.is_due() && nemesis_.do_disks_suffice())
+        openings_.look(nemesis_.do_disks_suffice_without_any_one());
+      return cluster_.report.failed() || cluster_.is_finished();
+    };
     cluster_.world.run_until([&] { return is_over() || nemesis_.is_done(); },
                              std::chrono::hours(1));
     cluster_.log("fault", "no more");
@@ -94,6 +99,7 @@ class Simulation {
 
   Cluster cluster_;
   Nemesis nemesis_;
+  OpeningAudit openings_{cluster_};
   bool was_told_of_loss_ = false;
 };
 

@@ -1,6 +1,7 @@
 // An operator who only ever repeats one command, also on hosts that it does not list.
 #include <gtest/gtest.h>
 
+#include "ledger/record/listed_hosts.h"
 #include "sim/launchers/sim_hosts.h"
 
 namespace epocharray::sim {
@@ -77,6 +78,152 @@ TEST(AddedHosts, NoCommitIsLostAndNoSecondStoreBegins) {
     harmed_disks += job.harmed_disks;
   }
   EXPECT_GT(harmed_disks, 2 * kSeeds) << "the jobs must commit between the faults";
+}
+
+/// The same, but the hosts may lie in racks, be drained, and all get other names. A whole rack may
+/// lose its disks where there are three. Whenever all hosts are up and sound, the job must commit.
+class ChangingSite {
+ public:
+  explicit ChangingSite(uint64_t seed) : world_(seed), hosts_(world_, 12, /*verbose=*/false) {
+    in_use_.resize(random_.between(4, 7));
+    listed_.resize(random_.between(3, in_use_.size()));
+    const size_t racks = random_.pick({0, 0, 3, 4});
+    for (size_t place = 0; racks != 0 && place < in_use_.size(); ++place)
+      hosts_.at(in_use_[place]).rack = std::to_string(place % racks);
+    launch(listed_);
+    expect_a_commit();
+  }
+
+  std::string run() {
+    for (int step = 0; step < 8 && hosts_.breach().empty(); ++step) {
+      if (is_mended() && random_.percent(50)) {
+        stop_all();
+        launch(in_use_);
+        expect_a_commit();
+        random_.percent(50) ? drain() : rename_and_start();
+        continue;
+      }
+      lose_something();
+      if (random_.percent(50)) stop_all();
+      launch(listed_);
+      if (random_.percent(50)) launch(in_use_);
+      goes_on(30s);
+    }
+    return hosts_.breach();
+  }
+
+  std::map<std::string, int> counts;
+
+ private:
+  using Names = std::vector<std::string>;
+
+  Folder& folder(const std::string& host) { return hosts_.at(host).folders[0]; }
+  const wire::LedgerRecord& record() const { return hosts_.store(0).record; }
+  bool is_mended() const { return hosts_.store(0).commit_began > harmed_at_; }
+
+  void lose_something() {
+    const std::string victim = random_.pick(in_use_), rack = hosts_.at(victim).rack;
+    hosts_.crash(victim);
+    if (!is_mended() || random_.percent(30)) return;
+    const bool is_rack = !rack.empty() && group_by_rack(record().commit_machines()).size() >= 3;
+    for (const std::string& host : in_use_) {
+      if (host != victim && !(is_rack && hosts_.at(host).rack == rack)) continue;
+      hosts_.crash(host);
+      folder(host) = {};
+    }
+    harmed_at_ = world_.now();
+    ++counts[is_rack ? "lost racks" : "lost disks"];
+  }
+
+  void drain() {
+    const std::string leaver = random_.pick(in_use_);
+    MachineList staying;
+    for (const wire::Machine& machine : record().commit_machines()) {
+      if (machine.name() != leaver) *staying.Add() = machine;
+    }
+    if (staying.size() < 2 || !can_be_found(staying, record())) return;  // It is refused.
+    world_.run_until([&] { return hosts_.try_to_leave(leaver); }, 30s);
+    hosts_.stop_launcher(leaver);
+    std::erase(in_use_, leaver);
+    expect_a_commit();
+    hosts_.complete_drain(leaver);
+    std::erase(free_names_, leaver);
+    expect_a_commit();
+    folder(leaver) = {};
+    ++counts["drains"];
+  }
+
+  void rename_and_start() {
+    if (random_.percent(50)) {
+      rename();
+      launch(in_use_, /*is_mistyped=*/true);
+      world_.run_for(random_.between(0s, 3s));
+    }
+    rename();
+    launch(in_use_);
+    expect_a_commit();
+    ++counts["renamings"];
+  }
+
+  /// A new name may be another host's old one. The new --hosts leaves the drained hosts out.
+  void rename() {
+    stop_all();
+    std::vector<std::tuple<Folder, std::string, bool>> machines;
+    for (const std::string& host : in_use_) {
+      machines.emplace_back(std::exchange(folder(host), {}), hosts_.at(host).rack,
+                            std::ranges::count(listed_, host) != 0);
+    }
+    in_use_ = listed_ = {};
+    Names unused = free_names_;
+    for (const auto& [disk, rack, is_listed] : machines) {
+      const std::string name = random_.pick(unused);
+      std::erase(unused, name);
+      folder(name) = disk;
+      hosts_.at(name).rack = rack;
+      hosts_.at(name).marks_in_memory = {};
+      in_use_.push_back(name);
+      if (is_listed) listed_.push_back(name);
+    }
+  }
+
+  void launch(const Names& names, bool is_mistyped = false) {
+    for (const std::string& host : names) {
+      if (std::ranges::count(in_use_, host) != 0)
+        hosts_.launch(host, {.listed = listed_, .is_mistyped = is_mistyped});
+    }
+  }
+  void stop_all() {
+    for (const std::string& host : in_use_)
+      random_.percent(50) ? hosts_.crash(host) : hosts_.stop_launcher(host);
+  }
+  bool goes_on(Duration limit) {
+    const Duration since = world_.now();
+    return world_.run_until([&] { return hosts_.store(0).commit_began > since; }, limit);
+  }
+  void expect_a_commit() {
+    if (!goes_on(90s)) hosts_.report("the job does not go on");
+  }
+
+  World world_;
+  Random& random_ = world_.random();
+  Hosts hosts_;
+  /// Those of no drained host, those that machines have now, and those of --hosts.
+  Names free_names_ = hosts_.names();
+  Names in_use_ = free_names_;
+  Names listed_ = free_names_;
+  Duration harmed_at_{};
+};
+
+TEST(AddedHosts, NorAmongDrainsRenamingsAndLostRacks) {
+  constexpr int kSeeds = 100;
+  std::map<std::string, int> totals;
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    ChangingSite site(seed);
+    EXPECT_EQ(site.run(), "") << "seed " << seed;
+    for (const auto& [name, count] : site.counts) totals[name] += count;
+  }
+  for (const char* name : {"drains", "renamings", "lost disks", "lost racks"})
+    EXPECT_GT(totals[name], kSeeds / 2) << name;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/record/drains.h"
 #include "ledger/record/incarnation.h"
 #include "recovery/reopen/opening.h"
 
@@ -160,6 +161,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
         host_(host),
         loop_(*host.loop),
         store_(options.store),
+        is_mistyped_(options.is_mistyped),
         folder_(host.folders.at(options.store)),
         any_voter_(loop_, hosts, host.name),
         own_member_(loop_, hosts, host.name) {
@@ -345,6 +347,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
       co_return;
     }
     log(LogLevel::warning, "is ready");
+    if (is_mistyped_) co_return;
     if (!workers_started_) workers_started_ = loop_.now();
     has_workers_ = true;
     generation_ = {};
@@ -424,6 +427,13 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     const CommitId last = last_commit_id(record);
     record.clear_identities();
     record.clear_members();
+    for (const std::string& host : hosts_.drained_) {
+      if (is_drained(record, host)) continue;
+      wire::Drain& drain = *record.add_drains();
+      drain.set_machine(host);
+      drain.set_state(wire::Drain::DONE);
+      drain.set_is_for_good(true);
+    }
     for (const Launcher* other : fellows()) {
       const wire::DiskSummary& disk = other->folder_.disk;
       wire::Identity& identity = *record.add_identities();
@@ -519,6 +529,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     store.epoch = std::max(store.epoch, epoch);
     store.commit_began = began;
     store.machines = machines;
+    store.record = *record;
     store.listed_hosts = {record->listed_hosts().begin(), record->listed_hosts().end()};
   }
 
@@ -526,6 +537,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
   Host& host_;
   Loop& loop_;
   const int store_;
+  const bool is_mistyped_;
   Folder& folder_;
   Api any_voter_;
   Api own_member_;

@@ -42,6 +42,8 @@ struct LaunchOptions {
   int store = 0;
   bool may_be_new = false;
   bool rebuild = false;
+  /// Its program never joins the job.
+  bool is_mistyped = false;
 };
 
 class Hosts {
@@ -65,6 +67,8 @@ class Hosts {
   void pause(const std::string& host);
   /// As a drain does: asks that the host's member of etcd be replaced. Returns whether it has been.
   bool try_to_leave(const std::string& host);
+  /// Once a sync has returned without that host: the next view change records it as drained.
+  void complete_drain(const std::string& host) { drained_.insert(host); }
   void cut(const std::string& one, const std::string& other);
   /// Ends every pause and every cut.
   void heal();
@@ -89,6 +93,7 @@ class Hosts {
     /// The hosts that all launchers had listed when that commit's ledger was opened.
     std::set<std::string> listed_hosts;
     std::set<uint64_t> ledgers;
+    wire::LedgerRecord record;  ///< As that commit has left it.
   };
   const Store& store(int number) const { return stores_.at(number); }
   /// For a rebuild without the other hosts: the last commit may be undone if only they recorded it.
@@ -107,6 +112,7 @@ class Hosts {
   const bool verbose_;
   std::map<std::string, Host> hosts_;
   std::set<std::pair<std::string, std::string>> cuts_;
+  std::set<std::string> drained_;
   EtcdModel etcd_;
   std::array<Store, 2> stores_;
   uint64_t losses_ = 0;

@@ -52,9 +52,13 @@ struct Running {
       ledger_watch.check();
       folder.restore_own_files();
     });
-    scope.spawn(run(outcome));
+    scope.spawn(run(folder, outcome));
   }
-  Task<> run(std::promise<Outcome>& outcome) { outcome.set_value(co_await supervisor.run()); }
+  Task<> run(const StoreFolder& folder, std::promise<Outcome>& promise) {
+    const Outcome outcome = co_await supervisor.run();
+    if (outcome.exit_code == 0) folder.keep_shape();
+    promise.set_value(outcome);
+  }
 
   LedgerWatch ledger_watch;
   Supervisor supervisor;

@@ -4,6 +4,7 @@
 // hold.renamed, it waits after the rename. While no.birth is there, out.* has no time of birth.
 // With hold.inspect, a thread waits before it opens a worker's file `blocks` only to read it.
 // With hold.check, it waits before it reads a finished out.* to compare its checksum.
+// With hold.look, it waits before it asks whether it may enter a folder in store/.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -24,7 +25,10 @@ Function* real(const char* name) {
 }
 
 void hold(const std::string& call, const std::string& path) {
-  const char* const part = call == "inspect" ? "/blocks" : call == "check" ? "/out." : ".partial";
+  const char* const part = call == "inspect" ? "/blocks"
+                           : call == "check" ? "/out."
+                           : call == "look"  ? "/store/"
+                                             : ".partial";
   if (path.find(part) == std::string::npos) return;
   const std::string held = "held." + call;
   if (real<decltype(rename)>("rename")(("hold." + call).c_str(), held.c_str()) != 0) return;
@@ -58,6 +62,11 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t
 extern "C" int posix_fadvise(int descriptor, off_t offset, off_t bytes, int advice) noexcept {
   hold("check", path_of(descriptor));
   return real<int(int, off_t, off_t, int)>("posix_fadvise")(descriptor, offset, bytes, advice);
+}
+
+extern "C" int access(const char* path, int mode) noexcept {
+  if (mode == X_OK) hold("look", path);
+  return real<int(const char*, int)>("access")(path, mode);
 }
 
 extern "C" int fsync(int descriptor) {

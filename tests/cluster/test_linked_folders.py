@@ -13,9 +13,9 @@ def link_elsewhere(folder, pattern):
         path.symlink_to(path.rename(folder / f"disk-{number}"))
 
 
-def generate(start, array, store):
+def generate(start, array, store, env=None):
     return start("generate", "uniform", "-n", 1000, "--array", array, "--dir", store,
-                 "--workers", 2)
+                 "--workers", 2, env=env)
 
 
 def is_refused(job):
@@ -41,12 +41,25 @@ def test_a_copy_that_shares_the_originals_folders_is_refused(start, folder, link
     assert "kept" in listing.stdout and "trial" not in listing.stdout
 
 
+@pytest.mark.parametrize("blur", ["mkdir archive; mv store archive", "rm disk-*/owner"],
+                         ids=["the original has moved", "as 0.2.0 left it"])
+def test_such_a_copy_is_refused_even_if_its_original_is_not_found(start, folder, blur):
+    generate(start, "kept", "store").succeeds()
+    link_elsewhere(folder, "store/machine-*/worker-*")
+    subprocess.run(f"cp -a store copy; {blur}", shell=True, check=True, cwd=folder)
+    for _ in range(2):
+        assert is_refused(generate(start, "trial", "copy"))
+    original, = folder.glob("**/store")
+    generate(start, "later", original).succeeds()
+
+
 def test_a_store_with_links_may_be_moved_by_a_copy_and_a_removal(start, folder):
     generate(start, "kept", "store").succeeds()
     link_elsewhere(folder, "store/machine-*/worker-*")
     shutil.copytree(folder / "store", folder / "moved", symlinks=True)
     shutil.rmtree(folder / "store")
-    generate(start, "later", "moved").succeeds()
+    generate(start, "later", "moved", {"EPOCHARRAY_STORE_WAS_MOVED": "1"}).succeeds()
+    generate(start, "last", "moved").succeeds()
     (folder / "alias").symlink_to("moved")
     start("verify", "--dir", "alias").succeeds()
 

@@ -2,12 +2,15 @@
 import contextlib
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from harness import EPOCHARRAY, copy_folder, wait_until
+from probed import Committing
 from programs import command_line, environment
 from test_full_disks import mount  # noqa: F401
+from test_opening import wait_for_refusal
 from test_rebuild_ledger import (
     IMPATIENT,
     PROGRAM,
@@ -20,6 +23,8 @@ from test_rebuild_ledger import (
     passes,
     wait_for_commit,
 )
+
+SOON = "--start-timeout", 5  # For a job that a listed host misses.
 
 
 def put_back(hosts, host, snapshot):
@@ -183,24 +188,47 @@ def test_a_host_that_brings_the_original_to_a_job_on_its_copy_loses_nothing(make
     stores, last = StoreAndCopy(make_hosts(2), folder), 1
     wait_for_commit(stores.launch("copy", stores.all, expect=1, write=2, linger=1))
     stores.hosts.crash(last)
-    stores.launch("store", [last], expect=1, write=2, linger=1)[last].wait_for_output("set aside")
+    disk = stores.path("store", last) / stores.hosts.addresses[last] / "worker-0"
+    before = files_of(disk)
+    stray = stores.launch("store", [last], expect=1, write=2, linger=1)[last]
+    stray.wait_for_output("every host the copy")
     stores.hosts.crash(*stores.all)
-
-    original, = stores.path("store", last).glob("*/set-aside/*/worker-0")
-    shutil.rmtree(original.parents[2] / "worker-0", ignore_errors=True)
-    original.rename(original.parents[2] / "worker-0")
+    assert files_of(disk) == before
     passes(stores.launch("store", stores.all, expect=1))
 
 
-def test_a_job_on_parts_of_a_fresh_copy_and_its_original_leaves_the_other_parts_a_store(
-    make_hosts, folder
-):
+def test_a_host_that_brings_a_copy_to_a_job_on_its_original_loses_nothing(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(3), folder)
-    passes(
-        stores.launch("store", [0], expect=1, write=2)
-        | stores.launch("copy", [1, 2], expect=1, write=2)
-    )
-    passes(stores.launch("copy", [0], expect=1) | stores.launch("store", [1, 2], expect=1))
+    wait_for_commit(stores.launch("store", [0, 1], *SOON, expect=1, write=2, linger=1))
+    stray = stores.launch("copy", [2], expect=1, write=2, linger=1)[2]
+    stray.wait_for_output("every host the copy")
+    stores.hosts.crash(*stores.all)
+    passes(stores.launch("copy", stores.all, expect=1))
+
+
+@pytest.mark.parametrize("one, others", [("store", "copy"), ("copy", "store")])
+def test_a_job_on_parts_of_a_copy_and_its_original_is_refused(make_hosts, folder, one, others):
+    stores = StoreAndCopy(make_hosts(3), folder)
+    mixed = (stores.launch(one, [0], *IMPATIENT, expect=1, write=2)
+             | stores.launch(others, [1, 2], *IMPATIENT, expect=1, write=2))
+    assert all(launcher.wait(60) == 1 for launcher in mixed.values())
+    assert "is of a copy of the store" in mixed[0].cause
+    passes(stores.launch("store", stores.all, expect=1))
+    passes(stores.launch("copy", stores.all, expect=1))
+
+
+def test_one_hosts_folder_may_be_moved_by_a_copy_and_a_removal(make_hosts, folder):
+    stores = StoreAndCopy(make_hosts(3), folder)
+    shutil.rmtree(stores.path("store", 0))
+    for version in 1, 2:
+        passes(stores.launch("copy", [0], expect=version, write=version + 1)
+               | stores.launch("store", [1, 2], expect=version, write=version + 1))
+
+
+def test_a_host_that_has_missed_the_first_job_of_a_copy_joins_its_second(make_hosts, folder):
+    stores = StoreAndCopy(make_hosts(4), folder)
+    passes(stores.launch("copy", [0, 1, 2], *SOON, expect=1, write=2))
+    passes(stores.launch("copy", stores.all, expect=2))
 
 
 def test_a_folder_of_another_user_in_dir_does_not_stop_an_empty_host(make_hosts, start):
@@ -268,6 +296,70 @@ def test_a_job_runs_on_neither_of_two_stores_that_have_as_many_hosts(make_hosts)
     are_refused(refused, "another store on")
     assert not (hosts.launcher_folder(4) / "ledger.json").exists()
     passes(launch(hosts, [2, 3], expect=2))
+
+
+def test_neither_of_two_stores_that_cannot_hear_each_other_runs_the_job(make_hosts):
+    hosts, halves = make_hosts(6), ([0, 1, 2], [3, 4, 5])
+    for version, half in enumerate(halves, 1):
+        passes(launch(hosts, half, write=version))
+    hosts.cut(*halves)
+    hosts.cut(*reversed(halves))
+    both = launch(hosts, range(6), *IMPATIENT, write=3)
+    assert all(launcher.wait(60) == 1 for launcher in both.values())
+    assert "run --new" in both[0].cause
+    hosts.heal()
+    passes(launch(hosts, range(6), "--new", *SOON, only=halves[0], expect=1))
+
+
+def test_a_host_that_is_struck_off_the_list_takes_no_commit_with_it(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.hosts.crash(2)
+    job.goes_on(0, 1)
+    job.hosts.block_port(2, 14703)  # It gets a member of etcd, but joins no commit beside host 0.
+    job.launch(2)
+    wait_until(lambda: job.launchers[2].workers() and len(job.voters(1)) == 3, "a third voter", 90)
+    job.hosts.crash(0)
+    job.hosts.heal()
+    job.goes_on(1, 2)
+    job.hosts.crash(2)
+    job.hosts.destroy(1)
+
+    job.launch(0, 1, among=[0, 1])
+    wait_for_refusal(job.launchers[0])
+    assert f"waits for the launchers on {job.hosts.addresses[2]}" in job.launchers[0].stderr
+    job.hosts.crash(0, 1)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.stop()
+
+
+def test_a_start_under_other_names_whose_program_never_joins_changes_nothing(make_hosts):
+    hosts = make_hosts(3)
+    passes(launch(hosts, range(3), write=1))
+    first_names = list(hosts.addresses)
+    for host in range(3):
+        hosts.addresses[host] = f"10.42.7.{host + 1}"
+        subprocess.run([*hosts.wrapper(host), "ip", "address", "add", f"{hosts.addresses[host]}/16",
+                        "dev", "eth0"], check=True)
+    assert all(launcher.wait(90) == 1 for launcher in hosts.launch_all("--", "false").values())
+    hosts.addresses[:] = first_names
+    passes(launch(hosts, range(3), expect=1))
+
+
+def test_a_launcher_goes_on_waiting_for_a_host_of_another_store_that_has_been_stopped(make_hosts):
+    hosts = make_hosts(4)
+    passes(launch(hosts, [0, 1], write=1))
+    passes(launch(hosts, [2, 3], write=2))
+    waiting = launch(hosts, range(4), only=[0, 1], expect=1)
+    launch(hosts, range(4), only=[2, 3], expect=1)
+    wait_until(lambda: hosts.has_launcher(2) and hosts.has_launcher(3), "the launchers")
+    time.sleep(2)
+    hosts.destroy(2)
+    hosts.destroy(3)
+    time.sleep(11)  # For longer than two stores that both answer are waited for.
+    passes(waiting | launch(hosts, range(4), only=[2, 3], expect=1))
 
 
 def test_hosts_that_each_list_themselves_first_make_one_store(make_hosts, folder):

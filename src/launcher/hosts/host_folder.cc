@@ -1,25 +1,19 @@
 #include "launcher/hosts/host_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
-
-#include <cstdio>
 
 #include "base/malformed.h"
-#include "epocharray/errors.hpp"
 #include "launcher/link/checked_json.h"
-#include "launcher/link/folder_checks.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
 #include "platform/disk/data_folder.h"
 #include "recovery/reopen/opening.h"
-#include "storage/store/files.h"
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, number, promises, binding, ending)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostRecord, number, promises, binding, ending,
+                                                folder_id, once_listed)
 
 namespace {
 
@@ -35,19 +29,12 @@ std::optional<HostRecord> read_record(const fs::path& file) {
   try {
     const std::optional<Json> json = read_checked_json(file);
     if (!json || json->contains("ledger")) return std::nullopt;
-    return json->get<HostRecord>();
+    if (json->contains("promises")) return json->get<HostRecord>();
   } catch (const Malformed&) {
   } catch (const Json::exception&) {
   }
   monitoring::announce(LogLevel::warning, file.string() + " is damaged, and will be made again");
   return std::nullopt;
-}
-
-bool has_blocks(const fs::path& data_folder) {
-  std::error_code not_there;
-  const uintmax_t bytes =
-      fs::file_size(data_folder / store::name_of(store::kBlocksFile), not_there);
-  return !not_there && bytes > 0;
 }
 
 }  // namespace
@@ -62,6 +49,7 @@ HostFolder::HostFolder(Loop& loop, fs::path path, const std::vector<Settings>& w
 }
 
 void HostFolder::save(const HostRecord& record) {
+  if (record.binding != record_.binding) home_.settle(record.binding.copyings);
   replace_file(path_ / kRecordFile, with_checksum(record), Durability::synced);
   record_ = record;
   if (is_marked()) mark_.advance();
@@ -86,7 +74,8 @@ wire::Offer HostFolder::examine_disks() {
       disk.set_damage(error.what());
       offer.set_unreadable(error.what());
     }
-    if (disk.store() == 0 && offer.unreadable().empty() && has_blocks(worker.data_folder))
+    if (disk.store() == 0 && offer.unreadable().empty() &&
+        blocks_file_bytes(worker.data_folder) > 0)
       offer.set_unreadable(name +
                            " has data, but no manifest on any host that answers tells of it");
     offer.add_workers(worker.name);
@@ -100,6 +89,8 @@ wire::Offer HostFolder::examine_disks() {
   offer.set_host(workers_.front().machine);
   was_renamed_ = is_renamed(offer);
   offer.set_is_marked(is_marked());
+  offer.set_copyings(home_.copyings());
+  offer.set_is_sure_of_copyings(home_.is_sure());
   offer.set_folder_place(workers_.front().folder_place);
   offer.set_rack(workers_.front().rack);
   offer.set_is_rack_a_hint(workers_.front().is_rack_a_hint);
@@ -161,46 +152,6 @@ Task<> HostFolder::keep_marking() {
     mark_.advance();
     co_await sleep(loop_, kMarkPeriod);
   }
-}
-
-void take_folder_of_former_name(const fs::path& dir, const HostList& hosts, bool is_shared) {
-  const auto has_data = [](const fs::path& part) {
-    // Another user's folder, such as lost+found at the top of a disk, can't be looked into.
-    return access(part.c_str(), X_OK) == 0 && fs::is_directory(part) && has_workers_data(part);
-  };
-  std::set<fs::path> parts;
-  std::error_code not_there;
-  for (const fs::path& part : fs::directory_iterator(dir, not_there)) {
-    if (part.extension() != ".old" && has_data(part)) parts.insert(part);
-  }
-  const fs::path own = dir / hosts.self;
-  if (parts.contains(own) || is_in_use(own) || (is_shared && hosts.order() == hosts.hosts.size()))
-    return;
-  // On a shared disk, the listed hosts without a folder take those without a host, in turn.
-  size_t turn = 0;
-  // Several folders of listed hosts show a shared disk, which the caller refuses.
-  const bool may_have_swapped = !is_shared && parts.size() == 1 && !fs::exists(own);
-  for (size_t order = 0; order < hosts.hosts.size() && !may_have_swapped; ++order) {
-    const bool has_part = parts.erase(dir / hosts.hosts[order]) != 0;
-    turn += is_shared && order < hosts.order() && !has_part;
-  }
-  std::erase_if(parts, is_in_use);
-  if (turn >= parts.size()) return;
-  const fs::path& former = *std::next(parts.begin(), std::ptrdiff_t(turn));
-  if (!is_shared && parts.size() > 1) {
-    throw UsageError(
-        fmt::format("{} and {} both hold parts of a store, from jobs in which hosts had those "
-                    "names. Rename this "
-                    "host's to {}, or choose another --dir for a new store",
-                    former.string(), parts.rbegin()->string(), own.string()));
-  }
-  check_is_private(former);
-  const unsigned how = fs::exists(own) ? RENAME_EXCHANGE : 0;
-  if (renameat2(AT_FDCWD, former.c_str(), AT_FDCWD, own.c_str(), how) != 0)
-    throw_errno("give this host's name to", former);
-  monitoring::announce(LogLevel::info,
-                       fmt::format("this host has got another name, so {} is now {}",
-                                   former.string(), own.string()));
 }
 
 }  // namespace epocharray

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/settings.h"
+#include "launcher/hosts/folder_home.h"
 #include "launcher/hosts/host_list.h"
 #include "launcher/link/rollback_mark.h"
 #include "ledger/agent/ledger_env.h"
@@ -24,9 +25,9 @@ struct nlohmann::adl_serializer<Message> {
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Proposal, id, number, witnesses)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id, store,
-                                   opening, number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Proposal, id, number, witnesses, folder_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerBinding, ledger, members, revision, member_id,
+                                                store, opening, number, copyings)
 
 /// Use it on the loop. Functions that have a counterpart in LedgerEnv are documented there.
 class HostFolder {
@@ -65,15 +66,10 @@ class HostFolder {
   const std::vector<Settings>& workers_;
   HostRecord record_;
   bool was_renamed_ = false;
+  FolderHome home_{path_};
   RollbackMark mark_;
   std::vector<HeldMark> position_marks_;  ///< By worker.
   Scope marking_;
 };
-
-/// Each host's folder in `dir` has the host's name. If this host has none with data, and there is
-/// one of a name that is no longer listed, this makes it the host's own. Throws UsageError if it is
-/// not clear which.
-void take_folder_of_former_name(const std::filesystem::path& dir, const HostList& hosts,
-                                bool is_shared);
 
 }  // namespace epocharray

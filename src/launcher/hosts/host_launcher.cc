@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
+#include "launcher/hosts/former_names.h"
 #include "launcher/hosts/host_drain.h"
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/other_hosts.h"
@@ -553,7 +554,9 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   if (!options.folder.empty()) take_folder_of_former_name(options.folder, hosts, site.shared_disk);
   const StoreFolder folder(options.folder, hosts.self);
   std::vector<Settings> workers;
-  return conclude(run_in(folder, hosts, options, workers));
+  const Outcome outcome = run_in(folder, hosts, options, workers);
+  if (outcome.exit_code == 0) folder.keep_shape();
+  return conclude(outcome);
 }
 
 }  // namespace epocharray

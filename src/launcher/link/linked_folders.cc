@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/store_folder.h"
 
 namespace epocharray {
 namespace {
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 
 /// It has the fields of an `Owner`, with a zero byte between them, since a path may have any other.
 constexpr const char* kOwnerFile = "owner";
+constexpr const char* kMovedVariable = "EPOCHARRAY_STORE_WAS_MOVED";
 
 struct Owner {
   std::string identity;  ///< Of `dir`. A renaming keeps it, and a copy does not.
@@ -51,11 +53,24 @@ bool is_linked(const fs::path& dir, const fs::path& worker) {
   return fs::canonical(dir / worker, unreadable) != dir / worker;
 }
 
-void check_belongs_to(const fs::path& dir, const fs::path& worker) {
+void check_belongs_to(const fs::path& dir, const fs::path& worker, bool ran_elsewhere) {
   const std::optional<Owner> owner = read_owner(dir / worker);
-  if (!owner || owner->identity == identity_of(dir)) return;
-  const std::optional<fs::path> original = find(*owner, dir / worker);
-  if (!original || fs::equivalent(*original, dir)) return;
+  if (owner && owner->identity == identity_of(dir)) return;
+  const std::optional<fs::path> original = owner ? find(*owner, dir / worker) : std::nullopt;
+  if (!original) {
+    // An original that has been moved away looks just like one that has been removed.
+    const char* word = getenv(kMovedVariable);
+    if (!(owner || ran_elsewhere) || !has_written_files(dir / worker) ||
+        (word != nullptr && *word != '\0'))
+      return;
+    throw UsageError(fmt::format(
+        "{} leads through a link to a folder that another --dir has used. If this store is a copy, "
+        "a job here would overwrite its original: copy it with `cp -aL`, which follows links. If "
+        "it "
+        "was only moved, run this job with {}=1",
+        (dir / worker).string(), kMovedVariable));
+  }
+  if (fs::equivalent(*original, dir)) return;
   throw UsageError(fmt::format(
       "{} leads through a link to a folder of the store in {}, which a job here would overwrite. "
       "Give that --dir, or copy it with `cp -aL`, which follows links",

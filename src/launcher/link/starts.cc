@@ -183,6 +183,11 @@ void recall_starts(const fs::path& folder, Settings& worker) {
   worker.inputs.left_behind = now.left_behind;
 }
 
+uint64_t last_launch(const fs::path& folder) {
+  const std::vector<Line> lines = read_lines(folder);
+  return lines.empty() ? 0 : lines.back().launch;
+}
+
 void note_success(const fs::path& folder, const Settings& worker, uint64_t job) {
   append(folder, {.command = key_of(worker.command),
                   .launch = worker.launch,

@@ -17,6 +17,9 @@ bool note_start(const std::filesystem::path& folder, const std::vector<std::stri
 /// one. A study's loop may take another --dir in each turn.
 void recall_starts(const std::filesystem::path& folder, Settings& worker);
 
+/// 0 if the folder has had none.
+uint64_t last_launch(const std::filesystem::path& folder);
+
 /// For a launch whose exit code will be 0. `job` is the last generation of its job, if it knows.
 void note_success(const std::filesystem::path& folder, const Settings& worker, uint64_t job);
 /// For one whose fate is Fate::failed.

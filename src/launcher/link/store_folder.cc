@@ -18,7 +18,9 @@
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/linked_folders.h"
 #include "launcher/link/secret.h"
+#include "launcher/link/starts.h"
 #include "monitoring/status/status.h"
+#include "storage/store/block_table.h"
 #include "storage/store/files.h"
 
 namespace epocharray {
@@ -29,6 +31,7 @@ namespace fs = std::filesystem;
 constexpr int kShapeFormat = 1;
 constexpr const char* kShapeFile = "shape.json";
 constexpr const char* kShapeKey = "machine_of_worker";
+constexpr const char* kGrowthFile = "launcher.growth";
 constexpr const char* kLockFile = "launcher.lock";
 
 fs::path make_temporary_folder() {
@@ -214,7 +217,9 @@ StoreFolder::StoreFolder(const fs::path& dir, const std::string& host)
   lock(std::chrono::seconds(5));
   std::vector<fs::path> linked = workers_folders();
   std::erase_if(linked, [this](const fs::path& worker) { return !is_linked(dir_, worker); });
-  for (const fs::path& worker : linked) check_belongs_to(dir_, worker);
+  const uint64_t last = linked.empty() ? 0 : last_launch(path_);
+  const bool ran_elsewhere = last != 0 && last >> 32 != new_launch() >> 32;
+  for (const fs::path& worker : linked) check_belongs_to(dir_, worker, ran_elsewhere);
   for (const fs::path& worker : linked) note_belongs_to(dir_, worker);
   reserve_.emplace(path_);
 }
@@ -256,6 +261,7 @@ void StoreFolder::restore_own_files() const {
     make_private_folder(path_);
     lock(std::chrono::seconds(0));
     reserve_->adjust();
+    if (!workers_before_trial()) keep_shape();
     if (read_file(path_ / kShapeFile).value_or("").empty() && !shape_text_.empty()) {
       replace_file(path_ / kShapeFile, shape_text_, Durability::synced);
     }
@@ -268,6 +274,7 @@ StoreFolder::~StoreFolder() {
   std::error_code ignored;
   if (temporary_) fs::remove_all(path_, ignored);
   try {
+    if (!workers_before_trial()) keep_shape();
     // Any of them may be moved to another disk, and linked, before the next job.
     for (const fs::path& worker : workers_folders()) {
       if (was_written_since(dir_ / worker, opened_at_)) note_belongs_to(dir_, worker);
@@ -292,6 +299,8 @@ uint64_t StoreFolder::new_launch() const {
 std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {
   const std::vector<int> stored = read_shape(path_ / kShapeFile);
   std::vector<int> shape = stored.empty() ? shape_of_folders(path_) : stored;
+  if (!stored.empty())
+    shape.resize(std::min(shape.size(), workers_before_trial().value_or(SIZE_MAX)));
   const bool is_new = shape.empty();
   const int old_workers = int(shape.size());
   const int old_machines = is_new ? 0 : std::ranges::max(shape) + 1;
@@ -306,12 +315,42 @@ std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {
         path_.string(), old_workers, old_machines, workers, machines));
   }
   grow(shape, workers, machines);
+  if (workers > old_workers)
+    replace_file(path_ / kGrowthFile, std::to_string(old_workers), Durability::cached);
   if (shape != stored) {
     const nlohmann::json json{{"format", kShapeFormat}, {kShapeKey, shape}};
     replace_file(path_ / kShapeFile, with_checksum(json), Durability::synced);
   }
+  if (workers == old_workers) keep_shape();
   shape_text_ = read_file(path_ / kShapeFile).value_or("");
   return shape;
+}
+
+void StoreFolder::keep_shape() const {
+  std::error_code not_there;
+  fs::remove(path_ / kGrowthFile, not_there);
+}
+
+std::optional<size_t> StoreFolder::workers_before_trial() const {
+  const std::string text = read_file(path_ / kGrowthFile).value_or("");
+  size_t before = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), before).ec != std::errc())
+    return std::nullopt;
+  const std::vector<int> shape = read_shape(path_ / kShapeFile);
+  before = std::min(before, shape.size());
+  const bool had_one_machine =
+      std::count(shape.begin(), shape.begin() + std::ptrdiff_t(before), 1) == 0;
+  for (size_t worker = before; worker < shape.size(); ++worker) {
+    for (const fs::path& parent : {path_, path_ / machine_name(shape[worker])}) {
+      const fs::path folder = parent / fmt::format("worker-{}", worker);
+      // Once a second machine has joined, a store never commits on one again.
+      const bool is_needed_anyway = before == 0 || (had_one_machine && shape[worker] != 0);
+      if (is_needed_anyway ? has_written_files(folder)
+                           : blocks_file_bytes(folder) > store::kLabelSlot.bytes)
+        return std::nullopt;
+    }
+  }
+  return before;
 }
 
 LedgerWatch::LedgerWatch(const fs::path& ledger_folder) : folder_(ledger_folder) {
@@ -376,6 +415,13 @@ bool has_written_files(const fs::path& data_folder) {
     const uintmax_t bytes = fs::file_size(data_folder / name, error);
     return error ? error != std::errc::no_such_file_or_directory : bytes > 0;
   });
+}
+
+uintmax_t blocks_file_bytes(const fs::path& data_folder) {
+  std::error_code not_there;
+  const uintmax_t bytes =
+      fs::file_size(data_folder / store::name_of(store::kBlocksFile), not_there);
+  return not_there ? 0 : bytes;
 }
 
 bool has_workers_data(const fs::path& folder) {

@@ -1,6 +1,7 @@
 // The layout of --dir on one host:
 //
 //     shape.json             which pretend machine each worker is on
+//     launcher.growth        how many workers there were, while the further ones are on trial
 //     status.json            what the latest job is doing, or how it ended
 //     launcher.reserve       space for the ledger, should other programs fill the disk
 //     launcher.inodes/       the same for inodes
@@ -44,7 +45,11 @@ class StoreFolder {
   /// that the options ask for, and then stored again. If that file is missing or damaged, the
   /// workers' folders tell the shape. Throws UsageError if the options ask for
   /// fewer workers or machines than the store has, since some data would be missing.
+  ///
+  /// Further workers are on trial: the next job forgets them, unless one has blocks by then.
   std::vector<int> choose_shape(const JobOptions& options) const;
+  /// Ends that trial, for a job that has succeeded.
+  void keep_shape() const;
 
   /// Makes the folder, its lock and its shape again if someone has removed them, and adjusts the
   /// reserve. Throws UsageError if another job has taken the folder meanwhile.
@@ -54,6 +59,8 @@ class StoreFolder {
 
  private:
   void lock(std::chrono::seconds timeout) const;
+  /// Nothing unless some workers are still on trial.
+  std::optional<size_t> workers_before_trial() const;
   /// Those that exist, relative to `dir_`.
   std::vector<std::filesystem::path> workers_folders() const;
 
@@ -99,6 +106,8 @@ void check_is_for_one_host(const std::filesystem::path& folder);
 bool has_written_files(const std::filesystem::path& data_folder);
 /// The same for any worker's folder directly in that of a host or a machine.
 bool has_workers_data(const std::filesystem::path& folder);
+/// 0 if there is none.
+uintmax_t blocks_file_bytes(const std::filesystem::path& data_folder);
 
 /// For a store that has neither a ledger nor a manifest, and so looks new. Throws UsageError if the
 /// worker has blocks all the same. `store` is the store's folder, as the message should spell it.

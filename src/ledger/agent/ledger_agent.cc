@@ -111,7 +111,9 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
         began + kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     if (self_.has_failed) {
       // The others need to read why.
-      if (options_.rebuild || !failure_to_create_.empty()) co_await sleep(loop_, kSlowestPoll);
+      if (options_.rebuild || !failure_to_create_.empty() ||
+          peers_.is_contested(peers_.best_known_store()))
+        co_await sleep(loop_, kSlowestPoll);
       throw UsageError(self_.obstacle);
     }
     // An opening that has just taken effect gets the time to bring its ledger up.
@@ -266,7 +268,8 @@ bool LedgerAgent::is_held_by_another_store(uint64_t store) {
       "{}. Leave the hosts of all but one out of --hosts, or give them an empty --dir, as after: "
       "{}",
       peers_.describe_stores(), options_.move_aside_command);
-  if (!heard_all_at_ && peers_.count_unheard() == 0) heard_all_at_ = loop_.now();
+  if (!heard_all_at_) heard_all_at_ = loop_.now();
+  if (!peers_.has_last_words()) heard_all_at_.reset();
   if (heard_all_at_ && loop_.now() >= *heard_all_at_ + kGrace) fail(self_.obstacle);
   return true;
 }
@@ -331,6 +334,11 @@ void LedgerAgent::look_for_ledger(const Answers& answers, uint64_t store) {
         "this host's folder has been opened since the job on {} began, and may be from a copy of "
         "the store. Put the right folder back, or run: {}",
         peer->host, options_.move_aside_command);
+  } else if (opener_.is_of_another_copy(ledger)) {
+    self_.obstacle = fmt::format(
+        "this host's folder and that on {} are not of the same copy of the store. Give every host "
+        "the original, or every host the copy. If a folder was only moved, remove the old one",
+        peer->host);
   } else if (!is_in_use && !has_heard_enough() && ledger.opening != self_.promised.first) {
     self_.obstacle = "there is one, but few of the listed hosts have answered yet";
   } else {
@@ -452,7 +460,13 @@ bool LedgerAgent::is_due(const OpeningPlan& plan, const Answers& offering) {
 }
 
 std::string LedgerAgent::describe(const OpeningPlan& refused) const {
-  const std::string sign = peers_.sign_of_a_store(refused.silent);
+  std::string sign = peers_.sign_of_a_store(refused.silent);
+  if (refused.may_have_rival && !sign.empty()) return sign;
+  if (refused.may_have_rival) {
+    return fmt::format(
+        "{} does not answer, has never had this store, and may hold a store of its own. {}",
+        *refused.silent.begin(), options_.new_advice);
+  }
   if (refused.is_new && !sign.empty())
     return peers_.best_known_store() == 0 ? sign : sign + ". " + options_.rebuild_advice();
   if (refused.is_new && !refused.silent.empty()) {
@@ -498,6 +512,7 @@ Task<> LedgerAgent::open(OpeningPlan plan) {
     binding.store = plan.record->store();
     binding.opening = opening->id;
     binding.number = opening->number;
+    binding.copyings = plan.copyings;
     if (options_.rebuild || left_ledger_ != 0 || (!plan.is_new && !plan.silent.empty()))
       env_.log(LogLevel::info, plan.description);
     bind(binding);
@@ -703,6 +718,8 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
   HostRecord joined = record_;
   joined.number = binding.number;
   joined.binding = binding;
+  if (binding.ledger != record_.binding.ledger) joined.once_listed.clear();
+  joined.once_listed.insert(options_.hosts.begin(), options_.hosts.end());
   env_.save(joined);
   record_ = std::move(joined);
   if (std::exchange(self_.binding, binding).ledger != 0) return;

@@ -154,7 +154,7 @@ class LedgerAgent {
   /// When every listed host had first answered, while the store was contested.
   std::optional<Time> heard_all_at_;
 
-  Opener opener_{loop_, env_, self_, record_};
+  Opener opener_{loop_, env_, self_, record_, options_.hosts};
   Time leaving_since_{};
   Time searching_since_ = started_;
   /// The host that has last asked for a promise, or told of a ledger.

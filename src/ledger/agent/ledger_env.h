@@ -37,6 +37,7 @@ struct Proposal {
   uint64_t id = 0;  ///< Random, since openings that were abandoned may share a number.
   uint64_t number = 0;
   std::map<std::string, std::string> witnesses;  ///< With their racks.
+  std::map<std::string, uint64_t> folder_ids;    ///< Of the witnesses.
 };
 
 /// The ledger that a launcher belongs to.
@@ -52,6 +53,7 @@ struct LedgerBinding {
   /// The id and the number of the opening that made it.
   uint64_t opening = 0;
   uint64_t number = 0;
+  uint32_t copyings = 0;  ///< As in the offers of its opening.
   bool operator==(const LedgerBinding&) const = default;
 };
 
@@ -65,6 +67,10 @@ struct HostRecord {
   LedgerBinding binding;
   /// and the last end of a job that it has seen.
   wire::Ending ending;
+  /// Random. It names this folder, whatever its host is called.
+  uint64_t folder_id = 0;
+  /// Its --hosts in that ledger, and at each promise since. The store may have moved to those.
+  std::set<std::string> once_listed;
 };
 
 /// The number of an opening, and an epoch of its ledger.
@@ -188,6 +194,9 @@ struct OpeningPlan {
   std::set<std::string> misplaced;
   /// The offers show no commit.
   bool is_new = false;
+  /// The store would open, but the `silent` hosts may be running this job on another one.
+  bool may_have_rival = false;
+  uint32_t copyings = 0;
   /// For the operator: the epoch, and what was left out.
   std::string description;
 };

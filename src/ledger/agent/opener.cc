@@ -46,6 +46,7 @@ void Opener::make_offer() {
   }
   // An empty host is no witness, so what it has promised for a store that it had binds nobody.
   if (self_.store == 0) record_ = {.binding = record_.binding};
+  if (record_.folder_id == 0) record_.folder_id = self_.offer_id;
   record_.number = std::max(record_.number, recorded);
   std::erase_if(record_.promises, [&](const Proposal& each) { return each.number < recorded; });
 }
@@ -65,6 +66,8 @@ wire::Offer Opener::offer(std::optional<size_t> whole_disk) const {
   offer.set_host(self_.host);
   offer.set_number(record_.number);
   *offer.mutable_ending() = record_.ending;
+  offer.set_folder_id(record_.folder_id);
+  offer.mutable_once_listed()->Assign(record_.once_listed.begin(), record_.once_listed.end());
   for (const Proposal& each : record_.promises) {
     wire::Promise& promise = *offer.add_promises();
     promise.set_number(each.number);
@@ -72,19 +75,27 @@ wire::Offer Opener::offer(std::optional<size_t> whole_disk) const {
       wire::Machine& witness = *promise.add_witnesses();
       witness.set_name(host);
       witness.set_rack(rack);
+      promise.add_folder_ids(each.folder_ids.contains(host) ? each.folder_ids.at(host) : 0);
     }
   }
   return offer;
+}
+
+bool Opener::is_of_another_copy(const LedgerBinding& ledger) const {
+  return self_.store != 0 && disks_.is_sure_of_copyings() && disks_.copyings() != ledger.copyings &&
+         ledger.opening != self_.promised.first;
 }
 
 void Opener::promise(const Proposal& proposal) {
   if (self_.offer_id == 0 || proposal.number <= record_.number) return;
   HostRecord promising = record_;
   promising.number = proposal.number;
+  promising.once_listed.insert(listed_.begin(), listed_.end());
   if (proposal.witnesses.contains(self_.host)) {
     // A later promise to the same witnesses raises every doubt that an earlier one does.
-    std::erase_if(promising.promises,
-                  [&](const Proposal& each) { return each.witnesses == proposal.witnesses; });
+    std::erase_if(promising.promises, [&](const Proposal& each) {
+      return each.witnesses == proposal.witnesses && each.folder_ids == proposal.folder_ids;
+    });
     promising.promises.push_back(proposal);
   }
   env_.save(promising);
@@ -152,19 +163,25 @@ Task<std::optional<OpeningPlan>> Opener::plan(std::vector<LauncherStatus> offeri
 Task<std::optional<Proposal>> Opener::propose(wire::LedgerRecord record) {
   EA_CHECK(self_.state == LauncherState::proposing);
   Proposal proposal{.id = loop_.random() | 1, .number = record.incarnation().number()};
-  for (const wire::Machine& each : record.commit_machines())
+  for (const wire::Machine& each : record.commit_machines()) {
     proposal.witnesses[each.name()] = each.rack();
-  promise(proposal);
+    proposal.folder_ids[each.name()] = offers_.at(each.name()).offer.folder_id();
+  }
+  const uint64_t own_offer = offers_.at(self_.host).offer_id;
   self_.proposal = proposal;
   const Finally end([this] { self_.proposal = {}; });
   const bool have_all_promised = co_await gather_promises();
-  if (!have_all_promised) co_return std::nullopt;
+  if (!have_all_promised || self_.offer_id != own_offer) co_return std::nullopt;
+  // Its own promise comes last. One for an opening that fails would keep this host out of another
+  // that takes effect meanwhile, with a lower number.
+  promise(proposal);
   co_return proposal;
 }
 
 Task<bool> Opener::gather_promises() {
   std::map<std::string, uint64_t> awaited;
   for (const auto& [host, each] : offers_) awaited[host] = each.offer_id;
+  awaited.erase(self_.host);
   const LedgerEnv::PollOptions options{.proposer = self_.host};
   for (const Time limit = loop_.now() + kTimeToPromise; loop_.now() < limit;) {
     std::vector<std::string> hosts;

@@ -15,8 +15,9 @@ namespace epocharray {
 class Opener {
  public:
   /// It keeps the fields of `self` that tell of offers and openings. All arguments must outlive it.
-  Opener(Loop& loop, LedgerEnv& env, LauncherStatus& self, HostRecord& record)
-      : loop_(loop), env_(env), self_(self), record_(record) {}
+  Opener(Loop& loop, LedgerEnv& env, LauncherStatus& self, HostRecord& record,
+         const std::vector<std::string>& listed)
+      : loop_(loop), env_(env), self_(self), record_(record), listed_(listed) {}
 
   /// No worker may run on this host until the offer is withdrawn.
   void make_offer();
@@ -24,6 +25,8 @@ class Opener {
   wire::Offer offer(std::optional<size_t> whole_disk) const;
   /// As this host's disks had it at the last offer.
   bool is_drained(const std::string& host) const { return drained_.contains(host); }
+  /// Whether, by the offer that stands, only one of this host and that ledger has a copy's folders.
+  bool is_of_another_copy(const LedgerBinding& ledger) const;
   /// Does nothing unless an offer stands, and this host has promised no such number before.
   void promise(const Proposal& proposal);
 
@@ -42,6 +45,7 @@ class Opener {
   LedgerEnv& env_;
   LauncherStatus& self_;
   HostRecord& record_;
+  const std::vector<std::string>& listed_;
   wire::Offer disks_;
   std::set<std::string> drained_;
   /// While it coordinates: the answers that have the offers, by host.

@@ -31,7 +31,10 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
   // and is kept until that host itself says otherwise.
   for (const std::string& host : asked) {
     const auto known = entries_.find(host);
-    if (known != entries_.end() && known->second.is_empty()) entries_.erase(known);
+    if (known == entries_.end()) continue;
+    Entry& entry = known->second;
+    entry.is_silent = true;
+    if (entry.is_empty() && !entry.status.has_failed) entries_.erase(known);
   }
   std::set<uint64_t> ended;
   for (const LauncherStatus& answer : answers) {
@@ -108,6 +111,13 @@ int PeerTable::count_unheard() const {
   return int(std::ranges::count_if(listed_, [this](const std::string& host) {
     return !entries_.contains(host) || !entries_.at(host).is_believed();
   }));
+}
+
+bool PeerTable::has_last_words() const {
+  return count_unheard() == 0 && std::ranges::all_of(listed_, [this](const std::string& host) {
+           const Entry& entry = entries_.at(host);
+           return !entry.is_silent || entry.status.has_failed;
+         });
 }
 
 std::string PeerTable::describe_stores() const {

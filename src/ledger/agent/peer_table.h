@@ -38,8 +38,9 @@ class PeerTable {
   std::string describe_stores() const;
   /// The --dir of each host that can be believed.
   std::set<std::string> folders() const;
-  /// How many listed hosts have not said which store they belong to, if any.
-  int count_unheard() const;
+  /// Whether every listed host still answers, or has said that it gives up. One that has fallen
+  /// silent may be about to come back with another folder.
+  bool has_last_words() const;
   /// In words for the operator, why one of these hosts may have a store. Empty if they are only
   /// silent.
   std::string sign_of_a_store(const std::set<std::string>& hosts) const;
@@ -48,12 +49,15 @@ class PeerTable {
   struct Entry {
     LauncherStatus status;
     enum class Job { this_one, previous, another } job = Job::this_one;
+    bool is_silent = false;
     bool is_believed() const { return job == Job::this_one; }
     bool is_empty() const;
     /// 0 unless this host can be believed to belong to a store.
     uint64_t store() const { return is_believed() ? status.store : 0; }
   };
   size_t count_believed() const;
+  /// How many listed hosts have not said which store they belong to, if any.
+  int count_unheard() const;
   size_t sample_size() const;
 
   const std::vector<std::string>& listed_;

@@ -104,11 +104,7 @@ std::error_code DataFolder::open(const std::vector<std::string>& names, bool try
     if (const std::error_code error = open_file(name, try_direct)) return error;
   }
   watch_for_other_writers();
-  // No file is written until its name has been synced here. So only an empty file may still lack a
-  // durable name.
-  const bool may_be_new =
-      std::ranges::any_of(files_, [](const File& file) { return file.bytes == 0; });
-  return may_be_new ? sync_names() : std::error_code();
+  return sync_names();
 }
 
 std::error_code DataFolder::open_file(const std::string& name, bool try_direct) {
@@ -120,6 +116,8 @@ std::error_code DataFolder::open_file(const std::string& name, bool try_direct) 
   // Those writes keep their file open, and so keep the lock on the file. Waiting for that lock
   // ensures that they have ended before ours begin.
   lock(descriptor, LOCK_EX);
+  // The folder may just have been copied, and commits will count on bytes that they don't rewrite.
+  if (lseek(descriptor, 0, SEEK_END) > 0 && fdatasync(descriptor) != 0) return last_error();
   forget_cached_pages(descriptor);
   file.is_direct = try_direct && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
   if (!file.is_direct) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);

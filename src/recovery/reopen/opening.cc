@@ -63,6 +63,24 @@ OpeningPlan plan_new_store(const Offers& offers, const OpeningTerms& terms,
   return plan;
 }
 
+/// The witnesses' count of copyings. A job on folders of both a store and its copy would leave
+/// neither as it was.
+uint32_t agree_on_copyings(const Offers& offers, const OpeningTerms& terms) {
+  std::map<uint32_t, std::string> sure;
+  uint32_t most = 0;
+  for (const wire::Offer* offer : offers) {
+    if (!is_witness(*offer)) continue;
+    most = std::max(most, offer->copyings());
+    if (offer->is_sure_of_copyings()) sure.try_emplace(offer->copyings(), offer->disks(0).name());
+  }
+  if (sure.empty()) return most;
+  if (sure.size() == 1 || terms.unlisted_are_gone) return sure.rbegin()->first;
+  throw DataUnavailable(fmt::format(
+      "{} is of a copy of the store, and {} of its original. Give every host the original, or "
+      "every host the copy. If a folder was only moved, remove the old one",
+      sure.rbegin()->second, sure.begin()->second));
+}
+
 /// One try at opening a store that some of the offers hold.
 class Opening {
  public:
@@ -71,6 +89,7 @@ class Opening {
     for (const wire::Offer* offer : offers_) {
       (is_witness(*offer) ? answers_.witnesses : answers_.empty).insert(offer->host());
       if (is_witness(*offer) && offer->is_marked()) answers_.marked.insert(offer->host());
+      if (offer->folder_id() != 0) hosts_by_folder_.emplace(offer->folder_id(), offer->host());
       for (int index = 0; index < offer->disks_size(); ++index) {
         const DiskSummary& disk = disks_.emplace_back(offer->disks(index));
         places_.push_back({offer->host(), size_t(index)});
@@ -89,7 +108,8 @@ class Opening {
     for (const wire::Offer* offer : offers_) {
       if (is_renamed(*offer)) end_drain(base.record, offer->host());
     }
-    OpeningPlan plan{.silent = silent_hosts(offers_, terms_)};
+    OpeningPlan plan{.silent = silent_hosts(offers_, terms_),
+                     .copyings = agree_on_copyings(offers_, terms_)};
     // A drained host counts for nothing, whether it is silent, wiped or still has its folder.
     const bool must_answer = may_have_rejoined(disks_[base.latest_ledger]);
     for (const std::string& host : drained_for_good(base.record)) {
@@ -98,6 +118,8 @@ class Opening {
       if (!must_answer) plan.silent.erase(host);
     }
     if (terms_.unlisted_are_gone ? !plan.silent.empty() : !follows_rules(base, plan)) return plan;
+    if (MachineNames rivals = possible_rivals(base, plan); !rivals.empty())
+      return {.silent = std::move(rivals), .may_have_rival = true};
     wire::LedgerRecord& record = plan.record.emplace(base.record);
     *record.mutable_commit_machines() = with_racks(answers_.witnesses, offers_);
     if (have_all_workers_ended(record, plan)) record.clear_old_lease_ms();
@@ -119,6 +141,47 @@ class Opening {
   Quorums quorums_of(MachineList machines) const {
     for (wire::Machine& machine : machines) machine.set_name(present_name(machine.name()));
     return Quorums(machines);
+  }
+
+  /// No disk need have recorded the names that the hosts had in that opening.
+  Quorums quorums_of(const wire::Promise& promise) const {
+    MachineList machines = promise.witnesses();
+    for (int index = 0; index < machines.size(); ++index) {
+      const uint64_t id = index < promise.folder_ids_size() ? promise.folder_ids(index) : 0;
+      machines[index].set_name(hosts_by_folder_.count(id) == 1
+                                   ? hosts_by_folder_.find(id)->second
+                                   : present_name(machines[index].name()));
+    }
+    return Quorums(machines);
+  }
+
+  /// Silent hosts that are new to the store may have another, and run this very job on it. Of
+  /// two such groups only the larger goes on. Returns those hosts, unless they are the fewer.
+  MachineNames possible_rivals(const ReopenPlan& base, const OpeningPlan& plan) const {
+    const auto has_run_on_it = [&](const wire::Offer* offer) {
+      return std::ranges::count(disks_[base.latest_ledger].ledger().launches(), offer->launch()) !=
+             0;
+    };
+    if (terms_.silent_are_empty || std::ranges::any_of(offers_, has_run_on_it)) return {};
+    MachineNames strangers = plan.silent;
+    for (const wire::Identity& known : base.record.identities()) strangers.erase(known.machine());
+    for (const wire::Offer* offer : offers_) {
+      for (const std::string& host : offer->once_listed()) strangers.erase(host);
+    }
+    return strangers.size() < answers_.witnesses.size() ? MachineNames() : strangers;
+  }
+
+  /// A machine whose disk is lost may have gone on with any host that was listed then, and a lone
+  /// witness would not know of that.
+  MachineNames struck_off_hosts(const wire::LedgerRecord& record) const {
+    MachineNames hosts;
+    for (const wire::Offer* offer : offers_) {
+      for (const std::string& host : offer->once_listed()) {
+        if (!is_drained(record, host)) hosts.insert(present_name(host));
+      }
+    }
+    for (const wire::Offer* offer : offers_) hosts.erase(offer->host());
+    return hosts;
   }
 
   /// Whether a later opening may have listed a host that `latest` has as drained, so that the job
@@ -152,7 +215,7 @@ class Opening {
       for (const wire::Promise& promise : offer->promises()) {
         if (promise.number() > base.first && !promise.witnesses().empty() &&
             seen.insert(promise.SerializeAsString()).second)
-          doubts.push_back(quorums_of(promise.witnesses()));
+          doubts.push_back(quorums_of(promise));
       }
     }
     return doubts;
@@ -217,7 +280,13 @@ class Opening {
     if (plan.is_new && terms_.silent_are_empty && may_be_all_there_is(offers_, terms_)) return true;
     // Before its first commit, and in version 0.1, a job needs no quorum to go on.
     if (!has_list && !answers_.are_complete) return false;
-    return std::ranges::all_of(commits, [&](const Quorums& of) { return of.may_open(answers_); });
+    const auto allows_it = [this](const Quorums& of) { return of.may_open(answers_); };
+    if (!std::ranges::all_of(commits, allows_it)) return false;
+    MachineNames struck_off = struck_off_hosts(base.record);
+    answers_.are_complete &= plan.empty.empty() || struck_off.empty();
+    if (std::ranges::all_of(commits, allows_it)) return true;
+    plan.silent.merge(struck_off);
+    return false;
   }
 
   /// A witness has locked its workers' folders, so no process there can have a lease.
@@ -292,6 +361,7 @@ class Opening {
   std::vector<DiskSummary> disks_;
   std::vector<DiskPlace> places_;  ///< Of each of `disks_`.
   std::map<std::string, std::string> present_names_;
+  std::multimap<uint64_t, std::string> hosts_by_folder_;
 };
 
 /// One host may have the folder of a copy of the store that has gone its own way. The others then

@@ -822,6 +822,15 @@ class Faults {
     if (has_added_host && store().machines == 2) return launch_to_rebuild();
     options_.listed = machines_;
     launch(machines_, 1s);
+    // Beside a lost disk, the launchers ask for the operator's word that those hosts are gone.
+    const auto is_empty = [this](const std::string& host) {
+      return folder(host).disk.store() == 0;
+    };
+    if (std::ranges::none_of(machines_, is_empty) ||
+        world_.run_until([&] { return store().commit_began > since; }, kTimeout / 2))
+      return;
+    crash(machines_);
+    launch_to_rebuild();
   }
 
   /// Until every machine works, and the ledger has all its voters.

@@ -17,7 +17,8 @@ class FewHostsLeft {
     for (const std::string& host : left) hosts_.launch(host, {.listed = left});
     world_.run_for(10s);
     for (const std::string& host : left) hosts_.stop_launcher(host);
-    for (const std::string& host : left) hosts_.launch(host, {.listed = listed_});
+    for (const std::string& host : left)
+      hosts_.launch(host, {.listed = listed_, .may_be_new = true});
     world_.run_for(60s);
     for (const std::string& host : left) EXPECT_TRUE(hosts_.is_working(host));
   }
@@ -48,6 +49,19 @@ TEST(Search, AWipedHostFindsTheLastThreeOfTwentySixEveryTime) {
 TEST(Search, AWipedHostFindsTheLastThreeOfFourHundred) {
   for (const int first_left : {20, 120, 220, 320})
     FewHostsLeft(400, first_left).expect_last_host_to_join();
+}
+
+// A promise for an opening that then fails would keep it out of a ledger with a lower number.
+TEST(Search, ACoordinatorPromisesLast) {
+  World world(1);
+  Hosts hosts(world, 4, /*verbose=*/false);
+  const std::vector<std::string> all = hosts.names();
+  const auto number_on = [&](const std::string& host) {
+    return hosts.at(host).folders[0].record.number;
+  };
+  for (const std::string& host : all) hosts.launch(host, {.listed = all});
+  ASSERT_TRUE(world.run_until([&] { return number_on("a") != 0; }, 10s));
+  for (const std::string& host : all) EXPECT_EQ(number_on(host), 1) << host;
 }
 
 }  // namespace

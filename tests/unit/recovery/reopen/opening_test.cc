@@ -163,6 +163,51 @@ TEST_F(Opening, AHostThatHasCalledCountsAsListed) {
   EXPECT_TRUE(plan("ab", "ab").record);
 }
 
+TEST_F(Opening, APromiseNamesItsWitnessesByTheirFolders) {
+  record("abcd", 5, "abcd");
+  wire::Promise& promise = *offers_['a'].add_promises();
+  promise.set_number(2);
+  for (const char host : std::string("abcd")) {
+    promise.add_witnesses()->set_name(host + std::string(".cluster"));
+    promise.add_folder_ids(host);
+    offers_[host].set_folder_id(host);
+  }
+  EXPECT_TRUE(plan("abcd", "abcd").record);
+  EXPECT_TRUE(plan("abc", "abcd").record);
+  offers_['c'].set_folder_id(1);
+  EXPECT_FALSE(plan("abc", "abcd").record);
+}
+
+TEST_F(Opening, AStoreMustOutnumberTheSilentHostsThatNeverHadIt) {
+  record("abc", 5, "abc");
+  EXPECT_TRUE(plan("abc", "abcxy").record);
+  EXPECT_FALSE(plan("abc", "abcxyz").record);
+  EXPECT_FALSE(plan("abce", "abcexyz").record) << "an empty host may answer both halves";
+  terms_.silent_are_empty = true;
+  EXPECT_TRUE(plan("abc", "abcxyz").record);
+
+  terms_.silent_are_empty = false;
+  offers_['b'].add_once_listed("x");
+  EXPECT_TRUE(plan("abc", "abcxyz").record);
+  offers_['b'].clear_once_listed();
+  offers_['a'].set_launch(9);
+  offers_['a'].mutable_disks(0)->mutable_ledger()->add_launches(9);
+  EXPECT_TRUE(plan("abc", "abcxyz").record) << "a running job has only lost its ledger";
+}
+
+TEST_F(Opening, ALoneWitnessWaitsForAHostThatWasStruckOffWithoutADrain) {
+  record("a", 5, "ab");
+  offers_['a'].add_once_listed("c");
+  EXPECT_FALSE(plan("ab", "ab").record);
+  EXPECT_THAT(plan("ab", "ab").silent, ElementsAre("c"));
+  offers_['a'].mutable_disks(0)->mutable_ledger()->add_drained("c");
+  EXPECT_TRUE(plan("ab", "ab").record);
+  record("ab", 5, "ab");
+  EXPECT_TRUE(plan("ab", "ab").record);
+  record("ab", 5, "abd");
+  EXPECT_TRUE(plan("abd", "abd").record);
+}
+
 TEST_F(Opening, OneDiskMayBeOldButNotTwo) {
   record("abcd", 5, "abcd");
   record("a", 2, "abcd");

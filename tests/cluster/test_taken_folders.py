@@ -1,0 +1,106 @@
+"""Which workers' and hosts' folders a start takes up, and in what state."""
+import itertools
+import json
+
+import pytest
+from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
+from probed import Committing
+
+SMALL = "--cache", "32MiB", "--dir", "store"
+preloads = pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library loaded")
+
+
+@pytest.mark.parametrize("slip", [("points", "--workers", 4000), ("pionts", "--workers", 6),
+                                  ("points", "--workers", 6, "--machines", 6, "--port", 65534)])
+def test_a_failed_start_with_more_workers_leaves_the_store_as_it_was(start, folder, slip):
+    def workers():
+        return len(json.loads((folder / "store/shape.json").read_text())["machine_of_worker"])
+
+    start("generate", "uniform", "-n", 1000, "--array", "points", "--workers", 2, *SMALL).succeeds()
+    for asked in (), ("--workers", 2):
+        assert start("knn", *slip, "-o", "near.h5", *SMALL,
+                     wrapper=["prlimit", "--nofile=1024"]).wait() != 0
+        start("verify", "--repair", *asked, *SMALL).succeeds()
+        assert workers() == 2
+    assert start("verify", "--repair", "--workers", 1, *SMALL).wait() == 2
+    start("knn", "points", "-o", "near.h5", "--workers", 6, *SMALL).succeeds()
+    assert start("verify", "--repair", "--workers", 2, *SMALL).wait() == 2
+
+
+def test_further_workers_that_have_blocks_stay_although_their_job_has_failed(start):
+    start("generate", "uniform", "-n", 1000, "--array", "few", "--workers", 2, *SMALL).succeeds()
+    assert start("run", "--workers", 4, *SMALL, "--", "sh", "-c",
+                 f"{EPOCHARRAY} generate uniform -n 3000000 --array many; exit 3").wait() != 0
+    fewer = start("verify", "--repair", "--workers", 2, *SMALL)
+    assert fewer.wait() == 2 and "would miss some of its data" in fewer.cause
+
+
+def test_new_hosts_on_a_shared_disk_leave_the_folders_of_lost_ones(make_hosts, folder):
+    job, shared = Committing(make_hosts(8), folder), ("--shared-disk",)
+    job.hosts.folder = lambda host: folder / "store"
+    job.launch(*range(5), among=range(5), options=shared)
+    job.goes_on()
+    for lost in 0, 1:
+        job.hosts.crash(lost)
+        del job.launchers[lost]
+        for _ in range(3):
+            job.goes_on()
+    job.hosts.crash(2, 3, 4)
+    job.launchers.clear()
+
+    job.launch(5, 6, 7, among=[5, 6, 7], options=shared)
+    wait_until(lambda: all(job.hosts.launcher_folder(host).exists() for host in (5, 6, 7)), "names")
+    assert [host for host in range(5) if job.hosts.launcher_folder(host).exists()] == [0, 1]
+    job.goes_on()
+    job.stop()
+
+
+@preloads
+def test_a_new_host_keeps_its_turn_if_another_takes_a_folder_while_it_looks(make_hosts, folder):
+    hosts, store = make_hosts(4), folder / "store"
+    hosts.folder = lambda host: store
+    program = "--shared-disk", "--", EPOCHARRAY, "generate", "uniform", "-n", 100, "--array", "p"
+    for launcher in hosts.launch_all(*program, among=[0, 1]).values():
+        launcher.succeeds()
+    kept = hosts.launcher_folder(1).stat().st_ino
+    (folder / "hold.look").touch()
+    slow = hosts.launch(3, "--shared-disk", "--", EPOCHARRAY, "ls", among=[2, 3],
+                        env={"LD_PRELOAD": str(TEST_PROGRAMS / "libhold_calls.so")})
+    wait_until((folder / "held.look").exists, "its look at the folders")
+    hosts.launch(2, "--shared-disk", "--", EPOCHARRAY, "ls", among=[2, 3])
+    wait_until(hosts.launcher_folder(2).exists, "the other host's choice")
+    (folder / "held.look").unlink()
+    slow.succeeds()
+    assert hosts.launcher_folder(3).stat().st_ino == kept
+
+
+@preloads
+def test_a_job_makes_a_fresh_copy_durable_although_it_writes_no_block(start, folder):
+    start("generate", "uniform", "-n", 1000, "--array", "p", "--workers", 2, *SMALL).succeeds()
+    copy_folder(folder / "store", folder / "copy")
+    logged = {"LD_PRELOAD": str(TEST_PROGRAMS / "libdie_at_fsync.so"), "LOG_FSYNC": "1",
+              "EPOCHARRAY_NO_IO_URING": "1"}
+    log = start("verify", "--repair", "--dir", "copy", env=logged).succeeds().stderr
+    for worker in 0, 1:
+        blocks = (folder / f"copy/machine-{worker}/worker-{worker}/blocks").resolve()
+        assert all(f"synced {path}\n" in log for path in (blocks, *blocks.parents[:4]))
+
+
+@preloads
+def test_a_reader_sees_the_commit_that_a_job_would_after_a_crash_at_any_sync(start, folder):
+    start("generate", "uniform", "-n", 100, "--array", "p", "--workers", 1, *SMALL).succeeds()
+
+    def arrays_in(*words):
+        return start(*words).succeeds().result()["arrays"]
+
+    for step in itertools.count(1):
+        store = folder / f"store-{step}"
+        copy_folder(folder / "store", store)
+        dying = f"LD_PRELOAD={TEST_PROGRAMS / 'libdie_at_fsync.so'}", f"DIE_AT_FSYNC={step}"
+        start("run", "--dir", store, "--max-restarts", 0, "--", "env", *dying,
+              EPOCHARRAY, "drop", "p").wait()
+        start("checkpoint", f"saved-{step}", "--dir", store).succeeds()
+        of_a_job = arrays_in("run", "--dir", store, "--", EPOCHARRAY, "ls", "--json")
+        assert len(arrays_in("ls", "--json", "--dir", f"saved-{step}")) == len(of_a_job)
+        if not of_a_job:
+            break

@@ -34,21 +34,60 @@ std::set<fs::path> worker_folders_in(const fs::path& folder, int depth = 2) {
   return found;
 }
 
+std::optional<wire::LedgerRecord> read_ledger(const fs::path& store_folder) try {
+  if (has_only_disks(store_folder)) return std::nullopt;
+  const Ledger::Reading reading = LedgerFolder(ledger_folder_of(store_folder)).read(0);
+  if (reading.version == 0) return std::nullopt;
+  return parse_ledger_record(reading.record);
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // A damaged ledger says no more than a lost one.
+}
+
+/// Leaves out the machines' folders that were moved away under another name, as a job does.
+std::vector<DiskSummary> summarize_own_disks(const fs::path& store_folder,
+                                             const std::set<fs::path>& folders,
+                                             const std::optional<wire::LedgerRecord>& ledger) {
+  std::vector<DiskSummary> disks;
+  for (const fs::path& folder : folders) {
+    const auto is_its_worker = [&](const wire::Identity& worker) {
+      return data_folder_of(store_folder, worker.name()) == folder;
+    };
+    if (!ledger || std::ranges::any_of(ledger->identities(), is_its_worker))
+      disks.push_back(summarize_folder(folder, folder));
+  }
+  const auto has_its_name = [](const DiskSummary& disk) {
+    return fs::path(disk.name()).parent_path().filename() == disk.ledger().own_machine();
+  };
+  std::set<std::string> in_place;
+  for (const DiskSummary& disk : disks) {
+    if (has_its_name(disk)) in_place.insert(disk.ledger().own_machine());
+  }
+  std::erase_if(disks, [&](const DiskSummary& disk) {
+    return !has_its_name(disk) && in_place.contains(disk.ledger().own_machine());
+  });
+  return disks;
+}
+
 /// The power may have failed between a commit in the ledger and its records on the disks. The next
 /// job would go by the ledger.
-void follow_ledger(const fs::path& store_folder, std::vector<DiskSummary>& disks) try {
-  if (has_only_disks(store_folder)) return;
-  const Ledger::Reading reading = LedgerFolder(ledger_folder_of(store_folder)).read(0);
-  if (reading.version == 0) return;
-  const CommitId last = last_commit_id(parse_ledger_record(reading.record));
+void follow_ledger(const wire::LedgerRecord& ledger, std::vector<DiskSummary>& disks) {
+  const CommitId last = last_commit_id(ledger);
+  const DiskSummary *agreeing = nullptr, *ahead = nullptr;
   for (DiskSummary& disk : disks) {
-    if (!disk.has_prepared() || decode(disk.prepared().commit()) != last) continue;
-    *disk.mutable_committed() = disk.prepared();
-    disk.clear_prepared();
-    disk.clear_under_way();
+    if (disk.has_prepared() && decode(disk.prepared().commit()) == last) {
+      *disk.mutable_committed() = disk.prepared();
+      disk.clear_prepared();
+      disk.clear_under_way();
+    }
+    const CommitId own = decode(disk.committed().commit());
+    if (disk.store() != 0 && own == last && !disk.has_under_way()) agreeing = &disk;
+    if (own.stamp.epoch > last.stamp.epoch && !is_undone(ledger.incarnation(), own)) ahead = &disk;
   }
-} catch (const std::runtime_error&) {
-  // A damaged ledger says no more than a lost one.
+  if (agreeing == nullptr || ahead == nullptr) return;
+  throw UsageError(
+      fmt::format("{} is ahead of the ledger and of {}, and may be from a copy of the store. Put "
+                  "the right folder there, or move this one out of --dir",
+                  ahead->name(), agreeing->name()));
 }
 
 }  // namespace
@@ -66,11 +105,11 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
   for (const fs::path& folder : folders) launcher_folders.insert(folder.parent_path());
   for (const fs::path& folder : launcher_folders) locks_.push_back(keep_jobs_out_of(folder));
 
-  std::vector<DiskSummary> summaries;
-  for (const fs::path& folder : folders) summaries.push_back(summarize_folder(folder, folder));
+  const std::optional<wire::LedgerRecord> ledger = read_ledger(store_folder);
+  std::vector<DiskSummary> summaries = summarize_own_disks(store_folder, folders, ledger);
   // If this host's disks are empty, the data may be on the store's other hosts.
   if (std::ranges::none_of(folders, has_written_files)) check_is_for_one_host(store_folder);
-  follow_ledger(store_folder, summaries);
+  if (ledger) follow_ledger(*ledger, summaries);
   // The record goes into no ledger, so it needs no new incarnation and no lease.
   const ReopenPlan plan = plan_reopening(summaries, /*random=*/1, Duration{}, back_to_epoch);
   for (const auto& [folder, commit] : plan.usable_disks) {

@@ -156,14 +156,7 @@ std::string find_obstacle(const Layout& layout, const Metadata& metadata,
 }
 
 std::string why_too_few(const wire::LedgerRecord& record, const Settings& settings) {
-  const bool is_at_site = !settings.etcd_endpoints.empty() && settings.launcher_url.empty();
-  if (std::string why = why_no_quorum(record); !why.empty() || !is_at_site) return why;
-  MachineNames members;
-  for (const wire::Member& member : record.members())
-    members.insert(member_identity(record, member).machine());
-  const Quorums quorums(record.commit_machines());
-  if (quorums.is_only_quorum(members)) return "";
-  return fmt::format("{} without {}", kTooFewMachines, fmt::join(quorums.without(members), ", "));
+  return is_at_site(settings) ? why_no_sole_quorum(record) : why_no_quorum(record);
 }
 
 Duties::Duties(const Layout& layout, DurableState& durable_state, WorkerId self) {

@@ -53,6 +53,15 @@ def test_such_a_copy_is_refused_even_if_its_original_is_not_found(start, folder,
     generate(start, "later", original).succeeds()
 
 
+@pytest.mark.parametrize("notes", [":", "rm store/*/*/owner"], ids=["as it ended", "as if killed"])
+def test_so_is_a_copy_by_hard_links(start, folder, notes):
+    generate(start, "kept", "store").succeeds()
+    subprocess.run(f"{notes}; cp -al store copy", shell=True, check=True, cwd=folder)
+    for _ in range(2):
+        assert is_refused(generate(start, "trial", "copy"))
+    generate(start, "later", "store").succeeds()
+
+
 def test_a_store_with_links_may_be_moved_by_a_copy_and_a_removal(start, folder):
     generate(start, "kept", "store").succeeds()
     link_elsewhere(folder, "store/machine-*/worker-*")

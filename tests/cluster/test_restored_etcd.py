@@ -1,8 +1,10 @@
 """A site's etcd that is put back to a backup under a job."""
 import shutil
 import signal
+import sys
+import time
 
-from harness import wait_until
+from harness import BUILD, wait_until
 from probed import Committing
 from test_rebuild_ledger import empty_etcd
 
@@ -37,3 +39,49 @@ def test_hosts_that_were_away_do_not_go_on_from_the_backup(make_hosts, folder):
         send(stayed, signal.SIGCONT)
         job.goes_on()
         job.stop()
+
+
+READER = """
+import time, epocharray as ea
+job = ea.join()
+x = job.array("x", 1000, "i8")
+def fill(phase):
+    for _ in phase.share(1):
+        x[:] = job.size
+def read(phase):
+    while job.size == 7:
+        print("began at", time.monotonic(), "and read", x[0], flush=True)
+        time.sleep(0.05)
+    fill(phase)
+job.phase("fill", fill)
+job.phase("read", read)
+print("rewritten", flush=True)
+time.sleep(600)
+"""
+
+
+def test_a_backup_renews_no_lease_of_hosts_that_were_left_out(make_hosts, folder):
+    hosts, away, stayed = make_hosts(8), range(3), range(3, 7)
+    with empty_etcd(hosts, folder / "site") as site:
+        job = hosts.launch_all(*site, "--cache", "8MiB", "--failure-timeout", 5, "--",
+                               sys.executable, "-c", READER, among=range(7),
+                               env={"PYTHONPATH": str(BUILD / "python"),
+                                    "OPENBLAS_NUM_THREADS": "1"})
+        for launcher in job.values():
+            launcher.wait_for_output("and read 7", timeout_s=120)
+        hosts.signal(7, signal.SIGSTOP)
+        shutil.copytree(folder / "site", folder / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+        for host in away:
+            hosts.signal(host, signal.SIGSTOP)
+        hosts.signal(7, signal.SIGCONT)
+        job[3].wait_for_output("rewritten", timeout_s=120)
+        hosts.cut(stayed, away)
+
+    with empty_etcd(hosts, folder / "backup"):
+        woken = time.monotonic()
+        for host in away:
+            hosts.signal(host, signal.SIGCONT)
+        time.sleep(3)
+        hosts.crash(*away)
+    lines = [line.split() for host in away for line in job[host].stdout.splitlines()]
+    assert max(float(words[2]) for words in lines if "read" in words) < woken

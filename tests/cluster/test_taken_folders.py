@@ -104,3 +104,20 @@ def test_a_reader_sees_the_commit_that_a_job_would_after_a_crash_at_any_sync(sta
         assert len(arrays_in("ls", "--json", "--dir", f"saved-{step}")) == len(of_a_job)
         if not of_a_job:
             break
+
+
+@pytest.mark.parametrize("ledger", ["kept", "lost"])
+def test_a_reader_ignores_a_folder_that_was_moved_away_within_the_store(start, folder, ledger):
+    start("generate", "uniform", "-n", 100, "--array", "p", "--workers", 2, *SMALL).succeeds()
+    copy_folder(folder / "store", folder / "copy")
+    start("generate", "uniform", "-n", 100, "--array", "trial", "--dir", "copy").succeeds()
+    stray = (folder / "copy/machine-1").rename(folder / "store/machine-1.wrong")
+    if ledger == "lost":
+        (folder / "store/ledger").rename(folder / "ledger")
+    start("checkpoint", "saved", "--dir", "store").succeeds()
+    assert "trial" not in start("ls", "--dir", "saved").succeeds().stdout
+    if ledger == "kept":
+        (folder / "store/machine-1").rename(folder / "away")
+        stray.rename(folder / "store/machine-1")
+        mixed = start("checkpoint", "other", "--dir", "store")
+        assert mixed.wait() == 2 and "may be from a copy" in mixed.cause

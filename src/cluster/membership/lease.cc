@@ -52,8 +52,12 @@ void Lease::choose_other_machines() {
 
 /// Workers that answer have been running since they caught up, so their machines count as marked.
 bool Lease::is_quorum(const MachineNames& machines) const {
+  // A site's etcd may show this generation from a backup, while other machines have gone on.
+  const bool must_be_only = is_at_site(context_.settings);
+  if (must_be_only && 2 * std::ssize(machines) < peers_.roster().machines()) return false;
   const auto holds_in = [&](const std::optional<Quorums>& quorums) {
-    return !quorums || quorums->is_quorum(machines, machines);
+    return !quorums || (quorums->is_quorum(machines, machines) &&
+                        (!must_be_only || quorums->is_only_quorum(machines)));
   };
   return machines.size() > 1 && holds_in(own_quorums_) &&
          (peers_.stamp().epoch > first_epoch_ || holds_in(first_quorums_));

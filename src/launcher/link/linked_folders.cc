@@ -9,6 +9,7 @@
 #include "base/files.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
+#include "storage/store/files.h"
 
 namespace epocharray {
 namespace {
@@ -34,11 +35,14 @@ std::optional<Owner> read_owner(const fs::path& folder) try {
   return std::nullopt;
 }
 
+fs::path blocks_in(const fs::path& folder) { return folder / store::name_of(store::kBlocksFile); }
+
 /// Where the owner is now, if it still leads to `folder`: in its old place, or renamed beside it.
 std::optional<fs::path> find(const Owner& owner, const fs::path& folder) {
   std::error_code not_there;
   const auto leads_there = [&](const fs::path& dir) {
-    return fs::equivalent(dir / owner.worker, folder, not_there);
+    return fs::equivalent(dir / owner.worker, folder, not_there) ||
+           fs::equivalent(blocks_in(dir / owner.worker), blocks_in(folder), not_there);
   };
   for (const fs::path& dir : fs::directory_iterator(owner.dir.parent_path(), not_there)) {
     if (leads_there(dir) && identity_of(dir) == owner.identity) return dir;
@@ -50,7 +54,11 @@ std::optional<fs::path> find(const Owner& owner, const fs::path& folder) {
 
 bool is_linked(const fs::path& dir, const fs::path& worker) {
   std::error_code unreadable;
-  return fs::canonical(dir / worker, unreadable) != dir / worker;
+  if (fs::canonical(dir / worker, unreadable) != dir / worker) return true;
+  // As after `cp -as` or `cp -al`.
+  const fs::path blocks = blocks_in(dir / worker);
+  return fs::is_symlink(blocks, unreadable) ||
+         (fs::hard_link_count(blocks, unreadable) > 1 && !unreadable);
 }
 
 void check_belongs_to(const fs::path& dir, const fs::path& worker, bool ran_elsewhere) {

@@ -39,6 +39,29 @@ std::string why_too_few_are_listed(const wire::LedgerRecord& record) {
                      fmt::join(absent, ", "), advice_to_list(machines));
 }
 
+struct Attendance {
+  MachineNames members, holders, marked;
+};
+
+Attendance attendance_of(const wire::LedgerRecord& record) {
+  // An opening counts as a commit of its witnesses, whatever their disks had.
+  const bool follows_opening = record.commit_epoch() == record.incarnation().base().epoch();
+  MachineNames members, holders, marked;
+  for (const wire::Member& member : record.members()) {
+    const std::string& machine = member_identity(record, member).machine();
+    members.insert(machine);
+    if (follows_opening ? member.has_opening() : member.has_commit()) holders.insert(machine);
+    if (member.is_marked()) marked.insert(machine);
+  }
+  return {members, holders, marked};
+}
+
+bool is_majority(const MachineNames& some, const MachineNames& all) {
+  const size_t twice = 2 * in_both(some, all).size();
+  return twice > all.size() ||
+         (twice == all.size() && (all.empty() || some.contains(*all.begin())));
+}
+
 }  // namespace
 
 Quorums::Quorums(const MachineList& machines) {
@@ -97,9 +120,7 @@ bool Quorums::may_go_on(const MachineNames& members, const MachineNames& holders
 }
 
 bool Quorums::is_only_quorum(const MachineNames& members) const {
-  const MachineNames absent = without(members);
-  if (!is_sturdy(absent) || 2 * absent.size() < rack_of_.size()) return true;
-  return 2 * absent.size() == rack_of_.size() && members.contains(rack_of_.begin()->first);
+  return !is_sturdy(without(members)) || is_majority(members, without({}));
 }
 
 bool Quorums::outlast_any_rack(const MachineList& members) const {
@@ -126,15 +147,7 @@ bool Quorums::may_open(const Answers& answers) const {
 
 std::string why_no_quorum(const wire::LedgerRecord& record) {
   if (!needs_quorums(record) || record.commit_machines().empty()) return "";
-  // An opening counts as a commit of its witnesses, whatever their disks had.
-  const bool follows_opening = record.commit_epoch() == record.incarnation().base().epoch();
-  MachineNames members, holders, marked;
-  for (const wire::Member& member : record.members()) {
-    const std::string& machine = member_identity(record, member).machine();
-    members.insert(machine);
-    if (follows_opening ? member.has_opening() : member.has_commit()) holders.insert(machine);
-    if (member.is_marked()) marked.insert(machine);
-  }
+  const auto [members, holders, marked] = attendance_of(record);
   const Quorums quorums(record.commit_machines());
   if (!quorums.may_go_on(members, holders, marked))
     return fmt::format("{} without {}", kTooFewMachines, fmt::join(quorums.without(holders), ", "));
@@ -145,6 +158,27 @@ std::string why_no_quorum(const wire::LedgerRecord& record) {
       "{} without {} (an added host replaces it only in a new start, with --rebuild-ledger and a "
       "new --hosts)",
       kTooFewMachines, fmt::join(absent, ", "));
+}
+
+std::string why_no_sole_quorum(const wire::LedgerRecord& record) {
+  if (std::string why = why_no_quorum(record); !why.empty() || !needs_quorums(record)) return why;
+  const Attendance here = attendance_of(record);
+  const Quorums quorums(record.commit_machines());
+  // One of two machines is a quorum with any other host, and before the first commit any two are.
+  const bool is_small = record.commit_machines_size() < 3;
+  MachineNames all = quorums.without({});
+  if (!all.empty() && quorums.without(here.holders).empty()) return "";
+  if (is_small) all.merge(listed_hosts(record));
+  MachineNames sure = in_both(is_small ? here.members : here.holders, all);
+  MachineNames absent;
+  std::ranges::set_difference(all, sure, std::inserter(absent, absent.end()));
+  if (absent.empty()) return "";
+  // One that is not marked may have forgotten.
+  const auto doubtful = std::ranges::find_if(
+      sure, [&](const std::string& each) { return !here.marked.contains(each); });
+  if (doubtful != sure.end()) sure.erase(doubtful);
+  if (is_small ? is_majority(sure, all) : quorums.is_only_quorum(sure)) return "";
+  return fmt::format("{} without {}", kTooFewMachines, fmt::join(absent, ", "));
 }
 
 }  // namespace epocharray

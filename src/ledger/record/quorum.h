@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 
+#include "base/settings.h"
 #include "rpc/racks.h"
 
 namespace epocharray {
@@ -64,11 +65,18 @@ inline bool needs_quorums(const wire::LedgerRecord& record) {
   return record.incarnation().number() != 0;
 }
 
+inline bool is_at_site(const Settings& settings) {
+  return !settings.etcd_endpoints.empty() && settings.launcher_url.empty();
+}
+
 /// How `why_no_quorum` begins.
 constexpr const char* kTooFewMachines = "too few of the last commit's machines are here to go on";
 constexpr const char* kTooFewListedHosts = "too few of the listed hosts are here to go on";
 
 /// Why the record's members are too few to follow its last commit. Empty if they are enough.
 std::string why_no_quorum(const wire::LedgerRecord& record);
+/// The same for a ledger that may have been restored from a backup. Any two groups that follow one
+/// record must then share a host that remembers the first.
+std::string why_no_sole_quorum(const wire::LedgerRecord& record);
 
 }  // namespace epocharray

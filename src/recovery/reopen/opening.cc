@@ -9,6 +9,7 @@
 #include "ledger/record/incarnation.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
+#include "recovery/reopen/present_names.h"
 
 namespace epocharray {
 namespace {
@@ -89,13 +90,9 @@ class Opening {
     for (const wire::Offer* offer : offers_) {
       (is_witness(*offer) ? answers_.witnesses : answers_.empty).insert(offer->host());
       if (is_witness(*offer) && offer->is_marked()) answers_.marked.insert(offer->host());
-      if (offer->folder_id() != 0) hosts_by_folder_.emplace(offer->folder_id(), offer->host());
       for (int index = 0; index < offer->disks_size(); ++index) {
-        const DiskSummary& disk = disks_.emplace_back(offer->disks(index));
+        disks_.push_back(offer->disks(index));
         places_.push_back({offer->host(), size_t(index)});
-        const std::string& old_name = disk.ledger().own_machine();
-        if (old_name == offer->host() || !present_names_.contains(old_name))
-          present_names_[old_name] = offer->host();
       }
     }
   }
@@ -122,8 +119,8 @@ class Opening {
       return {.silent = std::move(rivals), .may_have_rival = true};
     wire::LedgerRecord& record = plan.record.emplace(base.record);
     *record.mutable_commit_machines() = with_racks(answers_.witnesses, offers_);
-    if (have_all_workers_ended(record, plan)) record.clear_old_lease_ms();
-    carry_job_over(disks_[base.latest_ledger].ledger(), record);
+    if (have_all_workers_ended(base, plan)) record.clear_old_lease_ms();
+    carry_job_over(disks_[base.latest_ledger], record);
     note_outcome(offers_, record);
     plan.description = base.description;
     return plan;
@@ -132,27 +129,19 @@ class Opening {
   }
 
  private:
-  /// A host that has been renamed stands for the machine whose disks it has.
-  const std::string& present_name(const std::string& machine) const {
-    const auto found = present_names_.find(machine);
-    return found == present_names_.end() ? machine : found->second;
-  }
-
-  Quorums quorums_of(MachineList machines) const {
-    for (wire::Machine& machine : machines) machine.set_name(present_name(machine.name()));
+  Quorums quorums_of(const wire::Promise& then) const {
+    const PresentNames present(offers_, then);
+    MachineList machines = then.witnesses();
+    for (wire::Machine& machine : machines) machine.set_name(present.of(machine.name()));
     return Quorums(machines);
   }
 
-  /// No disk need have recorded the names that the hosts had in that opening.
-  Quorums quorums_of(const wire::Promise& promise) const {
-    MachineList machines = promise.witnesses();
-    for (int index = 0; index < machines.size(); ++index) {
-      const uint64_t id = index < promise.folder_ids_size() ? promise.folder_ids(index) : 0;
-      machines[index].set_name(hosts_by_folder_.count(id) == 1
-                                   ? hosts_by_folder_.find(id)->second
-                                   : present_name(machines[index].name()));
-    }
-    return Quorums(machines);
+  /// For machines that are named as on that disk.
+  Quorums quorums_of(const MachineList& machines, const DiskSummary& disk) const {
+    wire::Promise then;
+    then.set_number(number_of(disk));
+    *then.mutable_witnesses() = machines;
+    return quorums_of(then);
   }
 
   /// Silent hosts that are new to the store may have another, and run this very job on it. Of
@@ -173,13 +162,11 @@ class Opening {
 
   /// A machine whose disk is lost may have gone on with any host that was listed then, and a lone
   /// witness would not know of that.
-  MachineNames struck_off_hosts(const wire::LedgerRecord& record) const {
+  MachineNames struck_off_hosts(const ReopenPlan& base) const {
     MachineNames hosts;
-    for (const wire::Offer* offer : offers_) {
-      for (const std::string& host : offer->once_listed()) {
-        if (!is_drained(record, host)) hosts.insert(present_name(host));
-      }
-    }
+    for (const wire::Offer* offer : offers_)
+      hosts.insert(offer->once_listed().begin(), offer->once_listed().end());
+    hosts = absent_among(hosts, base);
     for (const wire::Offer* offer : offers_) hosts.erase(offer->host());
     return hosts;
   }
@@ -209,7 +196,8 @@ class Opening {
         continue;
       if (!seen.insert(disk.under_way().SerializeAsString()).second) continue;
       if (disk.is_brief()) throw NeedsWholeSummary(&disk - disks_.data());
-      if (!disk.ledger().machines().empty()) doubts.push_back(quorums_of(disk.ledger().machines()));
+      if (!disk.ledger().machines().empty())
+        doubts.push_back(quorums_of(disk.ledger().machines(), disk));
     }
     for (const wire::Offer* offer : offers_) {
       for (const wire::Promise& promise : offer->promises()) {
@@ -251,6 +239,19 @@ class Opening {
         leader.name(), base.record.commit_epoch(), fmt::join(lacking, ", ")));
   }
 
+  /// Returns whether the present name of some of them is unknown.
+  bool note_absent_machines(const std::vector<Quorums>& commits, OpeningPlan& plan) const {
+    MachineNames unknown;
+    for (const Quorums& commit : commits) {
+      for (const std::string& host : commit.without(answers_.witnesses)) {
+        MachineNames& known = answers_.empty.contains(host) ? plan.empty : plan.silent;
+        (PresentNames::is_unknown(host) ? unknown : known).insert(host);
+      }
+    }
+    if (plan.silent.empty()) plan.empty.insert(unknown.begin(), unknown.end());
+    return !unknown.empty();
+  }
+
   /// Adds to `plan` the hosts that are missed.
   bool follows_rules(const ReopenPlan& base, OpeningPlan& plan) {
     const DiskSummary& leader = disks_[base.leader];
@@ -260,11 +261,9 @@ class Opening {
       for (const std::string& name : leader.machines()) machines.Add()->set_name(name);
     }
     std::vector<Quorums> commits = in_doubt(leader);
-    if (!machines.empty()) check_is_no_copy(base, commits.emplace_back(quorums_of(machines)));
-    for (const Quorums& commit : commits) {
-      for (const std::string& host : commit.without(answers_.witnesses))
-        (answers_.empty.contains(host) ? plan.empty : plan.silent).insert(host);
-    }
+    if (!machines.empty())
+      check_is_no_copy(base, commits.emplace_back(quorums_of(machines, leader)));
+    const bool lacks_unknown_host = note_absent_machines(commits, plan);
     if (answers_.marked != answers_.witnesses)
       plan.misplaced = hosts_in_the_wrong_place(base.record);
     for (const std::string& host : plan.misplaced) answers_.empty.erase(host);
@@ -275,14 +274,14 @@ class Opening {
           !plan.empty.contains(host))
         answers_.empty.erase(host);
     }
-    answers_.are_complete = plan.silent.empty() && plan.misplaced.empty();
+    answers_.are_complete = plan.silent.empty() && plan.misplaced.empty() && !lacks_unknown_host;
     plan.is_new = base.record.commit_epoch() == 0;
     if (plan.is_new && terms_.silent_are_empty && may_be_all_there_is(offers_, terms_)) return true;
     // Before its first commit, and in version 0.1, a job needs no quorum to go on.
     if (!has_list && !answers_.are_complete) return false;
     const auto allows_it = [this](const Quorums& of) { return of.may_open(answers_); };
     if (!std::ranges::all_of(commits, allows_it)) return false;
-    MachineNames struck_off = struck_off_hosts(base.record);
+    MachineNames struck_off = struck_off_hosts(base);
     answers_.are_complete &= plan.empty.empty() || struck_off.empty();
     if (std::ranges::all_of(commits, allows_it)) return true;
     plan.silent.merge(struck_off);
@@ -290,12 +289,20 @@ class Opening {
   }
 
   /// A witness has locked its workers' folders, so no process there can have a lease.
-  bool have_all_workers_ended(const wire::LedgerRecord& record, const OpeningPlan& plan) const {
-    return plan.silent.empty() && !terms_.unlisted_are_gone &&
-           std::ranges::all_of(record.identities(), [&](const wire::Identity& identity) {
-             return is_drained(record, identity.machine()) ||
-                    answers_.witnesses.contains(present_name(identity.machine()));
-           });
+  bool have_all_workers_ended(const ReopenPlan& base, const OpeningPlan& plan) const {
+    MachineNames known;
+    for (const wire::Identity& identity : base.record.identities())
+      known.insert(identity.machine());
+    return plan.silent.empty() && !terms_.unlisted_are_gone && absent_among(known, base).empty();
+  }
+
+  /// Those that are neither drained nor witnesses.
+  MachineNames absent_among(const MachineNames& names, const ReopenPlan& base) const {
+    MachineList machines;
+    for (const std::string& name : names) {
+      if (!is_drained(base.record, name)) machines.Add()->set_name(name);
+    }
+    return quorums_of(machines, disks_[base.leader]).without(answers_.witnesses);
   }
 
   /// The latest word that the job of `old` has ended at the record's commit, or null.
@@ -314,7 +321,8 @@ class Opening {
   }
 
   /// Whether a launcher of the job of `old` is here, or may only be silent.
-  bool may_be_alive(const wire::LedgerCopy& old, const wire::Run& saved) const {
+  bool may_be_alive(const DiskSummary& latest, const wire::Run& saved) const {
+    const wire::LedgerCopy& old = latest.ledger();
     std::set<uint32_t> unseen;
     for (const uint64_t launch : old.launches()) unseen.insert(launcher_id_of(launch));
     for (const wire::Offer* offer : offers_) {
@@ -322,7 +330,7 @@ class Opening {
       unseen.erase(launcher_id_of(offer->launch()));
     }
     const bool is_some_host_silent = std::ranges::any_of(
-        quorums_of(old.machines()).without(answers_.witnesses),
+        quorums_of(old.machines(), latest).without(answers_.witnesses),
         [this](const std::string& host) { return !answers_.empty.contains(host); });
     const bool has_finished = saved.id() == old.run() && saved.state() == wire::Run::FINISHED;
     MachineNames silent = silent_hosts(offers_, terms_);
@@ -332,12 +340,13 @@ class Opening {
   }
 
   /// A job outlives its ledger, so its launchers go on with it in the new one.
-  void carry_job_over(const wire::LedgerCopy& old, wire::LedgerRecord& record) const {
+  void carry_job_over(const DiskSummary& latest, wire::LedgerRecord& record) const {
+    const wire::LedgerCopy& old = latest.ledger();
     if (const wire::Ending* ending = find_ending(old, record)) {
       if (record.has_saved_run()) record.mutable_saved_run()->set_state(ending->state());
       return;
     }
-    if (!old.has_purpose() || !may_be_alive(old, record.saved_run())) return;
+    if (!old.has_purpose() || !may_be_alive(latest, record.saved_run())) return;
     record.clear_earlier_launches();
     *record.mutable_launches() = old.launches();
     record.set_run(old.run());
@@ -360,8 +369,6 @@ class Opening {
   Quorums::Answers answers_;
   std::vector<DiskSummary> disks_;
   std::vector<DiskPlace> places_;  ///< Of each of `disks_`.
-  std::map<std::string, std::string> present_names_;
-  std::multimap<uint64_t, std::string> hosts_by_folder_;
 };
 
 /// One host may have the folder of a copy of the store that has gone its own way. The others then

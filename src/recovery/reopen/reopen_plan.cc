@@ -356,6 +356,41 @@ std::string give_up_missed_commits(std::span<const DiskSummary> summaries, const
   return refusal;
 }
 
+/// Whether the openings that have undone `commit` all ended before their workers had caught up.
+bool is_still_prepared_where_undone(std::span<const DiskSummary> summaries, CommitId commit) {
+  return std::ranges::all_of(summaries, [&](const DiskSummary& disk) {
+    if (!is_undone(incarnation_of(disk), commit)) return true;
+    if (disk.has_prepared()) return decode(disk.prepared().commit()) == commit;
+    return committed(disk).stamp.epoch < commit.stamp.epoch && disk.committed().held().empty();
+  });
+}
+
+/// An opening may have reached only a few disks. If the next one lacked those, it may have chosen
+/// the commit that the first had undone, and its disks may have given up the one before. This
+/// returns the summaries as if the first had never been, or nothing if there is no such opening.
+std::vector<DiskSummary> without_overruled_opening(std::span<const DiskSummary> summaries) {
+  const auto undoer = std::ranges::find_if(summaries, [](const DiskSummary& disk) {
+    return disk.has_prepared() && is_undone(incarnation_of(disk), decode(disk.prepared().commit()));
+  });
+  if (undoer == summaries.end()) return {};
+  const CommitId commit = decode(undoer->prepared().commit());
+  Disks recorders;
+  for (const DiskSummary& disk : summaries) {
+    if (disk.store() == undoer->store() && committed(disk) == commit) recorders.push_back(&disk);
+  }
+  if (recorders.empty() || !is_still_prepared_where_undone(summaries, commit)) return {};
+  if (std::ranges::all_of(recorders, &DiskSummary::has_parent) &&
+      may_have_failed_together(summaries, recorders))
+    return {};
+  std::vector<DiskSummary> result(summaries.begin(), summaries.end());
+  for (DiskSummary& disk : result) {
+    if (!is_undone(incarnation_of(disk), commit)) continue;
+    *disk.mutable_ledger()->mutable_incarnation() = incarnation_of(*recorders.front());
+    disk.mutable_ledger()->clear_generation();
+  }
+  return result;
+}
+
 /// Commits are given up only if the operator has asked for just that.
 void check_loses_no_commit(const ReopenPlan& plan, std::span<const DiskSummary> summaries,
                            std::optional<uint64_t> back_to_epoch) {
@@ -378,6 +413,8 @@ void check_loses_no_commit(const ReopenPlan& plan, std::span<const DiskSummary> 
 
 ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t random, Duration lease,
                           std::optional<uint64_t> back_to_epoch, bool allows_missing_data) {
+  const std::vector<DiskSummary> amended = without_overruled_opening(summaries);
+  if (!amended.empty()) summaries = amended;
   const Disks disks = disks_of_one_store(summaries);
   const Disks chosen = choose_incarnations(disks);
   const DiskSummary& leader = *chosen[0];

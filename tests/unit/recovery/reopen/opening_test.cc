@@ -139,6 +139,34 @@ TEST_F(Opening, RenamedHostsStandForTheirDisks) {
   EXPECT_EQ(plan("xyz", "xyz").record.value().old_lease_ms(), 0);
 }
 
+TEST_F(Opening, AHostDoesNotStandForTheSilentMachineWhoseNameItHasGot) {
+  record("abc", 5, "abcdef");
+  offers_ = {{'a', offers_['a']}, {'e', offers_['b']}, {'f', offers_['c']}};
+  EXPECT_FALSE(plan("aef", "abcdef").record);
+  EXPECT_THAT(plan("aef", "abcdef").silent, ElementsAre("b", "c", "d"));
+
+  offers_.clear();
+  record("ab", 5, "abc");
+  offers_ = {{'a', offers_['a']}, {'c', offers_['b']}};
+  EXPECT_FALSE(plan("ac", "ac").record) << "the former c is in no list now";
+}
+
+TEST_F(Opening, AHostKeepsTheNameOfAnOpeningThatItsDisksHaveMissed) {
+  record("ab", 5, "ab");
+  record("c", 5, "abc");
+  offers_['c'].mutable_disks(0)->mutable_ledger()->mutable_incarnation()->set_id(3);
+  offers_['c'].mutable_disks(0)->mutable_ledger()->mutable_incarnation()->set_number(2);
+  offers_['c']
+      .mutable_disks(0)
+      ->mutable_ledger()
+      ->mutable_incarnation()
+      ->add_ancestors()
+      ->set_last_epoch(5);
+  offers_['a'].mutable_disks(0)->mutable_ledger()->set_own_machine("x");
+  offers_['b'].mutable_disks(0)->mutable_ledger()->set_own_machine("y");
+  EXPECT_TRUE(plan("abc", "abc").record);
+}
+
 TEST_F(Opening, ADrainEndsWhenAnotherMachinesDisksAnswerUnderItsName) {
   record("abef", 5, "abef");
   for (auto& [host, offer] : offers_) {

@@ -11,6 +11,6 @@ The first workers of a store, and those of its second machine, stay once they ha
 
 **Other ways.** To go by the folders alone, as suggested, would take a lost disk for a worker that never ran. To write the file after the checks misses a mistyped array, or too little memory.
 
-**Test.** The first two tests of tests/cluster/test_taken_folders.py.
+**Test.** The first two tests of tests/cluster/test_taken_folders.py. `a_thousand_workers_start_from_a_low_soft_limit` now repeats the `--workers` of its killed job.
 
 **Cost.** One small file during such a job. A failed job's `--workers` must be given again.

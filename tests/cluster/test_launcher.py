@@ -220,7 +220,7 @@ def test_a_thousand_workers_start_from_a_low_soft_limit_but_not_a_low_hard_one(r
     job = run("ulimit -n; exec sleep 600", "--workers", 1000, wrapper=["prlimit", "--nofile=256:8192"])
     job.wait_for_output("] 8192", 1000, timeout_s=300)
     job.kill()
-    job = run("true", wrapper=["prlimit", "--nofile=256:256"])
+    job = run("true", "--workers", 1000, wrapper=["prlimit", "--nofile=256:256"])
     assert job.wait() == 2 and "too few file descriptors" in job.stderr
 
 

@@ -1,10 +1,12 @@
 """A site's etcd that is put back to a backup under a job."""
+import re
 import shutil
 import signal
 import sys
 import time
 
-from harness import BUILD, wait_until
+import pytest
+from harness import BUILD, SANITIZED, wait_until
 from probed import Committing
 from test_rebuild_ledger import empty_etcd
 
@@ -60,6 +62,7 @@ time.sleep(600)
 """
 
 
+@pytest.mark.skipif(SANITIZED, reason="Python can't load a sanitized module")
 def test_a_backup_renews_no_lease_of_hosts_that_were_left_out(make_hosts, folder):
     hosts, away, stayed = make_hosts(8), range(3), range(3, 7)
     with empty_etcd(hosts, folder / "site") as site:
@@ -83,5 +86,5 @@ def test_a_backup_renews_no_lease_of_hosts_that_were_left_out(make_hosts, folder
             hosts.signal(host, signal.SIGCONT)
         time.sleep(3)
         hosts.crash(*away)
-    lines = [line.split() for host in away for line in job[host].stdout.splitlines()]
-    assert max(float(words[2]) for words in lines if "read" in words) < woken
+    for host in away:
+        assert max(map(float, re.findall(r"began at (\S+) and read", job[host].stdout))) < woken

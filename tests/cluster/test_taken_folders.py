@@ -1,6 +1,7 @@
 """Which workers' and hosts' folders a start takes up, and in what state."""
 import itertools
 import json
+import signal
 
 import pytest
 from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
@@ -121,3 +122,33 @@ def test_a_reader_ignores_a_folder_that_was_moved_away_within_the_store(start, f
         stray.rename(folder / "store/machine-1")
         mixed = start("checkpoint", "other", "--dir", "store")
         assert mixed.wait() == 2 and "may be from a copy" in mixed.cause
+
+
+def test_hosts_of_earlier_allocations_give_way_to_the_checkpoint(make_hosts, folder):
+    job = Committing(make_hosts(7), folder)
+    options = "--checkpoint", folder / "saved"
+    # The third has a host of the first store, and one of the second.
+    for allocation, old in ([0, 1, 2], []), ([2, 3, 4], [2]), ([0, 3, 5, 6], [0, 3]):
+        job.launchers.clear()
+        job.launch(*allocation, among=allocation, options=options, failure_timeout_s=5)
+        job.goes_on()
+        for host in old:
+            assert list(job.hosts.launcher_folder(host).glob("set-aside/*/worker-0/blocks"))
+        if len(old) < 2:
+            job.launchers[2].process.send_signal(signal.SIGUSR1)
+            assert all(launcher.wait(90) == 75 for launcher in job.launchers.values())
+    job.stop()
+
+
+def test_an_old_host_that_is_ahead_of_the_checkpoint_keeps_its_folder(make_hosts, start, folder):
+    job = Committing(make_hosts(5), folder)
+    options = "--checkpoint", folder / "saved", "--unavailable-timeout", 3
+    job.launch(0, 1, 2, among=range(3), options=options[:2], failure_timeout_s=5)
+    job.goes_on()
+    start("checkpoint", folder / "saved", "--dir", job.hosts.folder(0)).succeeds()
+    for _ in range(2):
+        job.goes_on()
+    job.hosts.crash(0, 1, 2)
+    job.launch(2, 3, 4, among=[2, 3, 4], options=options)
+    assert job.launchers[2].wait(60) == 1 and "go back to the checkpoint" in job.launchers[2].stderr
+    assert not list(folder.glob("*/*/set-aside"))

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/malformed.h"
+#include "launcher/hosts/superseded_disks.h"
 #include "launcher/link/checked_json.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/record/runs.h"
@@ -62,6 +63,7 @@ void HostFolder::restore() try {
 }
 
 wire::Offer HostFolder::examine_disks() {
+  are_superseded_.reset();
   wire::Offer offer;
   for (const Settings& worker : workers_) {
     DataFolder::lock_for_reading(worker.data_folder);  // Throws if a worker has yet to end.
@@ -102,6 +104,13 @@ wire::Offer HostFolder::examine_disks() {
   *offer.mutable_command() = purpose_of(workers_.front()).command();
   return offer;
 }
+
+bool HostFolder::are_disks_superseded() {
+  if (!are_superseded_) are_superseded_ = are_superseded_by_checkpoint(workers_);
+  return *are_superseded_;
+}
+
+void HostFolder::set_disks_aside() { epocharray::set_disks_aside(workers_); }
 
 /// The host's word is that of its foremost disk, so only that one must be as far as any has been.
 bool HostFolder::are_as_marked(const wire::Offer& offer) const {

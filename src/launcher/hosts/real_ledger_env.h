@@ -39,6 +39,8 @@ class RealLedgerEnv final : public LedgerEnv {
   HostRecord load() override { return folder_.load(); }
   void save(const HostRecord& record) override { folder_.save(record); }
   wire::Offer examine_disks() override { return folder_.examine_disks(); }
+  bool are_disks_superseded() override { return folder_.are_disks_superseded(); }
+  void set_disks_aside() override { folder_.set_disks_aside(); }
   wire::DiskSummary in_brief(const wire::DiskSummary& disk) const override;
   OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms) override;
   MemberState member_state() const override;

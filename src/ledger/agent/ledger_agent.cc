@@ -254,6 +254,12 @@ std::vector<std::string> LedgerAgent::a_few_hosts() {
 /// Whether the job must not run on `store`, because it might run on another one too. The launcher
 /// fails once there is nobody left to wait for, and the others have had time to hear it.
 bool LedgerAgent::is_held_by_another_store(uint64_t store) {
+  const bool is_in_the_way =
+      peers_.outvotes(store) || (peers_.is_contested(store) && peers_.has_last_words());
+  if (is_in_the_way && can_do_without_disks()) {
+    give_up_disks();
+    return true;
+  }
   if (peers_.outvotes(store) && store == self_.store) {
     fail(
         "this host's folder is of another store than most hosts' folders are. To join them, start "
@@ -272,6 +278,18 @@ bool LedgerAgent::is_held_by_another_store(uint64_t store) {
   if (!peers_.has_last_words()) heard_all_at_.reset();
   if (heard_all_at_ && loop_.now() >= *heard_all_at_ + kGrace) fail(self_.obstacle);
   return true;
+}
+
+/// Only at a job's start: a job that has run would lose its work since the checkpoint.
+bool LedgerAgent::can_do_without_disks() const {
+  return self_.store != 0 && self_.offer_id != 0 && self_.promised.first == 0 &&
+         left_ledger_ == 0 && !options_.rebuild && env_.are_disks_superseded();
+}
+
+void LedgerAgent::give_up_disks() {
+  opener_.withdraw_offer();
+  env_.set_disks_aside();
+  opener_.make_offer();
 }
 
 // ---- Without a ledger
@@ -353,13 +371,14 @@ void LedgerAgent::look_for_ledger(const Answers& answers, uint64_t store) {
 }
 
 /// The first host coordinates at once. The other seeds begin when it has had its chance, and any
-/// other host only if it hears of none before it.
+/// other host only if it hears of none before it, or must learn whether its disks are of any use.
 bool LedgerAgent::should_coordinate(const Answers& answers) const {
   const LauncherStatus* own = find_host(answers, options_.self);
   if (own == nullptr || !may_coordinate(*own) || loop_.now() < next_try_) return false;
   const Duration waited = loop_.now() - searching_since_;
   if (self_.order < kSeedHosts)
     return self_.order == 0 || waited >= std::min(options_.failure_timeout, kGrace / 2);
+  if (waited >= kGrace && heard_of_.ledger == 0 && can_do_without_disks()) return true;
   return waited >= kGrace && std::ranges::none_of(answers, [this](const LauncherStatus& other) {
            return may_coordinate(other) && comes_before(other, self_);
          });
@@ -402,6 +421,12 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   const size_t missed = missed_hosts_.size();
   missed_hosts_.insert(plan->silent.begin(), plan->silent.end());
   if (!plan->record && !hears_of_ledger) self_.obstacle = describe(*plan);
+  const auto is_missed = [&](const std::string& host) { return others.contains(host); };
+  const bool lacks_only_unlisted = !plan->record && !plan->silent.empty() &&
+                                   std::ranges::none_of(options_.hosts, is_missed) &&
+                                   std::ranges::none_of(callers, is_missed);
+  if (lacks_only_unlisted && !hears_of_ledger && age() >= kGrace && can_do_without_disks())
+    co_return give_up_disks();
   if (is_due(*plan, offering) && missed_hosts_.size() == missed && !awaits_promised_ledger())
     co_await open(*plan);
 }

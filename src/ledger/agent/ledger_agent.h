@@ -97,6 +97,8 @@ class LedgerAgent {
   Task<Answers> ask(std::vector<std::string> hosts);
   std::vector<std::string> a_few_hosts();
   bool is_held_by_another_store(uint64_t store);
+  bool can_do_without_disks() const;
+  void give_up_disks();
 
   // Without a ledger.
   Task<> search();

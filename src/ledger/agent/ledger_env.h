@@ -229,6 +229,9 @@ class LedgerEnv {
   virtual void save(const HostRecord& record) = 0;
   /// What this host offers, but for what is in ledger.json. No worker may be running.
   virtual wire::Offer examine_disks() = 0;
+  /// As in launcher/hosts/superseded_disks.h.
+  virtual bool are_disks_superseded() { return false; }
+  virtual void set_disks_aside() {}
   /// As in recovery/reopen.
   virtual wire::DiskSummary in_brief(const wire::DiskSummary& disk) const = 0;
   virtual OpeningPlan plan_opening(std::span<const wire::Offer> offers,

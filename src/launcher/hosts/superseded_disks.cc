@@ -1,0 +1,55 @@
+#include "launcher/hosts/superseded_disks.h"
+
+#include <fmt/format.h>
+
+#include "base/set_aside.h"
+#include "checkpoint/format/descent.h"
+#include "checkpoint/format/series.h"
+#include "launcher/link/store_folder.h"
+#include "monitoring/display/console.h"
+#include "platform/disk/posix_folder.h"
+#include "rpc/wire/convert.h"
+#include "storage/store/files.h"
+#include "storage/store/inspect.h"
+
+namespace epocharray {
+namespace {
+
+bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last) {
+  if (!disk.damage().empty()) return false;
+  if (disk.id() == StoreId::none) return true;
+  if (raw(disk.prepared().value_or(disk.committed()).epoch) > last.commit().epoch()) return false;
+  Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
+  for (const std::string& delta : disk.metadata().deltas)
+    metadata.apply(wire::parse<wire::Delta>(delta));
+  return descends_from(last, checkpoint::name_commit(disk.id(), disk.committed(), metadata));
+}
+
+}  // namespace
+
+bool are_superseded_by_checkpoint(const std::vector<Settings>& workers) try {
+  const Settings& job = workers.front();
+  if (job.checkpoint.folder.empty() || job.start == Start::plain) return false;
+  const auto last = run_now(checkpoint::read_last(*posix_folder(job.checkpoint.folder)));
+  return last && std::ranges::all_of(workers, [&](const Settings& worker) {
+           return is_superseded(StoreInspector(worker.data_folder), *last);
+         });
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void set_disks_aside(const std::vector<Settings>& workers) {
+  const std::vector<std::string> names(store::kFileNames.begin(), store::kFileNames.end());
+  for (const Settings& worker : workers) {
+    if (!has_written_files(worker.data_folder)) continue;
+    const uint64_t epoch = raw(StoreInspector(worker.data_folder).committed().epoch);
+    const std::string path = move_folder_aside(worker.data_folder, names, epoch);
+    monitoring::announce(
+        LogLevel::warning,
+        fmt::format("the checkpoint has all that {} has, whose store can't be opened on these "
+                    "hosts. So it is set aside in {}, and `epocharray discard` frees it",
+                    worker.data_folder, path));
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,18 @@
+// A host may still have its part of an earlier allocation's store, which can't be opened without
+// that allocation's other hosts. If the job's checkpoint has all that the part has, the host can do
+// without it. These block.
+#pragma once
+
+#include <vector>
+
+#include "base/settings.h"
+
+namespace epocharray {
+
+/// Whether the job would go on from a checkpoint that descends from every commit on these disks.
+bool are_superseded_by_checkpoint(const std::vector<Settings>& workers);
+
+/// It erases nothing. Throws std::system_error.
+void set_disks_aside(const std::vector<Settings>& workers);
+
+}  // namespace epocharray

@@ -34,6 +34,13 @@ std::vector<WorkerId> whom_to_ask(const Roster& roster, WorkerId self,
     const WorkerId worker = roster.members_on(machine).front().id;
     if (machines.insert(roster.machine_name(worker)).second) asked.push_back(worker);
   }
+  // Of only two racks, one may be a quorum by itself. A rebuild on the other must find the commit.
+  const auto is_elsewhere = [&](WorkerId worker) { return !roster.same_rack(self, worker); };
+  for (const int machine : roster.machines_to_ask(roster.member(self).machine)) {
+    if (std::ranges::any_of(asked, is_elsewhere)) break;
+    const WorkerId worker = roster.members_on(machine).front().id;
+    if (may_ask[machine] && is_elsewhere(worker)) asked.push_back(worker);
+  }
   return asked;
 }
 

@@ -51,7 +51,13 @@ void OpeningAudit::open_without(const Machine* absent) try {
     const Machine& machine = cluster_.nodes[index].machine;
     if (!machine.is_gone && &machine != absent) present.push_back(disks_[index]);
   }
-  plan_reopening(present, /*random=*/1, Duration{});
+  const CommitId chosen = last_commit_id(plan_reopening(present, /*random=*/1, Duration{}).record);
+  // The copies of a disk that has rolled it back would be missed if another were lost.
+  for (const DiskSummary& disk : disks_) {
+    if (disk.has_under_way() && decode(disk.under_way()) == chosen && !disk.has_prepared())
+      cluster_.report.fail("saved: " + disk.name() +
+                           " has given up a commit that an opening may choose");
+  }
 } catch (const Error& refusal) {
   cluster_.report.fail(fmt::format("saved: an opening {} would fail now: {}",
                                    absent == nullptr ? "by all" : "without one machine",

@@ -11,6 +11,7 @@
 #include "rpc/wire/convert.h"
 #include "storage/store/files.h"
 #include "storage/store/inspect.h"
+#include "storage/store/replay.h"
 
 namespace epocharray {
 namespace {
@@ -18,7 +19,10 @@ namespace {
 bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last) {
   if (!disk.damage().empty()) return false;
   if (disk.id() == StoreId::none) return true;
-  if (raw(disk.prepared().value_or(disk.committed()).epoch) > last.commit().epoch()) return false;
+  // A job that stops for a checkpoint may have prepared the next epoch, but has not recorded it.
+  if (disk.manifest().has_recorded_prepared() &&
+      raw(disk.prepared()->epoch) > last.commit().epoch())
+    return false;
   Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
   for (const std::string& delta : disk.metadata().deltas)
     metadata.apply(wire::parse<wire::Delta>(delta));

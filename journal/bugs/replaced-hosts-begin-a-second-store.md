@@ -38,5 +38,7 @@ The rest of test_added_hosts.py follows the printed advice. In tests/sim/launche
 
 - The bug's three scripts now accept the refusal or the wait, and still judge the restart.
 - tests/promises/faults.py, and the group `voters` of tests/outside, restart with the present list before a fault would leave fewer than two listed hosts.
+- So do the random jobs of tests/outside on three hosts, once they have committed without the lost host (`add_machine_in_place_of_another`). They stalled at the next crash of a listed host.
+  The group `loops` keeps the old fault, with the old list.
 - Two cases of `AMachineIsLeftOutOnlyIfItKnowsOfTwoThatGoOn` now have a list of one, and `ADrainedHostIsHeardIfAnOpeningMayHaveTakenItBack` needs a mark to open.
 - The model no longer counts an opening as the commit between two failures of disks, since it fills no disk.

@@ -6,7 +6,8 @@ import signal
 import time
 
 from cluster import TIMEOUT, send, sh
-from faults import FAULTS, fault, linger, paused, power_off_all, resume_all, with_etcd
+from faults import (FAULTS, aimed, fault, linger, paused, power_off_all, resume_all,
+                    stop_and_resume, with_etcd)
 
 
 @fault
@@ -135,10 +136,20 @@ FAULTS["truncate_files"] = damage_with(lambda file, size, _: file.truncate(size 
 FAULTS["delete_files"] = damage_with(lambda file, *_: os.unlink(file.name))
 
 
-@fault
+@aimed
 def add_machine_and_lose_another(cluster, host, *hosts):
     cluster.add_host().start()
     cluster.await_commits()
     host.power_off()
     host.image.unlink()
     cluster.hosts.remove(host)
+
+
+@fault
+def add_machine_in_place_of_another(cluster, *hosts):
+    """An added host works only beside two listed ones, and the next fault may take out another."""
+    add_machine_and_lose_another(cluster, *hosts)
+    if sum(host.address in cluster.listed.split(",") for host in cluster.hosts) < 3:
+        cluster.await_commits()
+        cluster.list_hosts()
+        stop_and_resume(cluster, *cluster.hosts)

@@ -124,7 +124,7 @@ job.phase("accident", lambda phase: (once({command!r}), fill(phase, 2)))
 print("saved", flush=True)"""
     job = ends(program(source, f"{STORE} --unavailable-timeout 5"))
     shutil.rmtree("store/machine-1")
-    run(program("", f"{STORE} --rebuild-ledger"))
+    run(program("", f"{STORE} --rebuild-ledger --start-over"))
     assert holds(2) or ("saved" not in job.out and holds(1))
 
 

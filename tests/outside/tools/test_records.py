@@ -295,7 +295,7 @@ def test_workers_that_disagree_end_with_a_usage_error(call):
     arrays = PRELUDE + "y = job.array('y', 100_000, 'i8')\n"
     run(program(arrays + f"job.phase('add', lambda phase: {call})", SMALL + " --dir store"), 1,
         "accumulat")
-    run(program(arrays + "holds(x, 0), holds(y, 0)", SMALL + " --dir store"))
+    run(program(arrays + "holds(x, 0), holds(y, 0)", SMALL + " --dir store --start-over"))
 
 
 def test_both_copies_of_a_floating_point_sum_are_the_same_bytes():

@@ -24,8 +24,9 @@ SHAPE = {"machines": 4, "spares": 1, "workers_per_host": 2 if CORES >= 8 and not
     ("loop", ["pause_amid_hits", "kill_root", "wipe_disk", "cut_one_way", "stranger"]),
     ("phases", ["lose_etcd_leader", "add_machine", "corrupt_manifest", "crash_everything"]),
 ], ids=["loop", "phases"])
-def test_promises_hold_under_faults(folder, style, kinds):
-    with Job(folder, Shape(style=style, **SHAPE)) as job:
+@pytest.mark.parametrize("tls", [True, False], ids=["tls", "plain"])
+def test_promises_hold_under_faults(folder, style, kinds, tls):
+    with Job(folder, Shape(style=style, tls=tls, **SHAPE)) as job:
         torment(job, 0, kinds, len(kinds), collections.Counter())
         verdict = job.finish()
     assert not verdict.breaches, verdict

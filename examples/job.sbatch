@@ -28,6 +28,11 @@ secret=$HOME/.epocharray-secret
 logs=epocharray-$allocation
 mkdir "$logs"
 
+# Slurm does not empty /tmp, and the stores of this job's earlier allocations would only take room.
+if [[ -z ${STORE:-} && $allocation != "$SLURM_JOB_ID" ]]; then
+  srun --no-kill sh -c 'rm -rf -- "$0" "$0"-[0-9]*' "/tmp/epocharray-$USER-$SLURM_JOB_ID" || true
+fi
+
 # The first three options of srun keep this step running when a node fails, whatever the site's
 # defaults are. The run has a name, so the same command begins it and goes on with it.
 status=0

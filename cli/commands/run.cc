@@ -78,15 +78,19 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
   app.option_defaults()->group("Options");
 }
 
+HostList list_hosts(const HostOptions& given) {
+  HostList list{given.hosts.empty() ? hosts_from_scheduler() : expand_hosts(given.hosts)};
+  list.self = given.self.empty() ? find_own_host(list.hosts) : given.self;
+  if (expand_hosts(list.self) != std::vector{list.self}) throw UsageError("--host takes one name");
+  return list;
+}
+
 /// This host's part of a job on several.
-int run_among_hosts(const HostOptions& given, JobOptions options) {
+int run_among_hosts(HostList list, const HostOptions& given, JobOptions options) {
   if (options.workers || options.machines) {
     throw UsageError(
         "--workers and --machines are for one host; on several, use --workers-per-host");
   }
-  HostList list{given.hosts.empty() ? hosts_from_scheduler() : expand_hosts(given.hosts)};
-  list.self = given.self.empty() ? find_own_host(list.hosts) : given.self;
-  if (expand_hosts(list.self) != std::vector{list.self}) throw UsageError("--host takes one name");
   if (options.worker.port != 0) list.port = options.worker.port;
   if (given.secret_file.empty()) {
     throw UsageError("several hosts need a --secret-file, with the same bytes on each");
@@ -141,6 +145,16 @@ void refuse_contradictions(const JobOptions& job, const CLI::App& root) {
   }
 }
 
+void complete(JobOptions& options, const CLI::App& root) {
+  refuse_contradictions(options, root);
+  name_command(options);
+  // Another kind of start is the answer to what that option asks.
+  if (options.worker.start != Start::plain) options.worker.ask_after_epoch = UINT64_MAX;
+  if (const char* names = getenv("EPOCHARRAY_MAY_DIFFER"); names != nullptr && *names != '\0') {
+    std::ranges::copy(CLI::detail::split(names, ','), std::back_inserter(options.may_differ));
+  }
+}
+
 }  // namespace
 
 Action define_run(CLI::App& app) {
@@ -183,7 +197,7 @@ Action define_run(CLI::App& app) {
   // (journal/bugs/host-with-another-environment-joins-the-job.md).
   add_names_option(app, "--may-differ", options->may_differ,
                    "Variables and files that need not be those of the job, or of the resumed run");
-  app.get_option("--may-differ")->envname("EPOCHARRAY_MAY_DIFFER")->group("Cluster");
+  app.get_option("--may-differ")->group("Cluster");
   auto hosts = std::make_shared<HostOptions>();
   add_host_options(app, *hosts, *options);
   add_words(app, "PROGRAM", options->program, "After --: what each worker runs");
@@ -196,11 +210,16 @@ Action define_run(CLI::App& app) {
     const bool is_on_one_host =
         app.get_options(std::function<bool(CLI::Option*)>(asks_for_several)).empty();
     if (app.count("--tls") == 0) options->worker.tls = !is_on_one_host;
-    refuse_contradictions(*options, *app.get_parent());
-    name_command(*options);
-    // Another kind of start is the answer to what that option asks.
-    if (options->worker.start != Start::plain) options->worker.ask_after_epoch = UINT64_MAX;
-    return is_on_one_host ? run_locally(*options) : run_among_hosts(*hosts, *options);
+    const auto began = std::chrono::system_clock::now();
+    const HostList list = is_on_one_host ? HostList() : list_hosts(*hosts);
+    try {
+      complete(*options, *app.get_parent());
+      return is_on_one_host ? run_locally(*options) : run_among_hosts(list, *hosts, *options);
+    } catch (const std::exception&) {
+      const std::filesystem::path dir = options->folder;
+      note_early_refusal(*options, is_on_one_host ? dir : dir / list.self, began);
+      throw;
+    }
   };
 }
 

@@ -38,5 +38,5 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 - With a job, fof(weight=) and pairs(mass=) seem to be ignored. check_is_whole judges joined snapshots by the first file.
 - The advice to remove a damaged checkpoint file destroys its sound blocks for older checkpoints. `checkpoint` on a crashed host's folder may save a stale commit with only a warning. Printed commands keep --new.
 - A resumed fof may name its groups file before it finds its main file harmed. A root that wakes from a pause can fail the new root's checkpoint. Freed room is learnt only at the next checkup.
-- An unnamed --start-over on a new --dir with another job's --checkpoint takes that job's arrays, and the original store is then restored over with the result (seen once). A --start-over that never joins erases its host's record of a failure. With a fresh copy of an input every worker reads all of it. A launcher that comes back does not compare modules.
+- A --start-over that never joins erases its host's record of a failure. With a fresh copy of an input every worker reads all of it. A launcher that comes back does not compare libraries, or modules that are imported after the join.
 - --steps N --until T took N+1 steps from a start time of 1e9. A break in a worker's last item of tree.neighbours drops its remaining batches unnoticed.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "api/client.h"
+#include "api/stopped_run.h"
 #include "base/log.h"
 
 namespace epocharray {
@@ -76,9 +77,18 @@ static const wire::Array* find_shown(Client& client, const Catalogue& catalogue,
 }
 
 bool Job::exists(std::string_view name) const {
-  return client_->look_up(Client::Topic::arrays, [&](const Catalogue& catalogue) {
+  ArrayId next_id{};
+  const bool is_there = client_->look_up(Client::Topic::arrays, [&](const Catalogue& catalogue) {
+    next_id = catalogue.unused_id();
     return find_shown(*client_, catalogue, name) != nullptr;
   });
+  if (is_there) return true;
+  client_->runtime().enter([&](Worker& worker) {
+    // Otherwise a replay has yet to come to some creation, which may be this array's.
+    if (next_id >= worker.metadata().catalogue().unused_id())
+      detail::check_was_not_dropped(worker, name);
+  });
+  return false;
 }
 
 std::vector<ArrayInfo> Job::arrays() const {
@@ -147,7 +157,11 @@ RawArray detail::Client::open_or_create(const ArrayInfo& info) {
     check_matches(*found, info);
     return *found;
   });
-  if (creation) edit(*creation);
+  if (!creation) return handle(array);
+  runtime_.enter([&](Worker& worker) {
+    if (replay_.is_past_saved_phases(phases_of(worker))) check_was_not_dropped(worker, info.name);
+  });
+  edit(*creation);
   return handle(array);
 }
 

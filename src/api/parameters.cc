@@ -4,6 +4,7 @@
 #include <isa-l/crc64.h>
 
 #include "api/client.h"
+#include "api/stopped_run.h"
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray {
@@ -70,8 +71,9 @@ void Client::declare_parameter(std::string_view name, std::string_view value) {
 
 void Client::check_parameters() {
   if (parameters_.are_all_saved()) return;
-  const std::optional<std::string> difference = runtime_.enter(
-      [&](Worker& worker) { return parameters_.compare_with(phases_of(worker), rank_info_.run); });
+  const std::optional<std::string> difference = runtime_.enter([&](Worker& worker) {
+    return parameters_.compare_with(phases_of(worker), run_in_store(worker, rank_info_.run));
+  });
   if (!difference) return;
   // The others are right, and need not stop for a worker that has come with the wrong value.
   if (rank_info_.was_under_way) exit_as_unfit(*difference);

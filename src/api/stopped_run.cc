@@ -3,7 +3,13 @@
 // Such a job at first commits nothing (UnsavedPhases). A search needs scratch arrays, so with its
 // first phase the job becomes a *guest* (Metadata::guest), and saves its phases from then on. It
 // never changes an array that it has not made.
+#include "api/stopped_run.h"
+
+#include <fmt/format.h>
+
 #include "api/client.h"
+#include "launcher/link/launcher_link.h"
+#include "ledger/record/inputs.h"
 #include "ledger/record/runs.h"
 
 namespace epocharray::detail {
@@ -18,15 +24,42 @@ bool has_failed_without_steps(const wire::Run& run, const Catalogue& catalogue) 
                               [](const auto& each) { return each.second.name().starts_with('_'); });
 }
 
+/// A program that calls `sync` itself needs no --resume, unless that would be refused for its
+/// inputs. One that has failed is expected to be mended.
+bool needs_resume(const wire::LedgerRecord& record, const Metadata& store) {
+  const wire::Run& saved = record.saved_run();
+  return store.phases_saved_by(store.run().id()) != 0 ||
+         (store.has_setup_of(saved.id()) && saved.state() == wire::Run::UNFINISHED &&
+          !agree(saved.inputs(), record.purpose().inputs()));
+}
+
 }  // namespace
+
+uint64_t run_in_store(Worker& worker, uint64_t own_run) {
+  const uint64_t repeated = repeated_run(worker.ledger_record());
+  return repeated != 0 && repeated == worker.metadata().run().id() ? repeated : own_run;
+}
+
+void check_was_not_dropped(Worker& worker, std::string_view name) {
+  const wire::LedgerRecord& record = worker.ledger_record();
+  if (!worker.metadata().was_dropped_under(run_in_store(worker, record.run()), name)) return;
+  const auto start = static_cast<Start>(record.purpose().start());
+  if (start == Start::resume_changed || start == Start::visit) return;
+  throw UsageError(fmt::format(
+      "`drop` has removed the array '{}' since this run began. If the run needs nothing that was "
+      "in it, go on with --resume-changed. Otherwise it can only begin again, with --start-over",
+      name));
+}
 
 /// A job that is sure to write, or to repeat the run, is refused at once. Any other may read.
 void Client::choose_whether_to_commit() {
   const Settings& settings = runtime_.settings();
   if (settings.only_reads) return commit_nothing("this command may only read the store");
   bool repeats_run = false;
+  std::vector<std::string> outputs;
   std::string why = runtime_.enter([&](Worker& worker) {
     const Metadata& store = worker.metadata();
+    outputs = files_outside(worker.ledger_record().purpose().inputs(), settings.inputs);
     repeats_run = is_same(store.run().command(), worker.ledger_record().purpose().command());
     // This worker's copy of the ledger's record may be older than the job's first commit.
     if (store.run().id() == rank_info_.run) return std::string();
@@ -36,8 +69,9 @@ void Client::choose_whether_to_commit() {
         has_failed_without_steps(record.saved_run(), store.catalogue())) {
       return std::string();
     }
-    return why_not_to_commit(record, store.phases_saved_by(store.run().id()) != 0);
+    return why_not_to_commit(record, needs_resume(record, store));
   });
+  std::ranges::for_each(outputs, report_output);
   if (!why.empty()) commit_nothing(std::move(why));
   if (settings.is_search) allow_scratch(true);
   const bool must_write = settings.command.is_own || !settings.command.name.empty() || repeats_run;
@@ -114,8 +148,9 @@ bool Client::become_guest_if_saved() {
 /// A program may count its steps by `Job::epoch`, so commits that are no steps are left out.
 uint64_t Client::leave_out_epochs_of_guests() {
   if (runtime_.settings().start == Start::visit) return 0;
-  const uint64_t offset = -runtime_.enter(
-      [&](Worker& worker) { return worker.metadata().commits_hidden_from(rank_info_.run); });
+  const uint64_t offset = -runtime_.enter([&](Worker& worker) {
+    return worker.metadata().commits_hidden_from(run_in_store(worker, rank_info_.run));
+  });
   rank_info_.stamp.epoch = Epoch{raw(rank_info_.stamp.epoch) + offset};
   return offset;
 }

@@ -50,6 +50,16 @@ struct Inputs {
   static constexpr uint32_t kAbsent = UINT32_MAX - 1;
   Digests variables;
   Digests files;
+  /// Of those `files` whose digest there is only of their size and time: one of all their bytes,
+  /// or if those are too many to read, of a sample.
+  Digests contents;
+  Digests samples;
+  /// A named run's variables, which a host compares only with those of its own earlier launches.
+  /// Workers get just the outcome, in `EarlierLaunch`.
+  Digests own_variables;
+  /// As a value for --may-differ: the named folders that stayed as they were until this host's last
+  /// launch of the command was cut short, and have changed since.
+  std::string changed_folders;
   /// Of what is in the folders that the command names. Jobs write their logs and results there, so
   /// this counts only for late hosts, before a run's first commit.
   uint64_t folders = 0;
@@ -73,6 +83,8 @@ enum class Fate : uint32_t {
 struct EarlierLaunch {
   uint64_t launch = 0;
   Fate fate = Fate::unknown;
+  /// As a value for --may-differ: the `own_variables` in which it differs from this launch.
+  std::string other_variables;
 };
 
 struct CheckpointSettings {
@@ -119,6 +131,8 @@ struct Settings {
   Start start = Start::plain;
   /// The user has not given --start-over, so the job may not replace another's unfinished run.
   bool spares_saved_run = false;
+  /// The job gives up records on which the saved run may rest, so that the run can't go on.
+  bool spoils_saved_run = false;
   /// The job commits nothing, whatever the store holds (api/unsaved_phases.h).
   bool only_reads = false;
   /// The job changes nothing but its own scratch, so it may be a guest of an unfinished run.

@@ -41,9 +41,11 @@ Checkpointer::Checkpointer(Member& member)
 
 // ---- Every worker
 
-Task<> Checkpointer::run(const Layout& layout, std::function<Task<>()> wait_for_repairs) {
+Task<> Checkpointer::run(const Layout& layout, uint64_t succeeded_run,
+                         std::function<Task<>()> wait_for_repairs) {
   if (folder_ == nullptr) co_return;
   layout_ = &layout;
+  succeeded_run_ = succeeded_run;
   schedule_.tell_if_interrupted();
   Loop& loop = member_.context.loop;
   const Member::Decide decide = std::bind_front(&Checkpointer::decide, this);
@@ -182,6 +184,10 @@ Task<> Checkpointer::take_last(uint64_t run) {
 
 Task<> Checkpointer::decide(Part& wishes) {
   const Duration interval = member_.context.settings.checkpoint.interval;
+  if (!std::exchange(has_compared_runs_, true)) {
+    Part unread;  // The next checkpoint reports a folder that can't be read.
+    co_await noting_error(ask_if_folder_has_earlier_run(wishes), unread);
+  }
   if (!wishes.is_due() && !ended_run_)
     co_await has_ended_.wait_for(std::min(kPollPeriod, interval));
   is_last_ = ended_run_.has_value();
@@ -195,6 +201,13 @@ Task<> Checkpointer::decide(Part& wishes) {
   wishes.set_attempt(attempt_);
   wishes.set_epoch(raw(epoch()));
   co_await noting_error(make_plan(wishes), wishes);
+}
+
+Task<> Checkpointer::ask_if_folder_has_earlier_run(Part& wishes) {
+  const wire::Run run = member_.state.metadata().run();
+  if (run.id() != own_run() || run.command().words().empty()) co_return;
+  const std::optional<Manifest> last = co_await read_last(*folder_);
+  if (last && passes_for(*last, run)) wishes.set_is_due(true);
 }
 
 Task<> Checkpointer::make_plan(Part& plan) {
@@ -261,8 +274,9 @@ void Checkpointer::begin_manifest(Part& plan, uint64_t sequence) {
   if (is_last_ && ended_run_ == metadata.run().id() &&
       member_.context.settings.start != Start::visit) {
     portable.finish_run();
-    if (!metadata.run().command().name().empty()) plan.set_finished_run(metadata.run().id());
+    plan.set_finished_run(metadata.run().id());
   }
+  portable.set_run_succeeded(metadata.run().id() == succeeded_run_);
   manifest_ = member_.last_commit();
   manifest_.set_metadata(portable_metadata(portable));
   manifest_.set_sequence(sequence);

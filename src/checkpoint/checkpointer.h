@@ -23,8 +23,9 @@ class Checkpointer {
  public:
   explicit Checkpointer(Member& member);
 
-  /// Every member runs this from its first attempt on.
-  Task<> run(const Layout& layout, std::function<Task<>()> wait_for_repairs);
+  /// Every member runs this from its first attempt on. For `succeeded_run`, see that function.
+  Task<> run(const Layout& layout, uint64_t succeeded_run,
+             std::function<Task<>()> wait_for_repairs);
 
   /// A sync calls these two around its commit.
   Task<> before_commit(const wire::Changes& changes);
@@ -43,6 +44,7 @@ class Checkpointer {
 
   // The root's steps.
   Task<> decide(Part& wishes);
+  Task<> ask_if_folder_has_earlier_run(Part& wishes);
   Task<> make_plan(Part& plan);
   /// The checkpoint whose files may be shared, with only those.
   Task<std::optional<Manifest>> prepare_folder(const SeriesEnd& end);
@@ -66,6 +68,8 @@ class Checkpointer {
   Signal changed_;
 
   // Only at the root.
+  uint64_t succeeded_run_ = 0;
+  bool has_compared_runs_ = false;
   bool holds_commits_ = false;
   std::optional<uint64_t> ended_run_;  // Until its checkpoint has been tried.
   bool is_last_ = false;

@@ -7,6 +7,7 @@
 #include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
 #include "epocharray/errors.hpp"
+#include "ledger/record/named_runs.h"
 #include "ledger/record/runs.h"
 #include "rpc/wire/convert.h"
 
@@ -33,16 +34,37 @@ void check_may_follow(const wire::Run& run, const Settings& settings) {
   if (!why.empty()) throw UsageError(why);
 }
 
-/// A program goes on after its last checkpoint. A named run is remembered by its outcome, so it is
-/// restored as unfinished unless a launcher has seen that part succeed, and none has seen it fail.
+/// A program goes on after its last checkpoint, so its run is restored as unfinished if a launcher
+/// has seen that part fail. A named run is remembered by its outcome, so it also needs a witness.
 Task<> heed_success_mark(SharedFolder& folder, Manifest& manifest) {
   auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
-  const wire::Run& run = snapshot.whole_run();
-  if (run.state() != wire::Run::FINISHED || run.command().name().empty()) co_return;
+  wire::Run& run = *snapshot.mutable_whole_run();
+  if (run.state() != wire::Run::FINISHED) co_return;
   const std::unique_ptr<SharedFile> mark = co_await folder.open(success_mark_name(run.id()));
-  if (mark && mark->bytes() == 0) co_return;
-  snapshot.mutable_whole_run()->set_state(wire::Run::UNFINISHED);
+  if (!mark && run.command().name().empty()) co_return;
+  if (mark) run.set_has_succeeded(mark->bytes() == 0);
+  if (!run.has_succeeded()) run.set_state(wire::Run::UNFINISHED);
   manifest.set_metadata(snapshot.SerializeAsString());
+}
+
+/// Whether the job has said what it means to do with the run of a checkpoint that is ahead.
+bool asks_for_checkpoint(const Settings& settings, const Manifest& checkpoint) {
+  if (settings.start == Start::visit) return true;
+  if (settings.ask_after_epoch == UINT64_MAX) return goes_on(settings) || has_start_over(settings);
+  return checkpoint.commit().epoch() <= settings.ask_after_epoch;
+}
+
+/// Any job can restore a folder's checkpoint, and add its own. So descent does not show that the
+/// store's owner wants the store replaced. The checkpoint's run must be the store's, or this job's,
+/// or a later one of a sweep that has not given the store's up.
+bool may_replace(const wire::Run& store, const wire::Run& checkpoint, const wire::Command& own) {
+  const wire::Command& command = checkpoint.command();
+  if (checkpoint.id() == store.id() || may_resume(command, store.command()) ||
+      may_resume(command, own)) {
+    return true;
+  }
+  return !command.name().empty() && !own.name().empty() &&
+         look_up_run(checkpoint, store.command()).standing != NamedRun::is_refused;
 }
 
 Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifest, bool is_source,
@@ -53,7 +75,7 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
                 fmt::format("starting from the beginning: {}@0 has nothing saved", folder.path()));
     return {};
   }
-  const wire::Run run = run_of(manifest);
+  wire::Run run = run_of(manifest);
   Part plan;
   plan.set_is_from_source(is_source);
   plan.set_resumes(resumes(settings, run));
@@ -65,14 +87,11 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
         "--checkpoint another folder, or leave out --from to go on with that run",
         folder.path(), from));
   }
-  if (is_source && !plan.resumes()) {
-    // The run goes on elsewhere, if at all, so it is in nobody's way here.
-    snapshot.mutable_whole_run()->set_state(wire::Run::FINISHED);
-    snapshot.mutable_whole_run()->mutable_command()->clear_name();
-    snapshot.mutable_whole_run()->clear_earlier();
-  } else {
-    check_may_follow(run, settings);
-  }
+  if (is_source && !plan.resumes() && settings.start != Start::visit) run.set_is_inherited(true);
+  // None of these hosts has seen its last lines. But `ls` restores a store just as it was.
+  if (settings.start != Start::visit) run.clear_has_succeeded();
+  check_may_follow(run, settings);
+  *snapshot.mutable_whole_run() = run;
   wire::Origin& origin = *snapshot.mutable_origin();
   origin.set_epoch(manifest.commit().epoch());
   *origin.mutable_authors() = manifest.descent().authors();
@@ -81,10 +100,8 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
     origin.mutable_authors()->RemoveLast();
   }
   origin.set_from(from);
-  if (is_source) {
-    origin.set_from_epoch(origin.epoch());
-    origin.set_branchings(manifest.branchings() + 1);
-  }
+  if (is_source) origin.set_from_epoch(origin.epoch());
+  origin.set_branchings(branchings_of(manifest) + (is_source ? 1 : 0));
   origin.set_run(own_run);
   manifest.set_metadata(snapshot.SerializeAsString());
   context.log(LogLevel::info,
@@ -132,7 +149,7 @@ Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
   }
   const uint64_t epoch =
       origin.from_epoch() != 0 ? origin.from_epoch() : location.epoch.value_or(origin.epoch());
-  source.set_branchings(start.branchings());  // Only the commit is in question here.
+  source.set_branchings(branchings_of(start));  // Only the commit is in question here.
   if (source.commit().epoch() == epoch && descends_from(start, source)) co_return;
   throw UsageError(fmt::format(
       "--from {} now names a checkpoint of epoch {}, but this store was made from another one, of "
@@ -151,11 +168,14 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
   std::optional<Manifest> last;
   if (seams.folder != nullptr) last = co_await read_last(*seams.folder);
   if (last && !descends_from(store, *last)) {
-    if (!descends_from(*last, store)) throw UsageError(why_diverged(*seams.folder, *last, store));
     const Metadata saved(last->block_bytes(), last->metadata());
+    if (!descends_from(*last, store) ||
+        (epoch != 0 && !may_replace(metadata.run(), saved.run(), purpose_of(settings).command()))) {
+      throw UsageError(why_diverged(*seams.folder, *last, store));
+    }
     co_await check_source_is_unchanged(settings, seams, *last, saved, own_run);
     co_await heed_success_mark(*seams.folder, *last);
-    if (goes_on(settings) || has_start_over(settings))
+    if (asks_for_checkpoint(settings, *last))
       co_return plan_restore(context, *seams.folder, std::move(*last), false, own_run);
     throw UsageError(fmt::format(
         "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
@@ -200,6 +220,12 @@ Task<bool> has_unfinished_run(SharedFolder& folder, std::string name) {
   };
   const wire::Run run = run_of(*last);
   co_return is_it(run) || std::ranges::any_of(run.earlier(), is_it);
+}
+
+bool passes_for(const Manifest& checkpoint, const wire::Run& run) {
+  const wire::Run other = run_of(checkpoint);
+  return other.id() != run.id() && (may_resume(other.command(), run.command()) ||
+                                    look_up_run(other, run.command()).standing != NamedRun::is_new);
 }
 
 std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,

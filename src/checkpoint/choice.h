@@ -18,7 +18,10 @@ Task<bool> is_outdone(SharedFolder* folder, uint64_t epoch, std::optional<Manife
 /// Whether the folder's last checkpoint knows of a run of that name that has not succeeded.
 Task<bool> has_unfinished_run(SharedFolder& folder, std::string name);
 
-/// For a checkpoint and a store of which neither descends from the other.
+/// Whether a resume of `run` from this checkpoint would take an earlier run for it.
+bool passes_for(const Manifest& checkpoint, const wire::Run& run);
+
+/// For a store that does not descend from the checkpoint, and may not be replaced by it.
 std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,
                          const Manifest& store);
 

@@ -7,6 +7,7 @@
 #include "base/run_list.h"
 #include "checkpoint/choice.h"
 #include "checkpoint/format/manifest.h"
+#include "ledger/record/runs.h"
 #include "ledger/record/transitions.h"
 #include "storage/codec/encoded_block.h"
 
@@ -48,9 +49,10 @@ void commit_in_ledger(wire::LedgerRecord& record, const Part& plan, uint64_t map
   record.clear_has_job_committed();
   record.set_commit_epoch(plan.manifest().commit().epoch());
   *record.mutable_saved_run() = run_of(plan.manifest());
-  if (plan.resumes()) record.set_run(record.saved_run().id());
-  // They were begun before this run was known, and so are no new starts of it.
+  if (plan.resumes()) adopt_saved_run(record);
+  // They were begun before this run was known, so only the present job can be a new start of it.
   record.clear_unsaved_commands();
+  if (!plan.resumes()) *record.add_unsaved_commands() = record.purpose().command();
   record.clear_finished_launches();
   if (record.state() != wire::LedgerRecord::RUNNING) return;
   start_view_change(record, {ErrorKind::epoch_aborted, "a checkpoint was restored"});

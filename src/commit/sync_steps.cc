@@ -25,6 +25,7 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       down_replicas_(down_replicas),
       sync_observer_(sync_observer),
       run_(run_after_commit(ledger.record())),
+      is_visit_(context.settings.start == Start::visit),
       may_skip_repairs_(!context.settings.leaves_two_copies),
       commit_point_(context, ledger, peers.stamp().generation, peers.roster().staying_machines()) {}
 
@@ -111,6 +112,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   sync_observer_.all_drained();
   wire::Delta delta;
   delta.set_run(run_.id());
+  delta.set_is_of_visit(is_visit_);
   const bool is_guest = changes.outcome().step().is_of_guest();
   if (!is_guest &&
       run_.SerializeAsString() != durable_state_.metadata().run().SerializeAsString()) {

@@ -91,6 +91,7 @@ class SyncSteps {
   const wire::Run run_;
   /// Whether an epoch that changes no block may commit if there is no room for the repairs. Without
   /// that, an array could not be dropped to make the room.
+  const bool is_visit_;
   const bool may_skip_repairs_;
   bool gives_up_unavailable_ = false;
   std::function<Task<>()> before_end_;

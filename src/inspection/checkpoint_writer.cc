@@ -11,6 +11,8 @@
 #include "inspection/checkpoint_reader.h"
 #include "inspection/in_parallel.h"
 #include "launcher/link/folder_checks.h"
+#include "launcher/link/starts.h"
+#include "ledger/record/runs.h"
 #include "platform/disk/posix_folder.h"
 #include "storage/codec/encoded_block.h"
 
@@ -56,13 +58,28 @@ Metadata metadata_with_losses(const OfflineStore& store) {
   return metadata;
 }
 
+/// By the word of the store's launchers, of which there may be one for each host.
+bool has_run_succeeded(const OfflineStore& store) {
+  Settings all{.earlier_launches = launches_in(store.folder())};
+  std::error_code unreadable;
+  for (const auto& host : std::filesystem::directory_iterator(store.folder(), unreadable)) {
+    std::ranges::copy(launches_in(host), std::back_inserter(all.earlier_launches));
+  }
+  // The last word counts, and a failure outweighs any success.
+  std::ranges::stable_partition(all.earlier_launches,
+                                [](const auto& each) { return each.fate != Fate::failed; });
+  return succeeded_run(store.commit().ledger, all) != 0;
+}
+
 Manifest manifest_without_files(const OfflineStore& store, uint64_t sequence) {
   const Stamp commit{Generation{store.id().generation()}, Epoch{store.id().epoch()}};
   Manifest manifest = name_commit(store.store(), commit, store.metadata());
   manifest.set_sequence(sequence);
   manifest.set_may_be_shared(true);
   manifest.set_unix_seconds(std::time(nullptr));
-  manifest.set_metadata(portable_metadata(metadata_with_losses(store)));
+  Metadata metadata = metadata_with_losses(store);
+  metadata.set_run_succeeded(has_run_succeeded(store));
+  manifest.set_metadata(portable_metadata(metadata));
   return manifest;
 }
 

@@ -78,6 +78,7 @@ GivenUp give_up_lost_records(Settings worker, const std::vector<std::string>& go
                              const ApproveLoss& approve) {
   GivenUp given_up;
   worker.start = Start::over;
+  worker.spoils_saved_run = true;
   look_after_store(worker, [&](Job& job) {
     wait_for_repairs();
     const LastCommit commit = last_commit_seen_by(worker);

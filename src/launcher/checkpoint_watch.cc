@@ -13,6 +13,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/link/checkpoint_requests.h"
 #include "launcher/link/folder_checks.h"
+#include "launcher/link/store_folder.h"
 #include "launcher/process.h"
 #include "monitoring/display/console.h"
 #include "monitoring/display/units.h"
@@ -64,7 +65,7 @@ CheckpointWatch::CheckpointWatch(RealLoop& loop, CheckpointSettings settings,
   std::error_code ignored;
   fs::remove_all(host_folder / kRequestFolder, ignored);  // Those were meant for an earlier job.
   if (!settings_.folder.empty()) prepare_folder(host_folder);
-  if (!settings_.from.empty()) prepare_source();
+  if (!settings_.from.empty()) prepare_source(host_folder);
   scope_.spawn(listen_for(signal_, loop, [this](int) { ask_to_stop(); }));
   mask_usr1(SIG_UNBLOCK);
 }
@@ -97,7 +98,7 @@ void CheckpointWatch::prepare_folder(const fs::path& host_folder) {
   fs::create_symlink(settings_.folder, requests / kLinkToCheckpoints);
 }
 
-void CheckpointWatch::prepare_source() {
+void CheckpointWatch::prepare_source(const fs::path& host_folder) {
   settings_.from = fs::absolute(settings_.from);
   const checkpoint::Location source = checkpoint::parse_checkpoint_path(settings_.from);
   check_checkpoints_are_private(source.folder);
@@ -105,8 +106,17 @@ void CheckpointWatch::prepare_source() {
     throw UsageError("--from begins another history, so --checkpoint needs another folder");
   }
   if (block_bytes_ != 0) return;  // The job has checkpoints of its own, and the source may be gone.
-  block_bytes_ =
-      run_now(checkpoint::find_manifest(*posix_folder(source.folder), source.epoch)).block_bytes();
+  const auto folder = posix_folder(source.folder);
+  try {
+    // Only an empty store needs the source, which may have been pruned since. The workers decide.
+    const auto last = run_now(checkpoint::read_end(*folder)).last_sound;
+    const bool is_earlier = last && source.epoch && *source.epoch < last->commit().epoch();
+    block_bytes_ = is_earlier
+                       ? last->block_bytes()
+                       : run_now(checkpoint::find_manifest(*folder, source.epoch)).block_bytes();
+  } catch (const std::runtime_error&) {
+    if (!has_workers_data(host_folder) && !has_workers_data(host_folder / machine_name(0))) throw;
+  }
 }
 
 void CheckpointWatch::complete(Settings& worker) const {
@@ -164,10 +174,11 @@ void CheckpointWatch::mark_success() const {
             "the run has succeeded, but a restore may repeat its last lines");
 }
 
-void CheckpointWatch::mark_failure() const {
+void CheckpointWatch::mark_failure(uint64_t launch) const {
   if (at_end_.finished_run == 0) return;
   make_mark(fs::path(settings_.folder) / checkpoint::success_mark_name(at_end_.finished_run),
-            "the run has failed, but a restore may take it for finished", "failed\n");
+            "the run has failed, but a restore may take it for finished",
+            fmt::format("failed {}\n", launch));
 }
 
 void CheckpointWatch::mark_stop(const Settings& worker) const {

@@ -43,7 +43,7 @@ class CheckpointWatch {
   /// Records in the folder that the program of a named run has succeeded.
   void mark_success() const;
   /// Records that it has failed on this host, which outweighs the success of any other.
-  void mark_failure() const;
+  void mark_failure(uint64_t launch) const;
   /// A job's ledger ends with it, so a host that is away at a stop learns of that from the folder.
   /// `worker` names the job by its ledger. A look never waits, and a later one takes its result.
   void mark_stop(const Settings& worker) const;
@@ -52,7 +52,7 @@ class CheckpointWatch {
 
  private:
   void prepare_folder(const std::filesystem::path& host_folder);
-  void prepare_source();
+  void prepare_source(const std::filesystem::path& host_folder);
   void ask_to_stop() const;
 
   CheckpointSettings settings_;

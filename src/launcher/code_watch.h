@@ -16,6 +16,8 @@ class CodeWatch {
 
   /// Notes a file as it is now, unless it is known. One that does not exist yet is an output.
   void note(const std::filesystem::path& file);
+  /// For a file that turns out to be no input of the job.
+  void ignore(const std::filesystem::path& file);
   /// A file that still exists, and is not as it was.
   std::optional<std::filesystem::path> find_changed() const;
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/files.h"
+#include "checkpoint/choice.h"
 #include "checkpoint/format/series.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/command.h"
@@ -92,14 +93,6 @@ std::string own_command_with(Words start, const std::string& option, const JobOp
   return boost::join(words, " ");
 }
 
-/// This launcher's command line, with --resume and another --dir.
-std::string own_command_in(const std::string& folder, const JobOptions& options) {
-  if (own_run_command().empty())
-    return "the same command, with --resume --dir " + quoted_for_shell(folder);
-  const bool is_changed = options.worker.start == Start::resume_changed;
-  return own_command_with({folder, is_changed ? "--resume-changed" : "--resume"}, "--dir", options);
-}
-
 bool show_a_commit_of(uint64_t launch, std::span<const DiskSummary> disks) {
   return std::ranges::any_of(disks, [launch](const DiskSummary& disk) {
     return std::ranges::count(disk.ledger().launches(), launch) != 0 &&
@@ -159,8 +152,9 @@ Words start_to_go_on(const JobOptions& options, uint64_t launch,
 /// run but that of this worker's own job.
 bool local_ledger_allows_resume(const Settings& worker) try {
   const fs::path folder = worker.ledger_folder;
-  // A start with --ask-after-epoch leaves no note that it was to follow a finished run.
-  if (worker.ask_after_epoch != UINT64_MAX) return false;
+  // A start with --ask-after-epoch leaves no note that it was to follow a finished run. And with
+  // --from, --resume would mean the source's run.
+  if (worker.ask_after_epoch != UINT64_MAX || !worker.checkpoint.from.empty()) return false;
   if (folder.empty() || !fs::exists(folder / "record")) return false;
   const Ledger::Reading reading = LedgerFolder(folder).read(0);
   if (reading.version == 0) return false;
@@ -216,6 +210,34 @@ bool has_yet_to_start_over(const Words& start, const JobOptions& options,
   if (!asks(start) || options.is_on_several_hosts || !has_start_over(workers.front())) return false;
   const std::vector<DiskSummary> disks = readable_disks(workers);
   return disks.size() == workers.size() && std::ranges::none_of(disks, &DiskSummary::has_prepared);
+}
+
+/// The options with which a start on a new --dir does what this launch was to do.
+Words start_from(const checkpoint::Manifest& last, const JobOptions& options,
+                 const Settings& worker, std::span<const DiskSummary> disks) {
+  const DiskSummary::State seen = latest_of(disks).committed();
+  const wire::Command& command = seen.run().command();
+  const bool is_own =
+      command.name() == worker.command.name &&
+      (!command.name().empty() || command.resume_digest() == worker.command.resume_digest);
+  const wire::Run saved = checkpoint::run_of(last);
+  // The run began after that checkpoint, so there is nothing of it to resume.
+  if (is_own && seen.run().id() != saved.id() && seen.commit().epoch() > last.commit().epoch())
+    return {"--start-over"};
+  const Words start = start_to_go_on(options, worker.launch, disks);
+  const bool goes_on = saved.state() != wire::Run::FINISHED && !has_start_over(worker);
+  return asks(start) && goes_on ? Words{"--resume"} : start;
+}
+
+/// This launcher's command line, with another kind of `start` and another --dir.
+std::string own_command_in(const std::string& folder, Words start, const JobOptions& options) {
+  if (own_run_command().empty()) {
+    if (asks(start)) start.clear();  // Only `run` has that option.
+    start.insert(start.end(), {"--dir", quoted_for_shell(folder)});
+    return "the same command, with " + boost::join(start, " ");
+  }
+  start.insert(start.begin(), folder);
+  return own_command_with(start, "--dir", options);
 }
 
 }  // namespace
@@ -299,7 +321,8 @@ void show_way_to_checkpoint(const JobOptions& options, const std::vector<Setting
   const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
   if (!last) return;
   const uint64_t epoch = last->commit().epoch();
-  const uint64_t seen = latest_of(readable_disks(workers)).committed().commit().epoch();
+  const std::vector<DiskSummary> disks = readable_disks(workers);
+  const uint64_t seen = latest_of(disks).committed().commit().epoch();
   const double age_s = std::max(std::difftime(std::time(nullptr), last->unix_seconds()), 0.0);
   const std::string folder = (fs::absolute(options.folder) / "").lexically_normal().parent_path();
   monitoring::announce(
@@ -312,7 +335,8 @@ void show_way_to_checkpoint(const JobOptions& options, const std::vector<Setting
           monitoring::count_text(seen - std::min(seen, epoch), "later epoch"),
           options.is_on_several_hosts ? "Leave lost hosts out of --hosts, and run this on each host"
                                       : "Run",
-          own_command_in(fmt::format("{}-from-{}", folder, epoch), options)));
+          own_command_in(fmt::format("{}-from-{}", folder, epoch),
+                         start_from(*last, options, workers.front(), disks), options)));
 } catch (const std::runtime_error& error) {
   monitoring::announce(LogLevel::warning, error.what());
 }

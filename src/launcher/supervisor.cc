@@ -6,8 +6,10 @@
 #include <csignal>
 
 #include "epocharray/errors.hpp"
+#include "launcher/link/folder_checks.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/starts.h"
+#include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
 #include "monitoring/display/console.h"
 
@@ -58,6 +60,13 @@ monitoring::Monitor::Job describe_job(const JobOptions& options,
                                .is_listed_first = workers.front().start_order == 0};
   for (const Settings& worker : workers) job.workers.push_back(worker.name);
   return job;
+}
+
+void save_current_refusal(const JobOptions& options, const std::filesystem::path& folder) {
+  const Outcome outcome = outcome_of(std::current_exception());
+  const std::vector<Settings> unstarted{{.name = folder.filename().string() + "/0"}};
+  monitoring::save_refusal(describe_job(options, folder, unstarted), outcome.exit_code,
+                           outcome.cause);
 }
 
 }  // namespace
@@ -128,12 +137,14 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
 void Supervisor::note_fate(const Outcome& outcome) const {
   const Settings& worker = workers_.front().settings;
   const auto has_left = [](const Worker& each) { return each.heard.left; };
+  if (outcome.exit_code != 0 && has_taken_part_)
+    note_input_folders(folder_, worker, options_.program, folders_at_start_);
   if (outcome.exit_code == 0) {
     note_success(folder_, worker, job_end_ ? job_end_->generation : 0);
-    if (!relies_on_other_host()) checkpoints_.mark_success();
+    if (!relies_on_other_host() && !worker.command.name.empty()) checkpoints_.mark_success();
   } else if (failure_ && std::ranges::any_of(workers_, has_left)) {
     note_failure(folder_, worker);
-    checkpoints_.mark_failure();
+    checkpoints_.mark_failure(worker.launch);
   }
 }
 
@@ -291,6 +302,9 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
     case Report::Kind::code:
       code_.note(report->text);
       break;
+    case Report::Kind::output:
+      code_.ignore(report->text);
+      break;
     case Report::Kind::lease_holder:
       if (worker.lease_holders.size() == kLeaseHoldersKept) worker.lease_holders.pop_front();
       worker.lease_holders.push_back(LeaseHolder::parse(report->text));
@@ -298,6 +312,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
     case Report::Kind::running:
       for (Worker& each : workers_)
         each.settings.job_began_at = strtoull(report->text.c_str(), nullptr, 10);
+      if (!std::exchange(has_taken_part_, true)) forget_input_folders(folder_, worker.settings);
       caught_up_();
       break;
     case Report::Kind::saved_phase:
@@ -710,11 +725,20 @@ void noting_refusal(const JobOptions& options, const std::filesystem::path& fold
                     const std::function<void()>& prepare) try {
   prepare();
 } catch (const std::exception&) {
-  const Outcome outcome = outcome_of(std::current_exception());
-  const std::vector<Settings> unstarted{{.name = folder.filename().string() + "/0"}};
-  monitoring::save_refusal(describe_job(options, folder, unstarted), outcome.exit_code,
-                           outcome.cause);
+  save_current_refusal(options, folder);
   throw;
+}
+
+void note_early_refusal(const JobOptions& options, const std::filesystem::path& folder,
+                        std::chrono::system_clock::time_point began) try {
+  if (options.folder.empty() || options.program.empty()) return;
+  check_is_private(folder);
+  const Descriptor lock = keep_jobs_out_of(folder);
+  const auto last = monitoring::read_status_file(folder);
+  if (last && std::chrono::duration<double>(last->started_unix_s) < began.time_since_epoch())
+    save_current_refusal(options, folder);
+} catch (const std::exception&) {
+  // The folder is another user's, or a running job's.
 }
 
 int conclude(const Outcome& outcome) {

@@ -5,6 +5,7 @@
 
 #include "launcher/checkpoint_watch.h"
 #include "launcher/code_watch.h"
+#include "launcher/link/command.h"
 #include "launcher/link/job_options.h"
 #include "launcher/link/lease_holder.h"
 #include "launcher/process.h"
@@ -194,9 +195,11 @@ class Supervisor {
   monitoring::Monitor monitor_;
   CheckpointWatch checkpoints_{loop_, options_.worker.checkpoint, folder_};
   CodeWatch code_{options_};
+  const Inputs::Digests folders_at_start_ = folders_named_by(options_.program);
   std::deque<Worker> workers_;
 
   bool any_joined_ = false;
+  bool has_taken_part_ = false;  // A worker has been in a generation that works.
   bool job_left_ = false;
   bool is_drained_ = false;
   std::optional<Time> last_seen_running_;
@@ -228,6 +231,10 @@ Outcome outcome_of(const std::exception_ptr& error);
 /// throws, the folder's status tells of it, and no longer of the job before.
 void noting_refusal(const JobOptions& options, const std::filesystem::path& folder,
                     const std::function<void()>& prepare);
+/// The same for the exception that is being handled, in a launcher that does not hold the lock. It
+/// only replaces what a job has left there before `began`, and never throws.
+void note_early_refusal(const JobOptions& options, const std::filesystem::path& folder,
+                        std::chrono::system_clock::time_point began);
 
 /// Prints the cause, if any, and returns the exit code.
 int conclude(const Outcome& outcome);

@@ -238,6 +238,7 @@ Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
   repairs_.strays = std::move(duties.strays);
   context_.counters.add(Counter::seals_reused, duties.seals_reused);
   context_.counters.add(Counter::generations_joined);
+  const uint64_t succeeded = succeeded_run(record, context_.settings);
   is_beginning_ = is_syncing_ = must_commit_beginning(record, context_.settings);
   begin_attempt();
   start_repairs(std::move(duties.to_rebuild));
@@ -249,7 +250,7 @@ Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
     is_beginning_ = false;
     observer_.changed();
   }
-  scope_.spawn(checkpointer_.run(*layout_, [this] { return wait_for_repairs(); }));
+  scope_.spawn(checkpointer_.run(*layout_, succeeded, [this] { return wait_for_repairs(); }));
 }
 
 void GenerationState::start_repairs(std::vector<ExtentId> to_rebuild) {

@@ -2,13 +2,14 @@
 import itertools
 import os
 import re
+import shlex
 import shutil
 import signal
 import sys
 
 import pytest
 
-from harness import BUILD, EPOCHARRAY, copy_folder
+from harness import BUILD, EPOCHARRAY, copy_folder, wait_until
 
 ENV = {"PYTHONPATH": str(BUILD / "python"), "PYTHONDONTWRITEBYTECODE": "1"}
 OPTIONS = "--cache", "8MiB", "--threads", 1
@@ -58,24 +59,32 @@ def run(start):
 
 
 def cut_short(folder, how, launch):
-    (folder / how).touch()
+    place = how.replace("crash", "stop")
+    (folder / place).touch()
     job = launch()
-    if how.startswith("stop"):
+    if place.startswith("stop"):
         job.wait_for_output("waiting")
-        job.process.send_signal(
-            signal.SIGUSR1 if "--checkpoint" in job.process.args else signal.SIGTERM
-        )
-        assert job.wait(60) in (75, 143)
+        has_checkpoints = "--checkpoint" in job.process.args
+        if how.startswith("crash"):
+            wait_until(lambda: not has_checkpoints or " is saved" in job.stderr, "a checkpoint", 20)
+            job.kill()
+        else:
+            job.process.send_signal(signal.SIGUSR1 if has_checkpoints else signal.SIGTERM)
+            assert job.wait(60) in (75, 143)
     else:
         assert job.wait(60) == 1 and "failing" in job.stderr
-    (folder / how).unlink()
+    (folder / place).unlink()
+
+
+def printed_commands(job):
+    return [shlex.split(each) for each in re.findall(r": \S*epocharray (run --.*)", job.stderr)]
 
 
 @pytest.mark.parametrize("name", [(), ("--run", "r")], ids=["unnamed", "named"])
 @pytest.mark.parametrize("before, how, has_checkpoints", [
     ("the same", "stop-0", True), ("another", "stop-0", True), ("the same", "stop-2", True),
     ("the same", "fail-end", True), ("another", "stop-2", False), ("the same", "fail-2", False),
-    ("another", "fail-end", False)])
+    ("another", "fail-end", False), ("the same", "crash-2", True)])
 def test_every_way_to_go_on_counts_each_phase_once(run, folder, name, before, how, has_checkpoints):
     """One run finishes, and the next is cut short. Each option is tried on each kind of --dir."""
     def launch(store, saved, *words):
@@ -86,21 +95,196 @@ def test_every_way_to_go_on_counts_each_phase_once(run, folder, name, before, ho
     copy_folder(folder / "last", folder / "older")
     again = ("--start-over",) if name and before == "the same" else ()
     cut_short(folder, how, lambda: launch("last", "saved", *name, *again, *PROGRAM))
-    saved = PHASES if how.endswith("end") else int(how[-1])
 
-    places = ["last", "older", "empty"] if has_checkpoints else ["last"]
+    # A new --dir gets the checkpoint by either option, from the run's command or first from `ls`.
+    places = "last", "older", "empty", "from", "ls --from", "ls --checkpoint"
+    places = places[:1 if not has_checkpoints else None if before == "the same" else 3]
     for place, option in itertools.product(places, ["", "--resume", "--start-over"]):
+        saved = PHASES if how.endswith("end") else int(how[-1])
+        if how.startswith("crash") and place != "last":
+            saved = None  # Whatever the checkpoint of the run's beginning has caught.
         store, checkpoints = f"{place}-store{option}", f"{place}-saved{option}"
         for source, target in (place, store), ("saved", checkpoints):
             if (folder / source).exists():
                 copy_folder(folder / source, folder / target)
-        job = launch(store, checkpoints, *name, *option.split(), *PROGRAM)
+        if place.startswith("ls"):
+            run(store, place[3:], checkpoints, "--", EPOCHARRAY, "ls").succeeds()
+        words = ("--from", checkpoints, *name) if place == "from" else name
+        if place.endswith("from"):
+            checkpoints += "-own"
+        job = launch(store, checkpoints, *words, *option.split(), *PROGRAM)
         if not name and not option and job.wait(60) != 0:
             assert "--resume" in job.stderr and "--start-over" in job.stderr, place
-            job = launch(store, checkpoints, "--resume", *PROGRAM)
+            job = launch(store, checkpoints, *words, "--resume", *PROGRAM)
+        if saved is None:
+            saved = min(counts_of(job).count(3), int(how[-1]))
         repeated = saved if option == "--start-over" else 0
         assert counts_of(job) == [2 + (each < repeated) for each in range(PHASES)], (place, option)
         assert option == "--start-over" or f"at epoch {2 * PHASES + 1}" in job.stdout
+
+
+@pytest.mark.parametrize("name", [(), ("--run", "r")], ids=["unnamed", "named"])
+@pytest.mark.parametrize("before, how", [
+    ("the same", "crash-2"), ("another", "stop-2"), ("the same", "not begun")])
+@pytest.mark.parametrize("lost", ["ledger", "machine-[12]"])
+def test_every_printed_command_counts_each_phase_once(start, folder, name, before, how, lost):
+    """One run finishes, the next is cut short, and the store loses a part."""
+    def launch(*words):
+        return start("run", "--dir", "store", "--workers", 3, "--machines", 3, *OPTIONS,
+                     "--unavailable-timeout", 2, *words, env=ENV)
+
+    # So that every machine has records of its own.
+    (folder / "counts.py").write_text(COUNTS.replace("    if job.rank == 0:", """\
+    for rows in phase.share(wide := job.array("wide", 4_000_000, "i8")):
+        wide[rows] = 1
+    if job.rank == 0:"""))
+    saved = "--checkpoint", "saved"
+    first = (*name, *PROGRAM) if before == "the same" else (*PROGRAM, "another")
+    counts_of(launch(*saved, *first))
+    again = ("--start-over",) if name and before == "the same" else ()
+    if how != "not begun":
+        # A run without that option leaves the folder as the first run has left it.
+        own = saved if before == "the same" else ()
+        cut_short(folder, how, lambda: launch(*own, *name, *again, *PROGRAM))
+        again = () if name else ("--resume",)
+    copy_folder(folder / "saved", folder / "saved.away")
+    parts = list(folder.glob("store/" + lost))
+    for part in parts:
+        part.rename(folder / f"{part.name}.away")
+    stuck = launch(*saved, *name, *again, *PROGRAM)
+    assert stuck.wait(60) != 0
+    if_gone, *if_back = printed_commands(stuck)
+    assert counts_of(start(*if_gone, env=ENV)) == [2] * PHASES, if_gone
+    assert len(if_back) == (lost != "ledger")
+    for command in if_back:
+        for part in *parts, folder / "saved":
+            shutil.rmtree(part)
+            (folder / f"{part.name}.away").rename(part)
+        assert counts_of(start(*command, env=ENV)) == [2] * PHASES, command
+
+
+def test_a_printed_command_starts_an_earlier_named_run_over(run, start, folder):
+    for name in "one", "two":
+        counts_of(run("store", "--run", name, *PROGRAM))
+    shutil.rmtree(folder / "store/ledger")
+    refused = run("store", "--run", "one", "--start-over", *PROGRAM)
+    assert refused.wait(60) != 0
+    assert counts_of(start(*printed_commands(refused)[0], env=ENV)) == [3] * PHASES
+
+
+def test_a_job_that_follows_its_sources_run_is_not_resumed_as_that_run(run, start, folder):
+    start("generate", "uniform", "-n", 500_000, "--array", "large", "--dir", "store",
+          "--workers", 1).succeeds()
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
+    full = run("full", "--disk", "4MiB", "--from", "saved", *PROGRAM)
+    assert full.wait(60) != 0 and "out of disk" in full.cause
+    command = ["1GiB" if word == "4MiB" else word for word in printed_commands(full)[0]]
+    assert counts_of(start(*command, env=ENV)) == [2] * PHASES
+
+    cut_short(folder, "stop-0", lambda: run("stopped", "--from", "saved", *PROGRAM))
+    assert counts_of(run("stopped", "--from", "saved", "--resume", *PROGRAM)) == [2] * PHASES
+
+
+@pytest.mark.parametrize("option", ["--from", "--checkpoint"])
+def test_a_sweep_goes_on_from_its_checkpoint(run, folder, option):
+    counts_of(run("store", "--run", "one", "--checkpoint", "saved", *PROGRAM))
+    cut_short(folder, "stop-2",
+              lambda: run("store", "--run", "two", "--checkpoint", "saved", *PROGRAM))
+    assert counts_of(run("analysis", "--from", "saved", *PROGRAM, "another")) == [3, 3, 2]
+    answers = [counts_of(run("new", "--run", name, option, "saved", *PROGRAM))
+               for name in ("one", "two", "three")]
+    assert answers == [None, [2] * PHASES, [3] * PHASES]
+
+
+@pytest.mark.parametrize("name", [(), ("--run", "r")], ids=["unnamed", "named"])
+def test_another_jobs_checkpoint_in_the_same_folder_replaces_no_store(run, name):
+    counts_of(run("store", "--checkpoint", "saved", *name, *PROGRAM))
+    counts_of(run("other", "--checkpoint", "saved", "--start-over", *PROGRAM, "another"))
+    for words in ((*name, *PROGRAM), (*name, "--start-over", *PROGRAM), ("--run", "next", *PROGRAM),
+                  ("--", EPOCHARRAY, "ls")):
+        refused = run("store", "--checkpoint", "saved", *words)
+        assert refused.wait(60) != 0 and "give --checkpoint another folder" in refused.cause
+    going_on = run("store", "--checkpoint", "own", *name, "--start-over", *PROGRAM)
+    assert counts_of(going_on) == [2] * PHASES
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_a_backup_knows_how_the_stores_run_has_ended(run, start, folder, has_failed):
+    if has_failed:
+        cut_short(folder, "fail-end", lambda: run("store", "--run", "one", *PROGRAM))
+    else:
+        counts_of(run("store", "--run", "one", *PROGRAM))
+    start("checkpoint", "by-command", "--dir", "store").succeeds()
+    run("store", "--checkpoint", "by-job", "--", EPOCHARRAY, "ls").succeeds()
+    for backup in "by-command", "by-job":
+        job = run(f"new-{backup}", "--run", "two", "--checkpoint", backup, *PROGRAM)
+        if has_failed:
+            assert job.wait(60) != 0 and "would replace an unfinished run" in job.cause
+        else:
+            assert counts_of(job) == [2] * PHASES
+
+
+@pytest.mark.parametrize("gone", ["checkpoint-000001*", "*"])
+def test_a_branch_goes_on_although_its_source_is_gone(run, folder, gone):
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
+    branch = "branch", "--run", "b", "--from", f"saved@{PHASES + 1}", *PROGRAM
+    cut_short(folder, "stop-2", lambda: run(*branch))
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
+    assert [file.unlink() for file in folder.glob("saved/" + gone)]
+    assert counts_of(run(*branch)) == [2] * PHASES
+    refused = run("new", *branch[1:])
+    assert refused.wait(60) != 0 and "no checkpoint" in refused.cause
+
+
+def test_a_resume_does_not_make_a_dropped_array_again_unasked(run, start, folder):
+    cut_short(folder, "stop-2", lambda: run("store", *PROGRAM))
+    start("drop", "x", "--dir", "store", "--checkpoint", "saved").succeeds()
+    for place in ("store",), ("new", "--from", "saved"):
+        refused = run(*place, "--resume", *PROGRAM)
+        assert refused.wait(60) != 0 and "`drop` has removed the array 'x'" in refused.cause
+    assert counts_of(run("store", "--resume-changed", *PROGRAM)) == [0, 0, 1]
+    assert counts_of(run("new", "--start-over", *PROGRAM)) == [1] * PHASES
+
+
+def test_a_run_that_has_lost_records_is_not_begun_again_unasked(run, start, folder):
+    start("generate", "uniform", "-n", 100_000, "--array", "points", "--dir", "store",
+          "--workers", 1).succeeds()
+    cut_short(folder, "stop-2", lambda: run("store", *PROGRAM))
+    blocks = max(folder.glob("store/machine-0/worker-0/*"), key=lambda each: each.stat().st_blocks)
+    with blocks.open("r+b") as file:
+        file.seek(1 << 20)
+        file.write(os.urandom(1 << 18))
+    assert "gave up" in start("drop", "--lost", "points", "--dir", "store").succeeds().stdout
+    start("generate", "uniform", "-n", 10, "--array", "more", "--dir", "store").succeeds()
+    for option in [], ["--ask-after-epoch", 0], ["--resume"], ["--resume-changed"]:
+        refused = run("store", *option, *PROGRAM)
+        assert refused.wait(60) != 0 and "`drop --lost` has ended" in refused.cause
+    assert counts_of(run("store", "--start-over", *PROGRAM)) == [2, 2, 1]
+    assert counts_of(run("store", *PROGRAM)) == [3, 3, 2]
+
+
+def test_no_store_is_begun_in_a_folder_of_checkpoints(run, start, folder):
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
+    files = set(folder.glob("saved/*"))
+    for job in run("saved", *PROGRAM), start("knn", "x", "-o", "near.npy", "--dir", "saved"):
+        assert job.wait(60) == 2 and "--from saved" in job.cause
+    assert set(folder.glob("saved/*")) == files
+
+
+@pytest.mark.parametrize("has_hosts", [False, True])
+def test_status_tells_of_a_job_that_has_failed_to_start(run, start, make_hosts, has_hosts):
+    hosts = make_hosts(1) if has_hosts else None
+
+    def state_after(*words):
+        words = *words, *PROGRAM
+        (hosts.launch(0, *words, env=ENV) if hosts else run("store", *words)).wait(60)
+        store = hosts.folder(0) if hosts else "store"
+        return start("status", "--json", "--dir", store).succeeds().result()["state"]
+
+    assert state_after() == "succeeded"
+    if hosts:
+        hosts.secret_file.unlink()
+    assert state_after(*(() if hosts else ("--disk", "1KiB"))) == "failed"
 
 
 @pytest.mark.parametrize("how", ["stop-2", "fail-2", "fail-end"])
@@ -150,9 +334,46 @@ print("done", done)"""
     assert "done 4" in run("store", *words).succeeds().stdout
 
 
-@pytest.mark.parametrize("is_wiped", [False, True])
+OWN_LOOP = """
+import os, time, numpy, epocharray
+job = epocharray.join()
+job.parameter("step", open("step").read())
+x, points = job.array("x", 1, "i8"), job.array("points", (100, 3))
+while job.epoch < 7:
+    if job.epoch == 3 and os.path.exists("stop-2"):
+        print("waiting", flush=True)
+        time.sleep(600)
+    x[0] = x[0] + 1
+    points[:] = numpy.random.rand(100, 3)
+    job.sync()
+print("counts", x[0], "at the end")
+"""
+
+
+@pytest.mark.parametrize("option", [(), ("--resume",)])
+def test_a_repeated_program_that_syncs_by_itself_goes_on_as_a_resumed_one(
+    run, start, folder, option
+):
+    (folder / "step").write_text("1")
+    start("generate", "uniform", "-n", 9, "--array", "old", "--dir", "store",
+          "--workers", 1).succeeds()
+    first = start("ls", "--json", "--dir", "store").succeeds().result()["epoch"]
+    (folder / "counts.py").write_text(OWN_LOOP.replace("job.epoch", f"job.epoch - {first}"))
+    cut_short(folder, "stop-2", lambda: run("store", *PROGRAM))
+    start("knn", "points", "-k", 2, "-o", "near.npy", "--dir", "store").succeeds()
+    start("drop", "old", "--dir", "store").succeeds()
+    other = start("run", "--dir", "store", *option, *PROGRAM, env=ENV | {"FACTOR": "2"})
+    assert other.wait(60) != 0 and "--resume" in other.cause
+    (folder / "step").write_text("2")
+    other = run("store", *option, *PROGRAM)
+    assert other.wait(60) != 0 and "parameter 'step'" in other.cause
+    (folder / "step").write_text("1")
+    assert counts_of(run("store", *option, *PROGRAM)) == [7]
+
+
+@pytest.mark.parametrize("wiped", [(), (2,), (0, 1, 2)], ids=["none", "that host", "all"])
 def test_one_hosts_failure_after_the_last_phase_outweighs_the_others_success(
-    make_hosts, folder, is_wiped
+    make_hosts, folder, wiped
 ):
     hosts = make_hosts(3)
 
@@ -166,7 +387,7 @@ def test_one_hosts_failure_after_the_last_phase_outweighs_the_others_success(
     (folder / "fail-end-of-2").touch()
     assert [each.wait(90) for each in launch()][2] == 1
     (folder / "fail-end-of-2").unlink()
-    for host in range(3 if is_wiped else 0):
+    for host in wiped:
         shutil.rmtree(hosts.launcher_folder(host))
         hosts.erase_marks(host)
     assert [counts_of(each) for each in launch()] == [[1] * PHASES] * 3

@@ -940,8 +940,8 @@ def test_a_named_run_takes_in_other_wrappers_and_variables_but_no_other_name(hal
                          (("--run", "a", "--", "nice", *steps(2)[1:]), "the run 'a' is of")]:
         other = hosts.launch(2, *OPTIONS, *words, env=ENV)
         assert other.wait(90) != 0 and cause in other.cause and "at joined" not in other.stdout
-    back = hosts.launch(2, *OPTIONS, "--run", "a", "--", *WRAPPER, *steps()[1:],
-                        env=ENV | {"JOB_ID": "2"})
+    back = hosts.launch(2, *OPTIONS, "--run", "a", "--may-differ", "JOB_ID", "--", *WRAPPER,
+                        *steps()[1:], env=ENV | {"JOB_ID": "2"})
     back.wait_for_output("workers 3")
     (folder / "hold").unlink()
     assert answers(job[0], job[1], back) == {6}

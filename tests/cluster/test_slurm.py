@@ -103,6 +103,22 @@ def test_a_requeued_job_gets_as_far_as_srun_and_keeps_its_earlier_logs(folder):
         assert f"--dir /tmp/{logs.replace('-', '-me-', 1)} " in said
 
 
+@pytest.mark.parametrize("variables", [{}, {"STORE": "mine"}])
+def test_a_requeued_job_removes_only_its_own_earlier_stores(folder, variables):
+    script = (ROOT / "examples/job.sbatch").read_text().replace("/tmp/", f"{folder}/tmp/")
+    (folder / "srun").write_text('#!/bin/sh\nwhile [ "${1#--}" != "$1" ]; do shift; done\n'
+                                 'case $1 in *.log) ls tmp;; *) exec "$@";; esac\n')
+    (folder / "srun").chmod(0o755)
+    own, others = {"epocharray-me-7", "epocharray-me-7-1"}, {"epocharray-me-71", "epocharray-u-7"}
+    for store in own | others:
+        (folder / "tmp" / store / "node1").mkdir(parents=True)
+    job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me",
+           "SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": "2"}
+    left = subprocess.check_output(["bash", "-c", script, "job.sbatch", "true"], cwd=folder,
+                                   env=job | variables, text=True)
+    assert set(left.split()) == (own | others if variables else others)
+
+
 @pytest.mark.parametrize("array, requeued", [
     ({}, "7"), ({"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "0"}, "7_0")])
 def test_a_task_of_a_job_array_requeues_only_itself(folder, array, requeued):

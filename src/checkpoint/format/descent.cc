@@ -1,15 +1,32 @@
 #include "checkpoint/format/descent.h"
 
+#include "base/hash.h"
 #include "ledger/record/incarnation.h"
+#include "rpc/wire/convert.h"
 
 namespace epocharray::checkpoint {
+namespace {
+
+/// Release 0.2.0 kept no count, but only the text of --from. That stands in for the count, and
+/// also tells a branch from its own branches.
+uint32_t branchings_in(const wire::Origin& origin) {
+  if (origin.branchings() != 0 || origin.from().empty()) return origin.branchings();
+  return checksum(std::as_bytes(std::span(origin.from()))) / 2 + 1;
+}
+
+}  // namespace
+
+uint32_t branchings_of(const Manifest& commit) {
+  if (commit.branchings() != 0) return commit.branchings();
+  return branchings_in(wire::parse<wire::Snapshot>(commit.metadata()).origin());
+}
 
 Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata) {
   const wire::Incarnation& own = metadata.ledger().incarnation();
   Manifest manifest;
   manifest.set_store(raw(store));
   manifest.set_block_bytes(metadata.block_bytes());
-  manifest.set_branchings(metadata.origin().branchings());
+  manifest.set_branchings(branchings_in(metadata.origin()));
   auto& authors = *manifest.mutable_descent()->mutable_authors();
   authors = metadata.origin().authors();
   for (wire::Incarnation::Author author : own.authors()) {
@@ -29,7 +46,7 @@ Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata) {
 bool descends_from(const Manifest& later, const Manifest& earlier) {
   const wire::CommitId& commit = earlier.commit();
   if (commit.epoch() == 0) return true;  // Every history begins with an empty store.
-  if (commit.epoch() > later.commit().epoch() || earlier.branchings() != later.branchings())
+  if (commit.epoch() > later.commit().epoch() || branchings_of(earlier) != branchings_of(later))
     return false;
   // The commits of the first ledger format have no authors.
   if (commit.author() == 0 && later.store() != earlier.store()) return false;

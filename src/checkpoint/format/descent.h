@@ -15,6 +15,9 @@ namespace epocharray::checkpoint {
 /// A manifest with only the name and the history of a store's commit, and its size of blocks.
 Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata);
 
+/// It grows whenever --from begins a store.
+uint32_t branchings_of(const Manifest& commit);
+
 /// True also if both are the same commit.
 bool descends_from(const Manifest& later, const Manifest& earlier);
 

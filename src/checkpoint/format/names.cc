@@ -41,6 +41,8 @@ std::optional<ParsedName> parse_name(const std::string& name) {
   return std::nullopt;
 }
 
-std::string success_mark_name(uint64_t run) { return fmt::format("succeeded-{:016x}", run); }
+std::string success_mark_name(uint64_t run) {
+  return fmt::format("{}{:016x}", kSuccessMarkPrefix, run);
+}
 
 }  // namespace epocharray::checkpoint

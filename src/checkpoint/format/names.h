@@ -22,8 +22,9 @@ struct ParsedName {
 /// Nothing unless one of the calls above gives this name.
 std::optional<ParsedName> parse_name(const std::string& name);
 
-/// Of an empty file, which says that a named run's program has also succeeded in what it does after
-/// the run's last checkpoint.
+/// Of a file that says how a run's program has fared after the run's last checkpoint. If it is
+/// empty, a named run has succeeded. It gets a line `failed LAUNCH` for each launch that has not.
+constexpr std::string_view kSuccessMarkPrefix = "succeeded-";
 std::string success_mark_name(uint64_t run);
 
 }  // namespace epocharray::checkpoint

@@ -58,6 +58,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   if (parsed.has_guest()) restore_guest(parsed.guest());
   guest_commits_ = parsed.guest_commits();
   beginnings_ = parsed.beginnings();
+  dropped_by_visits_.insert(parsed.dropped_by_visits().begin(), parsed.dropped_by_visits().end());
   for (const wire::Array& array : parsed.catalogue().arrays()) {
     if (array.is_scratch()) scratch_.insert(ArrayId{array.id()});
   }
@@ -106,6 +107,7 @@ std::string Metadata::snapshot() const {
   }
   snapshot.set_guest_commits(guest_commits_);
   snapshot.set_beginnings(beginnings_);
+  for (const std::string& name : dropped_by_visits_) snapshot.add_dropped_by_visits(name);
   std::string bytes = snapshot.SerializeAsString();
   // The saved phases can be far larger than all the rest, so they are not first copied into the
   // message.
@@ -160,8 +162,12 @@ void Metadata::apply(const wire::Delta& delta) {
     Metadata restored(block_bytes_, delta.restored());
     // The store may be opened before the ledger is copied again, so the copy changes as the ledger
     // does in this commit. Otherwise the restored run would seem to have been begun anew.
-    if (const uint64_t resumed = restored.ledger_.run(); resumed != 0) ledger_.set_run(resumed);
     ledger_.clear_unsaved_commands();
+    if (const uint64_t resumed = restored.ledger_.run(); resumed != 0) {
+      ledger_.set_run(resumed);
+    } else if (ledger_.has_command()) {
+      *ledger_.add_unsaved_commands() = ledger_.command();
+    }
     ledger_.clear_finished_launches();
     restored.ledger_ = std::move(ledger_);
     *this = std::move(restored);
@@ -192,7 +198,13 @@ void Metadata::take_in(const wire::Derived& derived) {
 void Metadata::apply_for_run(const wire::Delta& delta) {
   if (guest(delta.run()) != nullptr) replace_run_by_guest();
   guest_.clear();
-  if (delta.run() != run_.id()) guest_commits_ = 0;
+  if (delta.run() != run_.id() && delta.changed_run().repeats() == 0) {
+    guest_commits_ = 0;
+    parameters_.clear();
+    dropped_by_visits_.clear();
+  }
+  if (delta.is_of_visit()) ++guest_commits_;
+  note_drops(delta);
   if (delta.outcome().step().begins_run()) ++beginnings_;
   const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
   // A phase after a program's own syncs shows that another program has taken up the run.
@@ -203,7 +215,6 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
     has_setup_ = false;
     between_phases_.clear();
   }
-  if (delta.run() != run_.id()) parameters_.clear();
   for (const wire::Parameter& each : delta.outcome().parameters()) {
     parameters_.emplace(each.name(), each.value());
   }
@@ -211,6 +222,17 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
   run_.set_id(delta.run());
   catalogue_.apply(delta.outcome());
   is_phase ? save_phase(delta.outcome()) : save_sync(delta.outcome());
+}
+
+/// A derived array is left out, since its recipe gives it its values again.
+void Metadata::note_drops(const wire::Delta& delta) {
+  for (const wire::Edit& edit : delta.outcome().step().edits()) {
+    if (edit.kind() == wire::Edit::CREATE) dropped_by_visits_.erase(edit.array().name());
+    if (edit.kind() == wire::Edit::DROP && delta.is_of_visit() &&
+        std::ranges::count(catalogue_.derived(), ArrayId{edit.array().id()}) == 0) {
+      dropped_by_visits_.insert(edit.array().name());
+    }
+  }
 }
 
 void Metadata::save_sync(const wire::Outcome& outcome) {

@@ -36,6 +36,8 @@ class Metadata {
   /// The run that made the commit. Its end is no commit, and is noted apart.
   const wire::Run& run() const { return run_; }
   void finish_run() { run_.set_state(wire::Run::FINISHED); }
+  /// For a checkpoint, since only the launchers see a program's last lines.
+  void set_run_succeeded(bool has_succeeded) { run_.set_has_succeeded(has_succeeded); }
 
   /// The earlier commits since which every commit has skipped repairs, and so changed no block. A
   /// disk that was away meanwhile has all that it should have, and may hold the second copy.
@@ -67,10 +69,14 @@ class Metadata {
   const Metadata* guest(uint64_t run) const;
   /// The generations of the phases that it had ended before its first commit (UnsavedPhases).
   const std::vector<uint64_t>& generations_before_guest() const { return guest_generations_; }
-  /// The commits that `run`'s program does not see: those of guests since it began, and all that
-  /// only began a run.
+  /// The commits that `run`'s program does not see: those of guests and visits since it began, and
+  /// all that only began a run.
   uint64_t commits_hidden_from(uint64_t run) const {
     return beginnings_ + (run == run_.id() ? guest_commits_ : 0);
+  }
+  /// Whether an operator has dropped an array of that name since `run` began, and it is still gone.
+  bool was_dropped_under(uint64_t run, std::string_view name) const {
+    return run == run_.id() && dropped_by_visits_.contains(name);
   }
 
   /// Visits the changes that `delta` would make to the map. Those are its moves, except any beyond
@@ -88,6 +94,7 @@ class Metadata {
   void take_in(const wire::Derived& derived);
   void save_sync(const wire::Outcome& outcome);
   void apply_for_run(const wire::Delta& delta);
+  void note_drops(const wire::Delta& delta);
   void apply_for_guest(const wire::Delta& delta);
   void replace_run_by_guest();
   void restore_guest(const wire::UnsavedPhases& saved);
@@ -112,6 +119,7 @@ class Metadata {
   std::vector<uint64_t> guest_generations_;
   uint64_t guest_commits_ = 0;
   uint64_t beginnings_ = 0;
+  std::set<std::string, std::less<>> dropped_by_visits_;
   std::set<ArrayId> scratch_;  // The arrays that guests have made.
 };
 

@@ -16,6 +16,7 @@
 #include <set>
 #include <span>
 
+#include "base/hash.h"
 #include "epocharray/errors.hpp"
 
 namespace epocharray {
@@ -27,6 +28,11 @@ constexpr size_t kMaxShownBytes = 300;
 constexpr size_t kMaxNameBytes = 100;
 /// In place of kMaxReadBytes, for a program, which is often built again, or copied to each host.
 constexpr uintmax_t kMaxProgramBytes = 128 << 20;
+/// Of the larger files that a command names, so much is read in all, so that a copy with another
+/// time is known for the same. Any others are sampled.
+constexpr uintmax_t kMaxContentBytes = 256 << 20;
+constexpr uintmax_t kPieceBytes = 1 << 20;
+constexpr uintmax_t kSampledPieces = 16;
 /// Beyond these numbers, the rest count as one.
 constexpr size_t kMaxVariables = 512;
 constexpr size_t kMaxFiles = 64;
@@ -125,18 +131,24 @@ std::string size_and_time(const fs::path& file) {
                      fs::last_write_time(file, error).time_since_epoch().count());
 }
 
-std::string state_of_input(const fs::path& file) {
-  return state_of_file(file, access(file.c_str(), X_OK) == 0 ? kMaxProgramBytes : kMaxReadBytes);
+uintmax_t max_read_bytes_of(const fs::path& file) {
+  return access(file.c_str(), X_OK) == 0 ? kMaxProgramBytes : kMaxReadBytes;
 }
 
-fs::path find_program(const std::string& name) {
-  const char* path = getenv("PATH");
-  if (path == nullptr || name.find('/') != std::string::npos) return name;
-  for (const auto folder : absl::StrSplit(path, ':')) {
-    const fs::path file = fs::path(std::string(folder)) / name;
-    if (access(file.c_str(), X_OK) == 0) return file;
+std::string state_of_input(const fs::path& file) {
+  return state_of_file(file, max_read_bytes_of(file));
+}
+
+/// Of a piece in every `stride` bytes. Nothing if the file can't be read.
+std::optional<std::string> state_of_pieces(const fs::path& path, uintmax_t size, uintmax_t stride) {
+  std::ifstream file(path, std::ios::binary);
+  std::string piece, state = std::to_string(size);
+  for (uintmax_t offset = 0; offset < size; offset += stride) {
+    piece.resize(std::min(kPieceBytes, size - offset));
+    if (!file.seekg(std::streamoff(offset)).read(piece.data(), std::ssize(piece))) return {};
+    state += fmt::format(" {}", checksum(std::as_bytes(std::span(piece))));
   }
-  return name;
+  return state;
 }
 
 /// The environment, as changed by a wrapper `env NAME=VALUE`, and the working folder as PWD.
@@ -174,32 +186,38 @@ States files_of(const std::vector<std::string>& words) {
   return files;
 }
 
-uint64_t digest_of_folders(const std::vector<std::string>& words) {
-  std::vector<std::string> files;
-  for (const std::string& path : paths_in(words)) {
-    std::error_code error;
-    for (fs::directory_iterator each(path, error); each != end(each) && files.size() < kMaxListed;
-         each.increment(error)) {
-      files.push_back(each->path().string() + size_and_time(*each));
-    }
-  }
-  std::ranges::sort(files);
-  return digest_of(files);
-}
-
 uint32_t digest_of_input(const std::string& state) { return uint32_t(digest_of({&state, 1})) | 1; }
 
+void add_bytes_of_large_files(const JobOptions& options, Inputs& inputs) {
+  std::vector<std::string> names = paths_in(options.program);
+  names.insert(names.begin(), options.program.front());
+  uintmax_t left = kMaxContentBytes;
+  for (const std::string& name : names) {
+    if (!inputs.files.contains(name_of_input(name))) continue;
+    const fs::path file = &name == &names.front() ? find_program(name) : fs::path(name);
+    std::error_code error;
+    const uintmax_t size = fs::file_size(file, error);
+    if (error || size <= max_read_bytes_of(file)) continue;
+    const bool is_whole = size <= left;
+    if (is_whole) left -= size;
+    if (const auto state =
+            state_of_pieces(file, size, is_whole ? kPieceBytes : size / kSampledPieces))
+      (is_whole ? inputs.contents : inputs.samples)[name_of_input(name)] = digest_of_input(*state);
+  }
+}
+
 Inputs inputs_of_program(const JobOptions& options, const std::string& host) {
-  Inputs inputs{.folders = digest_of_folders(options.program)};
+  Inputs inputs;
+  for (const auto& [name, digest] : folders_named_by(options.program)) inputs.folders += digest;
   const bool is_named = !options.worker.command.name.empty();
-  if (is_named) inputs.variables["PWD"] = Inputs::kMayDiffer;
-  for (const auto& [name, value] : is_named ? States() : variables_of(options)) {
+  for (const auto& [name, value] : variables_of(options)) {
     const bool is_dir = !value.empty() && value == options.folder;
-    inputs.variables[name_of_input(name)] =
+    (is_named ? inputs.own_variables : inputs.variables)[name_of_input(name)] =
         is_dir || value == host ? Inputs::kMayDiffer : digest_of_input(value);
     // It may be set only for a resume. So it is compared as a file is, where both have it.
-    if (is_dir) inputs.files[name_of_input(name)] = digest_of_input(value);
+    if (is_dir && !is_named) inputs.files[name_of_input(name)] = digest_of_input(value);
   }
+  if (is_named) inputs.variables["PWD"] = inputs.own_variables["PWD"] = Inputs::kMayDiffer;
   for (const auto& [name, state] : files_of(options.program)) {
     inputs.files[name_of_input(name)] = digest_of_input(state);
   }
@@ -253,6 +271,37 @@ std::vector<std::string> paths_in(const std::vector<std::string>& words) {
   return paths;
 }
 
+bool is_of_system(const fs::path& file) {
+  return matches(file, "/usr/* /lib* /bin/* /sbin/*") && !matches(file, "/usr/local/*");
+}
+
+fs::path find_program(const std::string& name) {
+  const char* path = getenv("PATH");
+  if (path == nullptr || name.find('/') != std::string::npos) return name;
+  for (const auto folder : absl::StrSplit(path, ':')) {
+    const fs::path file = fs::path(std::string(folder)) / name;
+    if (access(file.c_str(), X_OK) == 0) return file;
+  }
+  return name;
+}
+
+Inputs::Digests folders_named_by(const std::vector<std::string>& words) {
+  Inputs::Digests folders;
+  for (const std::string& path : paths_in(words)) {
+    std::error_code error;
+    if (!fs::is_directory(path, error) || folders.size() == kMaxFiles) continue;
+    std::vector<std::string> files;
+    for (fs::directory_iterator each(path, error); each != end(each) && files.size() < kMaxListed;
+         each.increment(error)) {
+      files.push_back(each->path().string() + size_and_time(*each));
+    }
+    if (files.size() == kMaxListed) files.push_back(size_and_time(path));
+    std::ranges::sort(files);
+    folders[name_of_input(path)] = files.empty() ? Inputs::kAbsent : uint32_t(digest_of(files)) | 1;
+  }
+  return folders;
+}
+
 Command describe_command(const JobOptions& options) {
   const bool is_own = !options.command.empty();
   const std::span words(is_own ? options.command : options.program);
@@ -288,9 +337,29 @@ Inputs describe_inputs(const JobOptions& options, const std::string& host) {
       options.command.empty() ? inputs_of_program(options, host) : inputs_of_own_command(options);
   for (const std::string& name : options.may_differ) {
     if (!inputs.variables.empty()) inputs.variables[name_of_input(name)] = Inputs::kMayDiffer;
+    if (!inputs.own_variables.empty())
+      inputs.own_variables[name_of_input(name)] = Inputs::kMayDiffer;
     inputs.files.erase(name_of_input(name));
   }
+  add_bytes_of_large_files(options, inputs);
   return inputs;
+}
+
+void add_modules(Inputs& inputs, const std::vector<std::string>& files) {
+  if (inputs.variables.empty()) return;  // Nothing is compared.
+  std::error_code ignored;
+  const fs::path here = fs::current_path(ignored);
+  std::set<fs::path> known;  // The names of --may-differ are among the variables.
+  for (const Inputs::Digests* digests : {&inputs.variables, &inputs.files}) {
+    for (const auto& [name, digest] : *digests) known.insert((here / name).lexically_normal());
+  }
+  for (const std::string& each : std::span(files).first(std::min(files.size(), kMaxFiles))) {
+    const fs::path file = (here / each).lexically_normal();
+    if (!known.insert(file).second || !fs::is_regular_file(file, ignored)) continue;
+    const std::string relative = file.lexically_relative(here);
+    inputs.files.emplace(name_of_input(relative.starts_with("../") ? file.string() : relative),
+                         digest_of_input(state_of_file(file, kMaxProgramBytes)));
+  }
 }
 
 }  // namespace epocharray

@@ -16,6 +16,14 @@ std::string state_of_file(const std::filesystem::path& file, uintmax_t max_read_
 /// `--in=FILE` and `in=FILE`.
 std::vector<std::string> paths_in(const std::vector<std::string>& words);
 
+/// The system's programs and libraries may be updated under any job.
+bool is_of_system(const std::filesystem::path& file);
+/// The file that the PATH leads to.
+std::filesystem::path find_program(const std::string& name);
+
+/// For each folder that the arguments name, a digest of its files' names, sizes and times.
+Inputs::Digests folders_named_by(const std::vector<std::string>& words);
+
 Command describe_command(const JobOptions& options);
 
 /// It leaves out the variables that a login or a batch system sets, and the files that follow an
@@ -29,5 +37,8 @@ std::vector<std::string> arguments_of_process();
 /// For a worker of a named run, whose launcher has only the words after `--`. Makes the command and
 /// the files those of `program`, the words of the process that the wrappers have started.
 void leave_out_wrappers(Settings& worker, std::vector<std::string> program);
+
+/// Adds the files that a worker's code comes from, as far as its launcher has not seen them.
+void add_modules(Inputs& inputs, const std::vector<std::string>& files);
 
 }  // namespace epocharray

@@ -171,6 +171,21 @@ void make_folder_for_checkpoints(const fs::path& folder) {
   check_checkpoints_are_private(folder);  // Another user may have been quicker.
 }
 
+void check_has_no_checkpoints(const fs::path& dir) {
+  bool has_any = false;
+  std::error_code unreadable;
+  if (has_had_a_launcher(dir)) return;
+  for (const fs::path& entry : fs::directory_iterator(dir, unreadable)) {
+    if (has_had_a_launcher(entry)) return;
+    has_any |= checkpoint::parse_name(entry.filename()).has_value();
+  }
+  if (!has_any) return;
+  throw UsageError(fmt::format(
+      "{0} is a folder of checkpoints, and no store. Nothing was changed. To run a job on its "
+      "arrays, give --from {0} and a new --dir",
+      dir.string()));
+}
+
 void check_disk_is_own(const fs::path& folder, const std::string& self,
                        const std::vector<std::string>& hosts) {
   if (hosts == std::vector{self}) return;

@@ -22,6 +22,9 @@ void check_checkpoints_are_private(const std::filesystem::path& folder);
 /// Makes the folder unless it exists, with that check.
 void make_folder_for_checkpoints(const std::filesystem::path& folder);
 
+/// A new store in a folder of checkpoints would hide those from every reader.
+void check_has_no_checkpoints(const std::filesystem::path& dir);
+
 /// The hosts of a job must not keep their copies on one disk. `folder` is that of the host `self`.
 /// It must be locked already, so that of two launchers that start at once, one sees the other.
 void check_disk_is_own(const std::filesystem::path& folder, const std::string& self,

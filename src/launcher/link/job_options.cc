@@ -9,6 +9,7 @@
 
 #include "epocharray/errors.hpp"
 #include "launcher/link/command.h"
+#include "launcher/link/folder_checks.h"
 #include "launcher/link/secret.h"
 
 namespace epocharray {
@@ -71,6 +72,9 @@ void check_options(const JobOptions& options) {
   if (options.rebuild_ledger && options.folder.empty()) {
     throw UsageError("--rebuild-ledger needs the --dir of the store");
   }
+  std::error_code absent;
+  if (!std::filesystem::equivalent(options.folder, options.worker.checkpoint.folder, absent))
+    check_has_no_checkpoints(options.folder);
 }
 
 bool asks_only_by_name(const Settings& given) {

@@ -14,6 +14,7 @@
 #include <csignal>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "base/log.h"
@@ -21,6 +22,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/link/checked_json.h"
 #include "launcher/link/command.h"
+#include "launcher/link/folder_checks.h"
 #include "launcher/link/lease_holder.h"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
@@ -36,8 +38,9 @@ struct nlohmann::adl_serializer<std::chrono::milliseconds> {
 namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, name, resume_digest, is_own)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, folders, left_behind, previous_job)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, contents, samples, changed_folders,
+                                   folders, left_behind, previous_job)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate, other_variables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, interval, keep, blocks_commits, from,
                                    request_folder)
 
@@ -46,12 +49,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, interval, keep, b
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
     Settings, checkpoint, name, machine, rack, is_rack_a_hint, launch, command, inputs,
     listed_hosts, expected_workers, start_order, expected_machines, start, spares_saved_run,
-    only_reads, is_search, earlier_launches, data_folder, folder_place, shared_disk, ledger_folder,
-    etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url, etcd_ca_file, etcd_cert_file,
-    etcd_key_file, host, port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
-    machine_sharing, scrub_bytes_per_s, failure_timeout, save_interval, start_timeout,
-    unavailable_timeout, leaves_two_copies, ask_after_epoch, is_marked, has_opening, job_began_at,
-    ended_processes, adapts_timeouts, launcher_port, workers_on_host)
+    spoils_saved_run, only_reads, is_search, earlier_launches, data_folder, folder_place,
+    shared_disk, ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
+    etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls, cache_bytes, disk_bytes,
+    block_bytes, threads, hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
+    save_interval, start_timeout, unavailable_timeout, leaves_two_copies, ask_after_epoch,
+    is_marked, has_opening, job_began_at, ended_processes, adapts_timeouts, launcher_port,
+    workers_on_host)
 
 namespace {
 
@@ -59,11 +63,11 @@ constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"code",        "joining",       "lease_holder",  "running",
-                                  "saved_phase", "keeps_syncing", "failure",       "result",
-                                  "no_ledger",   "leaving",       "job_end",       "left",
-                                  "retired",     "drained",       "nothing_to_do", "rerun",
-                                  "exit",        "checkpoint",    "update"};
+constexpr std::array kReportKinds{"code",    "output",      "joining",       "lease_holder",
+                                  "running", "saved_phase", "keeps_syncing", "failure",
+                                  "result",  "no_ledger",   "leaving",       "job_end",
+                                  "left",    "retired",     "drained",       "nothing_to_do",
+                                  "rerun",   "exit",        "checkpoint",    "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 constexpr std::array kPathSettings{
@@ -83,6 +87,7 @@ Settings settings_in(const char* text) {
   return json;
 }
 
+std::vector<std::string> g_modules;  // It is complete before the process joins.
 std::atomic<bool> g_has_left = false;
 std::atomic<bool> g_is_success_denied = false;
 std::atomic<bool> g_has_reported_result = false;
@@ -120,18 +125,25 @@ void die_when_unheard() {
   }).detach();
 }
 
-/// The program and its libraries, but not the system's, which may be updated under any job.
+/// The program and its libraries, as far as they are news.
 void report_own_code() {
-  std::error_code ignored;
-  std::vector<std::string> files{std::filesystem::read_symlink("/proc/self/exe", ignored)};
+  static auto& reported = *new std::set<std::string>;  // It is also used while exit() runs.
+  static uint64_t loads_seen = 0;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  std::vector<std::string> files;
   const auto add = [](dl_phdr_info* library, size_t, void* list) {
-    static_cast<std::vector<std::string>*>(list)->emplace_back(library->dlpi_name);
+    auto& names = *static_cast<std::vector<std::string>*>(list);
+    if (names.empty() && std::exchange(loads_seen, library->dlpi_adds) == library->dlpi_adds)
+      return 1;
+    names.emplace_back(library->dlpi_name);
     return 0;
   };
   dl_iterate_phdr(add, &files);
-  for (const std::string& file : files) {
-    const bool is_of_system = file.starts_with("/usr/") || file.starts_with("/lib");
-    if (!file.empty() && !is_of_system) report_code(file);
+  for (std::string& file : files) {
+    if (std::error_code ignored; file.empty())
+      file = std::filesystem::read_symlink("/proc/self/exe", ignored);
+    if (!is_of_system(file) && reported.insert(file).second) report_code(file);
   }
 }
 
@@ -154,6 +166,7 @@ std::optional<Settings> settings_from_launcher() {
     if (!settings.command.name.empty() && settings.command.digest == 0) {
       leave_out_wrappers(settings, arguments_of_process());
     }
+    add_modules(settings.inputs, g_modules);
     return settings;
   } catch (const nlohmann::json::exception& error) {
     throw UsageError(
@@ -167,6 +180,7 @@ Settings standalone_settings() {
   const char* chosen = getenv("EPOCHARRAY_DIR");
   const char* path = chosen != nullptr && *chosen != '\0' ? chosen : "epocharray-store";
   check_is_for_one_host(path);
+  check_has_no_checkpoints(path);
   folder.emplace(path);
   Settings worker = lay_out_workers(*folder, {.workers = 1}).front();
   const auto has = [&](const char* name) {
@@ -194,7 +208,17 @@ void report_result(const std::string& text) {
 
 bool has_reported_result() { return g_has_reported_result; }
 
-void report_code(const std::string& file) {
+void report_output(const std::string& file) {
+  // A module that the run's first job had not imported is still code.
+  const auto is_it = [&](const std::string& module) {
+    std::error_code ignored;
+    return std::filesystem::equivalent(module, file, ignored);
+  };
+  if (std::ranges::none_of(g_modules, is_it)) send({Report::Kind::output, file});
+}
+
+void report_code(const std::string& file, bool is_input) {
+  if (is_input) g_modules.push_back(file);
   std::error_code ignored;
   send({Report::Kind::code, std::filesystem::absolute(file, ignored)});
 }
@@ -230,6 +254,7 @@ void report_commit(bool is_of_phase) {
   constexpr uint64_t kSyncsOfSetup = 2;
   static std::atomic<uint64_t> phases = 0;
   static std::atomic<uint64_t> syncs = 0;
+  if (has_launcher()) report_own_code();
   if (is_of_phase && phases++ == 0) send({Report::Kind::saved_phase});
   if (!is_of_phase && syncs++ == kSyncsOfSetup) send({Report::Kind::keeps_syncing});
 }

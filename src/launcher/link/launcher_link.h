@@ -42,8 +42,11 @@ void report_result(const std::string& text);
 /// Whether this process has called `report_result`.
 bool has_reported_result();
 
-/// Tells the launcher of a file that this process's code comes from (launcher/code_watch.h).
-void report_code(const std::string& file);
+/// Tells the launcher of a file that this process's code comes from (launcher/code_watch.h). If
+/// the process has yet to join, and `is_input`, the file also becomes an input of its run.
+void report_code(const std::string& file, bool is_input = false);
+/// Tells the launcher that a file which the command names is no input of the job.
+void report_output(const std::string& file);
 /// Tells the launcher that this process is about to join the job. From then on the process ends
 /// when the launcher no longer listens to it, even if a script has put it in another process group.
 /// Throws UsageError if the process has left the launcher's job already.
@@ -113,6 +116,7 @@ constexpr int kReportDescriptor = 3;
 struct Report {
   enum class Kind {
     code,
+    output,
     joining,
     lease_holder,
     running,

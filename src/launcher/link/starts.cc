@@ -6,11 +6,14 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <span>
 #include <utility>
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "checkpoint/format/names.h"
+#include "launcher/link/command.h"
 
 namespace epocharray {
 namespace {
@@ -21,6 +24,15 @@ namespace fs = std::filesystem;
 constexpr const char* kStartsFile = "launcher.starts";
 constexpr size_t kMaxLines = 256;
 constexpr size_t kMaxLeftBehind = 64;
+/// The workers' settings must fit into one variable of the environment.
+constexpr size_t kMaxBytesOfNames = 16 << 10;
+constexpr const char* kFoldersFile = "launcher.folders";
+
+struct InputFolders {
+  uint64_t command = 0;
+  Inputs::Digests digests;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputFolders, command, digests)
 
 struct Line {
   uint64_t command = 0;  // See `key_of`.
@@ -32,9 +44,10 @@ struct Line {
   uint64_t job = 0;
   /// Of a start: a checksum of the program's words, with any wrapper.
   uint32_t words = 0;
+  Inputs::Digests own_variables;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Line, command, launch, fate, inputs, left_behind,
-                                                job, words)
+                                                job, words, own_variables)
 
 /// The same for all launches that could resume one run.
 uint64_t key_of(const Command& command) {
@@ -61,7 +74,54 @@ Line start_of(const Settings& worker) {
   Line line{key_of(worker.command), worker.launch, Fate::cut_short, worker.inputs.files,
             worker.inputs.left_behind};
   line.inputs.insert(worker.inputs.variables.begin(), worker.inputs.variables.end());
+  line.own_variables = worker.inputs.own_variables;
   return line;
+}
+
+std::string other_variables(const Line& before, const Line& now) {
+  if (before.command != now.command || before.own_variables.empty()) return "";
+  Inputs::Digests a = before.own_variables, b = now.own_variables;
+  for (const auto& [name, digest] : a) b.emplace(name, Inputs::kAbsent);
+  std::set<std::string> names;
+  for (const auto& [name, digest] : b) {
+    const uint32_t old = a.emplace(name, Inputs::kAbsent).first->second;
+    if (old != digest && old != Inputs::kMayDiffer && digest != Inputs::kMayDiffer)
+      names.insert(name);
+  }
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+std::vector<EarlierLaunch> as_seen_by(const Line& now, const std::vector<Line>& lines) {
+  std::vector<EarlierLaunch> launches(lines.size());
+  size_t bytes = 0;
+  for (size_t index = lines.size(); index-- > 0;) {
+    const Line& line = lines[index];
+    launches[index] = {line.launch, line.fate,
+                       bytes < kMaxBytesOfNames ? other_variables(line, now) : ""};
+    bytes += launches[index].other_variables.size();
+  }
+  return launches;
+}
+
+Inputs::Digests input_folders_in(const fs::path& folder, const Settings& worker) try {
+  const InputFolders noted = nlohmann::json::parse(std::ifstream(folder / kFoldersFile));
+  return noted.command == key_of(worker.command) ? noted.digests : Inputs::Digests();
+} catch (const nlohmann::json::exception&) {
+  return {};
+}
+
+std::string changed_folders(const fs::path& folder, const std::vector<std::string>& program,
+                            const Settings& worker) {
+  const Inputs::Digests before = input_folders_in(folder, worker);
+  if (before.empty()) return "";
+  std::set<std::string> names;
+  for (const auto& [name, digest] : folders_named_by(program)) {
+    // The names of --may-differ are among the variables.
+    if (before.contains(name) && before.at(name) != digest &&
+        !worker.inputs.variables.contains(name))
+      names.insert(name);
+  }
+  return fmt::to_string(fmt::join(names, ","));
 }
 
 uint32_t digest_in(const Line& line, const std::string& name) {
@@ -127,7 +187,29 @@ void append(const fs::path& folder, const Line& line) {
   if (file && write_all(file.get(), text_of(line))) fdatasync(file.get());
 }
 
+/// The folder of checkpoints knows of failures whose hosts have since lost their disks. One launch
+/// of each run is enough.
+std::vector<Line> failures_marked_in(const fs::path& checkpoints) {
+  std::vector<Line> lines;
+  std::error_code error;
+  for (fs::directory_iterator each(checkpoints, error); each != end(each); each.increment(error)) {
+    if (!each->path().filename().string().starts_with(checkpoint::kSuccessMarkPrefix) ||
+        !each->is_regular_file(error) || lines.size() == kMaxLines) {
+      continue;
+    }
+    Line line{.fate = Fate::failed};
+    if (std::string word; std::ifstream(each->path()) >> word >> line.launch) lines.push_back(line);
+  }
+  return lines;
+}
+
 }  // namespace
+
+std::vector<EarlierLaunch> launches_in(const fs::path& folder) {
+  std::vector<EarlierLaunch> launches;
+  for (const Line& each : read_lines(folder)) launches.push_back({each.launch, each.fate});
+  return launches;
+}
 
 bool note_start(const fs::path& folder, const std::vector<std::string>& program,
                 std::vector<Settings>& workers) {
@@ -144,10 +226,15 @@ bool note_start(const fs::path& folder, const std::vector<std::string>& program,
       earlier.clear();
     (is_own ? earlier : others).push_back(line);
   }
+  std::vector<Line> known = others;
+  known.insert(known.end(), earlier.begin(), earlier.end());
+  std::ranges::copy(failures_marked_in(workers.front().checkpoint.folder),
+                    std::back_inserter(known));
+  const std::vector<EarlierLaunch> launches = as_seen_by(now, known);
+  const std::string changed = changed_folders(folder, program, workers.front());
   for (Settings& worker : workers) {
-    for (const std::vector<Line>* lines : {&others, &earlier}) {
-      for (const Line& each : *lines) worker.earlier_launches.push_back({each.launch, each.fate});
-    }
+    worker.earlier_launches = launches;
+    worker.inputs.changed_folders = changed;
     worker.inputs.left_behind = now.left_behind;
     worker.inputs.previous_job = earlier.empty() ? 0 : earlier.back().job;
   }
@@ -197,6 +284,25 @@ void note_success(const fs::path& folder, const Settings& worker, uint64_t job) 
 
 void note_failure(const fs::path& folder, const Settings& worker) {
   append(folder, {key_of(worker.command), worker.launch, Fate::failed});
+}
+
+void note_input_folders(const fs::path& folder, const Settings& worker,
+                        const std::vector<std::string>& program, Inputs::Digests at_start) try {
+  Inputs::Digests now = folders_named_by(program);
+  // An empty folder is waiting for output.
+  std::erase_if(at_start, [&](const auto& each) {
+    return each.second == Inputs::kAbsent || now[each.first] != each.second;
+  });
+  if (at_start.empty() || worker.inputs.variables.empty()) return;
+  const nlohmann::json noted = InputFolders{key_of(worker.command), at_start};
+  replace_file(folder / kFoldersFile, noted.dump(), Durability::synced);
+} catch (const std::system_error&) {
+  // The disk is full. The next start then knows as little as after a crash.
+}
+
+void forget_input_folders(const fs::path& folder, const Settings& worker) {
+  std::error_code ignored;
+  if (!input_folders_in(folder, worker).empty()) fs::remove(folder / kFoldersFile, ignored);
 }
 
 }  // namespace epocharray

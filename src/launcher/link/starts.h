@@ -13,6 +13,9 @@ namespace epocharray {
 bool note_start(const std::filesystem::path& folder, const std::vector<std::string>& program,
                 std::vector<Settings>& workers);
 
+/// The launches that the folder knows of, oldest first.
+std::vector<EarlierLaunch> launches_in(const std::filesystem::path& folder);
+
 /// Adds to `worker` what it has left behind in another launcher's folder on this host, if there is
 /// one. A study's loop may take another --dir in each turn.
 void recall_starts(const std::filesystem::path& folder, Settings& worker);
@@ -24,5 +27,11 @@ uint64_t last_launch(const std::filesystem::path& folder);
 void note_success(const std::filesystem::path& folder, const Settings& worker, uint64_t job);
 /// For one whose fate is Fate::failed.
 void note_failure(const std::filesystem::path& folder, const Settings& worker);
+/// For a launch that has taken part in a job, and is cut short. A folder that the `program` names,
+/// and that is still as it was `at_start`, is no output. So `note_start` compares it next time.
+void note_input_folders(const std::filesystem::path& folder, const Settings& worker,
+                        const std::vector<std::string>& program, Inputs::Digests at_start);
+/// For a launch that takes part in a job, which may now write to those folders.
+void forget_input_folders(const std::filesystem::path& folder, const Settings& worker);
 
 }  // namespace epocharray

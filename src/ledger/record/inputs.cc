@@ -24,6 +24,10 @@ std::optional<uint32_t> look_up(const Entries& entries, uint32_t key) {
   return digest_of(*found);
 }
 
+bool is_in_both(const Entries& a, const Entries& b, uint32_t key) {
+  return look_up(a, key) && look_up(a, key) == look_up(b, key);
+}
+
 /// A variable that only one side has is a difference. Such a file is none: the job may have
 /// written it, or only rank 0 may need it.
 std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) {
@@ -39,12 +43,19 @@ std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) 
   compare(a.variables(), b.variables(), !b.variables().empty());
   compare(b.variables(), a.variables(), !a.variables().empty());
   compare(a.files(), b.files(), false);
+  std::erase_if(keys, [&](uint32_t key) { return is_in_both(a.contents(), b.contents(), key); });
   return keys;
 }
 
 uint64_t entry_in(const wire::Inputs& inputs, uint32_t key) {
   const uint32_t variable = look_up(inputs.variables(), key).value_or(Inputs::kAbsent);
   return entry_of(key, look_up(inputs.files(), key).value_or(variable));
+}
+
+/// Some variables are compared as files are. Our own commands have only one such, and no variables.
+bool has_other_bytes(const wire::Inputs& job, const wire::Inputs& host, uint32_t key) {
+  return look_up(job.files(), key) && !job.variables().empty() && !look_up(job.variables(), key) &&
+         !is_in_both(job.samples(), host.samples(), key);
 }
 
 void let_differ(Entries& entries, uint32_t key) {
@@ -67,13 +78,32 @@ wire::Inputs encode_inputs(const Inputs& inputs) {
   const auto encode = [&](const Inputs::Digests& digests, Entries& entries) {
     for (const auto& [name, digest] : digests) {
       entries.Add(entry_of(key_for(name), digest));
-      encoded.add_names(name);
     }
     std::sort(entries.begin(), entries.end());
   };
   encode(inputs.variables, *encoded.mutable_variables());
   encode(inputs.files, *encoded.mutable_files());
+  encode(inputs.contents, *encoded.mutable_contents());
+  encode(inputs.samples, *encoded.mutable_samples());
+  for (const Inputs::Digests* digests : {&inputs.variables, &inputs.files}) {
+    for (const auto& [name, digest] : *digests) encoded.add_names(name);
+  }
   return encoded;
+}
+
+void leave_out_outputs(wire::Inputs& job, const wire::Inputs& run) {
+  if (run.variables().empty()) return;  // Its files were not noted.
+  Entries& files = *job.mutable_files();
+  const auto is_output = [&](uint64_t entry) { return !look_up(run.files(), key_of(entry)); };
+  files.erase(std::remove_if(files.begin(), files.end(), is_output), files.end());
+}
+
+std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& own) {
+  std::vector<std::string> names;
+  for (const auto& [name, digest] : own.files) {
+    if (!look_up(job.files(), key_for(name))) names.push_back(name);
+  }
+  return names;
 }
 
 bool agree(const wire::Inputs& a, const wire::Inputs& b) { return differing_keys(a, b).empty(); }
@@ -97,15 +127,16 @@ void allow_own_inputs(wire::Inputs& job, std::span<const wire::Inputs* const> ho
   }
   if (previous_jobs.size() == 1 && !previous_jobs.contains(0)) left_behind.clear();
 
-  std::map<uint32_t, bool> is_parameter;
+  std::map<uint32_t, bool> must_agree;
   for (const wire::Inputs* host : hosts) {
     for (const uint32_t key : differing_keys(job, *host)) {
-      is_parameter[key] |=
-          left_behind.contains(entry_in(job, key)) || left_behind.contains(entry_in(*host, key));
+      must_agree[key] |= has_other_bytes(job, *host, key) ||
+                         left_behind.contains(entry_in(job, key)) ||
+                         left_behind.contains(entry_in(*host, key));
     }
   }
-  for (const auto& [key, must_agree] : is_parameter) {
-    if (must_agree) continue;
+  for (const auto& [key, must] : must_agree) {
+    if (must) continue;
     let_differ(look_up(job.files(), key) ? *job.mutable_files() : *job.mutable_variables(), key);
   }
 }

@@ -17,10 +17,17 @@ bool agree(const wire::Inputs& a, const wire::Inputs& b);
 /// What differs, as a value for --may-differ. Empty if they agree.
 std::string differences(const wire::Inputs& a, const wire::Inputs& b);
 
-/// From now on, `job` holds nobody to that in which the `hosts` that start it differ: it is each
-/// host's own. But if one host has left behind the value that another has now, that is a study's
-/// parameter, and their loops are at different turns. Hosts that all come straight from one job are
-/// at the same turn.
+/// For a `job` that continues a `run`: a file that was not there when the run began is its output.
+void leave_out_outputs(wire::Inputs& job, const wire::Inputs& run);
+
+/// The names of those files of `own` that the `job` does not have, such as the ones that it has
+/// made.
+std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& own);
+
+/// From now on, `job` holds nobody to a variable in which the `hosts` that start it differ, or to
+/// the time of a huge file's copy: it is each host's own. But if one host has left behind the value
+/// that another has now, that is a study's parameter, and their loops are at different turns. Hosts
+/// that all come straight from one job are at the same turn.
 void allow_own_inputs(wire::Inputs& job, std::span<const wire::Inputs* const> hosts);
 
 }  // namespace epocharray

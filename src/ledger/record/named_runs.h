@@ -6,6 +6,7 @@
 //   an earlier run that finished     does nothing                    is refused
 //   an earlier run that did not      is refused                      is refused
 //
+// For an earlier run, other bytes in a file that the arguments name count as other arguments.
 // The earlier runs are part of the last one's record, so disks and checkpoints have them too.
 #pragma once
 
@@ -23,7 +24,8 @@ struct NamedRun {
   Standing standing = is_new;
   std::string refusal;
 };
-NamedRun look_up_run(const wire::Run& last, const wire::Command& command);
+NamedRun look_up_run(const wire::Run& last, const wire::Command& command,
+                     const wire::Inputs& inputs = {});
 
 /// Gives `next`, which takes the place of `last` or goes on with it, the runs to remember.
 void hand_down_runs(const wire::Run& last, wire::Run& next);

@@ -28,6 +28,9 @@ constexpr const char* kFailedOnlyHere =
     "the run failed on this host after its last phase, and the hosts that opened the store before "
     "it "
     "came take the run for finished. To run that part again, add --resume on all hosts";
+constexpr const char* kMayHaveRunAgain =
+    "the store has a finished run of this name, which may be the one that was to go on. Nothing "
+    "was changed. To run it again, add --start-over on every host";
 constexpr const char* kArraysAreNotReset =
     "on the arrays as they are now, so that it repeats any change in place";
 
@@ -40,14 +43,16 @@ std::string same_inputs_advice(const char* model, const std::string& names) {
       model, names);
 }
 
+std::string why_unlike_run(const std::string& names) {
+  return "this job is not like the run that it would continue. Nothing was changed. If you have "
+         "mended the program, and the saved phases are still right, use --resume-changed "
+         "and no --resume. Otherwise give it " +
+         same_inputs_advice("run", names);
+}
+
 Start start_of(const wire::Purpose& purpose) { return static_cast<Start>(purpose.start()); }
 
 bool asks_to_resume(const wire::Purpose& purpose) { return asks_to_resume(start_of(purpose)); }
-
-/// Whether `--resume` takes the one for the other. The program checks the remaining words.
-bool may_resume(const wire::Command& a, const wire::Command& b) {
-  return a.name() == b.name() && a.resume_digest() == b.resume_digest();
-}
 
 std::string shown(const wire::Command& command) {
   const std::string words = fmt::format("`{}`", command.words());
@@ -82,6 +87,12 @@ bool is_failed_try(const wire::Run& run) {
   const wire::Command& command = run.command();
   return run.state() == wire::Run::FAILED && command.is_own() && command.name().empty() &&
          command.resume_digest() == command.digest();
+}
+
+/// Unlike our own commands, a user's program may have changed arrays in place.
+bool is_unfinished_program(const wire::Run& run) {
+  const wire::Command& command = run.command();
+  return run.state() != wire::Run::FINISHED && !command.is_own() && !command.words().empty();
 }
 
 /// Whether a job of this purpose goes on with the saved run.
@@ -225,9 +236,9 @@ void take_up_saved_run(Record& record, const wire::Purpose& purpose) {
     return restore_displaced_job(record);
   }
   displace_job(record);
-  record.set_run(record.saved_run().id());
   *record.mutable_purpose() = purpose;
-  // The run's own inputs have none of the files that it has written.
+  adopt_saved_run(record);
+  // The run's own inputs also tell what may differ.
   const wire::Inputs& inputs = record.saved_run().inputs();
   if (!inputs.variables().empty() && agree(inputs, purpose.inputs())) {
     *record.mutable_purpose()->mutable_inputs() = inputs;
@@ -349,6 +360,10 @@ bool is_same(const wire::Command& a, const wire::Command& b) {
   return a.name() == b.name() && a.digest() == b.digest();
 }
 
+bool may_resume(const wire::Command& a, const wire::Command& b) {
+  return a.name() == b.name() && a.resume_digest() == b.resume_digest();
+}
+
 wire::Purpose purpose_of(const Settings& settings) {
   wire::Purpose purpose;
   wire::Command& command = *purpose.mutable_command();
@@ -358,11 +373,15 @@ wire::Purpose purpose_of(const Settings& settings) {
   command.set_resume_digest(settings.command.resume_digest);
   command.set_words(settings.command.words);
   *purpose.mutable_inputs() = encode_inputs(settings.inputs);
+  for (const EarlierLaunch& each : settings.earlier_launches) {
+    if (!each.other_variables.empty()) purpose.mutable_inputs()->add_unlike_launches(each.launch);
+  }
   purpose.set_listed_hosts(settings.listed_hosts);
   purpose.set_cache_bytes(settings.cache_bytes);
   purpose.set_thread_cache_bytes(settings.cache_bytes / std::max(settings.threads, 1));
   purpose.set_start(static_cast<uint32_t>(settings.start));
   purpose.set_spares_saved_run(settings.spares_saved_run);
+  purpose.set_spoils_saved_run(settings.spoils_saved_run);
   purpose.set_takes_checkpoints(!settings.checkpoint.folder.empty());
   purpose.set_starts_from_checkpoint(!settings.checkpoint.from.empty());
   return purpose;
@@ -380,6 +399,8 @@ bool may_join(const Record& record, uint64_t launch, const wire::Purpose& purpos
       !is_same_computation(record.purpose(), purpose) || !agrees_on_checkpoints(record, purpose)) {
     return false;
   }
+  const auto was_in_job = std::bind_front(is_of_job, std::cref(record));
+  if (absl::c_any_of(purpose.inputs().unlike_launches(), was_in_job)) return false;
   if (start_of(purpose) == Start::over) return start_of(record.purpose()) == Start::over;
   return start_of(purpose) == Start::named || !wants_saved_run(record, purpose) ||
          record.run() == record.saved_run().id();
@@ -393,12 +414,36 @@ Fate fate_in_finished_run(const Record& record, const Settings& settings) {
   return fate;
 }
 
+uint64_t succeeded_run(const Record& record, const Settings& settings) {
+  const wire::Run& saved = record.saved_run();
+  const Fate fate = fate_in_finished_run(record, settings);
+  const bool is_running = runs_saved_run(record) && is_of_job(record, settings.launch);
+  if (saved.state() != wire::Run::FINISHED || is_running || fate == Fate::failed) return 0;
+  return saved.has_succeeded() || fate == Fate::succeeded ? saved.id() : 0;
+}
+
+uint64_t repeated_run(const Record& record) {
+  const wire::Run& saved = record.saved_run();
+  const bool repeats = record.run() != saved.id() && record.purpose().spares_saved_run() &&
+                       is_unfinished_program(saved) &&
+                       is_same(saved.command(), record.purpose().command());
+  return repeats ? saved.id() : 0;
+}
+
 std::string why_not_joinable(const Record& record, const Settings& settings) {
   const wire::Purpose& job = record.purpose();
   const wire::Purpose own = purpose_of(settings);
   const std::string names = differences(job.inputs(), own.inputs());
   std::string advice = "run that job's own command line here";
-  if (is_same(job.command(), own.command()) && !names.empty()) {
+  const auto before = std::ranges::find_if(settings.earlier_launches, [&](const auto& each) {
+    return !each.other_variables.empty() && is_of_job(record, each.launch);
+  });
+  if (is_same(job.command(), own.command()) && before != settings.earlier_launches.end()) {
+    advice = fmt::format(
+        "give it the variables with which it was in that job before. If those that differ have no "
+        "bearing on the answer, add --may-differ '{}'",
+        before->other_variables);
+  } else if (is_same(job.command(), own.command()) && !names.empty()) {
     advice = "give it " + same_inputs_advice("job", names);
   } else if (is_same(job.command(), own.command()) && !agrees_on_checkpoints(record, own)) {
     advice = "give all hosts the same --checkpoint and --from";
@@ -427,7 +472,7 @@ std::string why_not_to_commit(const Record& record, bool has_saved_phase) {
   if (saved.command().words().empty() || saved.has_exported()) return "";
   if (saved.state() == wire::Run::FINISHED || is_failed_try(saved)) return "";
   // A program that calls `sync` itself finds its own place, with --resume or without.
-  if (!has_saved_phase && is_same(saved.command(), own)) return "";
+  if (is_same(saved.command(), own) ? !has_saved_phase : saved.is_inherited()) return "";
   return fmt::format(
       "this job would replace an unfinished run. Nothing was changed. Finish that run with "
       "--resume, or give this job another --dir: `epocharray export` copies an array out, and "
@@ -462,18 +507,17 @@ void note_outcome(std::span<const wire::Offer* const> offers, Record& record) {
 }
 
 bool has_nothing_to_do(const Record& record, const Settings& settings) {
-  if (!is_held_to_its_name(settings)) return false;
+  if (!is_held_to_its_name(settings) || settings.ask_after_epoch != UINT64_MAX) return false;
   const wire::Purpose purpose = purpose_of(settings);
   if (start_of(record.purpose()) == Start::over && may_join(record, settings.launch, purpose))
     return false;
   const wire::Run& saved = record.saved_run();
-  if (look_up_run(saved, purpose.command()).standing == NamedRun::has_finished) return true;
+  if (look_up_run(saved, purpose.command(), purpose.inputs()).standing == NamedRun::has_finished)
+    return true;
   // A program goes on after its last barrier. Unless that part is known to have run, it runs again.
-  const Fate fate = fate_in_finished_run(record, settings);
-  return settings.start == Start::named && saved.state() == wire::Run::FINISHED &&
+  return settings.start == Start::named && succeeded_run(record, settings) != 0 &&
          !is_of_job(record, settings.launch) && wants_saved_run(record, purpose) &&
-         is_same(saved.command(), purpose.command()) && agree(saved.inputs(), purpose.inputs()) &&
-         fate != Fate::failed && (saved.has_succeeded() || fate == Fate::succeeded);
+         is_same(saved.command(), purpose.command()) && agree(saved.inputs(), purpose.inputs());
 }
 
 std::string why_refused(const Record& record, const Settings& settings) {
@@ -488,22 +532,29 @@ std::string why_refused(const Record& record, const Settings& settings) {
       fate_in_finished_run(record, settings) == Fate::superseded) {
     return kNothingToResume;
   }
+  if (goes_on && !is_finished && !settings.inputs.changed_folders.empty())
+    return why_unlike_run(settings.inputs.changed_folders);
   if (may_join(record, settings.launch, purpose)) return "";
   if (!is_resume && goes_on && saved.has_succeeded() &&
       fate_in_finished_run(record, settings) == Fate::failed) {
     return kFailedOnlyHere;
   }
   if (is_held_to_its_name(settings)) {
-    NamedRun run = look_up_run(saved, purpose.command());
+    NamedRun run = look_up_run(saved, purpose.command(), purpose.inputs());
     if (run.standing == NamedRun::is_refused) return std::move(run.refusal);
+    if (run.standing == NamedRun::has_finished && record.commit_epoch() > settings.ask_after_epoch)
+      return kMayHaveRunAgain;
+  }
+  if (settings.spares_saved_run && saved.has_spoiled() &&
+      is_same(saved.spoiled(), purpose.command())) {
+    return fmt::format(
+        "`drop --lost` has ended the unfinished run of this command, whose saved phases may rest "
+        "on the lost records. Nothing was changed. --start-over begins the program again, {}",
+        kArraysAreNotReset);
   }
   if (goes_on) {
     const std::string names = differences(saved.inputs(), purpose.inputs());
-    if (names.empty()) return "";
-    return "this job is not like the run that it would continue. Nothing was changed. If you have "
-           "mended the program, and the saved phases are still right, use --resume-changed "
-           "and no --resume. Otherwise give it " +
-           same_inputs_advice("run", names);
+    return names.empty() ? "" : why_unlike_run(names);
   }
   if (!is_resume || has_begun_unsaved(record, purpose.command())) return "";
   return fmt::format(
@@ -574,6 +625,13 @@ void choose_job(Record& record, Registrations registrations, const Settings& fin
   if (record.displaced().launches().empty()) record.clear_displaced();
 }
 
+void adopt_saved_run(Record& record) {
+  const wire::Run& saved = record.saved_run();
+  record.set_run(saved.id());
+  if (is_same(saved.command(), record.purpose().command()))
+    leave_out_outputs(*record.mutable_purpose()->mutable_inputs(), saved.inputs());
+}
+
 void add_launch(Record& record, uint64_t launch) {
   if (!is_of_job(record, launch)) record.add_launches(launch);
 }
@@ -602,7 +660,15 @@ wire::Run run_after_commit(const Record& record) {
   *run.mutable_command() = record.purpose().command();
   *run.mutable_inputs() = record.purpose().inputs();
   run.set_started_over(start_of(record.purpose()) == Start::over);
-  hand_down_runs(record.saved_run(), run);
+  run.set_repeats(repeated_run(record));
+  const wire::Run& last = record.saved_run();
+  const bool spoils = record.purpose().spoils_saved_run();
+  if (spoils && last.id() != run.id() && is_unfinished_program(last)) {
+    *run.mutable_spoiled() = last.command();
+  } else if (last.has_spoiled() && (spoils || record.purpose().spares_saved_run())) {
+    *run.mutable_spoiled() = last.spoiled();
+  }
+  hand_down_runs(last, run);
   return run;
 }
 

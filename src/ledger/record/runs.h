@@ -21,6 +21,8 @@ bool is_displaced(const wire::LedgerRecord& record, uint64_t launch);
 bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
 
 bool is_same(const wire::Command& a, const wire::Command& b);
+/// Whether `--resume` takes the one for the other. The program checks the remaining words.
+bool may_resume(const wire::Command& a, const wire::Command& b);
 
 /// What a worker with these settings has come to do.
 wire::Purpose purpose_of(const Settings& settings);
@@ -30,6 +32,13 @@ bool may_join(const wire::LedgerRecord& record, uint64_t launch, const wire::Pur
 
 /// What became of this host's launch in the job that finished the saved run.
 Fate fate_in_finished_run(const wire::LedgerRecord& record, const Settings& settings);
+
+/// The saved run's id, if its program is known to have succeeded and is not running again. Else 0.
+uint64_t succeeded_run(const wire::LedgerRecord& record, const Settings& settings);
+
+/// The saved run's id, if the present job repeats its unfinished program with no option. Else 0.
+/// Only a program that calls `sync` itself may do so, and it then goes on as with --resume.
+uint64_t repeated_run(const wire::LedgerRecord& record);
 
 /// For a worker that the running job does not take in.
 std::string why_not_joinable(const wire::LedgerRecord& record, const Settings& settings);
@@ -82,6 +91,8 @@ void choose_job(wire::LedgerRecord& record, std::span<const wire::Registration> 
 /// Whether this worker, or each of its threads, has less cache than any that began the present job.
 bool has_less_cache_than_job(const wire::LedgerRecord& record, const Settings& settings);
 
+/// The present job goes on with the saved run.
+void adopt_saved_run(wire::LedgerRecord& record);
 void add_launch(wire::LedgerRecord& record, uint64_t launch);
 /// No worker of the present job's launches can then join a later job, however long it was paused.
 void retire_job(wire::LedgerRecord& record);

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/run_list.h"
 #include "checkpoint/format/data_file.h"
+#include "checkpoint/format/descent.h"
 #include "checkpoint/format/location.h"
 #include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
@@ -361,6 +362,27 @@ TEST(CheckpointFormat, OnlyDigitsAfterTheLastAtSignAreAnEpoch) {
     EXPECT_EQ(parse_checkpoint_path(text).folder, text);
     EXPECT_FALSE(parse_checkpoint_path(text).epoch);
   }
+}
+
+TEST(Descent, ABranchOfAReleaseThatKeptNoCountIsNotTheSequelOfItsSource) {
+  const auto as_written_then = [](uint64_t epoch, const std::string& from) {
+    wire::Snapshot snapshot;
+    snapshot.mutable_origin()->set_from(from);
+    Manifest manifest;
+    manifest.mutable_commit()->set_epoch(epoch);
+    manifest.set_metadata(snapshot.SerializeAsString());
+    return manifest;
+  };
+  EXPECT_TRUE(descends_from(as_written_then(5, ""), as_written_then(3, "")));
+  EXPECT_FALSE(descends_from(as_written_then(5, "/saved"), as_written_then(3, "")));
+  EXPECT_TRUE(descends_from(as_written_then(5, "/saved"), as_written_then(3, "/saved")));
+  EXPECT_FALSE(descends_from(as_written_then(5, "/own"), as_written_then(3, "/saved")));
+
+  const Manifest store =
+      name_commit({}, {Generation{1}, Epoch{5}},
+                  Metadata(kBlockBytes, as_written_then(5, "/saved").metadata()));
+  EXPECT_FALSE(descends_from(store, as_written_then(3, "")));
+  EXPECT_TRUE(descends_from(store, as_written_then(3, "/saved")));
 }
 
 }  // namespace

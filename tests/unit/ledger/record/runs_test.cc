@@ -364,6 +364,12 @@ TEST(NamedRuns, TheLatestAreRememberedInLittleRoom) {
   EXPECT_EQ(look_up_run(last, command(0)).standing, NamedRun::is_new);
   EXPECT_EQ(look_up_run(last, command(1)).standing, NamedRun::has_finished);
   EXPECT_LT(last.ByteSizeLong(), 32 << 10);
+
+  for (wire::EarlierRun& run : *last.mutable_earlier())
+    run.mutable_inputs()->mutable_files()->Resize(64, 1);
+  wire::Run next;
+  hand_down_runs(last, next);
+  EXPECT_LT(next.ByteSizeLong(), 72 << 10);
 }
 
 TEST_F(Runs, TheFinishedRunOfAnOlderVersionIsStartedAnew) {

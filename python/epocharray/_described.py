@@ -1,7 +1,8 @@
 """Arrays that keep their units, nulls, box, G and time while NumPy cuts, copies and joins them."""
 import json
+import operator
 import re
-from typing import Any, Iterator, Mapping, Sequence
+from typing import Any, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +16,8 @@ BY_COLUMN = ("units", "nulls", "doubts")
 PLAIN = "position"  # The name of the one column of an array without fields.
 MIXED_UNITS = "mixed"  # As Column::kMixedUnits in dataflow/tables/table.h.
 # NumPy's functions that give an array without fields back with the same kind of rows.
-_KEEP_ROWS = {"copy", "concatenate", "vstack", "append", "delete", "take", "compress", "unique"}
+_KEEP_ROWS = {"copy", "concatenate", "vstack", "append", "delete", "take", "compress", "unique",
+              "split", "array_split", "vsplit"}
 
 
 class Bodies(np.ndarray):  # type: ignore
@@ -55,21 +57,25 @@ class Bodies(np.ndarray):  # type: ignore
         plain = np.asarray(result)
         return Bodies.of(plain, self.meta) if plain.dtype.names else plain[()]
 
+    def squeeze(self, axis: Any = None) -> Any:
+        """NumPy's own would take the scalar of `__array_wrap__` for a mistake."""
+        return Bodies.of(np.asarray(self).squeeze(axis), self.meta if self.dtype.names else {})
+
     def __array_function__(self, func: Any, types: Any, args: Any, kwargs: Any) -> Any:
-        result = super().__array_function__(func, types, args, kwargs)
-        if (type(result) not in (np.ndarray, Bodies, np.recarray, np.ma.MaskedArray)
-                or not (result.dtype.names or func.__name__ in _KEEP_ROWS)
-                or kwargs.get("out") is not None):
-            return result
-        header = _shared_header([header_in(part.meta) for part in _bodies_in([args, kwargs])
-                                 if part.meta and _has_rows_like(result, part)])
-        if func.__name__ == "rename_fields":
-            rename_columns(header, kwargs.get("namemapper", args[-1] if args else {}))
-        if isinstance(result, np.recarray):
-            vars(result)["meta"] = meta_of(header)
-            return result
-        rows = Bodies.of(np.asarray(result), meta_of(header))
-        return np.ma.MaskedArray(rows, result.mask) if np.ma.isMA(result) else rows  # type: ignore
+        """NumPy works on plain arrays, so that its answer can't differ."""
+        parts: list[Bodies] = []
+        plain_args = _without_bodies(args, parts)
+        plain_kwargs = {name: _without_bodies(value, parts) for name, value in kwargs.items()}
+        if not parts:  # They are in some other container.
+            return super().__array_function__(func, types, args, kwargs)
+        result = func(*plain_args, **plain_kwargs)
+        name = getattr(func, "__name__", "")
+        renamed = {}
+        if name == "rename_fields":
+            renamed = args[1] if len(args) > 1 else kwargs["namemapper"]
+        if type(result) in (list, tuple):
+            return type(result)(_described_by(parts, each, name, renamed) for each in result)
+        return _described_by(parts, result, name, renamed)
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)
@@ -87,6 +93,15 @@ class Bodies(np.ndarray):  # type: ignore
         return Bodies.of, (np.asarray(self), self.meta)
 
 
+def _on_plain_rows(operation: Any) -> Any:
+    return lambda rows, other: operation(np.asarray(rows), other)
+
+
+# Python lets a matrix or a masked array on the right decide only beside a plain array.
+for _name in "add sub mul matmul truediv floordiv mod pow eq ne lt le gt ge and or xor".split():
+    setattr(Bodies, f"__{_name}__", _on_plain_rows(getattr(operator, f"__{_name}__")))
+
+
 def _has_rows_like(array: NDArray[Any], source: NDArray[Any]) -> bool:
     if array.dtype.names or source.dtype.names:
         return bool(array.dtype.names and source.dtype.names)
@@ -94,12 +109,32 @@ def _has_rows_like(array: NDArray[Any], source: NDArray[Any]) -> bool:
             and array.dtype.kind in (source.dtype.kind, "f"))
 
 
-def _bodies_in(value: Any) -> Iterator[Bodies]:
+def _without_bodies(value: Any, found: list[Bodies]) -> Any:
     if isinstance(value, Bodies):
-        yield value
-    elif isinstance(value, (list, tuple, dict)):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from _bodies_in(item)
+        found.append(value)
+        return np.asarray(value)
+    if type(value) in (list, tuple):
+        return type(value)(_without_bodies(item, found) for item in value)
+    return value
+
+
+def _described_by(parts: Sequence[Bodies], result: Any, function: str,
+                  renamed: Mapping[str, str]) -> Any:
+    """What that function of NumPy has made of the parts, with their header if it has their rows."""
+    if (type(result) not in (np.ndarray, np.recarray, np.ma.MaskedArray)
+            or not (result.dtype.names or function in _KEEP_ROWS)):
+        return result
+    header = _shared_header([part for part in parts if part.meta and _has_rows_like(result, part)])
+    if not header:
+        return result
+    rename_columns(header, renamed)
+    if isinstance(result, np.recarray):
+        vars(result)["meta"] = meta_of(header)
+        return result
+    rows = Bodies.of(np.asarray(result), meta_of(header))
+    if not isinstance(result, np.ma.MaskedArray):
+        return rows
+    return np.ma.MaskedArray(rows, result.mask, fill_value=result.fill_value)  # type: ignore
 
 
 def rename_columns(header: dict[str, Any], names: Mapping[str, str]) -> None:
@@ -109,8 +144,9 @@ def rename_columns(header: dict[str, Any], names: Mapping[str, str]) -> None:
         header["bare"] = [names.get(name, name) for name in header["bare"]]
 
 
-def _shared_header(headers: Sequence[dict[str, Any]]) -> dict[str, Any]:
+def _shared_header(parts: Sequence[Bodies]) -> dict[str, Any]:
     """What the headers of joined rows agree on. The rest is marked, so that a call must ask."""
+    headers = [header_in(part.meta) for part in parts]
     if not headers:
         return {}
     shared = {key: value for key, value in headers[0].items()
@@ -129,15 +165,18 @@ def _shared_header(headers: Sequence[dict[str, Any]]) -> dict[str, Any]:
     if "left_out" in differing:
         shared["left_out"] = sorted({name for each in headers for name in each.get("left_out", ())})
     if differing & set(BY_COLUMN):
-        shared.update(_shared_by_column(headers))
+        shared.update(_shared_by_column(parts, headers))
     return shared
 
 
-def _shared_by_column(headers: Sequence[dict[str, Any]]) -> dict[str, Any]:
+def _shared_by_column(parts: Sequence[Bodies], headers: Sequence[dict[str, Any]]) -> dict[str, Any]:
     shared: dict[str, Any] = {key: {} for key in BY_COLUMN}
     for key in BY_COLUMN:
         for name in sorted({name for header in headers for name in header.get(key, ())}):
-            values = {header.get(key, {}).get(name) for header in headers}
+            values = {header.get(key, {}).get(name) for part, header in zip(parts, headers)
+                      if name in (part.dtype.names or (PLAIN,))}
+            if not values:
+                continue
             if len(values) == 1 or key == "units":
                 shared[key][name] = values.pop() if len(values) == 1 else MIXED_UNITS
             else:

@@ -13,6 +13,7 @@ All were judged on paper, by the example that is given.
 - *Blanks win whenever tabs leave numbers joined.* That shifts the columns of `M1<tab>05 34<tab>8.4`, which was read rightly. Names decide, then the extension, and otherwise the file is refused.
 - *Skip every row of commas alone.* pandas writes a row of NaN so, and the rows below would get other ids. Only those above the names, and at the end of a file, are skipped.
   A last row of NaN from pandas can't be told from a spreadsheet's empty row, and is skipped too.
+  That first held for each file, which shifted the ids of a wildcard's later pieces. It now holds only at the end of the whole table, and never for ECSV.
 - *Skip a title, and take a line of units.* A wrong guess would lose a row in silence, so both are refused with their line.
 - *A plane only beside text with the name of a label.* That refuses `x,y,colour`. *A mark from the CSV reader* is lost by an import or by pandas. So the decoder looks at the values.
 

@@ -118,7 +118,7 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
   }
   if (const std::string others = describe_other_particles(*table); !others.empty())
     result += "; " + others;
-  if (const std::string text = describe_text_among_numbers(*table); !text.empty())
+  if (const std::string text = describe_doubtful_lines(*table); !text.empty())
     result += "; " + text;
   report_result(result);
   return 0;

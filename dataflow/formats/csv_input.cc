@@ -48,7 +48,7 @@ struct Chunk {
 struct Summary {
   std::uint32_t lines = 0;
   std::uint32_t rows = 0;
-  /// How many of the last rows have only separators. At the end of a file those are no rows.
+  /// How many of the last rows have only separators. At the end of the table those are no rows.
   std::uint32_t last_empty_rows = 0;
   std::int32_t fields_of_bad_line = -1;
   std::uint32_t doubtful_comment = 0;
@@ -134,6 +134,7 @@ class CsvReader : public TableReader {
     }
     for (std::size_t i = 0; i < columns.size(); ++i)
       declared_[i] = std::max(declared_[i], head.declared[i]);
+    is_ecsv_ |= head.ecsv.has_value();
     merge_annotations(comments, *this);
   }
 
@@ -287,7 +288,7 @@ class CsvReader : public TableReader {
     if (summaries.size() != chunks_.size()) throw UsageError(origin + ": it has changed");
     for (std::size_t index = 0; index < chunks_.size(); ++index) {
       Chunk& chunk = chunks_[index];
-      const auto [lines, row_count, last_empty_rows, fields, doubtful_comment] = summaries[index];
+      const auto [lines, row_count, empty_rows, fields, doubtful_comment] = summaries[index];
       chunk.lines_before = bodies[chunk.file].lines_before;
       bodies[chunk.file].lines_before += lines;
       if (fields == 0) {
@@ -300,13 +301,13 @@ class CsvReader : public TableReader {
       }
     }
     std::vector<std::uint32_t> counts(chunks_.size());
-    std::vector<bool> has_later_row(bodies.size());
+    bool keeps_all = is_ecsv_;  // No spreadsheet writes that.
     for (std::size_t index = chunks_.size(); index-- > 0;) {
       const Summary& summary = summaries[index];
-      const std::size_t file = chunks_[index].file;
-      counts[index] = summary.rows - (has_later_row[file] ? 0 : summary.last_empty_rows);
-      has_empty_rows_ |= has_later_row[file] && summary.last_empty_rows > 0;
-      if (counts[index] > 0) has_later_row[file] = true;
+      counts[index] = summary.rows - (keeps_all ? 0 : summary.last_empty_rows);
+      last_empty_rows += summary.rows - counts[index];
+      has_empty_rows_ |= keeps_all && summary.last_empty_rows > 0;
+      keeps_all |= counts[index] > 0;
     }
     for (const std::uint32_t count : counts) rows_by_chunk_.add(count);
     rows = rows_by_chunk_.rows();
@@ -348,9 +349,8 @@ class CsvReader : public TableReader {
     }
   }
 
-  /// Spreadsheets write semicolons or tabs where the comma is the decimal mark. One number that
-  /// shows this settles it for the whole table. Beside numbers with points, and without semicolons,
-  /// "1,2" is a list.
+  /// Spreadsheets write semicolons where the comma is the decimal mark. One number that shows this
+  /// settles it for the whole table. Between tabs or blanks, "1,2" may as well be a list.
   void take_decimal_commas(std::vector<std::int64_t> commas) {
     std::optional<std::size_t> with_points;
     for (std::size_t index = commas.size(); index-- > 0;) {
@@ -358,7 +358,7 @@ class CsvReader : public TableReader {
       if (commas[index] == kPointOrText && columns[index].type == "<f8") with_points = index;
     }
     const auto sure = std::ranges::find(commas, kDecimalComma);
-    if (sure == commas.end() || (with_points && dialect_.separator != ';')) return;
+    if (sure == commas.end() || dialect_.separator != ';') return;
     if (with_points) {
       throw UsageError(fmt::format(
           "{}: '{}' has decimal commas, so the points in '{}' may set off thousands. Write all "
@@ -415,6 +415,7 @@ class CsvReader : public TableReader {
   InputFiles inputs_;
   Dialect dialect_;
   bool has_decimal_commas_ = false;
+  bool is_ecsv_ = false;
   bool has_empty_rows_ = false;  // At the end of a chunk, where the scan did not count them.
   std::vector<Declared> declared_;
   std::string first_with_columns_;

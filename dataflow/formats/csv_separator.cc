@@ -31,7 +31,7 @@ const Top& tabs_or_blanks(const std::string& path, const Top& tabs, const Top& b
     return !field.is_quoted && std::ranges::count_if(words, is_number) > 1;
   };
   if (!has_field(tabs, joins_numbers)) return tabs;
-  if (blanks.starts_with_names()) return blanks;
+  if (is_tsv && tabs.starts_with_names()) return tabs;
   const bool names_fit_tabs = !tabs.names_in_comments().empty();
   const bool names_fit_blanks = !blanks.names_in_comments().empty();
   if (names_fit_tabs != names_fit_blanks) return names_fit_tabs ? tabs : blanks;
@@ -53,8 +53,8 @@ Dialect find_separator(const std::string& path, std::string_view text) {
     return line.fields.size() == blanks.columns() &&
            std::ranges::count_if(line.fields, &Top::Field::is_number) > 1;
   };
-  if ((is_csv || is_tsv) && std::ranges::none_of(blanks.lines, has_two_numbers))
-    blanks.lines.clear();
+  const bool blanks_part_numbers = std::ranges::any_of(blanks.lines, has_two_numbers);
+  if ((is_csv || is_tsv) && !blanks_part_numbers) blanks.lines.clear();
 
   const Top& spaced = !blanks.fits() ? tabs
                       : !tabs.fits() ? blanks
@@ -63,10 +63,11 @@ Dialect find_separator(const std::string& path, std::string_view text) {
   if (commas.fits() && semicolons.fits()) refuse(path, "commas", "semicolons");
   const Top& marked = semicolons.fits() ? semicolons : commas;
   if (marked.fits() && spaced.fits()) {
+    if (!has_numbers(marked) && (&spaced == &tabs ? has_numbers(tabs) : blanks_part_numbers))
+      return spaced.dialect;
     // Text has blanks far more often than it has tabs, or a comma in every line.
     const bool has_decimal_commas = !has_field(spaced, &Top::Field::is_text);
     if (!has_decimal_commas && (&spaced == &blanks || !has_numbers(tabs))) return marked.dialect;
-    if (!has_numbers(marked)) return spaced.dialect;
     const auto has_tab = [](const Top::Field& field) {
       return !field.is_quoted && absl::StrContains(field.text, '\t');
     };

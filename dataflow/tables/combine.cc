@@ -162,6 +162,7 @@ class Selection : public TableReader {
     header.left_out.clear();  // Like the other columns that the user has not named.
     first_text = whole_->first_text;
     text_among_numbers = whole_->text_among_numbers;
+    last_empty_rows = whole_->last_empty_rows;
     snapshot_file = whole_->snapshot_file;
     for (const std::string& name : names) {
       const std::size_t index = column_named(*whole_, name);

@@ -181,6 +181,8 @@ class TableReader {
   /// For a column whose type was inferred to be text: where its first value is that is no number.
   std::map<std::string, std::string> first_text;
   std::set<std::string> text_among_numbers;  ///< Those of these columns that have numbers too.
+  /// How many lines of separators alone follow the last row.
+  std::uint64_t last_empty_rows = 0;
   /// For a column that `read` is known to refuse: why.
   std::map<std::string, std::string> unreadable;
   /// The files that hold the rows. A format need only list the files that its inputs link to:

@@ -291,7 +291,9 @@ class Call(contextlib.ExitStack):
                 array[share] = rows[share]
 
         def drop(_kind: object, error: Optional[BaseException], _traceback: object) -> None:
-            if job._job.is_open() and (error is None or isinstance(error, (UsageError, TypeError))):
+            # A phase after a refusal would tell a resume that the program had caught it.
+            is_refusal = isinstance(error, (UsageError, TypeError))
+            if job._job.is_open() and (error is None or (is_refusal and _is_at_prompt())):
                 job.phase(f"drop {name}", lambda _: job[name].drop())
 
         job.phase(f"store {name}", fill)

@@ -21,7 +21,7 @@ std::tuple<Names, std::string, std::string> import_file(Session& session, const 
     const auto table = select_columns(open_file(job, path, columns), columns);
     import_table(job, name, table, check);
     return std::tuple(table->header.left_out, describe_other_particles(*table),
-                      describe_text_among_numbers(*table));
+                      describe_doubtful_lines(*table));
   });
 }
 

@@ -27,6 +27,9 @@ def test_each_snapshot_of_counted_steps_is_written_or_refused(nbody, folder):
     assert "7 is after the end" in refusal(nbody(*fixed, "0.3,7"))
     assert nbody(*fixed, "0.55,0.9").succeeds().result()["last"]["time"] == 0.9
     assert (folder / "run_t0.55.npy").exists() and (folder / "run_t0.9.npy").exists()
+    longer = ("in.npy", "--dt", 0.125, "-o", "long.npy", "--dir", "long", "--resume", "--steps")
+    nbody(*longer, 4, "--snapshot-at", 0.2).succeeds()
+    assert nbody(*longer, 8).succeeds().result()["last"]["time"] == 1
     chosen = ("in.npy", "--softening", 0.1, "-o", "own.npy", "--snapshot-at", 2, *STORE)
     assert "before --snapshot-at 2" in refusal(nbody(*chosen, "--steps", 1))
     nbody(*chosen, "--resume").succeeds()
@@ -85,3 +88,14 @@ def test_a_universe_that_lacks_matter_is_refused(nbody, folder):
         file["Header"].attrs["MassTable"] *= 0.8
     assert "give --partial-matter" in refusal(nbody("ics.hdf5", *COMOVING, *STORE))
     nbody("ics.hdf5", *COMOVING, *STORE, "--resume", "--partial-matter").succeeds()
+
+
+def test_light_coincident_bodies_ignore_each_other_under_a_spline_of_no_length(nbody, folder):
+    bodies = plummer(1100)
+    bodies["position"][100:], bodies["mass"][100:] = [0.3, 0.7, 0.1], 1e-15
+    np.save(folder / "in.npy", bodies)
+    nbody("in.npy", "--steps", 0, "--forces", "--kernel", "spline", "--softening", 0, "-o",
+          "out.npy").succeeds()
+    distances = np.linalg.norm(bodies["position"][:100] - [0.3, 0.7, 0.1], axis=1)
+    right = -(bodies["mass"][:100] / distances).sum()
+    assert np.load(folder / "out.npy")["potential"][100:] == pytest.approx(right, rel=0.01)

@@ -52,10 +52,7 @@ def read(job, tmp_path):
     [
         ("a.csv", lines(";", point=","), UNNAMED),
         ("a.csv", "# x;y;z\n" + lines(";", point=","), XYZ),
-        ("a.txt", "x\ty\tz\n" + lines("\t", point=","), XYZ),
-        ("a.txt", "x y z\n" + lines(" ", point=","), XYZ),
         ("a.dat", "# x y z\n1.5 2.25\t3.5\n4 5.5\t6.75\n7.25 8.5\t9.5\n", XYZ),
-        ("a.tsv", "x y\tz\n1.5 2.25\t3.5\n4 5.5\t6.75\n7.25 8.5\t9.5\n", XYZ),
         ("a.dat", lines(" ", "\t\n"), UNNAMED),
         ("a.dat", lines(" ", start="\t"), UNNAMED),
         ("a.dat", " # x y z\n" + lines(" ", start=" ") + "\t# the end\n", XYZ),
@@ -88,6 +85,9 @@ def test_an_ordinary_file_has_the_rows_of_a_clean_one(read, name, text, names):
         ("a.tsv", "M1\t05 34\t8.4\nM2\t21 33\t6.5\n", [(b"M1", b"05 34", 8.4),
                                                        (b"M2", b"21 33", 6.5)]),
         ("a.csv", "05:34,+22:00\n21:33,-00:49\n", [(b"05:34", b"+22:00"), (b"21:33", b"-00:49")]),
+        ("a.tsv", "id\tids\n1\t5,10\n", [(1, b"5,10")]),
+        ("a.tsv", "RA h\tV\tlong name\n1 2 3\t5.5\tVega\n", [(b"1 2 3", 5.5, b"Vega")]),
+        ("a.txt", "# x y bands\n1 2 g,r\n3 4 r,i\n", [(1, 2, b"g,r"), (3, 4, b"r,i")]),
         ("a.tsv", "x\trefs\n1.5\t1,2\n", [(1.5, b"1,2")]),
         ("a.txt", '"x" "y"\n"1" 0.5 1\n"2" 1.5 2\n', [(1, 0.5, 1), (2, 1.5, 2)]),
         ("a.csv", "x\n87651234567890128\n1.5\n", [(87651234567890128.0,), (1.5,)]),
@@ -116,6 +116,7 @@ def test_a_row_without_values_keeps_its_number(read, name, text, count):
     [
         ("a.csv", "Bright stars,,\nx,y,z\n" + lines(), "line 2 has no number.*title"),
         ("a.csv", "x,y,z\n,pc,pc\n" + lines(), "line 2 has no number.*units"),
+        ("a.dat", "id\tx y z\n7\t1 2 3\n", "by tabs or by blanks"),
         ("a.dat", "7\t1 2 3\n8\t4 5 6\n", "by tabs or by blanks"),
         ("a.txt", "1,5\t2,5\n3,5\t4,5\n", "by commas or by tabs"),
         ("a.txt", "1,5 2,5\n3,5 4,5\n", "by commas or by blanks"),
@@ -127,6 +128,15 @@ def test_a_row_without_values_keeps_its_number(read, name, text, count):
 def test_a_doubtful_file_is_refused_with_the_cause(read, name, text, cause):
     with pytest.raises(ea.UsageError, match=cause):
         read(name, text)
+
+
+def test_empty_rows_are_left_out_only_where_no_id_changes(read, tmp_path):
+    x = np.ma.array([1.0, 2], mask=[0, 1])
+    for name in "a0.csv", "a1.csv", "a.ecsv":
+        Table({"x": x, "y": x}).write(tmp_path / name, delimiter=",")
+    assert_array_equal(read("a.ecsv")["x"], [1, np.nan])
+    with pytest.warns(UserWarning, match="left out at the end of .*: 1"):
+        assert_array_equal(read("a?.csv")["x"], [1, np.nan, 1])
 
 
 def test_a_first_row_without_numbers_can_be_marked_as_advised(read):
@@ -230,7 +240,7 @@ def test_random_tables_in_random_dialects(read, seed):
         values = random.normal(size=(pick(1, 2, 5), pick(2, 3, 4))) * 10.0 ** pick(0, 2, 17)
         separator, form = pick(",", ", ", ";", "\t", " ", "   "), pick("%.17g", "%.2f", "%g", "%e")
         fields = [[form % value for value in row] for row in values]
-        point = "." if "," in separator else pick(".", ",")
+        point = pick(".", ",") if separator == ";" else "."
         names = ["ra", "dec", "z", "m"][: values.shape[1]]
         heading = pick(None, "", "# ", " # ")
         text = [separator.join(field.replace(".", point) for field in row) for row in fields]

@@ -159,12 +159,17 @@ RawArray import_table(Job& job, const std::string& name,
   return job.open(name);
 }
 
-std::string describe_text_among_numbers(const TableReader& table) {
+std::string describe_doubtful_lines(const TableReader& table) {
   std::vector<std::string> parts;
   for (const Column& column : table.columns) {
     if (!table.text_among_numbers.contains(column.name)) continue;
     parts.push_back(fmt::format("'{}' is text, since {} has no number there", column.name,
                                 table.first_text.at(column.name)));
+  }
+  if (table.last_empty_rows > 0) {
+    parts.push_back(
+        fmt::format("lines of separators alone that were left out at the end of {1}: {0}",
+                    table.last_empty_rows, table.origin));
   }
   return fmt::format("{}", fmt::join(parts, "; "));
 }

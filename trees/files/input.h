@@ -35,8 +35,9 @@ RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std
 /// the job ends.
 RawArray import_table(Job& job, const std::string& name,
                       const std::shared_ptr<const TableReader>& table, bool check);
-/// For the user: which columns with numbers are text, and which line makes them so. May be empty.
-std::string describe_text_among_numbers(const TableReader& table);
+/// For the user: which columns with numbers are text, which line makes them so, and how many
+/// empty rows were left out. May be empty.
+std::string describe_doubtful_lines(const TableReader& table);
 /// Collective. Like `import_table`, but any array or saved tree of that name goes in the same
 /// commit. Unless it `is_wanted`, the phase does nothing. Returns whether the phase that was saved
 /// did it.

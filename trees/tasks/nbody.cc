@@ -72,7 +72,7 @@ class Run {
         input_(input),
         setup_(setup),
         found_(std::move(found)),
-        wanted_{setup.goal, task.snapshot_every, task.with_forces} {}
+        state_{{setup.goal, task.snapshot_every, task.with_forces}} {}
 
   NbodyOutcome run() {
     // This is a loop so that a resumed run skips its phases, which depend on the output's name.
@@ -141,8 +141,11 @@ class Run {
 
   const gravity::Leapfrog::State& now() const { return simulation_->leapfrog().state(); }
   bool is_comoving() const { return setup_.physics.expansion.has_value(); }
+  Plan wanted() const {
+    return {setup_.goal_for(simulation_->leapfrog()), task_.snapshot_every, task_.with_forces};
+  }
   bool has_other_options() const {
-    return state_.plan != wanted_ || output_.name != task_.output.name ||
+    return state_.plan != wanted() || output_.name != task_.output.name ||
            keep_ != task_.bodies.columns.keep || moments_.all != setup_.snapshot_at;
   }
   bool has_passed(double moment) const {
@@ -164,7 +167,7 @@ class Run {
       PartialFile(job_, "", nullptr, Need::unwanted).remove();
     state_.tries_options = false;
     if (!has_other_options()) return;
-    state_.plan = wanted_;
+    state_.plan = wanted();
     state_.is_finished = false;
     const std::span written(moments_.all.data(),
                             output_.name == task_.output.name ? moments_.done : 0);
@@ -193,7 +196,7 @@ class Run {
                              .moments = moments_.all,
                              .is_comoving = is_comoving()};
     SnapshotSeries due{.output = task_.output,
-                       .every = wanted_.snapshot_every,
+                       .every = task_.snapshot_every,
                        .first_step = std::max(now().step, state_.last_snapshot + 1),
                        .moments = setup_.snapshot_at,
                        .is_comoving = is_comoving()};
@@ -205,7 +208,7 @@ class Run {
   }
 
   bool goes_on() const {
-    if (simulation_->leapfrog().has_passed(wanted_.goal)) {
+    if (simulation_->leapfrog().has_passed(wanted().goal)) {
       throw UsageError(fmt::format("the run that this one continues is past its end already, at {}",
                                    place_in_words(now().step, now().time)));
     }
@@ -301,7 +304,7 @@ class Run {
 
   std::string place_in_words(std::uint64_t step, double time) const {
     const std::uint64_t steps =
-        task_.snapshot_at.empty() ? task_.steps.value_or(wanted_.goal.steps) : wanted_.goal.steps;
+        task_.snapshot_at.empty() ? task_.steps.value_or(setup_.goal.steps) : setup_.goal.steps;
     return fmt::format("step {}{}, {} {:.4g}", step,
                        steps >= step && steps != UINT64_MAX ? fmt::format(" of {}", steps) : "",
                        is_comoving() ? "redshift" : "time", is_comoving() ? 1 / time - 1 : time);
@@ -311,7 +314,7 @@ class Run {
     if (task_.report) task_.report(totals, is_comoving());
     if (totals.step != now().step) return;
     job_.set_progress(place_in_words(totals.step, totals.time), totals.step,
-                      totals.step + simulation_->leapfrog().steps_left(wanted_.goal));
+                      totals.step + simulation_->leapfrog().steps_left(setup_.goal));
   }
 
   std::string save() const {
@@ -350,8 +353,7 @@ class Run {
   const PointDecoder& input_;
   NbodySetup& setup_;
   FoundSnapshots found_;
-  const Plan wanted_;
-  State state_{wanted_};
+  State state_;
   Destination output_ = task_.output;
   std::vector<std::string> keep_ = task_.bodies.columns.keep;
   Moments moments_{setup_.snapshot_at};

@@ -278,6 +278,20 @@ void NbodySetup::order_snapshots(const NbodyTask& task) {
   snapshot_at.erase(std::ranges::unique(snapshot_at).begin(), snapshot_at.end());
 }
 
+double NbodySetup::time_after(std::uint64_t steps) const {
+  const double length =
+      static_cast<double>(steps) * (physics.runs_backward ? -physics.dt : physics.dt);
+  return physics.expansion ? physics.start_time * std::exp(length) : physics.start_time + length;
+}
+
+gravity::Goal NbodySetup::goal_for(const gravity::Leapfrog& run) const {
+  constexpr double kLeastLoss = 1e-6;  // Of a step. Less is rounding.
+  const bool has_cut_steps =
+      end_of_steps_ && goal.steps > 0 &&
+      run.length_until(time_after(run.state().step)) > kLeastLoss * physics.dt;
+  return has_cut_steps && !goal.time ? gravity::Goal{.time = end_of_steps_} : goal;
+}
+
 void NbodySetup::choose_steps(const NbodyTask& task) {
   std::optional<double> end = end_time_of(task, physics.expansion.has_value());
   order_snapshots(task);
@@ -305,9 +319,10 @@ void NbodySetup::choose_steps(const NbodyTask& task) {
         "--individual-steps needs an end, such as --until, and none of --steps, --dt and "
         "--global-step");
   }
-  if (!end && !snapshot_at.empty() && (task.dt || goal.steps == 0)) {
-    const double length = static_cast<double>(goal.steps) * dt, last = time_of(snapshot_at.back());
-    end = physics.expansion ? start * std::exp(length) : start + length;
+  if (!end && (task.dt || goal.steps == 0)) end_of_steps_ = time_after(goal.steps);
+  if (end_of_steps_ && !snapshot_at.empty()) {
+    const double last = time_of(snapshot_at.back());
+    end = end_of_steps_;
     if (std::abs(last - *end) <= kRoundingOfEnd * std::abs(*end - start)) end = last;
     if (goal.steps > 0) goal = {.time = end};
   }

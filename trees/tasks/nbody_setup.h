@@ -34,10 +34,15 @@ struct NbodySetup {
   TableHeader header;  ///< For the outputs, at the time of the start.
   std::vector<std::string> explanation;
 
+  /// `goal`, unless that counts steps of --dt, of which an earlier command has shortened some.
+  gravity::Goal goal_for(const gravity::Leapfrog& run) const;
+
  private:
+  double time_after(std::uint64_t steps) const;
   void choose_steps(const NbodyTask& task);
   void order_snapshots(const NbodyTask& task);
 
+  std::optional<double> end_of_steps_;  // Of --steps and --dt.
   bool allows_partial_matter_ = false;
 };
 

@@ -65,7 +65,8 @@ EA_INLINE inline Register spline_reach(Register length) { return float{kSplineRe
 /// A squared distance in the terms of spline.h.
 struct SplineDistance {
   EA_INLINE SplineDistance(Register squared, auto reach) {
-    squared += 1e-30f;
+    // Without softening, a coincident pair must give no finite sum, so that it is looked at again.
+    squared += kSmaller(splat(1e-30f), reach - Register{});
     const Register root = inverse_root<true>(squared), per_reach = 1 / reach - Register{};
     inverse = kSmaller(per_reach, root);
     q = squared * root * per_reach;

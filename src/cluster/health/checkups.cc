@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <numeric>
 
 #include "cluster/health/judge.h"
@@ -16,6 +17,10 @@ constexpr int kSamplesPerPeriod = 8;
 /// A disk may work through a backlog while the others are idle, so each period's work is compared
 /// together with this much of that before.
 constexpr float kDiskMemory = 0.7;
+constexpr float kIdleDiskShare = 0.25;
+/// The log names those for whom a sync has waited so many periods, and again after twice as many.
+constexpr uint32_t kPeriodsOfQuietWait = 32;
+constexpr size_t kMostNamed = 4;
 /// A worker names only the machines that it has waited for longest, to keep its message small.
 constexpr int kMostAwaited = 8;
 
@@ -27,12 +32,49 @@ bool is_relieved(const Verdict& verdict, const std::string& machine) {
   });
 }
 
+/// A link whose single round trips are very slow has shown enough, and more would hold the job up.
+Task<float> bandwidth_to(Context& context, Network& network, std::string address,
+                         float rate_in_turn) {
+  constexpr float kLeastRateForBursts = 2e6;
+  if (rate_in_turn < kLeastRateForBursts) co_return rate_in_turn;
+  const float rate_in_bursts = co_await time_bandwidth(context, network, address);
+  co_return std::max(rate_in_bursts, rate_in_turn);
+}
+
+/// In words, the machines for which `holds` is true. Empty if there are none.
+std::string name_machines(const Roster& roster, const std::function<bool(int)>& holds) {
+  std::vector<std::string> names;
+  for (int machine = 0; machine < roster.machines(); ++machine) {
+    if (holds(machine)) names.push_back(roster.machine_name(roster.members_on(machine).front().id));
+  }
+  if (const size_t count = names.size(); count > kMostNamed) {
+    names.resize(kMostNamed);
+    names.back() += fmt::format(" and {} more", count - kMostNamed);
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string describe_awaited(std::span<const Vitals> vitals, const Roster& roster) {
+  const std::string late = name_machines(roster, [&](int machine) {
+    return vitals[machine].sync_share() < float(roster.members_on(machine).size());
+  });
+  if (!late.empty()) return "the program on " + late;
+  const std::string refilling =
+      name_machines(roster, [&](int machine) { return vitals[machine].lacks_copies(); });
+  if (!refilling.empty()) return "the copies that are being made on " + refilling;
+  const std::string busy = name_machines(roster, [&](int machine) {
+    return vitals[machine].disk_share() >= kIdleDiskShare || vitals[machine].call_share() > 0;
+  });
+  return busy.empty() ? "the ledger" : "the disks or links of " + busy;
+}
+
 }  // namespace
 
 Task<> Checkups::run() {
   // The exam is dropped, since it names machines by their numbers in its own generation. A machine
   // that is out returns with a clean chart.
   Verdict inherited;
+  *inherited.mutable_writing_disk() = ward_.verdict().writing_disk();
   for (const Chart& chart : ward_.verdict().charts()) {
     if (find_sick_leave(ward_.ledger().record(), chart.sickness().machine()) == nullptr)
       *inherited.add_charts() = chart;
@@ -84,6 +126,10 @@ Task<Part> Checkups::measure() {
   if (std::exchange(epoch_, peers_.stamp().epoch) != peers_.stamp().epoch) unsaved_periods_ = 0;
   vitals.set_unsaved_periods(++unsaved_periods_);
   vitals.set_lacks_copies(questions_.lacks_copies());
+  vitals.set_has_been_out(std::ranges::any_of(
+      ward_.ledger().record().sick_leaves(), [this](const wire::SickLeave& leave) {
+        return leave.sickness().machine() == context_.settings.machine && !leave.is_draining();
+      }));
   vitals.set_network_bytes_per_s(static_cast<float>(network_bytes() - bytes_before) / seconds);
   add_disk(vitals, seconds);
   if (Placer::is_near_quota(store_.bytes_in_use(), context_.settings.disk_bytes))
@@ -107,15 +153,22 @@ Task<> Checkups::sample(Vitals& vitals) {
 }
 
 Task<> Checkups::time_links(Exam exam, Vitals& vitals) {
-  const auto time_link_to = [this](uint32_t machine) {
-    const Roster::Member& first = peers_.roster().members_on(static_cast<int>(machine)).front();
-    return time_transfer(context_, ward_.network(), first.address);
+  const auto address_of = [this](uint32_t machine) {
+    return peers_.roster().members_on(static_cast<int>(machine)).front().address;
   };
   const bool is_first = std::cmp_equal(exam.witnesses(0), own_machine());
-  const float to_suspect = co_await time_link_to(exam.suspect());
-  const float to_witness = co_await time_link_to(exam.witnesses(is_first ? 1 : 0));
+  const std::string suspect = address_of(exam.suspect());
+  const std::string witness = address_of(exam.witnesses(is_first ? 1 : 0));
+  const float to_suspect = co_await time_transfer(context_, ward_.network(), suspect);
+  const float to_witness = co_await time_transfer(context_, ward_.network(), witness);
   vitals.set_suspect_bytes_per_s(to_suspect);
   vitals.set_witness_bytes_per_s(to_witness);
+  const float suspect_bandwidth =
+      co_await bandwidth_to(context_, ward_.network(), suspect, to_suspect);
+  const float witness_bandwidth =
+      co_await bandwidth_to(context_, ward_.network(), witness, to_witness);
+  vitals.set_suspect_bandwidth(suspect_bandwidth);
+  vitals.set_witness_bandwidth(witness_bandwidth);
 }
 
 void Checkups::add_disk(Vitals& vitals, float seconds) {
@@ -154,11 +207,23 @@ uint64_t Checkups::network_bytes() const {
 Task<> Checkups::decide(Part& all) {
   const std::vector<Vitals> vitals(all.vitals().begin(), all.vitals().end());
   all.clear_vitals();
+  tell_of_long_wait(vitals);
   Verdict& verdict = *all.mutable_verdict() = judge(ward_.verdict(), vitals, peers_.roster());
   verdict.clear_filling_workers();
   for (const Vitals& machine : vitals)
     verdict.mutable_filling_workers()->MergeFrom(machine.filling_workers());
   co_return;
+}
+
+void Checkups::tell_of_long_wait(std::span<const Vitals> vitals) {
+  const bool does_any_wait =
+      std::ranges::any_of(vitals, [](const Vitals& machine) { return machine.sync_share() >= 1; });
+  waiting_periods_ = does_any_wait ? std::min(waiting_periods_ + 1, unsaved_periods_) : 0;
+  if (waiting_periods_ < kPeriodsOfQuietWait || !std::has_single_bit(waiting_periods_)) return;
+  context_.log(LogLevel::info,
+               fmt::format("a sync has waited {:.0f} s or more for {}",
+                           seconds_in(waiting_periods_ * period_of(context_.settings)),
+                           describe_awaited(vitals, peers_.roster())));
 }
 
 void Checkups::follow(Verdict verdict) {

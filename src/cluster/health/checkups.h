@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "cluster/health/ward.h"
 #include "rpc/rounds.h"
 
@@ -37,6 +39,7 @@ class Checkups {
   uint64_t network_bytes() const;
 
   Task<> decide(Part& all);
+  void tell_of_long_wait(std::span<const Vitals> vitals);
   void follow(Verdict verdict);
   bool speaks_against(const std::string& machine) const;
   Task<> take_out(Chart chart, bool may_abort);
@@ -51,6 +54,8 @@ class Checkups {
   DiskWork disk_;
   Epoch epoch_{};
   uint32_t unsaved_periods_ = 0;
+  // On the root: for how many of those some worker has only waited in a sync.
+  uint32_t waiting_periods_ = 0;
 };
 
 }  // namespace epocharray::health

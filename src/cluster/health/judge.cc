@@ -16,6 +16,9 @@ using wire::Sickness;
 /// processor that has a third of the speed, but backups are spread evenly over the disks.
 constexpr float kSlowdownForRemoval = 4;
 constexpr float kSlowdownOfDisk = 2.5;
+/// Of the witnesses' bandwidth. A link that is out is tested against members, which may be busier.
+constexpr float kLeastShareToReturn = 0.125;
+constexpr float kMostShareToReturn = 0.33;
 /// A process that is stopped again and again, as by a quota, delays every answer, however little
 /// work it gets. It *stalls* if its timers are this late, and far later than the others'.
 constexpr float kStallSeconds = 0.015;
@@ -42,6 +45,7 @@ constexpr float kSuspectOverUsual = 1.3;
 constexpr float kLeastLateShare = 0.3;
 /// A disk that is idle half of the time does not set the pace.
 constexpr float kLeastDiskShare = 0.5;
+constexpr float kFullDiskShare = 0.9;
 /// The times of fewer requests say nothing. A disk that hangs is found by its own worker.
 constexpr float kFewestRequests = 8;
 /// The scheduler alone can delay a round trip by a few of its time slices.
@@ -57,8 +61,11 @@ void add(Vitals& into, const Vitals& other) {
   into.set_unsaved_periods(std::max(into.unsaved_periods(), other.unsaved_periods()));
   into.set_was_paused(into.was_paused() || other.was_paused());
   into.set_lacks_copies(into.lacks_copies() || other.lacks_copies());
+  into.set_has_been_out(into.has_been_out() || other.has_been_out());
   into.set_suspect_bytes_per_s(into.suspect_bytes_per_s() + other.suspect_bytes_per_s());
   into.set_witness_bytes_per_s(into.witness_bytes_per_s() + other.witness_bytes_per_s());
+  into.set_suspect_bandwidth(into.suspect_bandwidth() + other.suspect_bandwidth());
+  into.set_witness_bandwidth(into.witness_bandwidth() + other.witness_bandwidth());
   into.set_processor_rate(into.processor_rate() + other.processor_rate());
   into.mutable_filling_workers()->MergeFrom(other.filling_workers());
   if (!other.has_disk()) return;
@@ -78,16 +85,19 @@ void add(Vitals& into, const Vitals& other) {
 /// One period's vitals, and what follows from them alone.
 class Evidence {
  public:
-  Evidence(std::span<const Vitals> vitals, const Roster& roster, const Exam& exam)
-      : vitals_(vitals), roster_(roster), exam_(exam) {}
+  Evidence(std::span<const Vitals> vitals, const Roster& roster, const Verdict& last)
+      : vitals_(vitals), roster_(roster), exam_(last.exam()), writing_disk_(last.writing_disk()) {}
 
   /// Its `part` is NONE if nothing is wrong.
   Sickness finding(int machine) const {
     // Stalls lengthen the disk's requests too. And a slow link lets them trickle in, so that they
     // don't overlap.
-    Sickness found = stalls(machine) || has_slow_transfers(machine) ? Sickness() : of_disk(machine);
+    const bool is_disk_excused =
+        was_paused(machine) || stalls(machine) || has_slow_transfers(machine);
+    Sickness found = is_disk_excused ? Sickness() : of_disk(machine);
     if (found.part() == Sickness::NONE && has_timed_processor(machine)) found = of_processor();
-    if (found.part() == Sickness::NONE && has_timed_link(machine)) found = of_link();
+    if (found.part() == Sickness::NONE && has_timed_link(machine) && !was_paused(machine))
+      found = of_link();
     const WorkerId first = roster_.members_on(machine).front().id;
     found.set_machine(roster_.machine_name(first));
     if (found.worker() == 0) found.set_worker(raw(first));
@@ -96,6 +106,20 @@ class Evidence {
   bool has_timed_link(int machine) const { return exam_.of_link() && machine == suspect(); }
   bool has_timed_processor(int machine) const {
     return exam_.of_processor() && machine == suspect();
+  }
+  /// A pause distorts what its machine has measured, also as a witness. But a test of that
+  /// machine's processor counts, since pauses that never end are a sickness too.
+  bool is_spoiled_for(int machine) const {
+    const auto was_paused = [this](uint32_t one) { return vitals_[one].was_paused(); };
+    return (was_paused(machine) && !has_timed_processor(machine)) ||
+           (machine == suspect() && std::ranges::any_of(exam_.witnesses(), was_paused));
+  }
+  bool was_paused(int machine) const { return vitals_[machine].was_paused(); }
+
+  const DiskWork& writing_disk() const {
+    const bool writes = usual_disk_.requests() >= kFewestRequests &&
+                        usual_disk_.written_bytes() >= usual_disk_.read_bytes() / 2;
+    return writes ? usual_disk_ : writing_disk_;
   }
 
   float call_share(int machine) const { return vitals_[machine].call_share() / workers(machine); }
@@ -153,11 +177,17 @@ class Evidence {
     return found;
   }
 
+  /// While a disk is filled the others may only read, and their earlier writes are the standard.
+  Sickness of_disk(int machine) const {
+    const bool is_filled =
+        vitals_[machine].lacks_copies() && vitals_[machine].disk_share() >= kFullDiskShare;
+    return of_disk(machine, is_filled && writing_disk_.busy_s() > 0 ? writing_disk() : usual_disk_);
+  }
+
   /// Nothing is known of what each kind of work costs. So a disk is allowed the usual time, scaled
   /// by the kind of work of which it has the most in proportion.
-  Sickness of_disk(int machine) const {
+  Sickness of_disk(int machine, const DiskWork& norm) const {
     const DiskWork& disk = vitals_[machine].disk();
-    const DiskWork& norm = usual_disk_;
     const float few_bytes = (norm.read_bytes() + norm.written_bytes()) / 10;
     if (vitals_[machine].disk_share() < kLeastDiskShare || disk.requests() < kFewestRequests ||
         few_bytes == 0 || norm.busy_s() == 0)
@@ -169,17 +199,57 @@ class Evidence {
     const float slowdown = disk.busy_s() / (work * norm.busy_s());
     if (slowdown < kSlowdownOfDisk) return {};
     const float bytes = disk.read_bytes() + disk.written_bytes();
-    Sickness found =
-        sickness(Sickness::DISK, slowdown, std::sqrt(slowdown) * bytes / disk.busy_s());
+    const float gain = std::max(slowdown / kSlowdownForRemoval, std::sqrt(slowdown));
+    Sickness found = sickness(Sickness::DISK, slowdown, gain * bytes / disk.busy_s());
     found.set_worker(vitals_[machine].disk_worker());
     found.set_bytes_per_sync(bytes / std::max(disk.syncs(), 1.0F));
     return found;
   }
 
+  Sickness of_link() const {
+    if (is_one_path_cut()) return {};
+    const Vitals& one = vitals_[exam_.witnesses(0)];
+    const Vitals& other = vitals_[exam_.witnesses(1)];
+    // The witnesses test the suspect at the same time, and share its link with the job.
+    const float spare = one.suspect_bandwidth() + other.suspect_bandwidth();
+    const float bandwidth = spare + vitals_[suspect()].network_bytes_per_s();
+    const float usual_bandwidth = std::max(one.witness_bandwidth() + one.network_bytes_per_s(),
+                                           other.witness_bandwidth() + other.network_bytes_per_s());
+
+    Sickness found = of_round_trips();
+    if (found.part() == Sickness::NONE && is_link_the_limit(spare) &&
+        usual_bandwidth >= kSlowdownForRemoval * bandwidth) {
+      found = sickness(Sickness::LINK, usual_bandwidth / bandwidth, 0);
+    }
+    found.set_sound_bandwidth(std::clamp(std::sqrt(usual_bandwidth * bandwidth),
+                                         kLeastShareToReturn * usual_bandwidth,
+                                         kMostShareToReturn * usual_bandwidth));
+    return found;
+  }
+
+  /// Nothing then shows which end is to blame, and the failure detector deals with it.
+  bool is_one_path_cut() const {
+    const auto [worse, better] = std::minmax({vitals_[exam_.witnesses(0)].suspect_bytes_per_s(),
+                                              vitals_[exam_.witnesses(1)].suspect_bytes_per_s()});
+    const std::chrono::duration<float> longest = kLongestTransfer;
+    return worse * longest.count() < 3 * kTransferBytes &&
+           better * kLongestSoundTripSeconds >= 2 * kTransferBytes;
+  }
+
+  /// Whether the job fills a good part of the suspect's link, and no lack of cores explains that
+  /// the exam has found only so much to `spare`.
+  bool is_link_the_limit(float spare) const {
+    const Vitals& suspected = vitals_[suspect()];
+    if (spare == 0 || suspected.network_bytes_per_s() < spare / 4) return false;
+    const float burst_s = std::min(std::chrono::duration<float>(kLongestBurstToDouble).count(),
+                                   2 * kMostTripsAtOnce * kTransferBytes / spare);
+    return kLagsPerTrip * suspected.lag_s() < burst_s / 2;
+  }
+
   /// A link that is merely full delays a transfer too, but then it carries the job's bytes.
   /// Losses are random, so the worse transfer counts. If its witness is to blame, the transfers
   /// between the witnesses are slow as well.
-  Sickness of_link() const {
+  Sickness of_round_trips() const {
     const Vitals& suspected = vitals_[suspect()];
     float rate = INFINITY;
     float usual_rate = INFINITY;
@@ -219,6 +289,7 @@ class Evidence {
   std::span<const Vitals> vitals_;
   const Roster& roster_;
   const Exam& exam_;
+  const DiskWork& writing_disk_;
   const float usual_call_share_ = usual([this](int machine) { return call_share(machine); });
   const float usual_sync_share_ = usual([this](int machine) { return sync_share(machine); });
   const float usual_lag_s_ = usual([this](int machine) { return vitals_[machine].lag_s(); });
@@ -256,6 +327,10 @@ void keep_charts_of_absent(const Verdict& last, std::span<const Chart> present, 
 
 /// Returns whether the period was a strike.
 bool update(Chart& chart, int machine, const Evidence& evidence, uint32_t most_strikes) {
+  if (evidence.is_spoiled_for(machine)) {
+    chart.set_processor_rest(one_less(chart.processor_rest()));
+    return false;
+  }
   const Sickness found = evidence.finding(machine);
   const bool is_strike = found.part() != Sickness::NONE;
   if (is_strike) *chart.mutable_sickness() = found;
@@ -275,8 +350,9 @@ Exam tests_for(int machine, const Chart& chart, const Evidence& evidence) {
   const Sickness::Part part = chart.strikes() > 0 ? chart.sickness().part() : Sickness::NONE;
   Exam exam;
   exam.set_suspect(machine);
+  const bool is_awaited = evidence.is_awaited(machine) && !evidence.was_paused(machine);
   exam.set_of_link(part == Sickness::LINK || part == Sickness::DISK ||
-                   (chart.link_rest() == 0 && evidence.is_awaited(machine)));
+                   (chart.link_rest() == 0 && is_awaited));
   exam.set_of_processor(
       part == Sickness::PROCESSOR ||
       (chart.processor_rest() == 0 && chart.was_late() && evidence.is_late(machine)));
@@ -301,7 +377,9 @@ std::optional<Exam> next_exam(std::span<const Chart> charts, const Evidence& evi
   return std::nullopt;
 }
 
-bool is_mild(const Sickness& sickness) {
+/// Relief does not shorten a refill, for which the next commit waits. So no relapse in one is mild.
+bool is_mild(const Sickness& sickness, const Vitals& vitals) {
+  if (vitals.has_been_out() && vitals.lacks_copies()) return false;
   return sickness.part() == Sickness::DISK && sickness.slowdown() < kSlowdownForRemoval;
 }
 
@@ -323,25 +401,26 @@ void merge(Part& into, const Part& other) {
 
 Verdict judge(const Verdict& last, std::span<const Vitals> vitals, const Roster& roster) {
   EA_CHECK(std::ssize(vitals) == roster.machines() && roster.machines() >= kFewestMachines);
-  // A pause distorts what all machines have measured, and is the failure detector's business.
-  if (std::ranges::any_of(vitals, &Vitals::was_paused)) {
+  // Most machines set the standard.
+  if (2 * std::ranges::count_if(vitals, &Vitals::was_paused) >= roster.machines()) {
     Verdict same = last;
     same.clear_removal();
     return same;
   }
 
-  const Evidence evidence(vitals, roster, last.exam());
+  const Evidence evidence(vitals, roster, last);
   const auto lacking_copies = std::ranges::count_if(vitals, &Vitals::lacks_copies);
   const uint32_t enough_strikes =
       std::max(kStrikesForRemoval, vitals[0].unsaved_periods() / kUnsavedPeriodsPerStrike);
   std::vector<Chart> charts = charts_by_machine(last, roster);
   Verdict verdict;
+  *verdict.mutable_writing_disk() = evidence.writing_disk();
   for (int machine = 0; machine < roster.machines(); ++machine) {
     Chart& chart = charts[machine];
     const bool is_strike = update(chart, machine, evidence, 2 * enough_strikes);
     // While another machine lacks a copy, this one may have the only one.
     const bool is_needed = lacking_copies > (vitals[machine].lacks_copies() ? 1 : 0);
-    if (!is_strike || is_mild(chart.sickness()) ||
+    if (!is_strike || is_mild(chart.sickness(), vitals[machine]) ||
         chart.strikes() < std::max(kStrikesForRemoval, verdict.removal().strikes())) {
       continue;
     }

@@ -9,6 +9,7 @@
 // machine is *relieved*: it gets less data and work. After a few more it is taken out.
 #pragma once
 
+#include <chrono>
 #include <span>
 
 #include "cluster/health/health.pb.h"
@@ -23,6 +24,10 @@ constexpr uint32_t kStrikesForRelief = 3;
 constexpr uint32_t kStrikesForRemoval = 6;
 /// What a timed transfer sends each way in one round trip.
 constexpr size_t kTransferBytes = 64 << 10;
+constexpr std::chrono::milliseconds kLongestTransfer{480};
+/// A link's bandwidth is measured by *bursts* of round trips, which double up to these limits.
+constexpr int kMostTripsAtOnce = 32;
+constexpr std::chrono::milliseconds kLongestBurstToDouble{60};
 
 /// Adds the vitals of `other` to those of the same machines.
 void merge(Part& into, const Part& other);

@@ -15,5 +15,8 @@ constexpr Duration kProcessorTestLength = std::chrono::milliseconds(200);
 /// packet costs as much as it costs a sync. Returns the bytes per second, within half a period. A
 /// round trip that has failed or not ended counts as one that has lasted until then.
 Task<float> time_transfer(Context& context, Network& network, std::string address);
+/// The same with up to 2 MiB in flight, so that the length of a round trip does not matter. It
+/// begins with little, and stops before a slow link is clogged.
+Task<float> time_bandwidth(Context& context, Network& network, std::string address);
 
 }  // namespace epocharray::health

@@ -84,7 +84,23 @@ Task<bool> Ward::is_well(wire::Sickness sickness, Store& store) {
   } catch (const OutOfDisk&) {
     // The room for a test comes only with the return, which erases the old copies.
   }
-  co_return true;
+  if (sickness.sound_bandwidth() == 0) co_return true;
+  co_return co_await has_bandwidth(sickness.sound_bandwidth());
+}
+
+std::string Ward::address_of_any_member() const {
+  const auto& members = ledger_.record().members();
+  return members[static_cast<int>(context_.loop.random() % members.size())].address();
+}
+
+/// The best try counts, since the member at the other end may be busy.
+Task<bool> Ward::has_bandwidth(float bytes_per_s) {
+  for (int test = 0; test < kTestsToPass && !ledger_.record().members().empty(); ++test) {
+    const std::string address = address_of_any_member();
+    const float bandwidth = co_await time_bandwidth(context_, network_, address);
+    if (bandwidth >= bytes_per_s) co_return true;
+  }
+  co_return false;
 }
 
 Task<float> Ward::time_part(const wire::Sickness& sickness, Store& store) {
@@ -102,10 +118,8 @@ Task<float> Ward::time_part(const wire::Sickness& sickness, Store& store) {
     co_await sleep(context_.loop, 2 * kProcessorTestLength);
     co_return static_cast<float>(processor_->rate());
   }
-  const auto& members = ledger_.record().members();
-  if (members.empty()) co_return 0;
-  const std::string address =
-      members[static_cast<int>(context_.loop.random() % members.size())].address();
+  if (ledger_.record().members().empty()) co_return 0;
+  const std::string address = address_of_any_member();
   co_return co_await time_transfer(context_, network_, address);
 }
 

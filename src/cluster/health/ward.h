@@ -40,6 +40,8 @@ class Ward {
  private:
   const wire::SickLeave* leave_to_end() const;
   Task<bool> is_well(wire::Sickness sickness, Store& store);
+  std::string address_of_any_member() const;
+  Task<bool> has_bandwidth(float bytes_per_s);
   Task<float> time_part(const wire::Sickness& sickness, Store& store);
 
   Context& context_;

@@ -23,6 +23,7 @@ class Sickness : public testing::TestWithParam<uint64_t> {
     script_.emplace(Scenario{.seed = GetParam(),
                              .machines = std::move(machines),
                              .failure_timeout = 5s,
+                             .network_latency = network_latency_,
                              .needs_quorums = true},
                     std::move(bodies));
     script_->run_to_epoch(2);
@@ -66,6 +67,7 @@ class Sickness : public testing::TestWithParam<uint64_t> {
   }
 
   std::optional<Script> script_;
+  Duration network_latency_ = Scenario().network_latency;
   const Machine* overworked_ = nullptr;
 };
 
@@ -83,6 +85,15 @@ TEST_P(Sickness, OneOfThreeMachinesWithANarrowLinkIsOutThoughNothingCommits) {
   script_->faults.narrow_link(victim(), kNarrowBytesPerS, kForEver);
   expect_taken_out(wire::Sickness::LINK);
   EXPECT_EQ(record().commit_epoch(), 2);
+  expect_return_only_after([&] { script_->faults.narrow_link(victim(), 0, kForEver); });
+}
+
+TEST_P(Sickness, ALinkWithQuickRoundTripsButLittleBandwidthStaysOut) {
+  network_latency_ = 50us;  // Sound links then carry some 2 GB/s.
+  start({1, 1, 1}, kPhasesToReturn);
+  script_->faults.narrow_link(victim(), kNarrowBytesPerS, kForEver);
+  expect_taken_out(wire::Sickness::LINK);
+  script_->faults.narrow_link(victim(), 50'000'000, kForEver);
   expect_return_only_after([&] { script_->faults.narrow_link(victim(), 0, kForEver); });
 }
 
@@ -157,6 +168,18 @@ TEST_P(Sickness, AMachineThatIsOutIsTakenBackIfOnlyOneOtherIsLeft) {
   script_->faults.destroy(script_->machine((GetParam() + 1) % 3));
   script_->run_until([&] { return is_member(victim()); });
   script_->finish();
+}
+
+TEST_P(Sickness, TheLogSaysForWhomASyncHasWaitedLong) {
+  const Body one_is_late = [](Client& client) -> Task<> {
+    co_await sleep(client.loop(), client.name() == "m1/0" ? 40s : 0s);
+  };
+  testing::internal::CaptureStdout();
+  Script(Scenario{.seed = GetParam(), .machines = {1, 2, 1}, .verbose = true},
+         {create_and_fill, one_is_late, read_all})
+      .finish();
+  EXPECT_THAT(testing::internal::GetCapturedStdout(),
+              testing::HasSubstr("a sync has waited 32 s or more for the program on m1\n"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, Sickness, testing::Range<uint64_t>(1, 4));

@@ -32,6 +32,10 @@ class Judge : public testing::Test {
     vitals_[machine].mutable_disk()->set_requests(written_bytes / 65536);
   }
 
+  float one_at_a_time(float bandwidth) const {
+    return 1 / (1 / bandwidth + round_trip_s_ / (2 * kTransferBytes));
+  }
+
   void pass(uint32_t periods) {
     for (; periods > 0; --periods) {
       std::vector<Vitals> vitals = vitals_;
@@ -44,7 +48,13 @@ class Judge : public testing::Test {
         vitals[self].set_suspect_bytes_per_s(std::min(links_[self], links_[exam.suspect()]));
         vitals[self].set_witness_bytes_per_s(
             std::min(links_[self], links_[exam.witnesses(1 - index)]));
+        vitals[self].set_suspect_bandwidth(vitals[self].suspect_bytes_per_s());
+        vitals[self].set_witness_bandwidth(vitals[self].witness_bytes_per_s());
+        vitals[self].set_suspect_bytes_per_s(one_at_a_time(vitals[self].suspect_bandwidth()));
+        vitals[self].set_witness_bytes_per_s(one_at_a_time(vitals[self].witness_bandwidth()));
       }
+      if (exam.of_link() && is_one_path_cut_)
+        vitals[exam.witnesses(0)].set_suspect_bytes_per_s(2 * kTransferBytes / 0.48F);
       exams_ += verdict_.has_exam();
       verdict_ = judge(verdict_, vitals, roster_);
     }
@@ -73,6 +83,8 @@ class Judge : public testing::Test {
   std::vector<Vitals> vitals_;
   std::vector<float> links_ = std::vector<float>(5, 200e6);
   std::vector<float> processors_ = std::vector<float>(5, 1);
+  float round_trip_s_ = 0;
+  bool is_one_path_cut_ = false;
   Verdict verdict_;
   int exams_ = 0;
 };
@@ -99,6 +111,50 @@ TEST_F(Judge, ALossyLinkIsFoundAlthoughTheWitnessesAreBusy) {
   expect_removal(Sickness::LINK);
 }
 
+TEST_F(Judge, ANarrowLinkIsFoundAtAnyRoundTripAndMustWidenToReturn) {
+  for (const float round_trip_s : {0.0F, 0.002F, 0.01F}) {
+    for (const float narrow : {40e6F, 250e6F}) {
+      verdict_ = {};
+      round_trip_s_ = round_trip_s;
+      links_.assign(5, 2000e6);
+      links_[kOdd] = narrow / 3;
+      for (Vitals& vitals : vitals_) vitals.set_network_bytes_per_s(narrow * 2 / 3);
+      expect_removal(Sickness::LINK);
+      EXPECT_THAT(verdict_.removal().sickness().sound_bandwidth(),
+                  testing::AllOf(testing::Gt(2 * narrow), testing::Lt(1000e6)));
+    }
+  }
+}
+
+TEST_F(Judge, ANarrowLinkThatTheJobHardlyUsesIsLeftAlone) {
+  links_.assign(5, 3000e6);
+  links_[kOdd] = 125e6;
+  expect_sound();
+}
+
+TEST_F(Judge, ACutOfOnePathIsNoSickness) {
+  is_one_path_cut_ = true;
+  expect_sound();
+}
+
+TEST_F(Judge, PausesOfOtherMachinesDoNotHideASlowLink) {
+  links_[kOdd] = 1e6;
+  for (int period = 0; period < 30 && !verdict_.has_removal(); ++period) {
+    Vitals& paused = vitals_[(kOdd + 1 + period % 4) % 5];
+    paused.set_was_paused(true);
+    pass(1);
+    paused.clear_was_paused();
+  }
+  EXPECT_EQ(verdict_.removal().sickness().part(), Sickness::LINK);
+}
+
+TEST_F(Judge, AMachineThatIsPausedAgainAndAgainIsTakenOut) {
+  vitals_[kOdd].set_was_paused(true);
+  vitals_[kOdd].set_lag_s(0.5);
+  processors_[kOdd] = 0.1;
+  expect_removal(Sickness::PROCESSOR);
+}
+
 TEST_F(Judge, ALinkThatIsFullOfAHotBlockIsSound) {
   links_[kOdd] = 1e6;
   vitals_[kOdd].set_network_bytes_per_s(120e6);
@@ -116,6 +172,34 @@ TEST_F(Judge, ADiskThatNeedsFarLongerForTheSameWorkIsTakenOut) {
   expect_removal(Sickness::DISK);
   EXPECT_FALSE(verdict_.may_abort());
   pass(2);
+  EXPECT_TRUE(verdict_.may_abort());
+}
+
+TEST_F(Judge, ADiskThatIsFilledIsComparedWithTheOthersEarlierWrites) {
+  for (const float written_bytes : {100e6F, 10e6F}) {
+    verdict_ = {};
+    for (int machine = 0; machine < 5; ++machine) {
+      vitals_[machine].clear_disk();
+      set_disk(machine, 0.1, 10e6);
+    }
+    pass(1);
+    for (int machine = 0; machine < 5; ++machine) {
+      set_disk(machine, 0.05, 0);
+      if (machine != kOdd) vitals_[machine].mutable_disk()->set_read_bytes(written_bytes / 4);
+    }
+    set_disk(kOdd, 1, written_bytes);
+    vitals_[kOdd].set_lacks_copies(true);
+    written_bytes > 10e6 ? expect_sound() : expect_removal(Sickness::DISK);
+  }
+}
+
+TEST_F(Judge, ADiskThatRelapsesInItsRefillGoesAtAThirdOfTheSpeed) {
+  for (int machine = 0; machine < 5; ++machine) set_disk(machine, machine == kOdd ? 1 : 0.33, 1e7);
+  vitals_[kOdd].set_lacks_copies(true);
+  pass(30);
+  EXPECT_FALSE(verdict_.has_removal());
+  vitals_[kOdd].set_has_been_out(true);
+  expect_removal(Sickness::DISK);
   EXPECT_TRUE(verdict_.may_abort());
 }
 

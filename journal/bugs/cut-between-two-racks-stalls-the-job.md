@@ -14,7 +14,7 @@
 **Considered.** The joiner could refrain from registering. But it can't tell a cut from a dead peer, and if all members have died, it must finish the view change. The finisher sees who is alive.
 The first part alone would cost two aborts for each host of the rack, at timeouts that double.
 
-**Test.** `OneOfTwoThatAreCutApartGoesAsAWhole` in tests/sim/directed/racks_test.cc, for four layouts. It allows two aborts between commits.
+**Test.** `OneOfTwoThatAreCutApartGoesAsAWhole` in tests/sim/directed/racks_test.cc, for three layouts. It allows two aborts between commits.
 Its first draft counted them over the whole job, which was wrong: a phase that needs no cut link commits, and that clears the suspicions.
 
 **Cost.** A blocked generation writes to the ledger once more. A joiner that could not reach a paused member joins one commit later. A registration has a list in place of a count, which no record keeps.

@@ -10,6 +10,6 @@
 
 **Considered.** To add a voter before the leaver's is removed would save that one opening. But the case has no spare host, and a spare whose ports are closed would hold every drain up.
 
-**Test.** `a_rack_is_lost_before_the_others_know_that_a_leaver_has_no_vote` in tests/cluster/test_racks.py.
+**Test.** `a_rack_is_lost_before_the_others_know_that_a_leaver_has_no_vote` in tests/cluster/test_racks.py. A first form raced for that second, and passed without the fix too. It now pauses the leaver's launcher.
 
 **Cost.** A worker's status has one more list.

@@ -11,6 +11,6 @@
 **What is left.** After a reboot the store still does not open without one of the single hosts. Those two may have gone on alone, and the other's disk may have been put back since.
 That is the price of surviving the large rack, and the manual now says so.
 
-**Test.** `three_disks_record_a_commit_although_two_are_a_quorum` in tests/cluster/test_racks.py.
+**Test.** `ASyncWaitsForAThirdDiskAlthoughTwoAreAQuorum` in tests/sim/directed/racks_test.cc. To kill real hosts and count their records, as the bug's script did, passed without the fix too.
 
 **Cost.** With such racks a sync waits for one more fsync, beside the other two.

@@ -3,7 +3,7 @@ import re
 import time
 
 import pytest
-from harness import copy_folder, wait_until
+from harness import EPOCHARRAY, copy_folder, wait_until
 from probed import Committing
 
 LISTED = [0, 1]
@@ -153,3 +153,18 @@ def test_a_host_that_was_added_with_a_short_list_shortens_nobody_elses(make_host
     for _ in range(3):
         job.goes_on()
     job.stop()
+
+
+def test_a_start_waits_for_the_workers_of_added_hosts_that_hold_data(make_hosts):
+    hosts = make_hosts(5)
+    generate = "generate", "uniform", "-n", 3_000_000, "--array", "points"
+    for launcher in hosts.launch_all("--", EPOCHARRAY, *generate).values():
+        launcher.succeeds(90)
+    launchers = [
+        hosts.launch(host, "--host", address, "--may-differ", "DELAY", "--", "sh", "-c",
+                     'sleep $DELAY; exec "$0" verify', EPOCHARRAY, among=range(3),
+                     env={"DELAY": "3" if host >= 3 else "0"})
+        for host, address in enumerate(hosts.addresses)]
+    for launcher in launchers:
+        launcher.succeeds(90)
+        assert "finished without this worker" not in launcher.stderr

@@ -58,6 +58,22 @@ def test_status_on_a_drained_host_says_so(make_hosts, start, folder):
     start("status", "--dir", job.hosts.folder(2), "--watch").succeeds(60)
 
 
+def test_a_backup_from_before_a_drain_undoes_it(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2, failure_timeout_s=5)
+    job.goes_on()
+    job.hosts.crash(0, 1, 2)
+    subprocess.run(["cp", "-aT", job.hosts.folder(2), folder / "backup"], check=True)
+    job.launch(0, 1, 2, failure_timeout_s=5)
+    job.goes_on()
+    job.hosts.drain(2).succeeds(90)
+    job.stop()
+    job.hosts.drain(2).succeeds()
+    subprocess.run(["cp", "-aT", folder / "backup", job.hosts.folder(2)], check=True)
+    refused = job.hosts.drain(2)
+    assert refused.wait() == 1 and "keep its folder" in refused.stderr
+
+
 def test_a_host_rejoins_although_the_ledger_is_lost_before_it_is_admitted(make_hosts, folder):
     job = Committing(make_hosts(3), folder)
     job.launch(0, 1, 2, failure_timeout_s=5)

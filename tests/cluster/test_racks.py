@@ -1,14 +1,13 @@
 """Jobs that lose a whole rack, with its disks."""
 import json
-import re
 import shutil
 import signal
-import sys
 
 import pytest
 
-from harness import BUILD, EPOCHARRAY, send, wait_until
+from harness import EPOCHARRAY, send, wait_until
 from probed import Committing
+from test_drain import status_of
 from test_full_disks import fill, mount  # noqa: F401
 
 
@@ -115,12 +114,12 @@ def test_a_rack_that_returns_keeps_its_old_copies_until_it_has_new_ones(
     assert (folder / "after.npy").read_bytes() == (folder / "before.npy").read_bytes()
 
 
-def job_in_racks(hosts, folder, racks, *options):
+def job_in_racks(hosts, folder, racks, failure_timeout_s=2):
     """On the first hosts. Any others may be added."""
     job = Committing(hosts, folder)
     for host, rack in enumerate(racks):
-        job.launch(host, among=range(len(racks)), options=("--rack", rack, *options),
-                   failure_timeout_s=2)
+        job.launch(host, among=range(len(racks)), options=("--rack", rack),
+                   failure_timeout_s=failure_timeout_s)
     job.goes_on()
     return job
 
@@ -147,21 +146,19 @@ def test_a_rack_that_takes_the_ledger_with_it_has_one_host_left(make_hosts, fold
 
 
 def test_a_rack_is_lost_before_the_others_know_that_a_leaver_has_no_vote(make_hosts, folder):
-    job = job_in_racks(make_hosts(5), folder, "aabbc")
+    job = job_in_racks(make_hosts(5), folder, "aabbc", failure_timeout_s=5)
     hosts, leaver, left = job.hosts, 2, [3, 4]
-    # They read the list of voters now and then, so the drain is repeated until it ends in between.
-    for tries_left in reversed(range(6)):
-        wait_until(lambda: all(len(job.voters(host)) == 5 for host in range(5)), "five voters")
-        rack = hosts.pids(0) + hosts.pids(1)
-        drain = hosts.drain(leaver)
-        drain.succeeds(90)
-        if not tries_left or all(leaver in job.voters(host) for host in left):
-            break
-        job.launchers[leaver].succeeds()
-        job.launch(leaver, options=("--rack", "b", "--rejoin"), failure_timeout_s=2)
-        job.goes_on()
-    for pid in rack:
-        send(pid, signal.SIGSTOP)
+    wait_until(lambda: all(len(job.voters(host)) == 5 for host in range(5)), "five voters")
+    (folder / "stop.hold").touch()
+    wait_until(lambda: any("holding" in each.stdout for each in job.launchers.values()), "a phase")
+    hosts.drain(leaver)
+    job.launchers[leaver].wait_for_output("draining this host")
+    # Its launcher then does not ask to lose its vote, so the moment lasts for many seconds.
+    send(job.launchers[leaver].process.pid, signal.SIGSTOP)
+    (folder / "stop.hold").unlink()
+    for host in left:
+        wait_until(lambda host=host: status_of(hosts, host)["machines"] == 4, "the drain's end")
+    job.goes_on(*left)
     destroy(job, 0, 1, leaver)
     job.goes_on()
     job.goes_on()
@@ -192,13 +189,9 @@ def test_status_counts_on_no_loss_that_leaves_too_few_listed_hosts(make_hosts, f
     add(job, 2, "c", among=[0, 1])
     add(job, 3, "d", among=[0, 1])
     job.goes_on()
-
-    def status():
-        return json.loads((job.hosts.launcher_folder(3) / "status.json").read_text())
-
-    joined = wait_until(lambda: status()["epoch"], "its status")
-    wait_until(lambda: status()["epoch"] > joined + 2, "more commits")
-    assert status()["survives"] == "nothing"
+    joined = wait_until(lambda: status_of(job.hosts, 3)["epoch"], "its status")
+    wait_until(lambda: status_of(job.hosts, 3)["epoch"] > joined + 2, "more commits")
+    assert status_of(job.hosts, 3)["survives"] == "nothing"
 
 
 def test_a_rack_without_room_beside_its_old_folder_is_refilled(
@@ -225,30 +218,3 @@ def test_a_rack_without_room_beside_its_old_folder_is_refilled(
     job.stop()
     assert "does not fit beside it" in job.launchers[2].stderr
     run("verify")
-
-
-NOTES = """
-import time
-import epocharray as ea
-job = ea.join()
-for number in range(1, 6):
-    job.phase("note", lambda phase: job.attrs.__setitem__("number", number))
-print("all are saved", flush=True)
-time.sleep(200)
-"""
-
-
-@pytest.mark.parametrize("racks", ["abccc", "acccb"])
-def test_three_disks_record_a_commit_although_two_are_a_quorum(make_hosts, start, racks):
-    """The program saves no block, so `ls` can read each host's folder by itself."""
-    hosts = make_hosts(len(racks))
-    launchers = [hosts.launch(host, "--rack", rack, "--", sys.executable, "-c", NOTES,
-                              env={"PYTHONPATH": str(BUILD / "python")})
-                 for host, rack in enumerate(racks)]
-    for launcher in launchers:
-        launcher.wait_for_output("all are saved")
-    hosts.crash(*range(len(racks)))
-    listings = [start("ls", "--dir", hosts.folder(host)) for host in range(len(racks))]
-    for listing in listings:
-        listing.wait()
-    assert sum(bool(re.search(r"number\W+5\b", each.stdout)) for each in listings) >= 3

@@ -92,13 +92,17 @@ size_t count_missing_workers(const wire::LedgerRecord& record,
   const auto lack = [](size_t wanted, size_t found) { return wanted - std::min(wanted, found); };
   if (settings.listed_hosts == 0) return lack(expected_workers(record, settings), present);
 
-  const size_t listed_and_silent =
-      std::ranges::count_if(record.listed_hosts(), [&](const std::string& host) {
-        return !missing_by_host.contains(host) && !is_drained(record, host);
-      });
-  size_t missing = settings.workers_on_host *
-                   std::max(listed_and_silent,
-                            lack(expected_machines(record, settings), missing_by_host.size()));
+  MachineNames awaited(record.listed_hosts().begin(), record.listed_hosts().end());
+  // Added hosts that took part in the opening are starting their workers too.
+  if (record.commit_epoch() == record.incarnation().base().epoch()) {
+    for (const wire::Machine& witness : record.commit_machines()) awaited.insert(witness.name());
+  }
+  const size_t silent = std::ranges::count_if(awaited, [&](const std::string& host) {
+    return !missing_by_host.contains(host) && !is_drained(record, host);
+  });
+  size_t missing =
+      settings.workers_on_host *
+      std::max(silent, lack(expected_machines(record, settings), missing_by_host.size()));
   for (const auto& [host, workers] : missing_by_host) missing += std::max<int64_t>(workers, 0);
   return missing;
 }

@@ -1,5 +1,7 @@
 #include "launcher/link/drain_request.h"
 
+#include <sys/stat.h>
+
 #include "base/files.h"
 
 namespace epocharray {
@@ -12,6 +14,13 @@ constexpr const char* kRequestFile = "launcher.drain";
 constexpr const char* kGrantFile = "launcher.drained";
 constexpr const char* kRefusalFile = "launcher.not-drained";
 
+/// No tool that copies files can preserve this time. It is the earliest for a file that is gone.
+std::pair<time_t, long> changed_at(const fs::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return {};
+  return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
 }  // namespace
 
 void DrainRequest::post() const {
@@ -19,7 +28,18 @@ void DrainRequest::post() const {
   write_file(folder_ / kRequestFile, "", Durability::cached);
 }
 
-bool DrainRequest::is_granted() const { return fs::exists(folder_ / kGrantFile); }
+bool DrainRequest::is_granted() const {
+  if (!fs::exists(folder_ / kGrantFile)) return false;
+  const auto granted_at = changed_at(folder_ / kGrantFile);
+  std::error_code gone;
+  for (const fs::path& worker : fs::directory_iterator(folder_, gone)) {
+    if (!worker.filename().string().starts_with("worker-")) continue;
+    for (const fs::path& file : fs::directory_iterator(worker, gone)) {
+      if (file.stem() == "manifest" && changed_at(file) > granted_at) return false;
+    }
+  }
+  return true;
+}
 
 std::optional<std::string> DrainRequest::refusal() const {
   return read_file(folder_ / kRefusalFile);

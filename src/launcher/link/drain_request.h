@@ -14,7 +14,8 @@ class DrainRequest {
 
   // The command's side.
   void post() const;
-  /// Whether the host may be wiped. That stays so until a launcher starts in the folder again.
+  /// Whether the host may be wiped. That stays so until a launcher starts in the folder again, or
+  /// the workers' files change, as when a backup is put back.
   bool is_granted() const;
   std::optional<std::string> refusal() const;
 

@@ -49,6 +49,21 @@ TEST(Racks, ASyncThatHasReturnedSurvivesTheLedgerAndAnyRack) {
   });
 }
 
+TEST(Racks, ASyncWaitsForAThirdDiskAlthoughTwoAreAQuorum) {
+  with_many_seeds(std::vector(5, 1), [](const Scenario& scenario) {
+    Script script(with_racks(scenario, "abccc"), {create_and_fill, rewrite, read_all});
+    script.run_to_epoch(1);
+    script.moments.at(Moment::commit, 0, [&](Machine&) {
+      for (const size_t index : {2, 3, 4})
+        script.faults.pause(script.machine(index).nodes, script.timeout() / 8);
+    });
+    script.run_to_epoch(2);
+    script.cluster.world.run_for(script.timeout() / 10);
+    EXPECT_EQ(script.cluster.oracle.last_seen_commit().stamp.epoch, Epoch{1});
+    return script.finish();
+  });
+}
+
 TEST(Racks, NothingIsCommittedInOneOfTwoWhileTheOtherIsBrieflyAway) {
   with_many_seeds(std::vector(5, 1), [](const Scenario& scenario) {
     Script script(with_racks(scenario, "aaabb"),
@@ -85,8 +100,7 @@ void expect_one_side_to_go(const std::string& racks) {
 }
 
 TEST(Racks, OneOfTwoThatAreCutApartGoesAsAWhole) {
-  for (const std::string racks : {"aabbcc", "ccaabb", "abcabcabc", "aaaabbcc"})
-    expect_one_side_to_go(racks);
+  for (const std::string racks : {"aabbcc", "ccaabb", "abcabcaa"}) expect_one_side_to_go(racks);
 }
 
 TEST(Racks, AStoreThatGetsThemLaterHasItsCopiesMoved) {

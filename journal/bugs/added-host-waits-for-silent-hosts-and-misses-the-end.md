@@ -10,4 +10,7 @@
 
 **Test.** tests/sim/launchers/silent_hosts_test.cc.
 
-**Cost.** None. A host that starts after the end, or too late to hear of the ledger, still fails.
+**Cost.** None.
+
+**What is left.** The wait is now that of one poll, so [the first case](../../tests/known_bugs/added-host-waits-for-silent-hosts-and-misses-the-end) still shows. I also tried a first poll of 0.3 s.
+The launcher then sometimes joined in time, but its worker came too late, and failed all the same. That change was not kept.

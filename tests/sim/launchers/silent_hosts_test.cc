@@ -18,7 +18,7 @@ TEST(SilentHosts, AreNotAwaitedByAnAddedHostThatHasFoundTheJobAtWork) {
   for (const std::string& host : left) hosts.launch(host, {.listed = left});
   world.run_for(10s);
   for (const std::string& host : left) hosts.stop_launcher(host);
-  for (const std::string& host : left) hosts.launch(host, {.listed = listed});
+  for (const std::string& host : left) hosts.launch(host, {.listed = listed, .may_be_new = true});
   world.run_for(60s);
 
   hosts.launch(all.back(), {.listed = listed});

@@ -2,6 +2,7 @@
 import itertools
 import json
 import signal
+import subprocess
 
 import pytest
 from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
@@ -152,3 +153,17 @@ def test_an_old_host_that_is_ahead_of_the_checkpoint_keeps_its_folder(make_hosts
     job.launch(2, 3, 4, among=[2, 3, 4], options=options)
     assert job.launchers[2].wait(60) == 1 and "go back to the checkpoint" in job.launchers[2].stderr
     assert not list(folder.glob("*/*/set-aside"))
+
+
+def test_a_store_in_the_lower_layer_of_an_overlay_takes_a_job(start, folder):
+    for name in "lower", "upper", "work", "merged":
+        (folder / name).mkdir(0o700)
+    start("generate", "uniform", "-n", 100, "--array", "p", "--dir", "lower/store").succeeds()
+    mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged"
+    if subprocess.run(mount.split(), cwd=folder, check=False).returncode != 0:
+        pytest.skip("overlayfs can't be mounted")
+    try:
+        start("run", "--dir", "merged/store", "--", "sh", "-c",
+              f"{EPOCHARRAY} drop p && sleep 2").succeeds()
+    finally:
+        subprocess.run(["umount", "--lazy", folder / "merged"], check=True)

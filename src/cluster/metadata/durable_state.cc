@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "epocharray/errors.hpp"
+#include "ledger/record/quorum.h"
 
 namespace epocharray {
 namespace {
@@ -68,6 +69,9 @@ bool DurableState::reconcile(const wire::LedgerRecord& record) {
   // This writes nothing, so a disk that is refused stays as it is.
   if (store_->has_recorded_prepared() && !has_undone_prepare(record)) commit();
   check_belongs_to(record);
+  // A site's etcd may be put back under a running worker, so its word alone undoes no prepare.
+  if (is_at_site(context_.settings) && prepared() && prepared() != last_commit_id(record))
+    is_inherited_ = true;
   if (prepared() == last_commit_id(record)) {
     context_.counters.add(Counter::commits_learned_from_ledger);
     commit();
@@ -214,7 +218,7 @@ Task<> DurableState::give_back_inherited_space() {
 Task<> DurableState::finish_run() {
   if (metadata_.run().state() == wire::Run::FINISHED) co_return;
   metadata_.finish_run();
-  EA_CHECK(!prepared());
+  if (prepared()) drop_prepared();
   Task<> replacing = store_->replace_snapshot(metadata_.snapshot(), "");
   co_await replacing;
 }

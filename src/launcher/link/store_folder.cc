@@ -355,6 +355,9 @@ std::optional<size_t> StoreFolder::workers_before_trial() const {
 
 LedgerWatch::LedgerWatch(const fs::path& ledger_folder) : folder_(ledger_folder) {
   make_private_folder(folder_);
+  // On overlayfs, the first change of a folder gives it and its parents other identities.
+  std::error_code not_there;
+  fs::last_write_time(folder_ / "record", fs::file_time_type::clock::now(), not_there);
   check();
 }
 

@@ -141,6 +141,27 @@ def test_hosts_of_earlier_allocations_give_way_to_the_checkpoint(make_hosts, fol
     job.stop()
 
 
+def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+
+    def launch(*which):
+        for host in which:
+            job.launch(host, among=[0], failure_timeout_s=5, options=(
+                "--checkpoint", folder / "saved", "--host", job.hosts.addresses[host]))
+
+    for which in [0], [1, 2]:
+        launch(*which)
+        job.goes_on()
+    job.launchers[0].process.send_signal(signal.SIGUSR1)
+    assert all(launcher.wait(90) == 75 for launcher in job.launchers.values())
+    launch(0)
+    job.launchers[0].wait_for_output("waiting for a ledger", times=2)
+    assert not list(folder.glob("*/*/set-aside"))
+    launch(1, 2)
+    job.goes_on()
+    job.stop()
+
+
 def test_an_old_host_that_is_ahead_of_the_checkpoint_keeps_its_folder(make_hosts, start, folder):
     job = Committing(make_hosts(5), folder)
     options = "--checkpoint", folder / "saved", "--unavailable-timeout", 3

@@ -280,10 +280,15 @@ bool LedgerAgent::is_held_by_another_store(uint64_t store) {
   return true;
 }
 
-/// Only at a job's start: a job that has run would lose its work since the checkpoint.
+/// Only at a job's start: a job that has run would lose its work since the checkpoint. And only in
+/// another allocation: with the same list, the hosts that it misses are added ones that are late.
 bool LedgerAgent::can_do_without_disks() const {
+  const auto is_gone = [this](const std::string& host) {
+    return std::ranges::count(options_.hosts, host) == 0;
+  };
   return self_.store != 0 && self_.offer_id != 0 && self_.promised.first == 0 &&
-         left_ledger_ == 0 && !options_.rebuild && env_.are_disks_superseded();
+         left_ledger_ == 0 && !options_.rebuild &&
+         std::ranges::any_of(record_.once_listed, is_gone) && env_.are_disks_superseded();
 }
 
 void LedgerAgent::give_up_disks() {
@@ -420,9 +425,14 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   if (!plan || self_.offer_id == 0) co_return;
   const size_t missed = missed_hosts_.size();
   missed_hosts_.insert(plan->silent.begin(), plan->silent.end());
-  if (!plan->record && !hears_of_ledger) self_.obstacle = describe(*plan);
+  // Hosts that have given up for the same reason are not what this one is waiting for.
+  if (!plan->record && !hears_of_ledger && loop_.now() >= refusal_stands_until_)
+    self_.obstacle = describe(*plan);
   const auto is_missed = [&](const std::string& host) { return others.contains(host); };
-  const bool lacks_only_unlisted = !plan->record && !plan->silent.empty() &&
+  const auto was_listed = [&](const std::string& host) {
+    return record_.once_listed.contains(host);
+  };
+  const bool lacks_only_unlisted = !plan->record && std::ranges::any_of(plan->silent, was_listed) &&
                                    std::ranges::none_of(options_.hosts, is_missed) &&
                                    std::ranges::none_of(callers, is_missed);
   if (lacks_only_unlisted && !hears_of_ledger && age() >= kGrace && can_do_without_disks())
@@ -463,6 +473,7 @@ void LedgerAgent::explain_refusal(const Error& refusal,
       options_.rebuild && !refused.silent.empty()
           ? describe(refused)
           : fmt::format("the store is not opened, and nothing was changed: {}", refusal.what());
+  if (refused.silent.empty()) refusal_stands_until_ = loop_.now() + kGrace;
   if (options_.rebuild && refused.silent.empty()) fail(self_.obstacle);
 }
 

@@ -167,6 +167,7 @@ class LedgerAgent {
   std::set<std::string> missed_hosts_;
   std::optional<Time> able_since_;
   Time next_try_{};
+  Time refusal_stands_until_{};
   /// Sentences for the obstacle. Empty until a try to make a ledger has failed.
   std::string failure_to_create_;
   std::optional<Time> created_ledger_at_;

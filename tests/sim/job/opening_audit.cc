@@ -30,6 +30,7 @@ void OpeningAudit::look(bool may_lack_a_machine) {
 
 bool OpeningAudit::update() {
   changes_.resize(cluster_.nodes.size());
+  last_prepared_.resize(cluster_.nodes.size());
   disks_.resize(cluster_.nodes.size());
   bool has_changed = false;
   for (size_t index = 0; index < disks_.size(); ++index) {
@@ -40,6 +41,7 @@ bool OpeningAudit::update() {
     if (std::exchange(changes_[index], changes) == changes) continue;
     DiskSummary disk = summarize(node);
     has_changed |= disk.SerializeAsString() != disks_[index].SerializeAsString();
+    if (disk.has_prepared()) last_prepared_[index] = decode(disk.prepared().commit());
     disks_[index] = std::move(disk);
   }
   return has_changed;
@@ -53,8 +55,15 @@ void OpeningAudit::open_without(const Machine* absent) try {
   }
   const CommitId chosen = last_commit_id(plan_reopening(present, /*random=*/1, Duration{}).record);
   // The copies of a disk that has rolled it back would be missed if another were lost.
-  for (const DiskSummary& disk : disks_) {
-    if (disk.has_under_way() && decode(disk.under_way()) == chosen && !disk.has_prepared())
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    const Node& node = cluster_.nodes[index];
+    const DiskSummary& disk = disks_[index];
+    const auto is_chosen = [&](const DiskSummary::State& state) {
+      return decode(state.commit()) == chosen;
+    };
+    if (last_prepared_[index] == chosen && node.lost_disks.empty() &&
+        !node.machine.has_rotten_manifest && !is_chosen(disk.prepared()) &&
+        !is_chosen(disk.committed()) && !is_chosen(disk.parent()))
       cluster_.report.fail("saved: " + disk.name() +
                            " has given up a commit that an opening may choose");
   }

@@ -24,6 +24,7 @@ class OpeningAudit {
   // By node:
   std::vector<uint64_t> changes_;
   std::vector<DiskSummary> disks_;
+  std::vector<std::optional<CommitId>> last_prepared_;
 };
 
 }  // namespace epocharray::sim

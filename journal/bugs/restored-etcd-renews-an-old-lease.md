@@ -8,6 +8,8 @@
 
 **Fix.** With a site's etcd a lease needs a majority too (`Lease::is_quorum`).
 
+**Wrong first try.** The root weighed the quorum anew after every answer. A simulated job of 95 machines then ran out of time.
+
 **Test.** `a_backup_renews_no_lease_of_hosts_that_were_left_out` in tests/cluster/test_restored_etcd.py.
 
 **Cost.** With `--etcd`, the root pings half of the machines ten times in each lease, and not just three of them.

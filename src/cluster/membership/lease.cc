@@ -115,6 +115,11 @@ Task<> Lease::ping_other_machine(size_t index) {
   other_machines_[index].is_asked = false;
   std::optional<Time>& heard_as_of = other_machines_[index].heard_as_of;
   heard_as_of = std::max(heard_as_of.value_or(asked), asked);
+  // A majority takes all answers but one, and to weigh it after each of hundreds would hold up the
+  // loop.
+  if (is_at_site(context_.settings) &&
+      std::ranges::count_if(other_machines_, &OtherMachine::is_asked) > 1)
+    co_return;
   extend_from_ledger();
 }
 

@@ -31,10 +31,11 @@ bool are_column_numbers(std::span<const Field> fields) {
   return !fields.empty();
 }
 
+bool is_letter(char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); }
+
 /// How many lines that are not ours have letters, and so may say what the columns are.
 std::int64_t count_remarks(const std::string& comments) {
   const std::vector<std::string> lines = absl::StrSplit(comments, '\n');
-  const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); };
   return std::ranges::count_if(lines, [&](const std::string& line) {
     return !line.starts_with(kAnnotationComment) && !line.starts_with(kTextColumns) &&
            std::ranges::any_of(line, is_letter);
@@ -144,8 +145,11 @@ bool begin_with_more_head(std::span<const Line> rows, const std::vector<Declared
   int spoiled = 0;
   for (std::size_t i = 0; first != rows.end() && i < declared.size(); ++i) {
     const auto has_text = [&](const Line& line) { return line.fields[i].is_text(); };
+    const auto has_word = [&](const Line& line) {  // Unlike a limit, such as "<1e-3".
+      return has_text(line) && std::ranges::any_of(line.fields[i].text.substr(0, 2), is_letter);
+    };
     if (declared[i] == Declared::nothing && first->fields[i].is_number &&
-        std::any_of(rows.begin(), first, has_text) && std::none_of(first, rows.end(), has_text))
+        std::any_of(rows.begin(), first, has_word) && std::none_of(first, rows.end(), has_text))
       ++spoiled;
   }
   return spoiled > 1;

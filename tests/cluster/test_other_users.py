@@ -33,6 +33,7 @@ def test_checkpoints_of_another_user_are_taken_only_on_trust(start, saved, use):
     job = start(*USES[use])
     assert job.wait(60) == 2 and "saved belongs to another user" in job.cause
     assert "EPOCHARRAY_TRUST_CHECKPOINTS=1" in job.cause and "TRUST_PARENTS" not in job.cause
+    assert start(*USES[use], env=dict.fromkeys(TRUST, "0")).wait(60) == 2
     start(*USES[use], env=TRUST).succeeds()
 
 

@@ -11,6 +11,7 @@
 #include <array>
 #include <optional>
 
+#include "base/switches.h"
 #include "checkpoint/format/names.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
@@ -62,11 +63,6 @@ bool others_may(mode_t others_bit, const fs::path& path, const struct stat& stat
          getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
 }
 
-bool is_set(const char* variable) {
-  const char* value = getenv(variable);
-  return value != nullptr && *value != '\0';
-}
-
 /// What a folder is trusted with.
 struct Use {
   const char* risk;
@@ -109,7 +105,7 @@ void check_way(const Use& use, const fs::path& path) {
   // This variable allows a store below a folder that a group shares (no gain was measured). It is
   // off since whoever can write there can swap the store for another. Set it if you trust them all
   // (journal/bugs/store-in-a-strangers-folder.md).
-  if (is_set(kTrustVariable)) return;
+  if (is_switched_on(kTrustVariable)) return;
   const std::string remedy = fmt::format(
       ", or set {}=1 if you trust all who can change the folders above it", kTrustVariable);
   fs::path here;
@@ -162,7 +158,7 @@ void check_checkpoints_are_private(const fs::path& folder) {
   // This variable allows a start from a colleague's checkpoint (no gain was measured). It is off
   // since a Python job unpickles what a checkpoint holds. Set it if you would run that colleague's
   // programs (journal/bugs/checkpoint-in-a-strangers-folder-is-unpickled.md).
-  if (!is_set(kTrustCheckpointsVariable)) check_folder(kCheckpoints, folder);
+  if (!is_switched_on(kTrustCheckpointsVariable)) check_folder(kCheckpoints, folder);
 }
 
 void make_folder_for_checkpoints(const fs::path& folder) {

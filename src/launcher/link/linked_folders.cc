@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/files.h"
+#include "base/switches.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
@@ -67,9 +68,8 @@ void check_belongs_to(const fs::path& dir, const fs::path& worker, bool ran_else
   const std::optional<fs::path> original = owner ? find(*owner, dir / worker) : std::nullopt;
   if (!original) {
     // An original that has been moved away looks just like one that has been removed.
-    const char* word = getenv(kMovedVariable);
     if (!(owner || ran_elsewhere) || !has_written_files(dir / worker) ||
-        (word != nullptr && *word != '\0'))
+        is_switched_on(kMovedVariable))
       return;
     throw UsageError(fmt::format(
         "{} leads through a link to a folder that another --dir has used. If this store is a copy, "

@@ -62,9 +62,9 @@ bool is_named_distance(const std::string& name) {
 }
 
 bool is_named_motion(const std::string& name) {
-  return (has_part(name, {"velocit", "accel", "momentum"}) ||
+  return (has_part(name, {"velocit", "accel", "momentum", "magnetic", "gradient"}) ||
           has_word(name, {"v", "vx", "vy", "vz", "vel", "velx", "vely", "velz", "acc", "spin"})) &&
-         !has_part(name, {"pos", "coord", "cent"});
+         !has_word(name, {"pos", "position", "positions", "coords", "coordinates"});
 }
 
 }  // namespace epocharray::dataflow

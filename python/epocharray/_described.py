@@ -15,6 +15,7 @@ SOFTENING_MARK = "epocharray-softening={}/{}"
 BY_COLUMN = ("units", "nulls", "doubts")
 PLAIN = "position"  # The name of the one column of an array without fields.
 MIXED_UNITS = "mixed"  # As Column::kMixedUnits in dataflow/tables/table.h.
+_SAMPLED_ROWS = 1000
 # NumPy's functions that give an array without fields back with the same kind of rows.
 _KEEP_ROWS = {"copy", "concatenate", "vstack", "append", "delete", "take", "compress", "unique",
               "split", "array_split", "vsplit"}
@@ -46,6 +47,9 @@ class Bodies(np.ndarray):  # type: ignore
     def astype(self, *args: Any, **kwargs: Any) -> Any:
         result = super().astype(*args, **kwargs)
         return Bodies.of(result, self.meta) if isinstance(result, Bodies) else result
+
+    def take(self, *args: Any, **kwargs: Any) -> Any:
+        return np.take(self, *args, **kwargs)
 
     def __copy__(self) -> Any:
         return self.copy("K")
@@ -182,6 +186,30 @@ def _shared_by_column(parts: Sequence[Bodies], headers: Sequence[dict[str, Any]]
             else:
                 shared["doubts"][name] = "its joined parts mark missing values differently"
     return shared
+
+
+def box_of_columns(columns: Sequence[Any]) -> dict[str, Any]:
+    """What the headers of single columns say of the box, as a header."""
+    parts = [column for column in columns if isinstance(column, Bodies) and column.meta]
+    shared = _shared_header(parts)
+    header = {key: shared[key] for key in ("box", "box_doubt") if key in shared}
+    if "box" in header and "G_units" in shared:
+        header["G_units"] = [shared["G_units"][0], "", ""]
+    return header
+
+
+def doubt_outgrown_box(header: dict[str, Any], positions: Mapping[str, NDArray[Any]]) -> None:
+    """An array keeps its header if it is scaled in place. Points far outside the box show that."""
+    own_unit = header.get("G_units", [""])[0]
+    for name, values in positions.items():
+        if ("box" not in header or values.dtype.kind not in "iuf"
+                or own_unit not in ("", header.get("units", {}).get(name))):
+            continue
+        sample = np.ma.filled(values[::len(values) // _SAMPLED_ROWS + 1], 0)  # type: ignore
+        if 2 * np.count_nonzero(abs(sample) > 2 * max(header["box"])) > sample.size:
+            del header["box"]
+            header["box_doubt"] = (f"most of '{name}' is far outside the header's box, and may "
+                                   "have been converted")
 
 
 def meta_of(header: Mapping[str, Any]) -> dict[str, str]:

@@ -34,12 +34,14 @@ class Group(dict[str, Any]):
 
 def load(item: Any) -> Any:
     """A dataset as an array, and a group as a Group."""
+    if not hasattr(item, "file"):
+        return _load_view(item)
     if not hasattr(item, "keys"):
         if not _has_rows_of_numbers(item):
             return np.asarray(item)
         with _outline_of(item.file, {item.name or "/data": item}) as outline:
             return _described(item, outline, item.name or "/data")
-    members = {name: item[name] for name in item if not name.endswith(_ASTROPY_SUFFIX)}
+    members = {name: item.get(name) for name in item if not name.endswith(_ASTROPY_SUFFIX)}
     datasets = {name: member for name, member in members.items() if _has_rows_of_numbers(member)}
     if not datasets:
         raise UsageError(f"{item.file.filename}:{item.name} has no dataset of numbers. Give one of "
@@ -50,10 +52,21 @@ def load(item: Any) -> Any:
     paths = {name: os.path.join(item.name, name) for name in datasets}
     with _outline_of(item.file, {paths[name]: datasets[name] for name in datasets}) as outline:
         group = Group({name: _described(member, outline, paths[name])
-                       if name in datasets else np.asarray(member)
+                       if name in datasets else member
                        for name, member in members.items()})
         group.meta = meta_of(_header_of_group(group, outline, item.name, len(first)))
     return group
+
+
+def _load_view(view: Any) -> Any:
+    """As from a dataset's `astype` or `fields`."""
+    if not _has_rows_of_numbers(dataset := getattr(view, "_dset", None)):
+        return np.asarray(view)
+    dtype = view[:1].dtype
+    if bool(dtype.names) != bool(view._dset.dtype.names):
+        return np.asarray(view)  # A single column.
+    rows = load(dataset)
+    return rows[list(dtype.names)] if dtype.names else rows.astype(dtype)
 
 
 def _has_rows_of_numbers(member: Any) -> bool:

@@ -15,7 +15,8 @@ from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
 from . import _arrow, _coordinates, _hdf5, _labels, _units
-from ._described import HEADER_KEY, PLAIN, SOFTENING_MARK, Bodies, header_in
+from ._described import (HEADER_KEY, PLAIN, SOFTENING_MARK, Bodies, box_of_columns,
+                         doubt_outgrown_box, header_in)
 from ._labels import AXES
 from ._readable import Readable
 from .errors import UsageError
@@ -71,7 +72,11 @@ class Rows:
         self.doubts: dict[str, str] = self.annotations.pop("doubts", {})
         self.given_units: dict[str, Any] = {}
         self._keeps_text = keeps_text
-        columns = {str(name): column for name, column in columns_of(table).items()}
+        columns = {str(name): _column_in_memory(column)
+                   for name, column in columns_of(table).items()}
+        wanted = [str(name).lower() for name in named] or [*_coordinates.POSITION_NAMES, *"xyz"]
+        of_points = [name for name in columns if name.lower() in wanted or len(columns) == 1]
+        self.annotations = self.annotations or box_of_columns([columns[name] for name in of_points])
         places = [name for name, column in columns.items() if _coordinates.are_coordinates(column)]
         plain = {name: _as_column(column) for name, column in columns.items() if name not in places}
         # Whether the positions have other axes, or another origin, than the user's own.
@@ -83,6 +88,9 @@ class Rows:
             self._add_coordinates(chosen, columns[chosen], plain, named)
         for name, column in plain.items():
             self._add(name, column)
+        if isinstance(table, np.ndarray):
+            doubt_outgrown_box(self.annotations, {name: self.columns[name] for name in of_points
+                                                  if name in self.columns})
         if chosen is None and not named:
             self._check_points_were_not_left_out(plain)
         lengths = {len(values) for values in self.columns.values()}
@@ -244,6 +252,12 @@ def _in_memory(given: Any) -> Any:
     return given.compute() if _units.comes_from("dask", given) else given
 
 
+def _column_in_memory(given: Any) -> Any:
+    """A group among the columns becomes a scalar, and so is left out."""
+    is_group = isinstance(given, Mapping) and _units.comes_from("h5py", given)
+    return np.zeros(()) if is_group else _in_memory(given)
+
+
 def _table_of_row(row: Any, named: Sequence[str]) -> Any:
     """That row of its own table, which has the units, the masks and the header. None for no row."""
     if hasattr(type(row), "as_void"):  # astropy's Row.
@@ -285,7 +299,7 @@ def _with_single_point_as_row(table: Any, named: Sequence[str]) -> Any:
 def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given
-    given = _in_memory(given)
+    given = _column_in_memory(given)
     if isinstance(given, Bodies) and not given.dtype.names:
         header, saved = header_in(given.meta), np.asarray(given)
         return Column(saved, header.get("units", {}).get(PLAIN),

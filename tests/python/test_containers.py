@@ -297,3 +297,27 @@ with pytest.raises(ea.UsageError, match="would lose the unit"):
 def test_an_array_is_searched_and_exported_with_the_dtype_of_its_handle():
     STARS.write("in.fits")
     epocharray("run", *SMALL, "--dir", "job", "--", sys.executable, "-c", WITH_A_DTYPE)
+
+
+def test_a_dict_or_a_view_of_datasets_has_the_box_of_its_positions():
+    expected = ea.knn(POINTS, 1, box=1)["ids"]
+    with h5py.File("snap.0.h5", "w") as file:
+        write_snapshot(file)
+        group, places = file["PartType1"], file["PartType1/Coordinates"]
+        for points in dict(group), {"position": places, "w": np.ones(200)}, places.astype("f4"):
+            assert_array_equal(ea.knn(points, 1)["ids"], expected)
+        group["broken"] = h5py.SoftLink("/nothing")
+        assert_array_equal(ea.knn(group, 1)["ids"], expected)
+        unrelated = {"position": POINTS, "other": places, "Header": file["Header"]}
+        assert_array_equal(ea.knn(unrelated, 1)["ids"], ea.knn(POINTS, 1)["ids"])
+
+
+def test_rows_that_were_scaled_in_place_are_not_folded_into_their_old_box():
+    Table({"position": POINTS}, meta={"BOXSIZE": 1.0}).write("in.fits")
+    rows = opened("in.fits")[:].take(range(200))
+    rows["position"] += 0.5
+    assert_array_equal(ea.knn(rows, 1)["ids"], ea.knn(POINTS, 1, box=1)["ids"])
+    rows["position"] *= 1000
+    with pytest.raises(ea.UsageError, match="may have been converted"):
+        ea.knn(rows, 1)
+    assert_array_equal(ea.knn(rows, 1, box=1000)["ids"], ea.knn(POINTS, 1, box=1)["ids"])

@@ -13,4 +13,4 @@ and only then by older names. A machine whose name another has taken is absent, 
 
 **Test.** `AHostDoesNotStandForTheSilentMachineWhoseNameItHasGot` in tests/unit/recovery/reopen/opening_test.cc.
 
-**Cost.** After a swap of names, a wiped host counts as silent, as it always has after any other renaming.
+**Cost.** It [caused a stop](swapped-names-and-one-lost-disk-shut-the-store.md), which is fixed.

@@ -53,6 +53,20 @@ PresentNames::PresentNames(std::span<const wire::Offer* const> offers, const wir
       }
     }
   }
+  match_empty_hosts(unsure);
+}
+
+/// Names that were swapped go round in a ring. If an empty host closes it, that is the missing
+/// machine.
+void PresentNames::match_empty_hosts(std::span<const wire::Offer* const> offers) {
+  for (const wire::Offer* offer : offers) {
+    if (taken_.contains(offer->host()) ||
+        std::ranges::any_of(offer->disks(), &wire::DiskSummary::store))
+      continue;
+    std::string name = offer->host();
+    while (hosts_.contains(name)) name = hosts_.at(name);
+    match(name, offer->host());
+  }
 }
 
 void PresentNames::match(const std::string& machine, const std::string& host) {

@@ -24,6 +24,7 @@ class PresentNames {
  private:
   /// Does nothing if either has its match already.
   void match(const std::string& machine, const std::string& host);
+  void match_empty_hosts(std::span<const wire::Offer* const> offers);
 
   MachineNames unmatched_;
   std::map<std::string, std::string> hosts_;

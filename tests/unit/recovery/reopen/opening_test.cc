@@ -151,6 +151,14 @@ TEST_F(Opening, AHostDoesNotStandForTheSilentMachineWhoseNameItHasGot) {
   EXPECT_FALSE(plan("ac", "ac").record) << "the former c is in no list now";
 }
 
+TEST_F(Opening, AnEmptyHostInARingOfSwappedNamesIsTheMissingMachine) {
+  record("ab", 5, "abc");
+  offers_ = {{'b', offers_['a']}, {'c', offers_['b']}};
+  EXPECT_FALSE(plan("bc", "abc").record);
+  EXPECT_TRUE(plan("abc", "abc").record);
+  EXPECT_FALSE(plan("bcx", "bcx").record);
+}
+
 TEST_F(Opening, AHostKeepsTheNameOfAnOpeningThatItsDisksHaveMissed) {
   record("ab", 5, "ab");
   record("c", 5, "abc");

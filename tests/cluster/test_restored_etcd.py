@@ -76,9 +76,10 @@ def test_a_backup_renews_no_lease_of_hosts_that_were_left_out(make_hosts, folder
         shutil.copytree(folder / "site", folder / "backup", ignore=shutil.ignore_patterns("*.tmp"))
         for host in away:
             hosts.signal(host, signal.SIGSTOP)
+        hosts.cut(stayed, away)
         hosts.signal(7, signal.SIGCONT)
         job[3].wait_for_output("rewritten", timeout_s=120)
-        hosts.cut(stayed, away)
+        hosts.crash(*stayed)
 
     with empty_etcd(hosts, folder / "backup"):
         woken = time.monotonic()

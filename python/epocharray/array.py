@@ -94,11 +94,14 @@ class Array(Readable):
             self._assign_in_pieces(chosen, values, replaces_records)
 
     def _assign_in_pieces(self, chosen: Selection, values: NDArray[Any], replaces: bool) -> None:
+        def alone_in(rows: Axis) -> ContextManager[None]:
+            return contextlib.nullcontext() if replaces else locked(Place.covering(self.name, rows))
+
         for part, axes in self._pieces(chosen):
             if part.start == 0 and part.stop < len(values):
-                self._claim(chosen.axes[:self._record_axes])
-            with (contextlib.nullcontext() if replaces
-                  else locked(Place.covering(self.name, axes[0]))):
+                with alone_in(chosen.axes[0]):  # Another thread's put would refuse the claim.
+                    self._claim(chosen.axes[:self._record_axes])
+            with alone_in(axes[0]):
                 records = self._blank_records(axes) if replaces else self._get_records(axes)
                 fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
                 if self._row.chunks:

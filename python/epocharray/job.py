@@ -22,7 +22,7 @@ from ._records import Chunks, Row, row_of
 from .array import Array
 from .attributes import SavedAttributes
 from .errors import Error, UsageError, _describe
-from .phase import Phase, Reductions, Results
+from .phase import Phase, Reductions, Results, check_has_run
 
 State = TypeVar("State")
 Value = TypeVar("Value")
@@ -48,6 +48,8 @@ def join() -> "Job":
             _fail_at_deadlock_at_exit(_joined)
         if _is_at_prompt():
             _joined._job.make_interactive()
+        else:
+            _fail_at_errors_of_leading_threads(_joined)
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
         atexit.register(_end_at_exit, _joined, getattr(sys, "last_value", None))
     return _joined
@@ -94,6 +96,20 @@ def _fail_at_uncaught_errors(job: "Job") -> None:
         if is_uncaught and _awaited_threads():
             job._fail_for(error)
     sys.excepthook = report_and_fail
+
+
+def _fail_at_errors_of_leading_threads(job: "Job") -> None:
+    """A thread's exception leaves the exit code at 0. But if that thread has run the latest phase
+    or sync, the rest of the program has ended with it."""
+    report = threading.excepthook
+
+    def report_and_fail(failure: "threading.ExceptHookArgs") -> None:
+        report(failure)
+        error = failure.exc_value
+        is_success = isinstance(error, SystemExit) and not error.code
+        if error is not None and not is_success and job._job.is_led_by_this_thread():
+            job.fail(_describe(error))
+    threading.excepthook = report_and_fail
 
 
 def _fail_at_deadlock_at_exit(job: "Job") -> None:
@@ -268,17 +284,19 @@ class Job(Reductions):
         So `body` must pass its findings on only through arrays and reductions. If it raises on one
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
-        attempt = _attempts.Attempt(self._job)
+        attempt: Optional[_attempts.Attempt] = None
+        _attempts.lead()
 
         def run_body(native: _native.Phase) -> None:
             nonlocal attempt
-            attempt.is_aborted = True  # The one before may have been aborted in its sync.
+            if attempt:
+                attempt.abort()  # It may have been aborted in its sync.
             attempt = _attempts.Attempt(self._job)
             try:
                 with attempt.entered():
-                    _call_in_phase(name, body, Phase(self._job, native, attempt))
+                    check_has_run(_call_in_phase(name, body, Phase(self._job, native, attempt)))
             except BaseException:
-                attempt.is_aborted = True  # The others may do the retry without this worker.
+                attempt.abort()  # The others may do the retry without this worker.
                 raise
             self._collect_after_abort()
 
@@ -311,6 +329,8 @@ class Job(Reductions):
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
         self._collect_after_abort()
+        if self._own_loop:
+            self._own_loop.note_leader()
         results = Results(self._job.sync())
         if self._own_loop:
             self._own_loop.begin_attempt()

@@ -2,6 +2,7 @@
 import io
 import operator
 import pickle
+import types
 from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 
 import numpy as np
@@ -127,6 +128,13 @@ class Reductions:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")
 
 
+def check_has_run(returned: object) -> None:
+    """A call of an `async def`, or of a function that yields, runs none of its code."""
+    if isinstance(returned, (types.CoroutineType, types.GeneratorType, types.AsyncGeneratorType)):
+        raise UsageError(f"a body has returned a {type(returned).__name__}, which nobody would "
+                         "run. Give a plain function that runs it, as with asyncio.run or list")
+
+
 class _SharedItems(Iterator[int]):
     """Several threads may ask at once. `iter(share.next, None)` would drop the item that one thread
     is getting while another finds the end."""
@@ -182,7 +190,7 @@ class Phase(Reductions):
 
         def run_item(index: int) -> None:
             with self._attempt.entered():
-                body(item_at(index))
+                check_has_run(body(item_at(index)))
         self._native.for_each(count, over, run_item)
 
     def _plan(self, items: Union[int, Array], rows: Optional[int]

@@ -235,6 +235,10 @@ void bind_job(py::module_& module) {
              self.call(
                  [&](Job&) { detail::own_client().runtime().attempts().refuse_old_work(message); });
            })
+      .def("is_led_by_this_thread",
+           [](const Session& self) {
+             return self.is_open() && detail::own_client().runtime().attempts().is_leader();
+           })
       .def("fail", &Session::fail)
       .def("phase", run_phase)
       .def("loop", run_loop)

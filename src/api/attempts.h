@@ -55,6 +55,7 @@ class Attempts {
 
   // ---- For any thread
 
+  bool is_leader() const;
   /// The attempt of a change through `handle`, or else the calling thread's. Throws unless that
   /// attempt is running. `array` is for the message, and is empty for a contribution.
   AttemptId of_change(AttemptId handle, std::string_view array);
@@ -80,7 +81,6 @@ class Attempts {
   [[nodiscard]] std::unique_lock<std::mutex> hold(AttemptId attempt);
 
  private:
-  bool is_leader() const;
   void begin_next_locked();
   [[noreturn]] void refuse_unnamed(const std::string& message);
 

@@ -3,15 +3,45 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <mutex>
+#include <shared_mutex>
 
 #include "api/c_checkouts.h"
 #include "epocharray/epocharray.hpp"
 
 using namespace epocharray;
 
+namespace {
+
+/// Whether a job is still there, for the handles that a thread may keep for longer. Thread-safe.
+class JobLife {
+ public:
+  /// Throws UsageError after `end`, which in turn waits for the result to be destroyed.
+  [[nodiscard]] std::shared_lock<std::shared_mutex> hold() {
+    if (!has_ended_) {
+      std::shared_lock lock(mutex_);
+      if (!has_ended_) return lock;
+    }
+    throw UsageError("this handle has outlived its job");
+  }
+
+  void end() {
+    has_ended_ = true;
+    const std::lock_guard lock(mutex_);
+  }
+
+ private:
+  std::shared_mutex mutex_;
+  std::atomic<bool> has_ended_ = false;
+};
+
+}  // namespace
+
 struct ea_job {
+  ~ea_job() { life->end(); }
+
   Job job;
   Results results;
+  std::shared_ptr<JobLife> life = std::make_shared<JobLife>();
 };
 
 struct ea_array {
@@ -20,11 +50,13 @@ struct ea_array {
 
 struct ea_reductions {
   Reductions raw;
+  std::shared_ptr<JobLife> job;
 };
 
 struct ea_accumulator {
   RawAccumulator raw;
   size_t record_bytes = 0;
+  std::shared_ptr<JobLife> job;
 };
 
 namespace {
@@ -102,6 +134,13 @@ ea_status guarded(auto action) noexcept {
     t_last_error = error.what();
     return EA_SYSTEM_ERROR;
   }
+}
+
+ea_status guarded(JobLife& job, auto action) noexcept {
+  return guarded([&] {
+    const auto held = job.hold();
+    action();
+  });
 }
 
 /// The reverse of `guarded`: turns a status back into an exception.
@@ -315,46 +354,48 @@ ea_status ea_drop(const ea_array* array) {
 }
 
 ea_status ea_open_reductions(ea_job* job, ea_reductions** handle) {
-  return guarded([&] { *handle = new ea_reductions{job->job.reductions()}; });
+  return guarded([&] { *handle = new ea_reductions{job->job.reductions(), job->life}; });
 }
 
 ea_status ea_reduce_integers_on(const ea_reductions* handle, const char* name, ea_reduce how,
                                 const int64_t* values, size_t count) {
-  return guarded([&] { handle->raw.reduce(name, operator_of(how), std::span(values, count)); });
+  return guarded(*handle->job,
+                 [&] { handle->raw.reduce(name, operator_of(how), std::span(values, count)); });
 }
 
 ea_status ea_reduce_reals_on(const ea_reductions* handle, const char* name, ea_reduce how,
                              const double* values, size_t count) {
-  return guarded([&] { handle->raw.reduce(name, operator_of(how), std::span(values, count)); });
+  return guarded(*handle->job,
+                 [&] { handle->raw.reduce(name, operator_of(how), std::span(values, count)); });
 }
 
 ea_status ea_gather_on(const ea_reductions* handle, const char* name, uint64_t key,
                        const void* bytes, size_t count) {
-  return guarded([&] {
+  return guarded(*handle->job, [&] {
     handle->raw.gather_bytes(name, key, {static_cast<const std::byte*>(bytes), count});
   });
 }
 
 ea_status ea_set_attribute_on(const ea_reductions* handle, const char* name, const char* value) {
-  return guarded([&] { handle->raw.set_attribute(name, value); });
+  return guarded(*handle->job, [&] { handle->raw.set_attribute(name, value); });
 }
 
 void ea_close_reductions(ea_reductions* handle) { delete handle; }
 
 ea_status ea_reduce_integers(ea_job* job, const char* name, ea_reduce how, const int64_t* values,
                              size_t count) {
-  const ea_reductions own{job->job};
+  const ea_reductions own{job->job, job->life};
   return ea_reduce_integers_on(&own, name, how, values, count);
 }
 
 ea_status ea_reduce_reals(ea_job* job, const char* name, ea_reduce how, const double* values,
                           size_t count) {
-  const ea_reductions own{job->job};
+  const ea_reductions own{job->job, job->life};
   return ea_reduce_reals_on(&own, name, how, values, count);
 }
 
 ea_status ea_gather(ea_job* job, const char* name, uint64_t key, const void* bytes, size_t count) {
-  const ea_reductions own{job->job};
+  const ea_reductions own{job->job, job->life};
   return ea_gather_on(&own, name, key, bytes, count);
 }
 
@@ -363,7 +404,7 @@ ea_status ea_parameter(ea_job* job, const char* name, const char* value) {
 }
 
 ea_status ea_set_attribute(ea_job* job, const char* name, const char* value) {
-  const ea_reductions own{job->job};
+  const ea_reductions own{job->job, job->life};
   return ea_set_attribute_on(&own, name, value);
 }
 
@@ -392,15 +433,15 @@ ea_status ea_accumulate(ea_job* job, const ea_array* array, ea_reduce how,
                         ea_accumulator** accumulator) {
   return guarded([&] {
     const RawArray& raw = array->raw;
-    *accumulator =
-        new ea_accumulator{job->job.accumulate(raw, operator_of(how)), raw.info().record_bytes};
+    *accumulator = new ea_accumulator{job->job.accumulate(raw, operator_of(how)),
+                                      raw.info().record_bytes, job->life};
   });
 }
 
 ea_status ea_add(const ea_accumulator* accumulator, const uint64_t* indices, size_t count,
                  const void* values) {
   const std::span bytes(static_cast<const std::byte*>(values), count * accumulator->record_bytes);
-  return guarded([&] { accumulator->raw.add({indices, count}, bytes); });
+  return guarded(*accumulator->job, [&] { accumulator->raw.add({indices, count}, bytes); });
 }
 
 void ea_close_accumulator(ea_accumulator* accumulator) { delete accumulator; }

@@ -556,12 +556,16 @@ void Client::roll_back_or_retire() { roll_back(recover_or_retire); }
 void Client::check_all_is_saved() {
   if (may_drop_writes_ || rules_.style() == Style::phases || job_succeeded(runtime_)) return;
   runtime_.attempts().check_is_complete();
-  if (!rules_.has_writes() && contribution_.outcome().attributes().empty()) return;
-  throw UsageError(
-      "the program is leaving its job with writes that no sync has saved. Call job.sync() first, "
-      "or "
+  const bool has_writes = rules_.has_writes() || !contribution_.outcome().attributes().empty();
+  // At a prompt, a search ends with the drop of its work arrays, and the user sees the warning.
+  const bool loses_drop = !unsaved_drop_.empty() && !rules_.is_interactive() &&
+                          (needs_sync_for_drops_ || rules_.style() == Style::own_loop);
+  if (!has_writes && !loses_drop) return;
+  throw UsageError(fmt::format(
+      "the program is leaving its job with {} that no sync has saved. Call job.sync() first, or "
       "job.leave_without_saving() to drop them. In C and Fortran those are ea_sync and "
-      "ea_leave_without_saving");
+      "ea_leave_without_saving",
+      has_writes ? "writes" : fmt::format("changes, such as '{}',", unsaved_drop_)));
 }
 
 void Client::leave() {

@@ -1,4 +1,5 @@
 // Job: joining, leaving and ranks. Phases and syncs are implemented by Client.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "api/client.h"
@@ -15,6 +16,7 @@ Job Job::join(std::function<bool()> interrupted) {
   detail::catch_terminate();
   report_joining();
   std::optional<Settings> settings = settings_from_launcher();
+  absl::Cleanup release_unless_joined = release_standalone_folder;
   if (!settings) {
     settings = standalone_settings();
     write_log_line(
@@ -23,7 +25,9 @@ Job Job::join(std::function<bool()> interrupted) {
                     "keeps one copy of its data, in {}",
                     settings->data_folder));
   }
-  return Job(std::make_unique<detail::Client>(std::move(*settings), std::move(interrupted)));
+  Job job(std::make_unique<detail::Client>(std::move(*settings), std::move(interrupted)));
+  std::move(release_unless_joined).Cancel();
+  return job;
 }
 
 Job::Job(std::unique_ptr<detail::Client> client)
@@ -54,6 +58,8 @@ Job::~Job() {
     detail::exit_with_failure(error.what());
   }
   detail::set_client(nullptr);
+  owned_.reset();
+  release_standalone_folder();
 }
 
 void Job::leave(bool saves_drops) {

@@ -1,5 +1,5 @@
 ea_library(platform
-  SOURCES disk/contiguous_area.cc disk/data_folder.cc disk/disk_call.cc disk/file_disk.cc
+  SOURCES disk/contiguous_area.cc disk/closed_on_fork.cc disk/data_folder.cc disk/disk_call.cc disk/file_disk.cc
           disk/other_writers.cc disk/posix_folder.cc disk/process_memory.cc disk/thread_engine.cc
           disk/uring_engine.cc loop/combining_lock.cc loop/spin_gauge.cc
           loop/idle_cores.cc loop/latch.cc loop/real_loop.cc tcp/address.cc tcp/client.cc

@@ -1,6 +1,7 @@
 """The programs of test_half_done.py: half_done.py NAME."""
 import asyncio
 import contextlib
+import contextvars
 import itertools
 import os
 import pathlib
@@ -120,6 +121,20 @@ def threads_that_write_columns(job):
 
     job.phase("fill", fill)
     job.phase("check", check)
+
+
+def threads_that_write_long_columns(job):
+    x = job.array("x", (job.size * 100_000, 8))
+    rows = slice(job.rank * 100_000, (job.rank + 1) * 100_000)
+
+    def fill(phase):
+        handle = phase.on(x)
+        with ThreadPoolExecutor(4) as pool:
+            for value in range(20):
+                list(pool.map(handle.__setitem__, [(rows, each) for each in range(8)], [value] * 8))
+                assert (x[rows] == value).all()
+
+    job.phase("fill", fill)
 
 
 def old_coroutines(job):
@@ -244,6 +259,85 @@ def coroutines_that_drive_steps(job):
         asyncio.run(step(fails))
     asyncio.run(main())
     assert_array_equal(x[:], 4)
+
+
+def recover_in_a_child_task(job):
+    x = job.array("x", job.size, "i8")
+
+    async def call(action):
+        action()
+
+    def step():
+        x[job.rank] += 1
+        job.sync()
+
+    async def main():
+        for action in lambda: refuse_a_sync(job), job.recover, step:
+            await asyncio.gather(call(action))
+        step()
+
+    asyncio.run(main())
+    assert_array_equal(x[:], 2)
+
+
+def recover_on_a_thread_of_a_coroutine(job):
+    x = job.array("x", job.size, "i8")
+
+    async def main():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        refuse_a_sync(job)
+        for action in job.recover, lambda: x.__setitem__(job.rank, 1), job.sync:
+            await asyncio.to_thread(action)
+
+    asyncio.run(main())
+    assert_array_equal(x[:], 1)
+
+
+def tasks_in_a_context_that_is_kept(job, in_phases=True):
+    """As an asyncio.Runner keeps one, which Python has only since 3.11."""
+    x, events, left = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
+    kept = contextvars.copy_context()
+
+    async def add_one():
+        x[job.rank] += 1
+
+    def start_task():
+        return kept.run(asyncio.Task, add_one(), loop=events)
+
+    def body(_):
+        if not left:
+            left.append(start_task())
+            raise ea.EpochAborted("a machine was lost")
+        events.run_until_complete(start_task())
+
+    if in_phases:
+        job.phase("add", body)
+        job.phase("check", lambda _: assert_array_equal(x[:], 1))
+    else:
+        left.append(start_task())
+        refuse_a_sync(job)
+        job.recover()
+        body(None)
+        job.sync()
+        assert_array_equal(x[:], 1)
+    assert isinstance(left[0].exception(), ea.EpochAborted)
+
+
+def such_tasks_before_recover(job):
+    tasks_in_a_context_that_is_kept(job, in_phases=False)
+
+
+def bodies_that_do_not_run(job):
+    async def coroutine(_):
+        pass
+
+    def generator(_):
+        yield
+
+    for body in coroutine, generator:
+        for run in body, lambda phase, body=body: phase.for_each(9, body):
+            with raises(ea.Error, match=f"returned a {body.__name__}"):
+                job.phase("fill", run)
 
 
 def recover_after_refused_syncs(job):

@@ -26,7 +26,9 @@ def run(start, *arguments):
     "old_coroutines_before_recover", "coroutines_that_sync_or_recover",
     "coroutines_that_drive_steps", "recover_after_refused_syncs", "changes_in_a_full_cache",
     "extremes_beyond_the_type", "masked_values", "leading_axes_of_one",
-    "attributes_of_a_dropped_array"])
+    "attributes_of_a_dropped_array", "tasks_in_a_context_that_is_kept", "such_tasks_before_recover",
+    "bodies_that_do_not_run", "recover_in_a_child_task", "recover_on_a_thread_of_a_coroutine",
+    "threads_that_write_long_columns"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 
@@ -43,6 +45,10 @@ def test_an_abort_before_each_call(start, style, carrier):
     ("job.sync(); x[:] = 2", 1),
     ("job.attrs['unit'] = 'kpc'", 1),
     ("x[:] = 2; sys.exit(3)", 3),
+    ("x.drop()", 1),
+    ("job.sync(); x.resize(5)", 1),
+    ("x.drop(); job.sync()", 0),
+    ("x.drop(); job.leave_without_saving()", 0),
     ("x[:] = 2; job.leave_without_saving()", 0),
     ("x[:] = 2; job.sync(); job.sum('unused', 1)", 0),
     ("x[:] = 2\ntry: job.leave()\nexcept ea.UsageError: job.sync()\nassert x[0] == 2", 0)])
@@ -64,6 +70,31 @@ def test_so_does_a_job_in_which_one_worker_has_some(start):
 def test_an_exit_inside_a_phase_fails_the_job(start, source):
     job = run(start, "-c", PREAMBLE + source)
     assert job.wait(60) == 1 and "'make x'" in job.cause and "sys.exit after the phase" in job.cause
+
+
+@pytest.mark.parametrize("work, code", [("job.phase('load', lambda _: 1 / 0)", 1),
+                                        ("(job.phase('load', id), 1 / 0)", 1),
+                                        ("(job.sync(), 1 / 0)", 1), ("1 / 0", 0)])
+def test_an_error_of_the_thread_that_runs_the_phases_fails_the_job(start, work, code):
+    source = f"import threading; threading.Thread(target=lambda: {work}).start()"
+    job = run(start, "-c", PREAMBLE + source)
+    assert job.wait(60) == code and "ZeroDivisionError" in (job.cause if code else job.stderr)
+
+
+@pytest.mark.parametrize("end", ["job.leave()", "job.fail('enough')"])
+def test_a_job_that_has_ended_frees_its_store_in_spite_of_forked_children(folder, end):
+    source = PREAMBLE + f"""
+import multiprocessing
+with multiprocessing.get_context("fork").Pool(2) as pool:
+    x[:] = pool.map(abs, [-1] * 1000)
+    job.sync()
+    {end}
+    with ea.open("epocharray-store") as store:
+        assert store["x"][:].sum() == 1000
+    assert ea.join()["x"][:].sum() == 1000
+"""
+    subprocess.run([sys.executable, "-c", source], cwd=folder, env=os.environ | ENVIRONMENT,
+                   timeout=120, check=True)
 
 
 def at_a_prompt(folder, lines):

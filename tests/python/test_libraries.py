@@ -99,6 +99,7 @@ def test_rows_may_be_counted_in_narrow_integers(alone):
         job.sync()
         wide.resize(np.uint8(250))
         assert len(wide) == 250
+        job.sync()
         """)
     alone("""
         x, starts = job.array("x", 500), []

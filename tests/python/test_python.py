@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 
-import h5py
 import numpy as np
 import pytest
 
@@ -100,6 +99,7 @@ def test_a_worker_that_was_left_out_of_a_loop_goes_on_from_its_last_state(run):
 
 
 def test_files_neighbours_and_gravity(run, folder):
+    import h5py  # The newest Python may lack it, and runs the other tests.
     np.save(folder / "points.npy", np.random.default_rng(1).random((20_000, 3)))
     assert "signal" not in run("trees").succeeds().stderr
     with h5py.File(folder / "moved.h5") as moved:
@@ -197,7 +197,10 @@ def test_at_a_prompt_phases_mix_with_indexing_and_ctrl_c_loses_no_commit(folder)
                           capture_output=True, cwd=folder, env=os.environ | ENVIRONMENT, timeout=120)
     assert "KeyboardInterrupt" in done.stderr and "found 42" in done.stdout, done.stderr
     assert "ids [1 0 1] 1 Results({})" in done.stdout, done.stderr
-    assert done.returncode == 0
+    # A recent Python remembers the interrupt, and ends by that signal.
+    plain = subprocess.run([sys.executable, "-i"], input=b"raise KeyboardInterrupt\npass\n",
+                           capture_output=True, timeout=120)
+    assert done.returncode == plain.returncode
 
 
 REPLACING = """

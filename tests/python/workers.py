@@ -922,8 +922,9 @@ def exit_while_a_thread_waits_for_news(job):
         timer.daemon = True
         timer.start()
     else:
-        has_come = multiprocessing.Semaphore(0)
-        multiprocessing.Process(target=lambda: (time.sleep(4), has_come.release()), daemon=True).start()
+        forks = multiprocessing.get_context("fork")
+        has_come = forks.Semaphore(0)
+        forks.Process(target=lambda: (time.sleep(4), has_come.release()), daemon=True).start()
     wait = has_come.wait if job.rank < 2 else has_come.acquire
     threading.Thread(target=lambda: (wait(), print("the news has come"))).start()
 

@@ -175,8 +175,17 @@ std::optional<Settings> settings_from_launcher() {
   }
 }
 
+static std::optional<StoreFolder>& standalone_folder() {
+  // Never destroyed, since a static Job may end later.
+  static auto* const folder = new std::optional<StoreFolder>;
+  [[maybe_unused]] static const int once = std::atexit(release_standalone_folder);
+  return *folder;
+}
+
+void release_standalone_folder() { standalone_folder().reset(); }
+
 Settings standalone_settings() {
-  static std::optional<StoreFolder> folder;  // Locked until this process ends, or asks again.
+  std::optional<StoreFolder>& folder = standalone_folder();
   const char* chosen = getenv("EPOCHARRAY_DIR");
   const char* path = chosen != nullptr && *chosen != '\0' ? chosen : "epocharray-store";
   check_is_for_one_host(path);

@@ -17,6 +17,8 @@ std::optional<Settings> settings_from_launcher();
 /// For a program that was started without a launcher: a job of one worker, in the folder that
 /// EPOCHARRAY_DIR names or else ./epocharray-store, laid out as `epocharray run` would.
 Settings standalone_settings();
+/// That folder is locked until this call, or the end of the process.
+void release_standalone_folder();
 
 /// Tells the launcher why this worker is about to exit, so that it can name the first cause. Prints
 /// it if there is no launcher.

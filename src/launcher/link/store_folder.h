@@ -16,6 +16,7 @@
 #include "base/files.h"
 #include "launcher/link/job_options.h"
 #include "launcher/link/reserve.h"
+#include "platform/disk/closed_on_fork.h"
 
 namespace epocharray {
 
@@ -71,8 +72,8 @@ class StoreFolder {
   std::filesystem::file_time_type opened_at_ = std::filesystem::file_time_type::clock::now();
   /// Both the folder and a file in it are locked. Cleaning scripts remove old files, and not every
   /// file system can lock a folder.
-  mutable Descriptor folder_lock_;
-  mutable Descriptor lock_;
+  mutable LockDescriptor folder_lock_;
+  mutable LockDescriptor lock_;
   mutable std::string shape_text_;
   mutable std::optional<Reserve> reserve_;  ///< Once the folder is locked.
 };

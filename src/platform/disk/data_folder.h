@@ -9,6 +9,7 @@
 #include "base/files.h"
 #include "epocharray/errors.hpp"
 #include "io/disk.h"
+#include "platform/disk/closed_on_fork.h"
 #include "platform/disk/other_writers.h"
 
 namespace epocharray {
@@ -66,7 +67,7 @@ class DataFolder {
                                Disk::Examined& found) const;
 
   std::filesystem::path path_;
-  Descriptor lock_;  ///< Declared before the files, so that it is released after they are closed.
+  LockDescriptor lock_;  ///< Before the files, so that it is released after they are closed.
   std::vector<File> files_;
   mutable std::optional<OtherWriters> other_writers_;  ///< Once the files are open.
   uint64_t earlier_writers_ = 0;  ///< Those of files that were set aside. The count never falls.

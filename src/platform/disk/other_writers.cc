@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
-#include <pthread.h>
 #include <sys/fanotify.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
@@ -18,6 +17,8 @@
 #include <cstdlib>
 #include <cstring>
 #include <thread>
+
+#include "platform/disk/closed_on_fork.h"
 
 namespace epocharray {
 namespace {
@@ -64,34 +65,6 @@ Event inotify_event_at(const char* bytes) {
   std::memcpy(&event, bytes, sizeof event);
   return {event.mask, sizeof event + event.len, true};
 }
-
-// ---- Forks
-
-/// A forked child would keep the files open for writing, and so pass for another writer for as long
-/// as it lives. It has no use for them, and gets /dev/null in their place.
-class ClosedOnFork {
- public:
-  static ClosedOnFork& get() {
-    static auto* const the_one = new ClosedOnFork;  // A disk may still be in use during the exit.
-    return *the_one;
-  }
-
-  std::mutex mutex;
-  std::vector<int> descriptors;
-
- private:
-  ClosedOnFork() {
-    pthread_atfork([] { get().mutex.lock(); }, [] { get().mutex.unlock(); },
-                   [] { get().in_child(); });
-  }
-
-  void in_child() {
-    const Descriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
-    for (const int descriptor : descriptors) dup3(nothing.get(), descriptor, O_CLOEXEC);
-    descriptors.clear();
-    mutex.unlock();
-  }
-};
 
 // ---- Leases
 

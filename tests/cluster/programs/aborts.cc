@@ -209,5 +209,20 @@ TEST(Aborts, BeforeEachCallOfC) {
   must(ea_leave(job));
 }
 
+TEST(Aborts, HandlesOfCMayOutliveTheirJob) {
+  ea_job* job = nullptr;
+  must(ea_join(&job));
+  ea_array *words = nullptr, *sums = nullptr;
+  must(ea_create(job, "words", kRecords, 8, "<u8", &words));
+  must(ea_create(job, "sums", kRecords, 8, "<u8", &sums));
+  Calls late;
+  phase_in_c(job, [&](ea_phase* phase) { late = calls_in_c(job, phase, {words, sums}, 0); });
+  ea_close(words);
+  ea_close(sums);
+  must(ea_leave(job));
+  late.pop_back();  // An ea_phase is only a number.
+  for (const auto& call : late) EXPECT_THAT(call, throws<JobFailed>("outlived its"));
+}
+
 }  // namespace
 }  // namespace epocharray::test

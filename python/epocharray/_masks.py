@@ -18,6 +18,12 @@ def _is_table_or_row(value: Any) -> bool:
     return comes_from("astropy", value) and hasattr(value, "colnames")
 
 
+def computed(value: Any) -> Any:
+    """A Dask array shows its mask only once it is computed."""
+    is_lazy = type(value) not in _PLAIN and comes_from("dask", value) and hasattr(value, "chunks")
+    return value.compute() if is_lazy else value
+
+
 def with_masks(value: Any) -> Any:
     """NumPy would drop the masks of what is in a list, and those of a table's columns."""
     if type(value) in _PLAIN:
@@ -59,6 +65,7 @@ def check_indices(key: Any) -> None:
 def filled(value: Any, dtype: np.dtype[Any]) -> Any:
     """With NaN, NaT or empty text for what is masked. Raises UsageError if `dtype` has no such
     value. Fields go by name, or else by position."""
+    value = computed(value)
     if not is_masked(value):
         return value
     if isinstance(value, tuple) and dtype.names:

@@ -33,7 +33,7 @@ class Accumulator:
         _masks.check_indices(rows)
         indices = row_indices(rows, len(array))
         _units.check_is_plain(values, "an accumulator")
-        values = _masks.with_masks(values)
+        values = _masks.with_masks(_masks.computed(values))
         given = np.asarray(values)
         if given.size > 0 and given.dtype.kind not in ("biuf" if array.dtype.kind == "f" else "biu"):
             raise TypeError(f"values of {given.dtype} can't be added to {array!r}")
@@ -45,8 +45,16 @@ class Accumulator:
             indices = array._native.records_of(indices.ravel())
         if _masks.is_masked(values):
             counts = ~np.broadcast_to(np.ma.getmask(values), records.shape)  # type: ignore
-            indices, records = indices.ravel()[counts.ravel()], records[counts]
+            known, records = records[counts], np.full(records.shape, self._neutral(), array.dtype)
+            records[counts] = self._clipped(known)
         self._native.add(indices.ravel(), np.ascontiguousarray(self._clipped(records), array.dtype))
+
+    def _neutral(self) -> float:
+        """The value that changes no element."""
+        dtype = self._array.dtype
+        if dtype.kind == "f":
+            return {"sum": -0.0, "min": np.inf, "max": -np.inf}[self._operator]
+        return {"sum": 0, "min": np.iinfo(dtype).max, "max": np.iinfo(dtype).min}[self._operator]
 
     def _clipped(self, values: NDArray[Any]) -> NDArray[Any]:
         """A cast would wrap, which is right only for a sum."""

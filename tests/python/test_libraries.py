@@ -296,3 +296,20 @@ if arrow:  # Debian lacks it, so only the run on current libraries has this test
         ids = [2**60 + 1, None, 3]
         run = ea.nbody(arrow.table({"position": lists, "id": ids}), steps=0, table=True, **SMALL)
         assert run.bodies["id"].tolist() == ids
+
+
+def test_masks_within_rows_and_in_dask_arrays(alone):
+    alone("""
+        import dask.array
+        masked = np.ma.masked_equal([[1, -99, -2], [3, 4, 5]], -99)
+        x = job.array("x", (2, 3))
+        for number, values in enumerate([masked, dask.array.from_array(masked)]):
+            x[:] = values
+            assert np.isnan(x[0, 1]) and np.nansum(x[:]) == 11
+            for how, row in ("sum", [4, 4, 3]), ("min", [0, 0, -2]), ("max", [3, 4, 5]):
+                for dtype in "f8", "i8":
+                    y = job.array(f"{how} {dtype} {number}", (1, 3), dtype)
+                    job.accumulate(y, how).add([0, 0], values)
+                    job.sync()
+                    assert y[0].tolist() == row
+        """)

@@ -36,3 +36,20 @@ def test_nbody_may_replace_its_bodies_but_not_earlier_snapshots(alone):  # noqa:
         ea.nbody(job, job["run"], overwrite=True, **options)
         assert snapshot() != first
         """)
+
+
+def test_the_groups_of_fof_replace_only_earlier_groups(alone, folder):  # noqa: F811
+    alone(f"""
+        import pathlib
+        points = np.random.default_rng(1).random((50, 3))
+        job.phase("make", lambda _: job.array("mine.groups", 5))
+        for suffix in "csv", "fits", "npy":
+            for _ in range(2):
+                ea.fof(job, points, 0.1, output="{folder}/h." + suffix)
+                ea.fof(job, points, 0.1, output="haloes")
+        pathlib.Path("{folder}/h.groups.csv").write_text("name,z")
+        for output in "mine", "{folder}/h.csv":
+            with pytest.raises(ea.UsageError, match="would replace it"):
+                ea.fof(job, points, 0.1, output=output)
+        assert job["mine.groups"].shape == (5,)
+        """)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "dataflow/formats/file_writer.h"
 #include "dataflow/formats/format.h"
@@ -23,6 +24,14 @@ bool lacks_room(const std::string& path, double bytes) {
   std::error_code error;
   const auto disk = std::filesystem::space(std::filesystem::absolute(path).parent_path(), error);
   return !error && disk.capacity > 0 && bytes > disk.available;
+}
+
+/// .npy, FITS and CSV all have their columns' names as text, near their start.
+bool names_column(const std::string& path, const std::string& column) {
+  constexpr std::streamsize kHeadBytes = 64 << 10;
+  std::string head(kHeadBytes, '\0');
+  std::ifstream(path).read(head.data(), kHeadBytes);
+  return head.find(column) != std::string::npos;
 }
 
 /// Whether a phase of that name follows a refusal: only where a resumed run had ended with it.
@@ -86,14 +95,22 @@ Destination companion_of(const Destination& output, const std::string& name) {
   return {path.replace_extension(name + path.extension().string())};
 }
 
-void check_companion_is_free(Job& job, const Destination& output, const std::string& name) {
-  const bool has_own_file = !output.is_array && format_of(output.name).add_table == nullptr;
+void check_companion_is_free(Job& job, const Destination& output, const std::string& name,
+                             const std::string& column) {
+  const bool is_within = !output.is_array && format_of(output.name).add_table != nullptr;
   const std::string path = companion_of(output, name).name;
-  check_names_are_free(job, path, [&]() -> std::string {
-    if (!has_own_file) return "";
+  const auto is_free = [&] {
+    if (output.is_array) {
+      return std::ranges::none_of(job.arrays(), [&](const ArrayInfo& array) {
+        return array.name == path && array.type.find("'" + column + "'") == std::string::npos;
+      });
+    }
     std::error_code ignored;  // Writing there will say what is wrong.
-    if (!std::filesystem::exists(path, ignored) || std::filesystem::exists(output.name, ignored))
-      return "";
+    return is_within || !std::filesystem::exists(path, ignored) ||
+           (std::filesystem::exists(output.name, ignored) && names_column(path, column));
+  };
+  check_names_are_free(job, path, [&]() -> std::string {
+    if (is_free()) return "";
     return fmt::format(
         "{} exists, and the {} of {} would replace it: move it, or give another --output", path,
         name, output.name);

@@ -42,8 +42,10 @@ struct Companion {
 /// Where a companion goes: "out.csv" has "out.NAME.csv", and the array "out" has "out.NAME". An
 /// HDF5 file instead holds its companion as the group NAME.
 Destination companion_of(const Destination& output, const std::string& name);
-/// As `check_names_are_free`. A companion's file is replaced only together with its output.
-void check_companion_is_free(Job& job, const Destination& output, const std::string& name);
+/// As `check_names_are_free`. A companion replaces only an earlier one, which is known by that
+/// `column`, and a file only together with its output.
+void check_companion_is_free(Job& job, const Destination& output, const std::string& name,
+                             const std::string& column);
 
 /// Collective. Throws UsageError if no file can be written there. For an output whose size will be
 /// known only after the work.

@@ -196,7 +196,7 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   const PointDecoder& input = inputs.points();
   check_keeps_input(task.output, input.table());
   check_keeps_input(companion_of(task.output, kCatalogue), input.table());
-  check_companion_is_free(job, task.output, kCatalogue);
+  check_companion_is_free(job, task.output, kCatalogue, "members");
   begin_task(job,
              fmt::format("fof of '{}' into '{}' (link {}, at least {} members)", task.points.name,
                          task.output.name, task.link, task.min_members),

@@ -17,15 +17,33 @@ constexpr int kTimeoutsPerPhase = 40;
 
 class Simulation {
  public:
-  explicit Simulation(const Scenario& scenario)
-      : cluster_(scenario,
-                 [this](Client& client) {
-                   return client.run(
-                       [this, &client] { return run_random_program(client, cluster_.scenario); },
-                       [this](const Error& error) { on_error(error); });
-                 }),
+  /// With an `earlier` job, this one is its next allocation, on empty disks.
+  explicit Simulation(const Scenario& scenario, Simulation* earlier = nullptr)
+      : cluster_(
+            scenario,
+            [this, first = earlier != nullptr ? earlier : this](Client& client) {
+              return client.run(
+                  [first, &client] { return run_random_program(client, first->cluster_.scenario); },
+                  [this](const Error& error) { on_error(error); });
+            }),
         nemesis_(cluster_) {
     audit_checkpoints(cluster_);
+    if (earlier == nullptr) return;
+    cluster_.checkpoints.files = earlier->cluster_.checkpoints.durable_part().files;
+    cluster_.oracle.allow_restore_from(earlier->cluster_.oracle);
+    cluster_.relaunch();
+  }
+
+  /// False if the job ends or stands still before it has a checkpoint and has passed that epoch.
+  bool run_to_checkpoint(uint64_t epoch) {
+    const auto has_one = [&] {
+      return raw(cluster_.oracle.last_commit().stamp.epoch) >= epoch &&
+             cluster_.report.counts.contains("own_files");
+    };
+    cluster_.world.run_until(
+        [&] { return cluster_.report.failed() || cluster_.is_finished() || has_one(); },
+        cluster_.scenario.failure_timeout * kTimeoutsPerPhase);
+    return has_one();
   }
 
   Report run() {
@@ -105,6 +123,22 @@ class Simulation {
 
 }  // namespace
 
-Report simulate(const Scenario& scenario) { return Simulation(scenario).run(); }
+Report simulate(const Scenario& scenario) {
+  Simulation first(scenario);
+  if (scenario.checkpoint.folder.empty() ||
+      !first.run_to_checkpoint(1 + scramble(scenario.seed) % scenario.phases)) {
+    return first.run();
+  }
+  // Other machines, with other faults, go on from the folder as it is now.
+  Scenario next = Scenario::of_seed(scramble(scenario.seed));
+  next.checkpoint = scenario.checkpoint;
+  next.cache_blocks = scenario.cache_blocks;  // The program pins as much as that allows.
+  next.verbose = scenario.verbose;
+  Report restored = Simulation(next, &first).run();
+  Report report = first.run();
+  if (restored.failed()) report.fail("after a restore: " + restored.failure);
+  for (const auto& [name, count] : restored.counts) accumulate(name, report.counts[name], count);
+  return report;
+}
 
 }  // namespace epocharray::sim

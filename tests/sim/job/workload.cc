@@ -50,6 +50,13 @@ wire::Array draw_array(Random& random, uint64_t id, const Scenario& scenario) {
   return array;
 }
 
+/// What an aborted attempt has left in the notes for the next checkpoint shows only if the retry
+/// does something else.
+uint64_t whim(const Client& client, const Scenario& scenario) {
+  return scenario.checkpoint.folder.empty() ? 0
+                                            : scramble(raw(client.rank_info().stamp.generation));
+}
+
 }  // namespace
 
 /// Keeps a worker's tasks off each other's bytes. Sharing a block or an extent is fair.
@@ -96,7 +103,8 @@ Workload::Workload(Client& client, const Scenario& scenario)
     : client_(client),
       scenario_(scenario),
       random_(client.random()),
-      shared_(scramble(scenario.seed) + raw(client.rank_info().stamp.epoch)),
+      shared_(scramble(scenario.seed) + raw(client.rank_info().stamp.epoch) +
+              whim(client, scenario)),
       hot_spot_(shared_.bits()) {
   // Each phase leaves out some operations, so that the others meet each other more often.
   for (int operation = 0; operation < kOperations; ++operation) {
@@ -125,7 +133,7 @@ Task<> Workload::run_phase() {
   // By now the claims and the part log may have borrowed frames.
   if (random_.percent(3)) co_await pin_too_much();
   if (accumulates) co_return co_await accumulate();
-  if (shared_.percent(15)) co_await edit_catalogue();
+  if (shared_.percent(scenario_.checkpoint.folder.empty() ? 15 : 80)) co_await edit_catalogue();
 }
 
 Task<> Workload::accumulate() {

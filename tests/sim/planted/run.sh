@@ -35,9 +35,10 @@ for bug in "$@"; do
     echo "  seeds:    ${seeds:-not caught}"
   else
     [[ $(basename "$bug") == page-* ]] && search=simulate_pages || search=simulate
+    [[ $(basename "$bug") == checkpoint-* ]] && options=--checkpoints || options=
     build $search
-    seeds=$("$bin/$search" --seeds 2000 --processes "$jobs" --max-failures 1 --quiet 2>/dev/null |
-      grep '^seed ' | sort -k2 -n | sed -n '1s/ \[[^[]*$//p' || true)
+    seeds=$("$bin/$search" $options --seeds 2000 --processes "$jobs" --max-failures 1 --quiet \
+      2>/dev/null | grep '^seed ' | sort -k2 -n | sed -n '1s/ \[[^[]*$//p' || true)
     directed="not run"
     [[ -n $seeds && -n ${QUICK:-} ]] || { build sim_directed_test; directed=$(failing_directed_tests); }
     echo "  seeds:    ${seeds:-not caught}"

@@ -74,6 +74,17 @@ void replace_file(const fs::path& path, std::string_view bytes, Durability durab
 
 void forget_cached_pages(int descriptor) { posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED); }
 
+bool try_direct_io(int descriptor) {
+  constexpr size_t kAlignedBytes = 4096;
+  const int flags = fcntl(descriptor, F_GETFL);
+  if (fcntl(descriptor, F_SETFL, flags | O_DIRECT) != 0) return false;
+  // overlayfs accepts the flag for any layer, and only refuses the read.
+  alignas(kAlignedBytes) std::array<char, kAlignedBytes> page{};
+  if (pread(descriptor, page.data(), page.size(), 0) >= 0 || errno != EINVAL) return true;
+  fcntl(descriptor, F_SETFL, flags);
+  return false;
+}
+
 void sync_folder(const fs::path& folder) {
   const Descriptor handle(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!handle || fsync(handle.get()) != 0) throw_errno("sync", folder);

@@ -52,6 +52,8 @@ void replace_file(const std::filesystem::path& path, std::string_view bytes, Dur
 /// Has the kernel read the file from the medium again. Its cache may hold pages that have rotted
 /// there since, or that a failed sync never wrote, and some file systems use it despite O_DIRECT.
 void forget_cached_pages(int descriptor);
+/// Sets O_DIRECT on a file that is open for reading. False if its file system has no direct I/O.
+bool try_direct_io(int descriptor);
 
 void sync_folder(const std::filesystem::path& folder);
 

@@ -1,6 +1,7 @@
 """Files that someone removes, replaces or truncates, under a job on one host or between two jobs."""
 
 import contextlib
+import contextlib
 import ctypes
 import json
 import mmap
@@ -176,6 +177,23 @@ def test_a_mapping_is_found_by_the_next_sync_also_without_leases_or_on_overlayfs
     finally:
         libc.munmap(ctypes.c_void_p(address), size)
     survives_a_second_loss(store, 2)
+
+
+def test_readers_do_without_direct_io_on_an_overlay_whose_layer_has_none(start, folder):
+    mounts = [("ramfs", "mode=700", "lower"),
+              ("overlay", "lowerdir=lower,upperdir=upper,workdir=work", "merged")]
+    with contextlib.ExitStack() as undo:
+        for name in "lower", "upper", "work", "merged":
+            (folder / name).mkdir()
+        for kind, options, name in mounts:
+            if subprocess.call(["mount", "-t", kind, "-o", options, "none", name], cwd=folder):
+                pytest.skip(f"{kind} can't be mounted")
+            undo.callback(subprocess.check_call, ["umount", "--lazy", folder / name])
+            if name == "lower":
+                start("generate", "uniform", "-n", 1000, "--array", "stars", "--dir", "lower/store",
+                      "--workers", 1, "--checkpoint", "lower/saved").succeeds()
+        start("verify", "--dir", "merged/saved").succeeds()
+        assert "stars" in start("ls", "--dir", "merged/store").succeeds().stdout
 
 
 def test_a_store_on_several_hosts_is_refused_on_overlayfs(overlay, monkeypatch, make_hosts):

@@ -85,7 +85,7 @@ struct OpenFile {
   /// Either call alone would not do: mapped pages stay, and some file systems lack O_DIRECT.
   void bypass_cache() {
     forget_cached_pages(descriptor.get());
-    is_direct = fcntl(descriptor.get(), F_SETFL, O_DIRECT | O_NONBLOCK) == 0;
+    is_direct = try_direct_io(descriptor.get());
   }
 
   fs::path path;

@@ -23,7 +23,7 @@ Descriptor open_uncached(const fs::path& path) {
   Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return file;
   forget_cached_pages(file.get());
-  fcntl(file.get(), F_SETFL, O_DIRECT);
+  try_direct_io(file.get());
   return file;
 }
 

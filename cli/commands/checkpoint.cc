@@ -75,7 +75,7 @@ int take_checkpoint(const Options& options) {
   store.warn_of_missing_disks();
   const CheckpointBytes bytes = write_checkpoint(store, options.checkpoints);
   report_result(fmt::format("saved epoch {} in {}: wrote {}, and shares {} with earlier ones",
-                            store.id().epoch(), options.checkpoints, format_size(bytes.written),
+                            store.epoch(), options.checkpoints, format_size(bytes.written),
                             format_size(bytes.shared)));
   return 0;
 }

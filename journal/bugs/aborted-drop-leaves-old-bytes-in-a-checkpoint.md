@@ -15,8 +15,9 @@ Nothing in a checkpoint of 0.2.0 tells whether it is wrong, and a job that start
 now have the field `may_be_shared`, and no writer shares the files of one that lacks it.
 
 **Tests.** `HaveTheLastBytesOfAnArrayWhoseDropWasAborted` and `OfAReleaseThatCouldMissAChangeAreNotShared` in tests/sim/directed/checkpoints_test.cc.
-`simulate --checkpoints` now has the random jobs take checkpoints, and compares each with the oracle. It does not restore them.
-I expected it to find this bug at once, but its first 400 seeds passed without the fix.
+`simulate --checkpoints` now has the random jobs take checkpoints, and compares each with the oracle. Another random cluster then restores one, and finishes the job under its own faults.
+I expected it to find this bug at once, but its first 400 seeds passed without the fix: a retry always dropped the array again. Now a retry makes other edits, and about one seed in 400 catches
+tests/sim/planted/checkpoint-forgets-an-aborted-drop.patch. Twice the phases, more drops and more faults at a prepare did not raise that rate.
 
 **Cost.** The first checkpoint after the upgrade is a full one. With `--checkpoint`, the root makes two look-ups for each array in each sync.
 The format stays 1: 0.2.0 skips the new field.

@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "api/for_each.h"
+#include "api/stopped_run.h"
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray::detail {
@@ -573,6 +574,7 @@ void Client::leave() {
   if (rules_.is_in_phase()) throw UsageError("leave was called inside a phase");
   if (rules_.has_left()) return;
   check_all_is_saved();
+  runtime_.enter([&](Worker& worker) { check_replay_is_over(worker, replay_); });
   save_edits_at_end();
   rules_.note_leaving();
   std::fflush(stdout);  // Once the barrier is passed, nobody prints it again.

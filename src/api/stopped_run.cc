@@ -33,6 +33,12 @@ bool needs_resume(const wire::LedgerRecord& record, const Metadata& store) {
           !agree(saved.inputs(), record.purpose().inputs()));
 }
 
+/// A host that is brought back need not have the option with which its job began.
+bool is_held_to_run(Worker& worker) {
+  const auto of_job = static_cast<Start>(worker.ledger_record().purpose().start());
+  return of_job != Start::resume_changed && of_job != Start::visit;
+}
+
 }  // namespace
 
 uint64_t run_in_store(Worker& worker, uint64_t own_run) {
@@ -43,12 +49,24 @@ uint64_t run_in_store(Worker& worker, uint64_t own_run) {
 void check_was_not_dropped(Worker& worker, std::string_view name) {
   const wire::LedgerRecord& record = worker.ledger_record();
   if (!worker.metadata().was_dropped_under(run_in_store(worker, record.run()), name)) return;
-  const auto start = static_cast<Start>(record.purpose().start());
-  if (start == Start::resume_changed || start == Start::visit) return;
+  if (!is_held_to_run(worker)) return;
   throw UsageError(fmt::format(
       "`drop` has removed the array '{}' since this run began. If the run needs nothing that was "
       "in it, go on with --resume-changed. Otherwise it can only begin again, with --start-over",
       name));
+}
+
+void check_replay_is_over(Worker& worker, const Replay& replay) {
+  const wire::Run& run = worker.metadata().run();
+  const std::optional<wire::Outcome> next = replay.next_saved(worker.metadata());
+  // Our own commands may be resumed with another end.
+  if (!next || run.state() == wire::Run::FINISHED || run.command().is_own() ||
+      !is_held_to_run(worker))
+    return;
+  throw UsageError(fmt::format(
+      "the program has ended before the phase '{}', which its run has saved. So the run stays "
+      "unfinished. If it is meant to end here, use --resume-changed",
+      next->step().name()));
 }
 
 /// A job that is sure to write, or to repeat the run, is refused at once. Any other may read.

@@ -1,6 +1,7 @@
 // What a job that goes on with a stopped run must know of that run.
 #pragma once
 
+#include "worker/replay.h"
 #include "worker/worker.h"
 
 namespace epocharray::detail {
@@ -12,5 +13,9 @@ uint64_t run_in_store(Worker& worker, uint64_t own_run);
 /// Throws UsageError if an operator has dropped the array while the run was stopped. The program
 /// would otherwise take it for one that it has yet to make, and go on with zeros.
 void check_was_not_dropped(Worker& worker, std::string_view name);
+
+/// For a program's end. Throws UsageError if it has not come to all the phases that its unfinished
+/// run has saved, since it would end that run with the rest undone.
+void check_replay_is_over(Worker& worker, const Replay& replay);
 
 }  // namespace epocharray::detail

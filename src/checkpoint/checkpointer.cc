@@ -18,7 +18,7 @@ constexpr Duration kLongestCheckAtStop = std::chrono::minutes(1);
 
 News news_of(const Part& plan, const Part& result, Duration took) {
   News news{.attempt = plan.attempt(),
-            .epoch = plan.epoch(),
+            .epoch = plan.shown_epoch(),
             .error = result.error(),
             .seconds = std::chrono::duration<double>(took).count(),
             .is_new = plan.has_name(),
@@ -28,6 +28,11 @@ News news_of(const Part& plan, const Part& result, Duration took) {
             .requests = {plan.requests().begin(), plan.requests().end()}};
   for (const DataFile& file : result.files()) news.written_bytes += file.bytes();
   return news;
+}
+
+void name_last_commit(DurableState& state, Part& plan) {
+  plan.set_epoch(raw(state.store().committed().epoch));
+  plan.set_shown_epoch(state.metadata().shown_epoch(plan.epoch()));
 }
 
 }  // namespace
@@ -199,7 +204,7 @@ Task<> Checkpointer::decide(Part& wishes) {
   if (!wishes.is_due()) co_return;
   attempt_ = member_.context.loop.random();
   wishes.set_attempt(attempt_);
-  wishes.set_epoch(raw(epoch()));
+  name_last_commit(member_.state, wishes);
   co_await noting_error(make_plan(wishes), wishes);
 }
 
@@ -266,7 +271,7 @@ Task<std::optional<Manifest>> Checkpointer::prepare_folder(const SeriesEnd& end)
 
 void Checkpointer::begin_manifest(Part& plan, uint64_t sequence) {
   EA_CHECK(member_.state.is_confirmed());
-  plan.set_epoch(raw(epoch()));
+  name_last_commit(member_.state, plan);
   if (!layout_->unavailable().empty()) throw DataUnavailable("some records have no copy");
   const Metadata& metadata = member_.state.metadata();
   Metadata portable(metadata.block_bytes(), portable_metadata(metadata));

@@ -23,6 +23,12 @@ bool resumes(const Settings& settings, const wire::Run& run) {
                                         : asks_to_resume(settings.start);
 }
 
+/// Otherwise the job goes on with that run, or is one of its earlier ones, or is refused.
+bool begins_run(const Settings& settings, const wire::Run& run) {
+  if (settings.start != Start::named) return !resumes(settings, run);
+  return look_up_run(run, purpose_of(settings).command()).standing == NamedRun::is_new;
+}
+
 /// Refuses what a store with this run would refuse, before any time is spent on restoring it.
 void check_may_follow(const wire::Run& run, const Settings& settings) {
   wire::LedgerRecord record;
@@ -87,6 +93,13 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
         "--checkpoint another folder, or leave out --from to go on with that run",
         folder.path(), from));
   }
+  if (!is_source && !from.empty() && settings.start != Start::visit && begins_run(settings, run)) {
+    throw UsageError(fmt::format(
+        "{0} has the checkpoints of another run that has started from {1}. Nothing was changed. To "
+        "begin on the arrays of {1}, give --checkpoint another folder. To begin on that run's, "
+        "leave out --from",
+        folder.path(), from));
+  }
   if (is_source && !plan.resumes() && settings.start != Start::visit) run.set_is_inherited(true);
   // None of these hosts has seen its last lines. But `ls` restores a store just as it was.
   if (settings.start != Start::visit) run.clear_has_succeeded();
@@ -100,12 +113,12 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
     origin.mutable_authors()->RemoveLast();
   }
   origin.set_from(from);
-  if (is_source) origin.set_from_epoch(origin.epoch());
+  if (is_source) origin.set_from_epoch(shown_epoch(manifest));
   origin.set_branchings(branchings_of(manifest) + (is_source ? 1 : 0));
   origin.set_run(own_run);
   manifest.set_metadata(snapshot.SerializeAsString());
   context.log(LogLevel::info,
-              fmt::format("restoring the checkpoint {}@{}", folder.path(), origin.epoch()));
+              fmt::format("restoring the checkpoint {}@{}", folder.path(), shown_epoch(manifest)));
   *plan.mutable_manifest() = std::move(manifest);
   return plan;
 }
@@ -129,12 +142,8 @@ Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
                                  uint64_t own_run) {
   const wire::Origin& origin = metadata.origin();
   const std::string& from = settings.checkpoint.from;
-  const auto has_our_name = [&](const wire::EarlierRun& run) {
-    return run.command().name() == settings.command.name;
-  };
   if (seams.source == nullptr || origin.from() != from || origin.run() == own_run ||
-      resumes(settings, metadata.run()) ||
-      std::ranges::any_of(metadata.run().earlier(), has_our_name)) {
+      !begins_run(settings, metadata.run())) {
     co_return;
   }
   const Location location = parse_checkpoint_path(from);
@@ -150,12 +159,12 @@ Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
   const uint64_t epoch =
       origin.from_epoch() != 0 ? origin.from_epoch() : location.epoch.value_or(origin.epoch());
   source.set_branchings(branchings_of(start));  // Only the commit is in question here.
-  if (source.commit().epoch() == epoch && descends_from(start, source)) co_return;
+  if (shown_epoch(source) == epoch && descends_from(start, source)) co_return;
   throw UsageError(fmt::format(
       "--from {} now names a checkpoint of epoch {}, but this store was made from another one, of "
       "epoch {}. Nothing was changed. Choose another --dir{}, or leave out --from to use that "
       "store",
-      from, source.commit().epoch(), epoch, seams.folder != nullptr ? " and --checkpoint" : ""));
+      from, shown_epoch(source), epoch, seams.folder != nullptr ? " and --checkpoint" : ""));
 }
 
 }  // namespace
@@ -181,7 +190,8 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
         "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
         "changed. Add --resume to go on from that checkpoint, or --start-over to begin again on "
         "its arrays, or give --checkpoint another folder",
-        seams.folder->path(), run_of(*last).command().words(), last->commit().epoch(), epoch));
+        seams.folder->path(), run_of(*last).command().words(), shown_epoch(*last),
+        shown_epoch(store)));
   }
   if (seams.source != nullptr && epoch == 0) {
     const Location location = parse_checkpoint_path(settings.checkpoint.from);
@@ -192,9 +202,9 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
   if (seams.source != nullptr) check_is_made_from_source(settings, epoch, metadata.origin());
   co_await check_source_is_unchanged(settings, seams, store, metadata, own_run);
   if (epoch != 0) {
-    context.log(
-        LogLevel::info,
-        fmt::format("going on from the store, at epoch {}, and not from a checkpoint", epoch));
+    context.log(LogLevel::info,
+                fmt::format("going on from the store, at epoch {}, and not from a checkpoint",
+                            shown_epoch(store)));
   } else if (goes_on(settings)) {
     context.log(
         LogLevel::warning,
@@ -235,8 +245,8 @@ std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,
       "It is another job's, or the two have diverged, as they do by --from. Nothing was changed. "
       "To go on with the store, give --checkpoint another folder. To go on from the checkpoint, "
       "give --dir a new folder",
-      folder.path(), checkpoint.commit().epoch(), run_of(checkpoint).command().words(),
-      store.commit().epoch());
+      folder.path(), shown_epoch(checkpoint), run_of(checkpoint).command().words(),
+      shown_epoch(store));
 }
 
 wire::Run run_of(const Manifest& checkpoint) {

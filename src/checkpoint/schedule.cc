@@ -31,7 +31,8 @@ Part Schedule::wishes() const {
 
 void Schedule::note_begun(const Part& plan) {
   // Its id differs from the attempt's, whose real end other workers may have told of.
-  if_interrupted_ = {~plan.attempt(), plan.epoch(), "an abort interrupted it, so it begins again"};
+  if_interrupted_ = {~plan.attempt(), plan.shown_epoch(),
+                     "an abort interrupted it, so it begins again"};
 }
 
 void Schedule::tell_if_interrupted() {

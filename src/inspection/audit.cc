@@ -58,7 +58,7 @@ class Comparison {
     const DerivedExtents& derived = commit_.metadata.derived();
     const std::string lost = lost_blocks();
     return {{"ok", problems_.empty()},
-            {"epoch", commit_.ledger.commit_epoch()},
+            {"epoch", commit_.metadata.shown_epoch(commit_.ledger.commit_epoch())},
             {"copies", commit_.ledger.copies()},
             {"disks", audits_.size()},
             {"block_copies_read", blocks_read_},

@@ -38,7 +38,7 @@ Findings audit_checkpoint(const CheckpointReader& checkpoint) {
     }
   }
   return {{"ok", problems.empty()},
-          {"epoch", checkpoint.id().epoch()},
+          {"epoch", checkpoint.epoch()},
           {"copies", 1},
           {"checkpoint_files", checkpoint.manifest().files_size()},
           {"block_copies_read", blocks_read.load()},

@@ -103,7 +103,7 @@ Json list_commit(uint64_t store, uint64_t epoch, const Metadata& metadata,
   for (const auto& [name, value] : shown.attributes()) attributes[name] = value;
   const Json trees = take_trees(arrays, attributes);
   return {{"store", fmt::format("{:016x}", store)},
-          {"epoch", epoch},
+          {"epoch", metadata.shown_epoch(epoch)},
           {"saved_phases", metadata.phases_saved_by(metadata.run().id())},
           {"saved_phase_bytes", metadata.bytes_saved_by(metadata.run().id())},
           {"block_bytes", metadata.block_bytes()},
@@ -121,7 +121,7 @@ Json summarize(const checkpoint::Manifest& manifest, const std::set<std::string>
     if (!names.contains(data_file_name(file.name()))) ++missing;
   }
   return {{"manifest", checkpoint::manifest_name(manifest.sequence())},
-          {"epoch", manifest.commit().epoch()},
+          {"epoch", checkpoint::shown_epoch(manifest)},
           {"taken", absl::FormatTime("%FT%TZ", absl::FromUnixSeconds(manifest.unix_seconds()),
                                      absl::UTCTimeZone())},
           {"files", manifest.files_size()},

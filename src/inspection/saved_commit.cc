@@ -30,10 +30,10 @@ std::shared_ptr<const SavedCommit> open_stopped_store(const checkpoint::Location
         named.folder.string()));
   }
   const auto store = std::make_shared<OfflineStore>(named.folder, std::nullopt);
-  if (named.epoch && *named.epoch != store->id().epoch()) {
+  if (named.epoch && *named.epoch != store->epoch()) {
     if (has_checkpoint_files(named.folder)) return std::make_shared<CheckpointReader>(named);
     throw UsageError(fmt::format("the store in {} is at epoch {}. Only checkpoints keep others",
-                                 store->folder(), store->id().epoch()));
+                                 store->folder(), store->epoch()));
   }
   store->warn_of_missing_disks();
   store->admit_jobs();  // Or a notebook that was left open would keep them out.

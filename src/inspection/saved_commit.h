@@ -21,6 +21,8 @@ class SavedCommit {
   /// Throws DataUnavailable unless it finds an intact copy.
   virtual void read_block(BlockId block, std::span<std::byte> into) const = 0;
 
+  /// As users know it.
+  uint64_t epoch() const { return metadata().shown_epoch(id().epoch()); }
   /// Like `read_block`, for small reads, which tend to come back to the same blocks.
   std::shared_ptr<const std::byte[]> cached_block(BlockId block) const;
   /// Throws UsageError if there is no such array.

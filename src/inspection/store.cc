@@ -41,7 +41,7 @@ Store Store::open(const std::string& folder, std::optional<uint64_t> epoch) {
   return Store(open_saved_commit(folder, epoch));
 }
 
-uint64_t Store::epoch() const { return commit_->id().epoch(); }
+uint64_t Store::epoch() const { return commit_->epoch(); }
 
 std::string Store::commit_name() const {
   const wire::CommitId id = commit_->id();

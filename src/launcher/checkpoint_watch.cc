@@ -66,7 +66,7 @@ CheckpointWatch::CheckpointWatch(RealLoop& loop, CheckpointSettings settings,
   fs::remove_all(host_folder / kRequestFolder, ignored);  // Those were meant for an earlier job.
   if (!settings_.folder.empty()) prepare_folder(host_folder);
   if (!settings_.from.empty()) prepare_source(host_folder);
-  scope_.spawn(listen_for(signal_, loop, [this](int) { ask_to_stop(); }));
+  scope_.spawn(listen_for(signal_, loop, [this](int) { ask_to_stop("got"); }));
   mask_usr1(SIG_UNBLOCK);
 }
 
@@ -89,7 +89,7 @@ void CheckpointWatch::prepare_folder(const fs::path& host_folder) {
   make_folder_for_checkpoints(settings_.folder);
   if (const auto last = run_now(checkpoint::read_last(*posix_folder(settings_.folder)))) {
     block_bytes_ = last->block_bytes();
-    status_.epoch = last->commit().epoch();
+    status_.epoch = checkpoint::shown_epoch(*last);
     status_.saved_unix_s = double(last->unix_seconds());
   }
   const fs::path requests = fs::absolute(host_folder / kRequestFolder);
@@ -110,7 +110,7 @@ void CheckpointWatch::prepare_source(const fs::path& host_folder) {
   try {
     // Only an empty store needs the source, which may have been pruned since. The workers decide.
     const auto last = run_now(checkpoint::read_end(*folder)).last_sound;
-    const bool is_earlier = last && source.epoch && *source.epoch < last->commit().epoch();
+    const bool is_earlier = last && source.epoch && *source.epoch < checkpoint::shown_epoch(*last);
     block_bytes_ = is_earlier
                        ? last->block_bytes()
                        : run_now(checkpoint::find_manifest(*folder, source.epoch)).block_bytes();
@@ -124,12 +124,21 @@ void CheckpointWatch::complete(Settings& worker) const {
   if (worker.block_bytes == 0) worker.block_bytes = block_bytes_;
 }
 
-void CheckpointWatch::ask_to_stop() const try {
+uint64_t CheckpointWatch::open_request_to_stop() const {
+  uint64_t id = 0;
+  for (const CheckpointRequest& request : list_requests(settings_.request_folder)) {
+    if (request.stops) id = std::max(id, request.id);
+  }
+  return id;
+}
+
+void CheckpointWatch::ask_to_stop(std::string_view who_got) const try {
   if (settings_.folder.empty()) throw UsageError("the job was started without --checkpoint");
   post_request(settings_.request_folder, /*stops=*/true);
-  announce(LogLevel::info, "got SIGUSR1: the job will take a checkpoint, and stop");
+  announce(LogLevel::info,
+           fmt::format("{} SIGUSR1: the job will take a checkpoint, and stop", who_got));
 } catch (const std::runtime_error& error) {
-  announce(LogLevel::warning, fmt::format("got SIGUSR1, but runs on: {}", error.what()));
+  announce(LogLevel::warning, fmt::format("{} SIGUSR1, but runs on: {}", who_got, error.what()));
 }
 
 void CheckpointWatch::hear(const std::string& report) {

@@ -50,10 +50,14 @@ class CheckpointWatch {
   void look_for_stop(const Settings& worker);
   const monitoring::CheckpointStatus& status() const { return status_; }
 
+  /// As SIGUSR1 does. `who_got` begins the line in the log.
+  void ask_to_stop(std::string_view who_got) const;
+  /// The id of such a request that has had no answer, or 0.
+  uint64_t open_request_to_stop() const;
+
  private:
   void prepare_folder(const std::filesystem::path& host_folder);
   void prepare_source(const std::filesystem::path& host_folder);
-  void ask_to_stop() const;
 
   CheckpointSettings settings_;
   uint32_t block_bytes_ = 0;  // Of the checkpoint that the job may restore.

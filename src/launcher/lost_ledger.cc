@@ -331,11 +331,11 @@ void show_way_to_checkpoint(const JobOptions& options, const std::vector<Setting
           "if what the store lacks is gone for good, go back to the checkpoint {}@{}, which "
           "is {} old. That gives up {} that this host's disks have seen, and erases "
           "nothing. {}: {}",
-          checkpoints, epoch, monitoring::time_text(age_s),
+          checkpoints, checkpoint::shown_epoch(*last), monitoring::time_text(age_s),
           monitoring::count_text(seen - std::min(seen, epoch), "later epoch"),
           options.is_on_several_hosts ? "Leave lost hosts out of --hosts, and run this on each host"
                                       : "Run",
-          own_command_in(fmt::format("{}-from-{}", folder, epoch),
+          own_command_in(fmt::format("{}-from-{}", folder, checkpoint::shown_epoch(*last)),
                          start_from(*last, options, workers.front(), disks), options)));
 } catch (const std::runtime_error& error) {
   monitoring::announce(LogLevel::warning, error.what());

@@ -94,6 +94,8 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   rest_ = rest;
   timers_.spawn(keep_checking_folder());
   if (rest_ != nullptr) timers_.spawn(watch_for_end_elsewhere());
+  if (rest_ != nullptr && !options_.worker.checkpoint.folder.empty())
+    timers_.spawn(pass_stops_between_hosts());
   TaskGroup running(loop_);
   for (Worker& worker : workers_) {
     running.spawn(keep_running(worker));
@@ -668,6 +670,28 @@ Task<> Supervisor::watch_for_end_elsewhere() {
     if (!are_silent || !any_joined_) continue;
     const bool has_ended = co_await rest_->has_ended_after(generation);
     if (has_ended) continue_paused_workers();
+  }
+}
+
+/// Only a member can ask for a checkpoint. So a host that is left out of its job, as a sick one is,
+/// asks through the launcher of rank 0.
+Task<> Supervisor::pass_stops_between_hosts() {
+  const auto is_root = [](const monitoring::WorkerState& each) { return each.rank == 0; };
+  bool has_looked = false;
+  for (uint64_t passed_on = 0; !job_is_over();) {
+    const uint64_t request = checkpoints_.open_request_to_stop();
+    if (!has_looked || std::ranges::any_of(monitor_.status().workers, is_root)) {
+      const std::optional<bool> is_asked = co_await rest_->is_asked_to_stop();
+      has_looked |= is_asked.has_value();
+      if (is_asked.value_or(false) && request == 0) checkpoints_.ask_to_stop("another host got");
+    }
+    co_await sleep(loop_, kSilenceCheckPeriod);
+    if (request == 0 || request == passed_on || request != checkpoints_.open_request_to_stop() ||
+        !is_welcome() || is_in_working_generation()) {
+      continue;
+    }
+    const bool is_written = co_await rest_->ask_to_stop();
+    if (is_written) passed_on = request;
   }
 }
 

@@ -61,6 +61,10 @@ class Supervisor {
     virtual Task<std::optional<std::string>> why_give_up(std::string trouble) = 0;
     /// Whether the other hosts say that the job is over, in a later generation than this.
     virtual Task<bool> has_ended_after(uint64_t generation) = 0;
+    /// Passes SIGUSR1 on through the ledger. False if that is out of reach.
+    virtual Task<bool> ask_to_stop() = 0;
+    /// Whether a host has done so since the last call. The first that is answered only looks.
+    virtual Task<std::optional<bool>> is_asked_to_stop() = 0;
   };
 
   /// `folder` is this host's. Throws UsageError if the host can't support so many workers.
@@ -180,6 +184,7 @@ class Supervisor {
   Task<> see_workers_out();
   /// For when all workers here are paused, so that none will tell of the job's end.
   Task<> watch_for_end_elsewhere();
+  Task<> pass_stops_between_hosts();
   void stop_stragglers();
   void continue_paused_workers();
 

@@ -75,6 +75,25 @@ def test_a_host_without_the_jobs_folder_of_checkpoints_is_refused(folder, make_h
     assert [launcher.wait(120) for launcher in first.values()] == [75] * 2
 
 
+def test_a_host_that_is_left_out_can_stop_the_job(folder, make_hosts):
+    hosts = make_hosts(4)
+    launchers = hosts.launch_all("--checkpoint", folder / "ckpt", "--port", 15000,
+                                 "--failure-timeout", 2, *endless_job(folder))
+
+    def wait_for_steps(count):
+        def steps():
+            return sum((each.stdout + each.stderr).count("step ") for each in launchers.values())
+        before = steps()
+        wait_until(lambda: steps() >= before + count, "steps", timeout_s=120)
+
+    wait_for_steps(1)
+    hosts.block_port(3, 15003)  # Its worker's.
+    launchers[0].wait_for_output("rolling back")
+    wait_for_steps(5)
+    launchers[3].process.send_signal(signal.SIGUSR1)
+    assert [launchers[host].wait(60) for host in range(3)] == [75] * 3
+
+
 def test_a_host_that_is_away_at_a_stop_learns_of_it(folder, make_hosts):
     hosts = make_hosts(3)
     launchers = hosts.launch_all("--checkpoint", folder / "ckpt", *endless_job(folder))

@@ -229,11 +229,55 @@ def test_a_branch_goes_on_although_its_source_is_gone(run, folder, gone):
     counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
     branch = "branch", "--run", "b", "--from", f"saved@{PHASES + 1}", *PROGRAM
     cut_short(folder, "stop-2", lambda: run(*branch))
-    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM, "another"))
     assert [file.unlink() for file in folder.glob("saved/" + gone)]
     assert counts_of(run(*branch)) == [2] * PHASES
     refused = run("new", *branch[1:])
     assert refused.wait(60) != 0 and "no checkpoint" in refused.cause
+
+
+def test_a_new_run_with_from_begins_on_what_that_names_or_is_refused(run):
+    def branch(store, name, *words):
+        return run(store, "--run", name, "--from", "saved", *words, *PROGRAM)
+
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
+    assert counts_of(branch("first", "a", "--checkpoint", "own")) == [2] * PHASES
+    for words in ("b",), ("a", "--start-over"):
+        refused = branch("second", *words, "--checkpoint", "own")
+        assert refused.wait(60) != 0 and "give --checkpoint another folder" in refused.cause
+    assert counts_of(branch("second", "b", "--checkpoint", "other")) == [2] * PHASES
+    # A sweep that is started again from its first run builds on that.
+    assert [counts_of(branch("third", name, "--checkpoint", "own")) for name in "ab"] == [
+        [2] * PHASES, [3] * PHASES]
+
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
+    for name in "ab":
+        refused = branch("third", name, "--start-over")
+        assert refused.wait(60) != 0 and "now names" in refused.cause
+
+
+def test_a_commit_has_one_number_for_programs_readers_and_checkpoints(run, start):
+    for number, words in enumerate([(), ("another",), ("another",)], 1):
+        job = run("store", "--checkpoint", "saved", *PROGRAM, *words).succeeds()
+        epoch = int(re.search(r"at epoch (\d+)", job.stdout)[1]) + 1  # After the phase that looks.
+        assert f"saved@{epoch} is saved" in job.stderr
+        for command, place in itertools.product(["ls", "verify"], ["store", f"saved@{epoch}"]):
+            assert start(command, "--json", "--dir", place).succeeds().result()["epoch"] == epoch
+        branch = run(f"branch-{number}", "--from", f"saved@{epoch}", *PROGRAM)
+        assert counts_of(branch) == [number + 1] * PHASES
+
+
+def test_a_program_that_ends_before_its_saved_phases_does_not_finish_its_run(run, folder):
+    (folder / "counts.py").write_text(COUNTS.replace(
+        " as job:", " as job:\n    if os.path.exists('idle'):\n        raise SystemExit"))
+    cut_short(folder, "stop-2", lambda: run("store", "--run", "r", *PROGRAM))
+    (folder / "idle").touch()
+    early = run("store", "--run", "r", *PROGRAM)
+    assert early.wait(60) != 0 and "the run stays unfinished" in early.stderr
+    copy_folder(folder / "store", folder / "copy")
+    run("copy", "--run", "r", "--resume-changed", *PROGRAM).succeeds()
+    (folder / "idle").unlink()
+    assert counts_of(run("store", "--run", "r", *PROGRAM)) == [1] * PHASES
 
 
 def test_a_resume_does_not_make_a_dropped_array_again_unasked(run, start, folder):

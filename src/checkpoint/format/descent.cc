@@ -27,6 +27,7 @@ Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata) {
   manifest.set_store(raw(store));
   manifest.set_block_bytes(metadata.block_bytes());
   manifest.set_branchings(branchings_in(metadata.origin()));
+  manifest.set_beginnings(raw(commit.epoch) - metadata.shown_epoch(raw(commit.epoch)));
   auto& authors = *manifest.mutable_descent()->mutable_authors();
   authors = metadata.origin().authors();
   for (wire::Incarnation::Author author : own.authors()) {

@@ -163,11 +163,11 @@ void check_descends(const Manifest& next, const Manifest& last, const std::strin
   const auto refuse = [&](std::string_view why) {
     throw UsageError(
         fmt::format("the last checkpoint in {}, of epoch {}, {}. Choose another folder", folder,
-                    last.commit().epoch(), why));
+                    shown_epoch(last), why));
   };
   if (descends_from(next, last)) return;
   if (descends_from(last, next))
-    refuse(fmt::format("is later than this epoch {}", next.commit().epoch()));
+    refuse(fmt::format("is later than this epoch {}", shown_epoch(next)));
   refuse(last.store() != next.store() ? "is of another store"
                                       : "is of a copy of this store that has gone another way");
 }

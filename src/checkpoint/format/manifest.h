@@ -14,6 +14,11 @@ std::string encode_manifest(const Manifest& manifest);
 /// epocharray. `path` is for those messages. The calls below are safe on whatever this returns.
 Manifest decode_manifest(std::string_view bytes, const std::string& path);
 
+/// The number by which users know the checkpoint, as `Metadata::shown_epoch` gives it.
+inline uint64_t shown_epoch(const Manifest& manifest) {
+  return manifest.commit().epoch() - manifest.beginnings();
+}
+
 /// For `Manifest::metadata`. `Metadata(block_bytes, bytes)` reads it, and has an empty map then.
 std::string portable_metadata(const Metadata& metadata);
 

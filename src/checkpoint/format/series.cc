@@ -58,7 +58,7 @@ Task<std::optional<Manifest>> search(SharedFolder& folder, std::vector<uint64_t>
     if (!reading.manifest && !reading.error) co_return std::nullopt;
     if (!trouble) trouble = reading.error;
     if (!reading.manifest) continue;
-    const uint64_t found = reading.manifest->commit().epoch();
+    const uint64_t found = shown_epoch(*reading.manifest);
     if (epoch ? found == *epoch : !trouble) co_return std::move(reading.manifest);
     epochs.insert(found);
   }
@@ -162,10 +162,10 @@ Task<SeriesEnd> read_end(SharedFolder& folder) {
 Task<std::optional<Manifest>> read_last(SharedFolder& folder) {
   SeriesEnd end = co_await read_end(folder);
   if (end.damage.empty()) co_return std::move(end.last_sound);
-  throw DataUnavailable(fmt::format("{}. To go on without it, move it away. {}", end.damage,
-                                    end.last_sound ? fmt::format("The last sound one has epoch {}",
-                                                                 end.last_sound->commit().epoch())
-                                                   : "The folder has no sound one"));
+  throw DataUnavailable(fmt::format(
+      "{}. To go on without it, move it away. {}", end.damage,
+      end.last_sound ? fmt::format("The last sound one has epoch {}", shown_epoch(*end.last_sound))
+                     : "The folder has no sound one"));
 }
 
 Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch) {

@@ -203,7 +203,7 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
     parameters_.clear();
     dropped_by_visits_.clear();
   }
-  if (delta.is_of_visit()) ++guest_commits_;
+  if (delta.is_of_visit() && has_setup_) ++guest_commits_;  // Its program may count its own syncs.
   note_drops(delta);
   if (delta.outcome().step().begins_run()) ++beginnings_;
   const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;

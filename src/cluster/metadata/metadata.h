@@ -69,11 +69,14 @@ class Metadata {
   const Metadata* guest(uint64_t run) const;
   /// The generations of the phases that it had ended before its first commit (UnsavedPhases).
   const std::vector<uint64_t>& generations_before_guest() const { return guest_generations_; }
-  /// The commits that `run`'s program does not see: those of guests and visits since it began, and
-  /// all that only began a run.
+  /// The commits that `run`'s program does not see: those of guests since it began, those of
+  /// visits if it calls `sync` itself, and all that only began a run.
   uint64_t commits_hidden_from(uint64_t run) const {
     return beginnings_ + (run == run_.id() ? guest_commits_ : 0);
   }
+  /// The number by which users know this commit, which made `epoch`. One that only began a run
+  /// has the number of the commit before, as it has for programs.
+  uint64_t shown_epoch(uint64_t epoch) const { return epoch - beginnings_; }
   /// Whether an operator has dropped an array of that name since `run` began, and it is still gone.
   bool was_dropped_under(uint64_t run, std::string_view name) const {
     return run == run_.id() && dropped_by_visits_.contains(name);

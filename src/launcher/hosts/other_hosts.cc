@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 /// It holds the last generation of the latest job that has succeeded on the host of its rank 0.
 constexpr const char* kSuccessKey = "/succeeded";
+/// It gets a new value whenever a host that is left out gets SIGUSR1.
+constexpr const char* kStopKey = "/stop";
 constexpr int kTriesToRecord = 3;
 constexpr Duration kFirstPause = 25ms;
 constexpr Duration kLongestPause = 1s;
@@ -58,6 +60,24 @@ Task<std::optional<bool>> OtherHosts::has_succeeded(JobEnd end) {
   try {
     const std::string value = co_await env_.read_key(agent_.binding(), kSuccessKey);
     co_return value == std::to_string(end.generation);
+  } catch (const std::exception&) {
+    co_return std::nullopt;
+  }
+}
+
+Task<bool> OtherHosts::ask_to_stop() {
+  try {
+    co_await env_.write_key(agent_.binding(), kStopKey, std::to_string(loop_.random()));
+    co_return true;
+  } catch (const std::exception&) {
+    co_return false;
+  }
+}
+
+Task<std::optional<bool>> OtherHosts::is_asked_to_stop() {
+  try {
+    const std::string value = co_await env_.read_key(agent_.binding(), kStopKey);
+    co_return std::exchange(last_stop_, value).value_or(value) != value && !value.empty();
   } catch (const std::exception&) {
     co_return std::nullopt;
   }

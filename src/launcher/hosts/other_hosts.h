@@ -17,6 +17,8 @@ class OtherHosts final : public Supervisor::RestOfJob {
   Task<std::optional<std::string>> await_rank_zero(JobEnd end) override;
   Task<std::optional<std::string>> why_give_up(std::string trouble) override;
   Task<bool> has_ended_after(uint64_t generation) override;
+  Task<bool> ask_to_stop() override;
+  Task<std::optional<bool>> is_asked_to_stop() override;
   /// For a launcher that has waited in vain for the ledger since its start. It has seen no job
   /// running, and may be the start of one whose ports are closed. So silence does not count.
   Task<bool> is_worth_waiting();
@@ -47,6 +49,7 @@ class OtherHosts final : public Supervisor::RestOfJob {
   const LedgerAgent& agent_;
   const Settings& settings_;
   Time patient_until_{};
+  std::optional<std::string> last_stop_;
 };
 
 }  // namespace epocharray

@@ -161,6 +161,22 @@ Store::KeepOldFiles DurableState::keeper_of_old_files(const wire::LedgerRecord& 
   };
 }
 
+bool DurableState::may_any_keep_old_files(const wire::LedgerRecord& record) const {
+  return gave_up_old_files_at_ != store_->committed().epoch &&
+         std::ranges::any_of(machines_of_members(record), [&](const wire::Machine& machine) {
+           return lies_in_one_other_rack(metadata_, record, machine.rack());
+         });
+}
+
+bool DurableState::give_up_old_files() {
+  gave_up_old_files_at_ = store_->committed().epoch;
+  if (kept_for_refill_.empty()) return false;
+  context_.log(LogLevel::warning,
+               fmt::format("{} is erased, to make room for the refill", kept_for_refill_));
+  store_->discard_old_files(std::exchange(kept_for_refill_, {}));
+  return true;
+}
+
 Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {
   // An interrupted checkpoint would make the replay forget an outcome that is not yet recorded.
   if (keeps_blocks_for(metadata)) {

@@ -1,0 +1,14 @@
+# A returning rack ended a job whose data had grown
+
+**Found by** an independent check of [the fix for half full disks](paused-rack-with-a-half-full-disk-stays-out.md), on pretend hosts.
+
+**How it showed.** The only host of rack b was paused while the job's data doubled. It woke, set its old folder aside, and filled its disk in the refill. The job ended with `OutOfDisk`.
+
+**Cause.** The room for a refill was guessed from the old folder's size, and nothing freed that folder if the guess was wrong.
+
+**Fix.** While the last commit lies in one rack and the members in more, the first `OutOfDisk` is only an abort. Its cause tells every worker to erase the folder that it keeps for its refill.
+Any worker can see that condition, which matters, since the error may reach a writer on another host first. A better guess would not do: the epoch under way writes too.
+
+**Test.** `a_rack_without_room_beside_its_old_folder_is_refilled[False]` in tests/cluster/test_racks.py.
+
+**Cost.** A disk that is too small even so fails the job one attempt later. If the other rack is lost during the rest of the refill, no older commit is left.

@@ -61,7 +61,7 @@ void OpeningAudit::open_without(const Machine* absent) try {
     const auto is_chosen = [&](const DiskSummary::State& state) {
       return decode(state.commit()) == chosen;
     };
-    if (last_prepared_[index] == chosen && node.lost_disks.empty() &&
+    if (last_prepared_[index] == chosen && !node.machine.is_gone && node.lost_disks.empty() &&
         !node.machine.has_rotten_manifest && !is_chosen(disk.prepared()) &&
         !is_chosen(disk.committed()) && !is_chosen(disk.parent()))
       cluster_.report.fail("saved: " + disk.name() +

@@ -141,6 +141,25 @@ def test_hosts_of_earlier_allocations_give_way_to_the_checkpoint(make_hosts, fol
     job.stop()
 
 
+def test_an_earlier_allocation_does_not_outvote_the_store_that_went_on(make_hosts, folder):
+    job = Committing(make_hosts(5), folder)
+
+    def launch(*allocation):
+        job.launchers.clear()
+        job.launch(*allocation, among=allocation, options=("--checkpoint", folder / "saved"),
+                   failure_timeout_s=5)
+        for _ in range(3):
+            job.goes_on()
+
+    launch(0, 1, 2)
+    job.launchers[0].process.send_signal(signal.SIGUSR1)
+    assert all(launcher.wait(90) == 75 for launcher in job.launchers.values())
+    launch(3, 4)
+    job.hosts.crash(3, 4)
+    launch(3, 4, 0, 1, 2)
+    job.stop()
+
+
 def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):
     job = Committing(make_hosts(3), folder)
 

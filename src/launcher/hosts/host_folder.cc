@@ -112,6 +112,8 @@ bool HostFolder::are_disks_superseded() {
 
 void HostFolder::set_disks_aside() { epocharray::set_disks_aside(workers_); }
 
+CommitHistory HostFolder::history_of_disks() const { return history_of(workers_); }
+
 /// The host's word is that of its foremost disk, so only that one must be as far as any has been.
 bool HostFolder::are_as_marked(const wire::Offer& offer) const {
   DiskPosition found, marked;

@@ -43,6 +43,7 @@ class HostFolder {
   wire::Offer examine_disks();
   bool are_disks_superseded();
   void set_disks_aside();
+  CommitHistory history_of_disks() const;
   /// As in recovery/reopen/opening.h, when the disks were last examined.
   bool was_renamed() const { return was_renamed_; }
 

@@ -41,6 +41,7 @@ class RealLedgerEnv final : public LedgerEnv {
   wire::Offer examine_disks() override { return folder_.examine_disks(); }
   bool are_disks_superseded() override { return folder_.are_disks_superseded(); }
   void set_disks_aside() override { folder_.set_disks_aside(); }
+  CommitHistory history_of_disks() override { return folder_.history_of_disks(); }
   wire::DiskSummary in_brief(const wire::DiskSummary& disk) const override;
   OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms) override;
   MemberState member_state() const override;

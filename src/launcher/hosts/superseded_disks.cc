@@ -16,6 +16,15 @@
 namespace epocharray {
 namespace {
 
+constexpr size_t kLongestHistory = 16;
+
+checkpoint::Manifest commit_on(const StoreInspector& disk) {
+  Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
+  for (const std::string& delta : disk.metadata().deltas)
+    metadata.apply(wire::parse<wire::Delta>(delta));
+  return checkpoint::name_commit(disk.id(), disk.committed(), metadata);
+}
+
 bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last) {
   if (!disk.damage().empty()) return false;
   if (disk.id() == StoreId::none) return true;
@@ -23,10 +32,7 @@ bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last)
   if (disk.manifest().has_recorded_prepared() &&
       raw(disk.prepared()->epoch) > last.commit().epoch())
     return false;
-  Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
-  for (const std::string& delta : disk.metadata().deltas)
-    metadata.apply(wire::parse<wire::Delta>(delta));
-  return descends_from(last, checkpoint::name_commit(disk.id(), disk.committed(), metadata));
+  return descends_from(last, commit_on(disk));
 }
 
 }  // namespace
@@ -40,6 +46,25 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers) try {
          });
 } catch (const std::runtime_error&) {
   return false;
+}
+
+CommitHistory history_of(const std::vector<Settings>& workers) try {
+  if (workers.front().checkpoint.folder.empty()) return {};
+  const StoreInspector disk(workers.front().data_folder);
+  if (disk.id() == StoreId::none) return {};
+  const checkpoint::Manifest commit = commit_on(disk);
+  const auto& authors = commit.descent().authors();
+  CommitHistory history;
+  uint64_t last_epoch = commit.commit().epoch();
+  for (auto each = authors.rbegin(); each != authors.rend() && history.size() < kLongestHistory;
+       ++each) {
+    // A branch that --from has begun is no sequel of its source.
+    history.emplace_back(each->process() + commit.branchings(), last_epoch);
+    last_epoch = each->first_epoch() - 1;
+  }
+  return history;
+} catch (const std::runtime_error&) {
+  return {};
 }
 
 void set_disks_aside(const std::vector<Settings>& workers) {

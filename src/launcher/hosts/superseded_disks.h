@@ -6,11 +6,15 @@
 #include <vector>
 
 #include "base/settings.h"
+#include "ledger/agent/ledger_env.h"
 
 namespace epocharray {
 
 /// Whether the job would go on from a checkpoint that descends from every commit on these disks.
 bool are_superseded_by_checkpoint(const std::vector<Settings>& workers);
+
+/// As in LauncherStatus. Empty unless the job has checkpoints.
+CommitHistory history_of(const std::vector<Settings>& workers);
 
 /// It erases nothing. Throws std::system_error.
 void set_disks_aside(const std::vector<Settings>& workers);

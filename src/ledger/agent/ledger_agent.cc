@@ -288,7 +288,8 @@ bool LedgerAgent::can_do_without_disks() const {
   };
   return self_.store != 0 && self_.offer_id != 0 && self_.promised.first == 0 &&
          left_ledger_ == 0 && !options_.rebuild &&
-         std::ranges::any_of(record_.once_listed, is_gone) && env_.are_disks_superseded();
+         (std::ranges::any_of(record_.once_listed, is_gone) || peers_.has_sequel(self_.store)) &&
+         env_.are_disks_superseded();
 }
 
 void LedgerAgent::give_up_disks() {

@@ -76,6 +76,10 @@ struct HostRecord {
 /// The number of an opening, and an epoch of its ledger.
 using PointInHistory = std::pair<uint64_t, uint64_t>;
 
+/// The latest authors of a disk's commits, newest first, each with its last epoch. It goes back
+/// through restores (checkpoint/format/descent.h).
+using CommitHistory = std::vector<std::pair<uint64_t, uint64_t>>;
+
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
 struct LauncherStatus {
   std::string host;
@@ -92,6 +96,7 @@ struct LauncherStatus {
   MemberState member = MemberState::none;
   /// Names its present offer. 0 if it makes none.
   uint64_t offer_id = 0;
+  CommitHistory history;  ///< As of its last offer.
   /// That offer and its --hosts, if it was asked for them.
   wire::Offer offer;
   std::vector<std::string> listed;
@@ -232,6 +237,7 @@ class LedgerEnv {
   /// As in launcher/hosts/superseded_disks.h.
   virtual bool are_disks_superseded() { return false; }
   virtual void set_disks_aside() {}
+  virtual CommitHistory history_of_disks() { return {}; }
   /// As in recovery/reopen.
   virtual wire::DiskSummary in_brief(const wire::DiskSummary& disk) const = 0;
   virtual OpeningPlan plan_opening(std::span<const wire::Offer> offers,

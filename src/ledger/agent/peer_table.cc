@@ -54,7 +54,31 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
     if (is_foreign(self, answer)) entries_[answer.host].job = Entry::Job::another;
     if (entries_[answer.host].is_believed()) believed.push_back(std::move(answer));
   }
+  find_sequels();
   return believed;
+}
+
+void PeerTable::find_sequels() {
+  std::map<uint64_t, const CommitHistory*> foremost;
+  for (const auto& [host, entry] : entries_) {
+    const CommitHistory& history = entry.status.history;
+    if (entry.store() == 0 || history.empty()) continue;
+    const CommitHistory*& best = foremost[entry.store()];
+    if (best == nullptr || history.front().second > best->front().second) best = &history;
+  }
+  with_sequel_.clear();
+  for (const auto& [store, history] : foremost) {
+    const auto [author, epoch] = history->front();
+    for (const auto& [other, later] : foremost) {
+      const auto shared = std::ranges::find(*later, author, &CommitHistory::value_type::first);
+      if (shared != later->end() && shared->second >= epoch && later->front().second > epoch)
+        with_sequel_.insert(store);
+    }
+  }
+  // One that has been opened may be further by now, and no second job may begin beside it.
+  for (const auto& [host, entry] : entries_) {
+    if (entry.status.binding.ledger != 0) with_sequel_.erase(entry.store());
+  }
 }
 
 bool PeerTable::is_of_another_job(const std::string& host) const {
@@ -79,8 +103,9 @@ uint64_t PeerTable::best_known_store() const {
 }
 
 bool PeerTable::outvotes(uint64_t store) const {
-  const size_t others = std::ranges::count_if(entries_, [store](const auto& entry) {
-    return entry.second.store() != 0 && entry.second.store() != store;
+  const size_t others = std::ranges::count_if(entries_, [&](const auto& entry) {
+    const uint64_t other = entry.second.store();
+    return other != 0 && other != store && !has_sequel(other);
   });
   return others >= sample_size() && 2 * others > count_believed();
 }
@@ -88,7 +113,7 @@ bool PeerTable::outvotes(uint64_t store) const {
 bool PeerTable::is_contested(uint64_t store) const {
   int own = 0, own_at_work = 0, others = 0, others_at_work = 0;
   for (const auto& [host, entry] : entries_) {
-    if (entry.store() == 0) continue;
+    if (entry.store() == 0 || (entry.store() != store && has_sequel(entry.store()))) continue;
     const LauncherStatus& status = entry.status;
     const bool is_own = entry.store() == store;
     ++(is_own ? own : others);
@@ -96,7 +121,7 @@ bool PeerTable::is_contested(uint64_t store) const {
         status.state == LauncherState::ready && status.busy && !status.job_is_over;
   }
   if (others == 0 || own_at_work >= kHostsToCommit) return false;
-  return others_at_work >= kHostsToCommit || own <= others + count_unheard();
+  return has_sequel(store) || others_at_work >= kHostsToCommit || own <= others + count_unheard();
 }
 
 std::set<std::string> PeerTable::folders() const {

@@ -28,6 +28,9 @@ class PeerTable {
   bool has_sample() const { return count_believed() >= sample_size(); }
   /// The store that most hosts belong to, or 0.
   uint64_t best_known_store() const;
+  /// Whether another store has gone on from a checkpoint of this one, beyond all of its hosts. It
+  /// is then contested, and counts against no other.
+  bool has_sequel(uint64_t store) const { return with_sequel_.contains(store); }
   /// Whether most hosts belong to a store other than `store`.
   bool outvotes(uint64_t store) const;
   /// Whether some host belongs to another store, which this job could run on as well as on `store`.
@@ -59,9 +62,11 @@ class PeerTable {
   /// How many listed hosts have not said which store they belong to, if any.
   int count_unheard() const;
   size_t sample_size() const;
+  void find_sequels();
 
   const std::vector<std::string>& listed_;
   std::map<std::string, Entry> entries_;
+  std::set<uint64_t> with_sequel_;
 };
 
 /// Whether `peer` is neither of the store nor of the job of `self`. It then counts as silent.

@@ -10,6 +10,7 @@ Several losses in openings were found on real hosts, and by no simulator or mode
 | opening.pml | A list of one host, for which the rule of two listed hosts is void | `ADDED_HOST_REPLACES_ONE_OF_TWO` is found again. |
 
 The audit of every step made a seed of 111 workers run out of time. So it watches jobs of up to 12 workers: around each opening, and throughout in every 32nd seed.
+Its first form raised two false alarms: for a drained machine that was wiped (seed 2048), and for a rotten manifest (3040).
 
 **A fix that the model refused.** For `two-working-hosts-of-four-wait-after-an-opening`, only the base's machines were to count as an opening's. With the other witnesses left out of the opening, an older job can then still renew its lease.
 A form in which those promise without counting was not tried.

@@ -21,6 +21,8 @@ bool OpeningAudit::is_due() {
 }
 
 void OpeningAudit::look(bool may_lack_a_machine) {
+  // A rotten record of a commit that is under way rightly asks for --back-to-epoch.
+  if (std::ranges::any_of(cluster_.machines, &Machine::has_rotten_manifest)) return;
   ++cluster_.report.counts["sim.openings_audited"];
   open_without(nullptr);
   for (const Machine& machine : cluster_.machines) {

@@ -1,5 +1,6 @@
 #include "dataflow/formats/csv_separator.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -63,7 +64,13 @@ Dialect find_separator(const std::string& path, std::string_view text) {
   if (commas.fits() && semicolons.fits()) refuse(path, "commas", "semicolons");
   const Top& marked = semicolons.fits() ? semicolons : commas;
   if (marked.fits() && spaced.fits()) {
-    if (!has_numbers(marked) && (&spaced == &tabs ? has_numbers(tabs) : blanks_part_numbers))
+    const auto is_cut_elsewhere = [&](const Top::Field& field) {  // As "45.1,+10" is.
+      return absl::StrContains(field.text, marked.dialect.separator) &&
+             std::ranges::any_of(field.text, absl::ascii_isdigit);
+    };
+    const bool blanks_explain_it =
+        !is_csv && blanks_part_numbers && !has_field(blanks, is_cut_elsewhere);
+    if (!has_numbers(marked) && (&spaced == &tabs ? has_numbers(tabs) : blanks_explain_it))
       return spaced.dialect;
     // Text has blanks far more often than it has tabs, or a comma in every line.
     const bool has_decimal_commas = !has_field(spaced, &Top::Field::is_text);

@@ -42,3 +42,13 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 - A resumed fof may name its groups file before it finds its main file harmed. A root that wakes from a pause can fail the new root's checkpoint. Freed room is learnt only at the next checkup.
 - A --start-over that never joins erases its host's record of a failure. With a fresh copy of an input every worker reads all of it. A launcher that comes back does not compare libraries, or modules that are imported after the join.
 - --steps N --until T took N+1 steps from a start time of 1e9. A break in a worker's last item of tree.neighbours drops its remaining batches unnoticed.
+
+## From independent checks of the tools, the clients and the openings
+
+- Seen once: with racks aabbcc, an opening without rack a, a power cut and a wipe of rack c made the store ask for `--rebuild-ledger`.
+- Seen: a host that returns just as a site's etcd is restored exits with "knows of later events".
+- Read: a worker that is restarted during a rack's refill never frees its old folder.
+- Read: a snapshot of a block device may pass the check for linked copies, since `identity_of` has no device.
+- Read: the check that checkpoints are private follows no links. Printed commands keep `--new`.
+- Read: a late write through a handle does not fail its phase, so a pool that nobody waits for can commit in part.
+- Read: an extended `nbody` that is restored from an older checkpoint may be refused for its own snapshots.

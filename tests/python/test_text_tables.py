@@ -89,6 +89,8 @@ def test_an_ordinary_file_has_the_rows_of_a_clean_one(read, name, text, names):
         ("a.tsv", "RA h\tV\tlong name\n1 2 3\t5.5\tVega\n", [(b"1 2 3", 5.5, b"Vega")]),
         ("a.txt", "# x y bands\n1 2 g,r\n3 4 r,i\n", [(1, 2, b"g,r"), (3, 4, b"r,i")]),
         ("a.csv", "f,g\n<1e-3,?\n1,2\n", [(b"<1e-3", b"?"), (b"1", b"2")]),
+        ("a.csv", "RA h m,Dec d m\n1 2 3,+4 5 6\n", [(b"1 2 3", b"+4 5 6")]),
+        ("a.txt", "1 2 3,+4 5 6\n", [(b"1 2 3", b"+4 5 6")]),
         ("a.tsv", "x\trefs\n1.5\t1,2\n", [(1.5, b"1,2")]),
         ("a.txt", '"x" "y"\n"1" 0.5 1\n"2" 1.5 2\n', [(1, 0.5, 1), (2, 1.5, 2)]),
         ("a.csv", "x\n87651234567890128\n1.5\n", [(87651234567890128.0,), (1.5,)]),

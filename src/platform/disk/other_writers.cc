@@ -20,6 +20,8 @@
 
 #include "platform/disk/closed_on_fork.h"
 
+#include "base/switches.h"
+
 namespace epocharray {
 namespace {
 
@@ -121,7 +123,7 @@ bool is_older_than_the_worker(const File& file) {
 /// disk in each sync where there are no leases. Set it there if nothing else writes to the store.
 /// It also lets a store on several hosts lie on overlayfs.
 /// See journal/bugs/mapping-without-leases-leaves-one-copy.md.
-bool rules_out_mappings() { return std::getenv("EPOCHARRAY_NO_MAPPED_WRITERS") != nullptr; }
+bool rules_out_mappings() { return is_switched_on("EPOCHARRAY_NO_MAPPED_WRITERS"); }
 
 }  // namespace
 

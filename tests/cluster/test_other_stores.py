@@ -319,7 +319,8 @@ def test_a_host_that_is_struck_off_the_list_takes_no_commit_with_it(make_hosts, 
     job.goes_on(0, 1)
     job.hosts.block_port(2, 14703)  # It gets a member of etcd, but joins no commit beside host 0.
     job.launch(2)
-    wait_until(lambda: job.launchers[2].workers() and len(job.voters(1)) == 3, "a third voter", 90)
+    job.wait_for_voters([2, 1, 0])
+    wait_until(job.launchers[2].workers, "its worker", 90)
     job.hosts.crash(0)
     job.hosts.heal()
     job.goes_on(1, 2)

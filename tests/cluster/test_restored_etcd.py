@@ -48,7 +48,7 @@ import time, epocharray as ea
 job = ea.join()
 x = job.array("x", 1000, "i8")
 def fill(phase):
-    for _ in phase.share(1):
+    if job.rank == job.size - 1:  # So one copy lies on a host that stays.
         x[:] = job.size
 def read(phase):
     while job.size == 7:

@@ -50,6 +50,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [main-job-0.2.md](main-job-0.2.md) | What the new kernels gained in the whole job |
 | [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
 | [oracles-of-openings.md](oracles-of-openings.md) | What the simulators and models check of an opening, and what they miss |
+| [placement-by-room.md](placement-by-room.md) | Who may take a copy when disks differ in size |
 | [racks.md](racks.md) | Where copies, confirmations and etcd's members go, so that a rack may be lost |
 | [named-runs.md](named-runs.md) | What a finished run does when it is repeated, and how many a store remembers |
 | [sick-machines.md](sick-machines.md) | Telling a sick machine from a busy one, and taking it out |

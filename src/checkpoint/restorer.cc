@@ -17,12 +17,31 @@ namespace {
 constexpr size_t kParallelExtents = 4;
 constexpr size_t kReadBytes = 1 << 20;
 
+/// Assigns a copy to `wanted`, unless that is crowded and another has more room.
+WorkerId assign_copy(Room& room, const Roster& roster, const Tally& tally, uint64_t extent,
+                     WorkerId wanted, WorkerId owner = WorkerId::none) {
+  if (room.crowding(wanted)) {
+    const auto candidates = owner == WorkerId::none ? std::vector{wanted} : roster.partners(owner);
+    wanted = choose_taker(roster, candidates, owner, extent, [&](WorkerId worker) {
+      return std::tuple(room.crowding(worker), tally.held(worker));
+    });
+  }
+  room.assign_copy(wanted);
+  return wanted;
+}
+
 /// Each worker owns one stretch of each array, since neighbouring records tend to be used together.
-OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copies) {
+OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copies, Room room) {
   const Metadata metadata(manifest.block_bytes(), manifest.metadata());
   const std::string extents = extents_of(manifest);
   std::map<ArrayId, uint64_t> counts;
   for_each_in(extents, [&](uint64_t extent, uint32_t) { ++counts[array_of(ExtentId{extent})]; });
+  uint64_t file_bytes = 0, file_extents = 0;
+  for (const DataFile& file : manifest.files()) {
+    file_bytes += file.bytes();
+    file_extents += file.extent_count();
+  }
+  room.expect_extents_like(file_bytes, file_extents);
   const uint64_t workers = roster.stayers();
   std::vector<std::vector<WorkerId>> partners(workers);
   std::map<ArrayId, uint64_t> placed;
@@ -32,11 +51,12 @@ OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copi
     const ArrayId array = array_of(ExtentId{extent});
     const uint64_t rank =
         counts[array] < workers ? dealt++ % workers : placed[array]++ * workers / counts[array];
-    Placement placement{roster.members()[rank].id};
+    Placement placement{assign_copy(room, roster, map.tally(), extent, roster.members()[rank].id)};
     if (copies > 1 && !metadata.derived().includes(ExtentId{extent})) {
-      std::vector<WorkerId>& others = partners[rank];
+      std::vector<WorkerId>& others = partners[roster.rank_of(placement.owner)];
       if (others.empty()) others = roster.partners(placement.owner);
-      placement.backup = others[(rank + map.tally().owned(placement.owner)) % others.size()];
+      const WorkerId next = others[(rank + map.tally().owned(placement.owner)) % others.size()];
+      placement.backup = assign_copy(room, roster, map.tally(), extent, next, placement.owner);
     }
     map.set(ExtentId{extent}, placement);
   });
@@ -69,7 +89,8 @@ Task<> unavailable_on_error(Task<> step) {
 
 }  // namespace
 
-Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Commit& commit) {
+Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Room& room,
+                                   const Commit& commit) {
   const Seams& seams = member_.schedule.seams();
   if ((seams.folder == nullptr && seams.source == nullptr) || record.has_job_committed()) co_return;
   Task<Part> choosing =
@@ -80,7 +101,7 @@ Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Commi
 
   member_.schedule.restoring = Epoch{plan.manifest().commit().epoch()};
   member_.schedule.changed.reset();
-  map_ = place(plan.manifest(), member_.peers.roster(), record.copies());
+  map_ = place(plan.manifest(), member_.peers.roster(), record.copies(), room);
   co_await unavailable_on_error(copy_owned(plan));
   Task<Part> staged = member_.exchange({}, [](Part&) -> Task<> { co_return; });
   co_await staged;

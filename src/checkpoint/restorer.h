@@ -3,6 +3,7 @@
 
 #include "checkpoint/format/data_file.h"
 #include "checkpoint/member.h"
+#include "cluster/ownership/room.h"
 #include "io/buffer_pool.h"
 
 namespace epocharray::checkpoint {
@@ -19,7 +20,8 @@ class Restorer {
 
   /// Every member calls this before its first attempt. It returns only if there is nothing to
   /// restore, since the commit of a restore ends the generation.
-  Task<> restore_if_needed(const wire::LedgerRecord& record, const Commit& commit);
+  Task<> restore_if_needed(const wire::LedgerRecord& record, const Room& room,
+                           const Commit& commit);
   /// Takes a block from its owner.
   Task<> stage(Incoming call);
 

@@ -11,7 +11,7 @@ ea_protobuf(ea_health health/health.proto)
 
 ea_library(ownership
   SOURCES ownership/derived_extents.cc
-          ownership/layout.cc ownership/ownership_map.cc ownership/placer.cc
+          ownership/layout.cc ownership/ownership_map.cc ownership/placer.cc ownership/room.cc
   DEPENDS ea_rpc absl::btree absl::flat_hash_map)
 
 ea_library(metadata

@@ -12,6 +12,11 @@ constexpr size_t kClaimTables = 4;
 constexpr size_t kMaxClaimGrowth = 16;
 constexpr size_t kMinLogIndexBytes = 2 << 20;
 
+uint64_t mean_extent_bytes(DurableState& durable_state, WorkerId self) {
+  const int64_t extents = durable_state.metadata().map().tally().held(self);
+  return extents == 0 ? 0 : durable_state.store().bytes_of_blocks() / extents;
+}
+
 }  // namespace
 
 Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
@@ -39,7 +44,8 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                    },
                .held_extents = [&store = durable_state.store()] { return store.held(); },
                .is_slow = [&peers](WorkerId worker) { return peers.is_slow(worker); },
-               .is_filling = [&peers](WorkerId worker) { return peers.is_filling(worker); }}),
+               .is_filling = [&peers](WorkerId worker) { return peers.is_filling(worker); },
+               .mean_extent_bytes = mean_extent_bytes(durable_state, peers.self())}),
       arbiter_(context, peers, layout, placer_, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
       fetcher_(context, peers, layout, durable_state.store(), memory.cache, peer_stats,

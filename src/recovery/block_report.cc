@@ -43,6 +43,7 @@ wire::BlockReport report_of(const OwnershipMap& map, std::span<const ExtentId> h
 
 void merge_reports(wire::BlockReport& into, const wire::BlockReport& other) {
   into.mutable_holdings()->MergeFrom(other.holdings());
+  into.mutable_disks()->MergeFrom(other.disks());
   into.set_job_began_at(std::min(into.job_began_at(), other.job_began_at()));
 }
 
@@ -88,11 +89,23 @@ void leave_out_damaged_derived(std::vector<ExtentId>& held, const DerivedExtents
   });
 }
 
+uint64_t room_of(const Store& store, const Roster& roster, WorkerId self, uint64_t quota_bytes,
+                 uint64_t free_bytes) {
+  const uint64_t workers_here = roster.members_on(roster.member(self).machine).size();
+  const uint64_t more_bytes = std::min(quota_bytes, free_bytes / workers_here);
+  return std::min(quota_bytes, store.allocated_bytes() + more_bytes);
+}
+
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
                                                std::span<const ExtentId> held, WorkerId self,
-                                               bool is_old, Epoch job_began_at) {
+                                               bool is_old, Epoch job_began_at, DiskSpace space) {
   wire::BlockReport mine = report_of(map, held, self, is_old);
   mine.set_job_began_at(raw(job_began_at));
+  mine.set_extent_bytes(uint64_t{kExtentBlocks} * space.block_bytes);
+  wire::BlockReport::Disk& disk = *mine.add_disks();
+  disk.set_worker(raw(self));
+  disk.set_capacity_bytes(space.capacity_bytes);
+  disk.set_used_bytes(held.empty() ? 0 : space.used_bytes);
   return exchange(rounds, wire::Round::BLOCK_REPORT, std::move(mine));
 }
 

@@ -16,12 +16,23 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
 void leave_out_damaged_derived(std::vector<ExtentId>& held, const DerivedExtents& derived,
                                const Store& store);
 
+/// How large this worker's store may become. `free_bytes` is what blocks may still take of the
+/// machine's disk.
+uint64_t room_of(const Store& store, const Roster& roster, WorkerId self, uint64_t quota_bytes,
+                 uint64_t free_bytes);
+
+struct DiskSpace {
+  uint64_t capacity_bytes = 0;  ///< As `room_of`.
+  uint64_t used_bytes = 0;
+  uint32_t block_bytes = 0;
+};
+
 /// Tells everyone how each member's disk differs from the map. `held` are the extents that this one
 /// has as of the last commit, in ascending order. A disk `is_old` if it has other blocks instead.
 /// The result has the earliest `job_began_at` of all members.
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
                                                std::span<const ExtentId> held, WorkerId self,
-                                               bool is_old, Epoch job_began_at);
+                                               bool is_old, Epoch job_began_at, DiskSpace space);
 
 /// Before an old disk is erased, the others read their copies of the extents that the map gives it.
 /// If one has no intact copy, this says so, since that disk may have all that is left of it.

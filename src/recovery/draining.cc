@@ -3,16 +3,10 @@
 #include <fmt/format.h>
 
 #include "ledger/record/drains.h"
+#include "recovery/block_report.h"
 
 namespace epocharray {
 namespace {
-
-uint64_t room_of(const Store& store, const Roster& roster, WorkerId self, uint64_t quota_bytes,
-                 uint64_t free_bytes) {
-  const uint64_t workers_here = roster.members_on(roster.member(self).machine).size();
-  const uint64_t more_bytes = std::min(quota_bytes, free_bytes / workers_here);
-  return std::min(quota_bytes, store.allocated_bytes() + more_bytes);
-}
 
 uint64_t bytes_for_an_epoch(DurableState& durable_state) {
   return std::max(durable_state.store().bytes_of_blocks(), durable_state.bytes_at_last_prepare());
@@ -36,8 +30,11 @@ void check_room_for_drain(const Layout& layout, DurableState& durable_state, Wor
   const auto due = static_cast<uint64_t>(layout.held(self));
   if (due <= held) return;
   // The extents to come are taken to compress, and to be rewritten, like those that are here.
-  const uint64_t extent_bytes = held == 0 ? uint64_t{kExtentBlocks} * store.block_bytes()
-                                          : bytes_for_an_epoch(durable_state) / held;
+  uint64_t extent_bytes = held == 0 ? uint64_t{kExtentBlocks} * store.block_bytes()
+                                    : bytes_for_an_epoch(durable_state) / held;
+  // A small disk is spared what is new or moves, so it need only rewrite what it holds.
+  if (held > 0 && layout.room().is_small(self))
+    extent_bytes = std::min(extent_bytes, 2 * store.bytes_of_blocks() / held);
   const Roster& roster = layout.roster();
   const uint64_t room_bytes = room_of(store, roster, self, quota_bytes, free_bytes);
   if (due * extent_bytes <= room_bytes) return;

@@ -190,8 +190,11 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   if (!keeps_blocks) held.clear();
   leave_out_damaged_derived(held, last_commit.derived(), store);
   const Epoch began_at = durable_state_.note_job_began_by(Epoch{record.commit_epoch()});
-  const wire::BlockReport holdings =
-      co_await exchange_block_reports(rounds_, last_commit.map(), held, self(), is_old, began_at);
+  const DiskSpace space{
+      room_of(store, roster_, self(), context_.settings.disk_bytes, observer_.free_disk_bytes()),
+      store.bytes_in_use(), last_commit.block_bytes()};
+  const wire::BlockReport holdings = co_await exchange_block_reports(
+      rounds_, last_commit.map(), held, self(), is_old, began_at, space);
   durable_state_.note_job_began_by(Epoch{holdings.job_began_at()});
   const auto lay_out = [&](const Metadata& commit) {
     layout_.emplace(commit.map(), roster_, record.copies(), &commit.derived()).amend(holdings);
@@ -232,7 +235,7 @@ Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
   context_.settings.is_marked = context_.settings.has_opening = true;
   const checkpoint::Restorer::Commit commit =
       std::bind_front(&CommitPoint::commit_restore, &steps_.commit_point());
-  co_await restorer_.restore_if_needed(record, commit);
+  co_await restorer_.restore_if_needed(record, layout_->room(), commit);
 
   Duties duties(*layout_, durable_state_, self());
   repairs_.strays = std::move(duties.strays);

@@ -141,6 +141,7 @@ void Layout::amend(const wire::BlockReport& block_report) {
                          std::any_of(members.begin(), members.end(),
                                      [&](auto& member) { return held(member.id) == 0; });
 
+  room_ = Room(block_report, roster_, committed_.tally());
   Holdings holdings(block_report, roster_, committed_);
   RunWriter unavailable;
   committed_.scan([&](ExtentId extent, Placement placement) {
@@ -175,6 +176,10 @@ void Layout::note_copies(ExtentId extent, Placement amended, std::span<const Wor
   const size_t holders = sources.size() - spares.size();
   EA_CHECK(holders > 0 || roster_.is_leaving(sources.front()));
   needs_rebuilding_ |= holders < (is_derived(extent) ? 1 : copies_);
+  for (const WorkerId replica : {amended.owner, amended.backup}) {
+    if (replica != WorkerId::none && std::ranges::count(sources, replica) == 0)
+      room_.assign_copy(replica);
+  }
   if (spares.empty()) return;
   spares.resize(2, WorkerId::none);
   spare_copies_.set(extent, {spares[0], spares[1]});
@@ -209,6 +214,13 @@ int64_t Layout::burden(WorkerId worker) const {
   return committed_.tally().held(worker) + (is_new ? 1 : kWeightOfRepair) * replaced_.held(worker);
 }
 
+WorkerId Layout::choose_rebuilder(ExtentId extent, std::span<const WorkerId> candidates,
+                                  WorkerId other_replica) const {
+  return choose_taker(roster_, candidates, other_replica, raw(extent), [this](WorkerId worker) {
+    return std::tuple(room_.crowding(worker), burden(worker));
+  });
+}
+
 /// The first source, unless that is leaving. Otherwise the least burdened of a few that stay.
 WorkerId Layout::first_replica(ExtentId extent, std::span<const WorkerId> sources) const {
   if (!roster_.is_leaving(sources.front())) return sources.front();
@@ -218,7 +230,7 @@ WorkerId Layout::first_replica(ExtentId extent, std::span<const WorkerId> source
     random = scramble(random + 1);
     worker = roster_.members()[random % roster_.stayers()].id;
   }
-  return std::ranges::min(drawn, {}, [this](WorkerId worker) { return burden(worker); });
+  return choose_rebuilder(extent, drawn, WorkerId::none);
 }
 
 Placement Layout::restore_copies(ExtentId extent, Placement placement,
@@ -231,15 +243,13 @@ Placement Layout::restore_copies(ExtentId extent, Placement placement,
   };
 
   // The best choice for the second replica is a worker that has a copy already. Next best is the
-  // worker that lost its copy, and then a partner of the survivor.
+  // worker that lost its copy, if it has room, and then a partner of the survivor.
   WorkerId second = placement.other_than(survivor);
   if (const auto copy = std::find_if(sources.begin(), sources.end(), is_elsewhere);
       copy != sources.end()) {
     second = *copy;
-  } else if (!is_elsewhere(second)) {
-    const std::vector<WorkerId> partners = roster_.partners(survivor);
-    second = *std::min_element(partners.begin(), partners.end(),
-                               [&](WorkerId a, WorkerId b) { return burden(a) < burden(b); });
+  } else if (!is_elsewhere(second) || room_.crowding(second)) {
+    second = choose_rebuilder(extent, roster_.partners(survivor), survivor);
   }
   return second == placement.owner ? Placement{second, survivor} : Placement{survivor, second};
 }
@@ -250,7 +260,8 @@ Placement Layout::share_with_newcomer(Placement placement, int64_t fair_share) c
   const WorkerId remaining = placement.other_than(giver);
   if (held(giver) <= fair_share) return placement;
   for (const WorkerId partner : roster_.partners(remaining)) {
-    if (committed_.tally().held(partner) == 0 && held(partner) < fair_share) {
+    if (committed_.tally().held(partner) == 0 && held(partner) < fair_share &&
+        !room_.crowding(partner)) {
       return giver == placement.owner ? Placement{partner, remaining}
                                       : Placement{remaining, partner};
     }

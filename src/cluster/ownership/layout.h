@@ -6,6 +6,7 @@
 
 #include "cluster/ownership/derived_extents.h"
 #include "cluster/ownership/ownership_map.h"
+#include "cluster/ownership/room.h"
 #include "rpc/roster.h"
 #include "rpc/wire/messages.pb.h"
 
@@ -77,11 +78,15 @@ class Layout {
   bool is_safe(Placement placement) const;
   uint32_t copies() const { return copies_; }
   const Roster& roster() const { return roster_; }
+  /// As of the block report, with the copies that its amendments have assigned.
+  const Room& room() const { return room_; }
 
  private:
   class Holdings;
 
   int64_t burden(WorkerId worker) const;
+  WorkerId choose_rebuilder(ExtentId extent, std::span<const WorkerId> candidates,
+                            WorkerId other_replica) const;
   Placement restore_copies(ExtentId extent, Placement placement,
                            std::span<const WorkerId> sources) const;
   WorkerId first_replica(ExtentId extent, std::span<const WorkerId> sources) const;
@@ -95,6 +100,7 @@ class Layout {
   const Roster& roster_;
   const uint32_t copies_;
   const DerivedExtents* const derived_;
+  Room room_;
   OwnershipMap newly_lost_;  // Where the map still has them.
   std::string lost_;
   bool has_damaged_copies_ = false;

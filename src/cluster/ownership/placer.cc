@@ -1,6 +1,7 @@
 #include "cluster/ownership/placer.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <tuple>
 
@@ -21,13 +22,15 @@ constexpr double kReaderSlack = 1.15;
 /// Stripes double in length whenever the store would otherwise have twice this many.
 constexpr uint64_t kFewStripes = 1 << 16;
 constexpr uint64_t kMostStripeExtents = 64;
+/// About so many other workers at most send most of the copies that a worker gets.
+constexpr int kMostSenders = 32;
 /// Far more than a worker's threads write at a time.
 constexpr size_t kRememberedStripes = 4096;
 
 }  // namespace
 
 Placer::Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits)
-    : loop_(loop), layout_(layout), self_(self), limits_(std::move(limits)) {}
+    : loop_(loop), layout_(layout), self_(self), limits_(std::move(limits)), choices_(raw(self)) {}
 
 bool Placer::is_within_share(int64_t extents) const {
   const double share = static_cast<double>(limits_.declared_extents()) / layout_.roster().stayers();
@@ -38,13 +41,36 @@ bool Placer::has_room_for(int64_t extents) const {
   return is_within_share(extents) && takes_copies();
 }
 
-bool Placer::takes_copies() const {
-  return !layout_.roster().is_leaving(self_) && !limits_.disk_is_filling() &&
-         !limits_.is_slow(self_);
+/// News of a filling disk takes a second, and an extent is placed before it is written. Equal disks
+/// fill together, so that is soon enough for them. Among unequal ones each writer keeps to its part
+/// of the free room, since it can't know what the others choose: half of its own disk's, and an
+/// even share of the other half of each other disk's.
+Crowding Placer::crowding(WorkerId worker) const {
+  if (worker == self_ ? limits_.disk_is_filling() : limits_.is_filling(worker))
+    return {Crowding::Level::full};
+  const Room& room = layout_.room();
+  if (!room.has_small_disks()) return {};
+  const uint64_t mean_bytes = limits_.mean_extent_bytes == 0
+                                  ? room.mean_extent_bytes()
+                                  : std::min(limits_.mean_extent_bytes, room.most_extent_bytes());
+  const uint64_t senders = std::min(layout_.roster().size() - 1, kMostSenders);
+  const uint64_t writers = worker == self_ ? 1 : senders;
+  const auto count = [](int64_t extents) { return uint64_t(std::max<int64_t>(0, extents)); };
+  return room.crowding(worker, {.used_bytes = count(layout_.held(worker)) * mean_bytes,
+                                .new_copies = count(chosen_.held(worker)) + 1,
+                                .bytes_per_copy = 2 * writers * room.most_extent_bytes(),
+                                .rounding_bytes = senders * room.most_extent_bytes()});
 }
 
+bool Placer::takes_copies() const {
+  return !layout_.roster().is_leaving(self_) && !crowding(self_) && !limits_.is_slow(self_);
+}
+
+/// Whether a program's wish for this worker is passed over. One writer may well send all of its
+/// extents to one owner, so only a small disk holds it to its part.
 bool Placer::is_spared(WorkerId worker) const {
-  return limits_.is_slow(worker) || limits_.is_filling(worker);
+  return limits_.is_slow(worker) || limits_.is_filling(worker) ||
+         (layout_.room().is_small(worker) && crowding(worker));
 }
 
 Placement Placer::choose(WorkerId preferred, WorkerId reader, ExtentId extent) {
@@ -98,14 +124,17 @@ bool Placer::admit_machine(int machine) {
 
 /// The extents that this worker owns may be going to other workers in this very epoch, as when
 /// every worker passes its part on. This worker can't know that. So its old extents and its new
-/// ones must each stay within the share, but their sum need not.
+/// ones must each stay within the share, but their sum need not. Where the new backups
+/// would crowd a disk, extents stay with their replicas, which have kept room for a rewrite.
 bool Placer::may_take_over() const {
-  return has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
+  return !has_rationed_ && has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
 }
 
 Placement Placer::place_at(ExtentId extent, WorkerId owner, WorkerId reader) {
   const WorkerId near = backup_near(owner, reader);
   const Placement placement{owner, near != WorkerId::none ? near : backup_of_stripe(extent, owner)};
+  has_rationed_ |= placement.backup != WorkerId::none &&
+                   crowding(placement.backup).level == Crowding::Level::rationed;
   chosen_.move({}, placement);
   return placement;
 }
@@ -119,12 +148,11 @@ WorkerId Placer::lighter_of_two() {
     return members[(layout_.roster().rank_of(self_) + step) % members.size()].id;
   };
   const auto load = [&](WorkerId worker) {
-    return std::tuple(limits_.is_filling(worker), limits_.is_slow(worker),
+    return std::tuple(crowding(worker), limits_.is_slow(worker),
                       layout_.held(worker) + chosen_.held(worker));
   };
-  const WorkerId first = another();
-  const WorkerId second = another();
-  return load(first) <= load(second) ? first : second;
+  const std::array drawn{another(), another()};
+  return choose_taker(layout_.roster(), drawn, WorkerId::none, ++choices_, load);
 }
 
 /// Chooses a backup on the reader's machine, or returns none. It prefers one of the owner's
@@ -156,8 +184,8 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
     const auto members = roster.members_on(machine);
     backup = members[roster.place_on_machine(owner) % members.size()].id;
   }
-  const bool has_room =
-      static_cast<double>(load(backup)) < mean_load * kReaderSlack + kExtraExtents * weight;
+  const bool has_room = !is_spared(backup) && static_cast<double>(load(backup)) <
+                                                  mean_load * kReaderSlack + kExtraExtents * weight;
   const bool is_allowed = has_room && (is_partner || (owner == self_ && admit_machine(machine)));
   return is_allowed ? backup : WorkerId::none;
 }
@@ -183,7 +211,8 @@ WorkerId Placer::backup_of_stripe(ExtentId extent, WorkerId owner) {
   if (stripe_backups_.size() == kRememberedStripes) stripe_backups_.clear();
   const auto [stripe, is_new] =
       stripe_backups_.try_emplace({ExtentId{raw(extent) / length * length}, owner});
-  if (is_new) stripe->second = backup_for(owner);
+  if (is_new || (stripe->second != WorkerId::none && crowding(stripe->second)))
+    stripe->second = backup_for(owner);
   return stripe->second;
 }
 
@@ -201,13 +230,12 @@ WorkerId Placer::backup_for(WorkerId owner) {
   const auto load = [&](WorkerId worker) {
     const auto held = static_cast<double>(layout_.held(worker));
     const double usual = std::clamp(held, kLeastUsualHolding * mean, kMostUsualHolding * mean);
-    return std::tuple(limits_.is_filling(worker), limits_.is_slow(worker),
+    return std::tuple(crowding(worker), limits_.is_slow(worker),
                       held - usual + weight * static_cast<double>(chosen_.held(worker)));
   };
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());
-  return *std::min_element(partners.begin(), partners.end(),
-                           [&](WorkerId a, WorkerId b) { return load(a) < load(b); });
+  return choose_taker(layout_.roster(), partners, owner, ++choices_, load);
 }
 
 }  // namespace epocharray

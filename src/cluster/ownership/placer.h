@@ -25,10 +25,13 @@ class Placer {
     /// Whether another worker has lately said that its disk is filling. Even a slow worker is
     /// preferred to it, since a full disk stops the job.
     std::function<bool(WorkerId)> is_filling = [](WorkerId) { return false; };
+    /// What the extents of the last commit take on this worker's disk, on average. 0 if it has
+    /// none.
+    uint64_t mean_extent_bytes = 0;
   };
 
   static bool is_near_quota(uint64_t bytes_in_use, uint64_t quota_bytes) {
-    return bytes_in_use > quota_bytes / 10 * 9;
+    return bytes_in_use > Room::usable_part(quota_bytes);
   }
 
   /// A worker's backups normally go to the machines that its own machine shares data with anyway.
@@ -53,6 +56,7 @@ class Placer {
  private:
   bool is_within_share(int64_t extents) const;
   bool has_room_for(int64_t extents) const;
+  Crowding crowding(WorkerId worker) const;
   bool takes_copies() const;
   bool is_spared(WorkerId worker) const;
   bool may_back_up(WorkerId owner, bool is_asked);
@@ -72,6 +76,8 @@ class Placer {
   const WorkerId self_;
   Limits limits_;
   Tally chosen_;
+  bool has_rationed_ = false;  // A backup has gone to a rationed disk in this epoch.
+  uint64_t choices_;           // Varies the sample of `choose_taker`.
   /// By the first extent of each stripe that got a backup lately, and its owner.
   std::map<std::pair<ExtentId, WorkerId>, WorkerId> stripe_backups_;
   std::vector<bool> partner_machines_;  // Of this worker's machine. Filled when first needed.

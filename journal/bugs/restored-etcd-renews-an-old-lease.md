@@ -12,4 +12,6 @@
 
 **Test.** `a_backup_renews_no_lease_of_hosts_that_were_left_out` in tests/cluster/test_restored_etcd.py.
 
+The test's first form failed now and then, since both copies of its array could lie on the three hosts that it pauses.
+
 **Cost.** With `--etcd`, the root pings half of the machines ten times in each lease, and not just three of them.

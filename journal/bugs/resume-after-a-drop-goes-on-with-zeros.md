@@ -8,6 +8,8 @@
 
 **Fix.** The metadata keep the names that visits have dropped since the run began. Past its saved phases the run may neither make such an array nor ask whether it exists, except with `--resume-changed`. A derived array is left out, since its recipe makes it again.
 
+We first included arrays from before the run, and so refused [the drop of an old result](drop-breaks-the-replay-of-a-resumed-run.md), which must work. The metadata don't say whether the run has written to such an array, so that case remains.
+
 **Test.** `a_resume_does_not_make_a_dropped_array_again_unasked` in tests/cluster/test_run_outcomes.py.
 
 **Cost.** A run that only meant to make a new array of that name needs `--resume-changed`. A snapshot and a delta each have one more field.

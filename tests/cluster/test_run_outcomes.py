@@ -285,7 +285,7 @@ def test_a_resume_does_not_make_a_dropped_array_again_unasked(run, start, folder
     start("drop", "x", "--dir", "store", "--checkpoint", "saved").succeeds()
     for place in ("store",), ("new", "--from", "saved"):
         refused = run(*place, "--resume", *PROGRAM)
-        assert refused.wait(60) != 0 and "`drop` has removed the array 'x'" in refused.cause
+        assert refused.wait(60) != 0 and "the array 'x' was dropped" in refused.cause
     assert counts_of(run("store", "--resume-changed", *PROGRAM)) == [0, 0, 1]
     assert counts_of(run("new", "--start-over", *PROGRAM)) == [1] * PHASES
 

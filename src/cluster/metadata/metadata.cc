@@ -224,12 +224,15 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
   is_phase ? save_phase(delta.outcome()) : save_sync(delta.outcome());
 }
 
-/// A derived array is left out, since its recipe gives it its values again.
+/// A derived array is left out, since its recipe gives it its values again. So is one from
+/// before the run: an operator drops an old result to make room for the new one.
 void Metadata::note_drops(const wire::Delta& delta) {
   for (const wire::Edit& edit : delta.outcome().step().edits()) {
     if (edit.kind() == wire::Edit::CREATE) dropped_by_visits_.erase(edit.array().name());
+    const ArrayId id{edit.array().id()};
     if (edit.kind() == wire::Edit::DROP && delta.is_of_visit() &&
-        std::ranges::count(catalogue_.derived(), ArrayId{edit.array().id()}) == 0) {
+        catalogue_at_run_start_.find(id) == nullptr &&
+        std::ranges::count(catalogue_.derived(), id) == 0) {
       dropped_by_visits_.insert(edit.array().name());
     }
   }

@@ -14,14 +14,14 @@ ea_numeric_library(shuffle
   DEPENDS ea_passes)
 
 ea_numeric_library(tables
-  SOURCES tables/annotations.cc tables/astropy.cc tables/combine.cc tables/dtype.cc tables/file.cc
+  SOURCES tables/annotations.cc tables/combine.cc tables/dtype.cc tables/file.cc
           tables/chunk_grid.cc tables/input_file.cc tables/table.cc tables/units.cc
           tables/column_names.cc
-  DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json ${YAML_LIBRARY})
+  DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json)
 
 ea_numeric_library(formats
   SOURCES formats/csv_head.cc formats/csv_input.cc formats/csv_output.cc formats/csv_text.cc
-          formats/csv_separator.cc formats/csv_top.cc
+          formats/csv_separator.cc formats/csv_top.cc formats/astropy.cc
           formats/file_checksum.cc formats/finished_file.cc
           formats/file_writer.cc formats/fits_compressed.cc formats/fits_input.cc
           formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
@@ -30,7 +30,7 @@ ea_numeric_library(formats
           formats/partial_file.cc formats/permissions.cc
           formats/snapshot.cc formats/snapshot_copies.cc
           formats/snapshot_forces.cc formats/snapshot_kinds.cc formats/snapshot_output.cc
-  DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY})
+  DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY} ${YAML_LIBRARY})
 
 # What a user includes, and what those headers need.
 ea_install_headers(

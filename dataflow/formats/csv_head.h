@@ -1,8 +1,8 @@
 // What comes before the rows of a text table: comments, names, and perhaps units and types.
 #pragma once
 
+#include "dataflow/formats/astropy.h"
 #include "dataflow/formats/csv_top.h"
-#include "dataflow/tables/astropy.h"
 
 namespace epocharray::dataflow::csv {
 

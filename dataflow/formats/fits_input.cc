@@ -5,10 +5,10 @@
 #include <cmath>
 #include <cstring>
 
+#include "dataflow/formats/astropy.h"
 #include "dataflow/formats/fits.h"
 #include "dataflow/formats/fits_compressed.h"
 #include "dataflow/tables/annotations.h"
-#include "dataflow/tables/astropy.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/recent.h"
 #include "dataflow/tables/units.h"

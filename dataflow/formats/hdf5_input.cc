@@ -3,13 +3,13 @@
 
 #include <cstring>
 
+#include "dataflow/formats/astropy.h"
 #include "dataflow/formats/hdf5.h"
 #include "dataflow/formats/hdf5_dataset.h"
 #include "dataflow/formats/snapshot.h"
 #include "dataflow/formats/snapshot_copies.h"
 #include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/annotations.h"
-#include "dataflow/tables/astropy.h"
 #include "dataflow/tables/column_names.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/file.h"

@@ -59,9 +59,6 @@ std::optional<Column> scalar(char kind, std::size_t bytes) {
   return Column{"", fmt::format("{}{}{}", bytes == 1 ? '|' : '<', kind, bytes)};
 }
 
-constexpr char kLongDouble[] = "<f16";
-static_assert(sizeof(long double) == 16);
-
 /// The narrowest of IEEE's floats that holds all values of the type. Its size alone does not tell:
 /// a bfloat16 has the range of a float32.
 std::optional<Column> float_column(hid_t type) {
@@ -77,7 +74,6 @@ std::optional<Column> float_column(hid_t type) {
         (1U << exponent_bits) + ieee.bias <= (1U << ieee.exponent_bits) + bias)
       return scalar('f', ieee.bytes);
   }
-  if (H5Tequal(type, H5T_NATIVE_LDOUBLE) > 0) return Column{"", kLongDouble};
   return std::nullopt;
 }
 
@@ -234,7 +230,6 @@ Handle element_type(const Column& column) {
   const std::size_t bytes = column.element_bytes();
   const H5T_order_t order = column.type[0] == '>' ? H5T_ORDER_BE : H5T_ORDER_LE;
   if (is_number(kind, bytes)) return number_type(fmt::format("{}{}", kind, bytes), order);
-  if (column.type == kLongDouble) return Handle(H5Tcopy(H5T_NATIVE_LDOUBLE));
   if (kind == 'b' && bytes == 1) return boolean_type();
   if (kind == 'c' && (bytes == 8 || bytes == 16)) return complex_type(bytes, order);
   Handle type(H5Tcreate(kind == 'S' ? H5T_STRING : H5T_OPAQUE, bytes));

@@ -1,13 +1,8 @@
-# Long doubles became opaque in HDF5
+# Long doubles become opaque in HDF5
 
-**How it showed.** A column of `np.longdouble`, as times often are, is exported to HDF5 as opaque bytes (`|V16`), without a word. `ea.nbody` of a table in memory gives it back as `V16` too. The bytes are kept, but nothing says what they were. h5py itself writes and reads such floats.
+Still open: see [its description](../../tests/known_bugs/long-double-becomes-opaque-in-hdf5/README.md).
 
-**Cause.** Only floats of up to 8 bytes had a type.
-
-**Fix.** They are written and read as HDF5's native long double.
-
-**Test.** `test_long_doubles_keep_their_type_in_hdf5` in tests/cluster/test_ordinary_input.py.
-
-**Cost.** None.
+**Tried and undone.** They were written and read as HDF5's native long double. But a dataset of them had been left out of a table, and now came in.
+Such a table could no longer be exported to FITS or CSV, as tests/cluster/test_science.py showed. Writing them without reading them would lose the column in a round trip.
 
 **Found by** an independent check of the science commands.

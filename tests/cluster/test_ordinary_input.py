@@ -246,13 +246,3 @@ def test_a_number_in_an_option_is_the_same_double_as_in_python(result, folder):
     result("nbody", "in.npy", "--softening", 1, "--snapshot-at", "0.002877", "--until", "0.023859")
     assert (folder / "out_t0.002877.npy").exists()
     assert float(re.search(rb'"time":([\d.]+)', (folder / "out.npy").read_bytes())[1]) == 0.023859
-
-
-def test_long_doubles_keep_their_type_in_hdf5(start, folder):
-    times = np.array([1, 2], np.longdouble) / 3
-    np.save(folder / "in.npy", np.rec.fromarrays([times], names="time"))
-    for words in ("import in.npy a", "export a out.h5", "import out.h5 b", "export b out.npy"):
-        start(*words.split(), "--dir", "store", *SMALL).succeeds()
-    with h5py.File(folder / "out.h5") as file:
-        assert_array_equal(file["time"], times)
-    assert_array_equal(np.load(folder / "out.npy")["time"], times)

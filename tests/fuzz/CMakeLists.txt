@@ -35,7 +35,8 @@ ea_fuzzer(request_fuzzer SOURCES request_fuzzer.cc DEPENDS ea_sim ea_worker)
 ea_fuzzer(run_list_fuzzer SOURCES run_list_fuzzer.cc DEPENDS ea_base)
 ea_fuzzer(codec_fuzzer SOURCES codec_fuzzer.cc DEPENDS ea_codec)
 # With its sources rather than ea_formats, which would bring in HDF5 and CFITSIO.
-set(csv_sources csv_head.cc csv_separator.cc csv_text.cc csv_top.cc)
+set(csv_sources astropy.cc csv_head.cc csv_separator.cc csv_text.cc csv_top.cc)
 list(TRANSFORM csv_sources PREPEND ${PROJECT_SOURCE_DIR}/dataflow/formats/)
-ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${csv_sources} DEPENDS ea_tables CORPUS csv_corpus)
+ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${csv_sources} DEPENDS ea_tables ${YAML_LIBRARY}
+          CORPUS csv_corpus)
 target_include_directories(csv_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})

@@ -1,4 +1,4 @@
-#include "dataflow/tables/astropy.h"
+#include "dataflow/formats/astropy.h"
 
 #include <fmt/format.h>
 #include <yaml-cpp/yaml.h>

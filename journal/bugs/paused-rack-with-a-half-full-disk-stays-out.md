@@ -14,3 +14,6 @@ To keep the unchanged extents would be better than both. It needs a round that c
 **Test.** `a_rack_without_room_beside_its_old_folder_is_refilled` in tests/cluster/test_racks.py.
 
 **Cost.** If the other rack is lost during such a refill, no older commit is left to go back to.
+
+**Undone,** with its test, so the bug is [still open](../../tests/known_bugs/paused-rack-with-a-half-full-disk-stays-out/README.md). The fix traded a stop for a loss: a rack that returns must keep its old copies until it has new ones.
+What is left to try is to give up each old extent only once its new copy is saved.

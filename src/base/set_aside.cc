@@ -62,31 +62,6 @@ dev_t device_of(const fs::path& path) {
   return stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
 }
 
-/// Of this worker's old folders. Its path is empty if there is none.
-SetAsideFolder largest_set_aside(const fs::path& data_folder) {
-  std::vector<SetAsideFolder> kept;
-  add_set_aside(home_of(data_folder), kept);
-  std::erase_if(kept, [&](const SetAsideFolder& each) {
-    return fs::path(each.path).filename() != data_folder.filename();
-  });
-  return kept.empty() ? SetAsideFolder() : std::ranges::max(kept, {}, &SetAsideFolder::bytes);
-}
-
-/// How many more free bytes it would take to refill this worker with `bytes`.
-uint64_t missing_for_refill(const fs::path& data_folder, uint64_t bytes) {
-  const fs::path home = home_of(data_folder);
-  // The disk's other workers most likely come back with this one, and need as much each.
-  std::vector<fs::path> others = entries_of(data_folder.parent_path(), "worker-");
-  std::erase_if(others, [&](const fs::path& other) {
-    return other == data_folder || device_of(other) != device_of(home);
-  });
-  const Descriptor opened(open(home.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const std::optional<FreeSpace> space = free_space_at(opened.get());
-  if (!space) return 0;
-  const uint64_t need_bytes = space->headroom_bytes + bytes * (others.size() + 1);
-  return need_bytes - std::min(need_bytes, space->available_bytes);
-}
-
 }  // namespace
 
 fs::path move_folder_aside(const fs::path& data_folder, std::span<const std::string> file_names,
@@ -148,20 +123,30 @@ void discard(const SetAsideFolder& folder) {
 
 std::string why_no_room_to_refill(const fs::path& data_folder) {
   if (allocated_bytes_in(data_folder) > 0) return "";
-  const SetAsideFolder largest = largest_set_aside(data_folder);
-  const uint64_t missing_bytes = missing_for_refill(data_folder, largest.bytes);
-  if (largest.path.empty() || missing_bytes == 0) return "";
+  const fs::path home = home_of(data_folder);
+  std::vector<SetAsideFolder> kept;
+  add_set_aside(home, kept);
+  std::erase_if(kept, [&](const SetAsideFolder& each) {
+    return fs::path(each.path).filename() != data_folder.filename();
+  });
+  if (kept.empty()) return "";
+
+  // The disk's other workers most likely come back with this one, and need as much each.
+  std::vector<fs::path> others = entries_of(data_folder.parent_path(), "worker-");
+  std::erase_if(others, [&](const fs::path& other) {
+    return other == data_folder || device_of(other) != device_of(home);
+  });
+  const SetAsideFolder& largest = *std::ranges::max_element(kept, {}, &SetAsideFolder::bytes);
+  const uint64_t need_bytes = largest.bytes * (others.size() + 1);
+  const Descriptor opened(open(home.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::optional<FreeSpace> space = free_space_at(opened.get());
+  if (!space || space->available_bytes >= space->headroom_bytes + need_bytes) return "";
   return fmt::format(
       "there is no room to refill {} beside its old folder, which is kept in {}. That takes {} "
       "more free bytes, so this worker stays out. Make room, or free the old folder with "
       "`epocharray discard --dir DIR` on this host",
-      data_folder.string(), largest.path, missing_bytes);
-}
-
-bool has_room_to_set_aside(const fs::path& data_folder) {
-  const uint64_t bytes =
-      std::max(allocated_bytes_in(data_folder), largest_set_aside(data_folder).bytes);
-  return missing_for_refill(data_folder, bytes) == 0;
+      data_folder.string(), largest.path,
+      space->headroom_bytes + need_bytes - space->available_bytes);
 }
 
 }  // namespace epocharray

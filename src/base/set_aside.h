@@ -38,7 +38,5 @@ void discard(const SetAsideFolder& folder);
 /// Why an empty worker must stay out of its job: a refill beside the folder that it has set aside
 /// would fill the disk, and so end the job on all hosts. Empty if it may join.
 std::string why_no_room_to_refill(const std::filesystem::path& data_folder);
-/// Whether this worker could be refilled, if its present files were set aside.
-bool has_room_to_set_aside(const std::filesystem::path& data_folder);
 
 }  // namespace epocharray

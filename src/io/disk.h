@@ -88,8 +88,6 @@ class Disk {
   /// Durably moves all files out of the way, in one step, and puts empty ones in their places. No
   /// write may be under way. `epoch` becomes part of the old files' path.
   virtual void set_aside(uint64_t epoch, std::function<void(SetAside)> done) = 0;
-  /// Whether the new files could then grow as large as the old ones.
-  virtual bool has_room_to_set_aside() const { return true; }
   /// Removes files that were set aside, in the background. If that fails, they stay.
   virtual void discard(const std::string& /*path*/) {}
 

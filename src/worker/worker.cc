@@ -15,8 +15,6 @@ namespace {
 /// A disk gets longer than a peer does, since nothing else can do its work.
 constexpr int kTimeoutsForDisk = 6;
 constexpr Duration kQuietWait = std::chrono::seconds(5);
-/// How the cause begins that makes all workers give up the folders which they keep for a refill.
-constexpr const char* kRefillLacksRoom = "the refill of a rack needs more room: ";
 
 /// How often the store checks its files between syncs; zero means never. A lone worker has no other
 /// copy to go on with, so it gains nothing by finding damage before its sync.
@@ -175,11 +173,7 @@ Task<> Worker::roll_back(Cause cause) {
   const bool is_disk_full = cause.kind == ErrorKind::out_of_disk;
   if (is_disk_full) {
     const bool may_have_room_again = co_await wait_for_suspect();
-    if (may_have_room_again) {
-      cause.kind = ErrorKind::epoch_aborted;
-    } else if (durable_state_->may_any_keep_old_files(ledger_.record())) {
-      cause = {ErrorKind::epoch_aborted, kRefillLacksRoom + cause.message};
-    }
+    if (may_have_room_again) cause.kind = ErrorKind::epoch_aborted;
   }
   // The view change is started before the connections are broken. Otherwise the peers would race to
   // record a cause of their own, namely that this worker is lost.
@@ -201,9 +195,8 @@ Task<> Worker::roll_back(Cause cause) {
   }
   co_await durable_state_->store().quiesce();
   const bool has_commit = durable_state_->reconcile(ledger_.record());
-  const Cause recorded = last_cause(ledger_.record()).value_or(Cause());
-  if (recorded.message.starts_with(kRefillLacksRoom)) co_await make_room_for_refill();
-  if (has_commit && (!recorded.worth_retrying() || is_disk_full)) {
+  const bool is_retried = last_cause(ledger_.record()).value_or(Cause()).worth_retrying();
+  if (has_commit && (!is_retried || is_disk_full)) {
     // No retry will reuse the epoch's space: the Placer shuns a disk that looks full. And the
     // program may exit once it has the cause. The wait is bounded, because the program may also go
     // on, and the view change would not wait.
@@ -212,17 +205,6 @@ Task<> Worker::roll_back(Cause cause) {
     co_await releasing.wait_for(Duration(context_.settings.failure_timeout) / 4);
   }
   set_abort_cause(has_commit);
-}
-
-/// The wait is bounded, since the view change would not wait.
-Task<> Worker::make_room_for_refill() {
-  const auto free_bytes = hooks_.free_disk_bytes();
-  if (!durable_state_->give_up_old_files()) co_return;
-  const Duration limit = Duration(context_.settings.failure_timeout) / 4;
-  const Time deadline = context_.loop.now() + limit;
-  do {
-    co_await sleep(context_.loop, limit / 5);
-  } while (hooks_.free_disk_bytes() <= free_bytes && context_.loop.now() < deadline);
 }
 
 /// A machine that was given up early gets the rest of the failure timeout to come back.

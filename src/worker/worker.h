@@ -242,7 +242,6 @@ class Worker {
   Task<> flush_replies();
   Task<> roll_back(Cause cause);
   Task<bool> wait_for_suspect();
-  Task<> make_room_for_refill();
   Task<> start_view_change(Cause cause, WorkerId self);
   Task<bool> check_disk(const wire::LedgerRecord& record);
   Task<bool> is_outdone(bool has_commit);

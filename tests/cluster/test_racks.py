@@ -192,36 +192,3 @@ def test_status_counts_on_no_loss_that_leaves_too_few_listed_hosts(make_hosts, f
     joined = wait_until(lambda: status_of(job.hosts, 3)["epoch"], "its status")
     wait_until(lambda: status_of(job.hosts, 3)["epoch"] > joined + 2, "more commits")
     assert status_of(job.hosts, 3)["survives"] == "nothing"
-
-
-@pytest.mark.parametrize("is_foreseen", [True, False])
-def test_a_rack_without_room_beside_its_old_folder_is_refilled(
-        mount, make_hosts, folder, is_foreseen):  # noqa: F811
-    hosts = make_hosts(3)
-    disk, job = mount("ext4", hosts.folder(2)), Fresh(hosts, folder)
-
-    def run(*command):
-        for each in [hosts.launch(host, "--rack", rack, "--", EPOCHARRAY, *command)
-                     for host, rack in enumerate("aab")]:
-            each.succeeds(90)
-
-    run("generate", "uniform", "-n", 3_000_000, "--array", "points")
-    for host, rack in enumerate("aab"):
-        job.launch(host, options=("--rack", rack), failure_timeout_s=2)
-    job.goes_on()
-    job.wait_for_voters([0, 1, 2])
-    if is_foreseen:
-        fill(disk, leaving=30 << 20)
-    hosts.signal(2, signal.SIGSTOP)
-    for _ in range(3):
-        job.goes_on(0, 1)
-    with hosts.narrow_link(2, 40):
-        hosts.signal(2, signal.SIGCONT)
-        if not is_foreseen:
-            job.launchers[2].wait_for_output("until this host is refilled", timeout_s=90)
-            fill(disk, leaving=25 << 20)
-    job.goes_on()
-    job.stop()
-    words = "does not fit beside it" if is_foreseen else "to make room for the refill"
-    assert words in job.launchers[2].stderr
-    run("verify")

@@ -143,15 +143,6 @@ Store::KeepOldFiles DurableState::keeper_of_old_files(const wire::LedgerRecord& 
   if (!lies_in_one_other_rack(later, record, context_.settings.rack)) return nullptr;
   // What an unfinished refill has brought is no whole commit, unlike the folder before it.
   if (!kept_for_refill_.empty() && store_->committed().epoch == refilled_from_) return nullptr;
-  // To stay out would leave every later commit in that one rack too.
-  if (!store_->has_room_to_keep_old_files()) {
-    context_.log(
-        LogLevel::warning,
-        fmt::format("the old folder {} is erased, since its refill does not fit beside it. "
-                    "Until the next commit, one rack has the only copies",
-                    context_.settings.data_folder));
-    return nullptr;
-  }
   return [this](const std::string& path) {
     kept_for_refill_ = path;
     context_.log(LogLevel::warning,
@@ -159,22 +150,6 @@ Store::KeepOldFiles DurableState::keeper_of_old_files(const wire::LedgerRecord& 
                              "aside in {}, until this host is refilled",
                              context_.settings.data_folder, path));
   };
-}
-
-bool DurableState::may_any_keep_old_files(const wire::LedgerRecord& record) const {
-  return gave_up_old_files_at_ != store_->committed().epoch &&
-         std::ranges::any_of(machines_of_members(record), [&](const wire::Machine& machine) {
-           return lies_in_one_other_rack(metadata_, record, machine.rack());
-         });
-}
-
-bool DurableState::give_up_old_files() {
-  gave_up_old_files_at_ = store_->committed().epoch;
-  if (kept_for_refill_.empty()) return false;
-  context_.log(LogLevel::warning,
-               fmt::format("{} is erased, to make room for the refill", kept_for_refill_));
-  store_->discard_old_files(std::exchange(kept_for_refill_, {}));
-  return true;
 }
 
 Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {

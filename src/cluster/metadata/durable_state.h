@@ -73,12 +73,6 @@ class DurableState {
   /// Calls `Reached`. For whoever has had the store record its commit.
   void tell_position() const;
 
-  /// Whether some worker of the job may be keeping an old folder until its refill is committed.
-  bool may_any_keep_old_files(const wire::LedgerRecord& record) const;
-  /// Every worker calls it once such a refill has run out of room. Returns whether this one had a
-  /// folder, which it removes in the background.
-  bool give_up_old_files();
-
  private:
   const wire::Incarnation& incarnation() const { return metadata_.ledger().incarnation(); }
   std::optional<CommitId> prepared() const;
@@ -97,7 +91,6 @@ class DurableState {
   wire::Outcome last_outcome_;
   Epoch job_began_at_{context_.settings.job_began_at};
   /// An old folder that is kept only until a commit after `refilled_from_` has made the repairs.
-  std::optional<Epoch> gave_up_old_files_at_;
   std::string kept_for_refill_;
   Epoch refilled_from_{};
   bool is_confirmed_ = false;

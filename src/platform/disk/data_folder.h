@@ -46,7 +46,6 @@ class DataFolder {
   /// As in Disk. The new files get the old ones' descriptors. No other use of the files may be
   /// under way.
   Disk::SetAside set_aside(uint64_t epoch);
-  const std::filesystem::path& path() const { return path_; }
 
   /// As in Disk. These two may run on several threads at once.
   Disk::Examined examine() const;

@@ -120,8 +120,6 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         /*runs_alone=*/true);
   }
 
-  bool has_room_to_set_aside() const { return epocharray::has_room_to_set_aside(folder_->path()); }
-
   void discard(const std::string& path) {
     const auto remove = [path] {
       try {
@@ -483,7 +481,6 @@ class FileDisk final : public Disk {
   void set_aside(uint64_t epoch, std::function<void(SetAside)> done) override {
     scheduler_->set_aside(epoch, std::move(done));
   }
-  bool has_room_to_set_aside() const override { return scheduler_->has_room_to_set_aside(); }
   void discard(const std::string& path) override { scheduler_->discard(path); }
   void start(DiskRequest request, Done done) override {
     scheduler_->start(std::move(request), std::move(done));

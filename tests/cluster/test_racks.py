@@ -8,7 +8,6 @@ import pytest
 from harness import EPOCHARRAY, send, wait_until
 from probed import Committing
 from test_drain import status_of
-from test_full_disks import fill, mount  # noqa: F401
 
 
 class Fresh(Committing):

@@ -461,7 +461,7 @@ def test_counts_per_hour_from_a_file_stay_that():
 
 @pytest.mark.parametrize("length, expected", [
     ("m", {"kg h-1": "kg / h", "mm/h": "mm / h", "erg h-2 s-1": "erg / (littleh2 s)", "g/h": None, "W h": None, "h:m:s": None, "stars/h": None}),
-    ("Mpc/h", {"km/h": "km / h", "ct/h": "ct / h", "kg/h": None, "W h-2": None})])
+    ("Mpc/h", {"km/h": "km / h", "ct/h": "ct / h", "g/h": None, "kg/h": None, "W h-2": None})])
 def test_the_table_shows_whether_h_is_an_hour_or_else_it_stays_a_text(length, expected):
     columns = [fits.Column(f"c{number}", "D", unit, array=[1] * 3) for number, unit in enumerate(expected)]
     fits.BinTableHDU.from_columns([fits.Column("position", "3D", length, array=np.eye(3)), *columns]).writeto("in.fits")

@@ -829,8 +829,19 @@ class Faults {
     if (std::ranges::none_of(machines_, is_empty) ||
         world_.run_until([&] { return store().commit_began > since; }, kTimeout / 2))
       return;
+    if (!is_only_waiting_for_lost_hosts())
+      return hosts_.report("the store stays shut, but not for the hosts that were struck off");
     crash(machines_);
     launch_to_rebuild();
+  }
+
+  bool is_only_waiting_for_lost_hosts() {
+    return std::ranges::any_of(machines_, [this](const std::string& host) {
+      const std::string& awaited = hosts_.at(host).awaited;
+      return !awaited.empty() && std::ranges::none_of(machines_, [&](const std::string& other) {
+        return (" " + awaited + ",").find(" " + other + ",") != std::string::npos;
+      });
+    });
   }
 
   /// Until every machine works, and the ledger has all its voters.

@@ -205,7 +205,14 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     hosts_.note_loss();
   }
 
-  void log(LogLevel, std::string_view message) override { hosts_.log(host_.name, message); }
+  void log(LogLevel, std::string_view message) override {
+    hosts_.log(host_.name, message);
+    constexpr std::string_view kWaits = "It waits for the launchers on ";
+    if (const size_t at = message.find(kWaits); at != std::string_view::npos) {
+      message.remove_prefix(at + kWaits.size());
+      host_.awaited = message.substr(0, message.find('.'));
+    }
+  }
 
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> names,
                                          PollOptions options) override {
@@ -587,6 +594,7 @@ void Hosts::launch(const std::string& name, const LaunchOptions& options) {
   log(name, fmt::format("is launched on store {}{}", options.store,
                         options.rebuild ? " to rebuild it" : ""));
   host.error.clear();
+  host.awaited.clear();
   host.loop = &world_.new_loop();
   host.launcher = std::make_unique<Launcher>(*this, host, options);
 }

@@ -35,6 +35,8 @@ struct Host {
   Duration extra_poll_time{};
   /// Why its last launcher gave up, if it did.
   std::string error;
+  /// The hosts that its last launcher has said an opening waits for, as in "a, b".
+  std::string awaited;
 };
 
 struct LaunchOptions {

@@ -140,17 +140,18 @@ TEST(Accumulate, AnArrayThatAnyoneHasWrittenIsRefusedEverywhere) {
 TEST(Accumulate, WorkersThatDisagreeRollBackAndDoNotHang) {
   Job job = Job::join();
   const Words array = job.array<uint64_t>("sums", 1000);
+  // Two workers may disagree while a third is still in `recover`, which then throws.
   const auto other_operator = [&] {
+    job.recover();
     job.accumulate(array, job.rank() == 1 ? max : sum).add(0, 1);
     job.sync();
   };
   const auto no_call = [&] {
+    job.recover();
     if (job.rank() != 1) job.accumulate(array, sum).add(0, 1);
     job.sync();
   };
-  job.recover();
   EXPECT_THAT(other_operator, throws<UsageError>("out of step", "the max", "the sum"));
-  job.recover();
   EXPECT_THAT(no_call, throws<UsageError>("out of step", "the sum", "a sync"));
   job.recover();
   EXPECT_EQ(array.get(0), 0);

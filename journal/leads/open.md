@@ -52,3 +52,9 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 - Read: the check that checkpoints are private follows no links. Printed commands keep `--new`.
 - Read: a late write through a handle does not fail its phase, so a pool that nobody waits for can commit in part.
 - Read: an extended `nbody` that is restored from an older checkpoint may be refused for its own snapshots.
+- Seen once, on a busy machine: with a lossy or a narrow link on one host, a job kept 0.68 and 0.69 of its pace, where 0.7 is wanted.
+- Seen once: with another module on one of three hosts, the launchers had not all ended after 90 s, despite `--start-timeout 8s`.
+- Seen once: "would replace an unfinished run" also printed a way back to a checkpoint, for the wrong command.
+- Seen: a store that `ls` has restored with `--from` refuses another program's writes, although a direct `--from` allows them.
+- Read: modules past the 64th are not compared, nor are files that the opening host lacks.
+- Read: the simulator's audit of openings is skipped whole while any manifest is rotten.

@@ -1,5 +1,6 @@
 // A library to preload into a launcher. With DIE_AT_FSYNC=N the launcher is killed just before its
 // Nth fsync or fdatasync, which is how it makes each step durable. Its children are spared.
+// With DIE_ONLY_IN set, only the syncs of paths that contain it count.
 // With LOG_FSYNC set, every process names on stderr what it syncs.
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -22,11 +23,13 @@ int read_limit() {
 std::atomic<int> calls_left = read_limit();
 
 int sync_or_die(long call, int descriptor) {
-  if (--calls_left == 0) raise(SIGKILL);
-  if (getenv("LOG_FSYNC") != nullptr) {
-    const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
-    std::fprintf(stderr, "synced %s\n", path.c_str());
-  }
+  const auto path = [&] {
+    return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).string();
+  };
+  const char* only_in = getenv("DIE_ONLY_IN");
+  const bool counts = only_in == nullptr || path().find(only_in) != std::string::npos;
+  if (counts && --calls_left == 0) raise(SIGKILL);
+  if (getenv("LOG_FSYNC") != nullptr) std::fprintf(stderr, "synced %s\n", path().c_str());
   return int(syscall(call, descriptor));
 }
 

@@ -168,13 +168,17 @@ def test_a_folder_whose_manifests_are_lost_is_kept(make_store):
     assert (worker.parent / "set-aside/epoch-0" / worker.name / "blocks").read_bytes() == blocks
 
 
-def test_a_worker_that_dies_at_any_sync_keeps_its_old_folder_whole(make_store, start, folder):
+@pytest.mark.parametrize("place", ["/", "/machine-1"], ids=["anywhere", "on its own disk"])
+def test_a_worker_that_dies_at_any_sync_keeps_its_old_folder_whole(
+        make_store, start, folder, place):
+    """How often a worker syncs the ledger varies, so a count of all syncs can skip the move."""
     store = make_store(workers=2, machines=2)
     worker, original = with_an_old_folder(store, folder)
     copy_folder(store.path, folder / "before")
     has_died_between = False
     for count in itertools.count(1):
         variables = " ".join(f"{name}={value}" for name, value in die_at_fsync(count).items())
+        variables += f" DIE_ONLY_IN={place}"
         only_there = f'[ $EPOCHARRAY_MACHINE = machine-0 ] || export {variables}; exec "$@"'
         job = start("run", *store.options, "--max-restarts", 0, "--",
                     "sh", "-c", only_there, "sh", EPOCHARRAY, "verify")
@@ -187,7 +191,7 @@ def test_a_worker_that_dies_at_any_sync_keeps_its_old_folder_whole(make_store, s
             break
         shutil.rmtree(store.path)
         copy_folder(folder / "before", store.path)
-    assert has_died_between
+    assert has_died_between or place == "/"
     store.passes(PROGRAM, expect=2, words=WORDS)
 
 

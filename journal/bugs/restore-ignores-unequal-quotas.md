@@ -1,6 +1,6 @@
 # A restore ignored unequal quotas
 
-**Found by** a tester who read the code of checkpoints. The simulator confirmed it.
+**Found by** an independent reading of the checkpoints' code. The simulator confirmed it.
 
 **How it showed.** A restore ended with `OutOfDisk` on the smallest disk, though the others had room.
 

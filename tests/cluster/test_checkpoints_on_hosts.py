@@ -88,7 +88,9 @@ def test_a_host_that_is_left_out_can_stop_the_job(folder, make_hosts):
 
     wait_for_steps(1)
     hosts.block_port(3, 15003)  # Its worker's.
-    launchers[0].wait_for_output("rolling back")
+    # Only the worker whose complaint the ledger has recorded says so.
+    wait_until(lambda: any("rolling back" in each.stderr for each in launchers.values()),
+               "a rollback")
     wait_for_steps(5)
     launchers[3].process.send_signal(signal.SIGUSR1)
     assert [launchers[host].wait(60) for host in range(3)] == [75] * 3

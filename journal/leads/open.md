@@ -46,7 +46,6 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 ## From independent checks of the tools, the clients and the openings
 
 - Seen once: with racks aabbcc, an opening without rack a, a power cut and a wipe of rack c made the store ask for `--rebuild-ledger`.
-- Seen: a host that returns just as a site's etcd is restored exits with "knows of later events".
 - Read: a worker that is restarted during a rack's refill never frees its old folder.
 - Read: a snapshot of a block device may pass the check for linked copies, since `identity_of` has no device.
 - Read: the check that checkpoints are private follows no links. Printed commands keep `--new`.

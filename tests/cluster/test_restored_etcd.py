@@ -1,4 +1,5 @@
 """A site's etcd that is put back to a backup under a job."""
+import os
 import re
 import shutil
 import signal
@@ -39,6 +40,31 @@ def test_hosts_that_were_away_do_not_go_on_from_the_backup(make_hosts, folder):
         wait_until(lambda: any("too few of the last commit's" in job.launchers[host].stderr
                                for host in away), "the hosts to refuse", timeout_s=60)
         send(stayed, signal.SIGCONT)
+        job.goes_on()
+        job.stop()
+
+
+def test_workers_that_start_on_a_backup_get_a_new_ledger(make_hosts, folder):
+    """They have read no later record, so only their disks can tell."""
+    hosts = make_hosts(4)
+    job, gate = Committing(hosts, folder), folder / "gate"
+    job.wrapper = "sh", "-c", f'while [ -e {gate} ]; do echo gate; sleep 0.1; done; exec "$@"', "sh"
+    with empty_etcd(hosts, folder / "site") as site:
+        job.launch(0, 1, 2, among=range(3), options=site, failure_timeout_s=2)
+        job.goes_on()
+        hosts.signal(3, signal.SIGSTOP)
+        shutil.copytree(folder / "site", folder / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+        hosts.signal(3, signal.SIGCONT)
+        for _ in range(3):
+            job.goes_on()
+        gate.touch()
+        for pid in [pid for host in range(3) for pid in hosts.pids(host, "commit_probe")]:
+            os.kill(pid, signal.SIGKILL)
+        for launcher in job.launchers.values():
+            launcher.wait_for_output("gate")
+
+    with empty_etcd(hosts, folder / "backup"):
+        gate.unlink()
         job.goes_on()
         job.stop()
 

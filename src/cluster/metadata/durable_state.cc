@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "epocharray/errors.hpp"
 #include "ledger/record/quorum.h"
 
 namespace epocharray {
@@ -57,7 +56,7 @@ void DurableState::check_belongs_to(const wire::LedgerRecord& record) const {
   const Stamp theirs = wire::last_commit(record);
   if ((mine.epoch >= theirs.epoch && mine != theirs) ||
       raw(store_->prepared().value_or(mine).generation) > record.generation()) {
-    throw UsageError(fmt::format(
+    throw LedgerIsBehind(fmt::format(
         "{} (epoch {}) knows of later events than the ledger (epoch {}) does. Was the ledger "
         "restored from a backup? Nothing was erased",
         folder, raw(mine.epoch), raw(theirs.epoch)));

@@ -3,11 +3,18 @@
 
 #include "base/disk_position.h"
 #include "cluster/metadata/metadata.h"
+#include "epocharray/errors.hpp"
 #include "io/context.h"
 #include "ledger/record/incarnation.h"
 #include "storage/store/store.h"
 
 namespace epocharray {
+
+/// A disk has worked with this very ledger, and has come further than its record.
+class LedgerIsBehind : public UsageError {
+ public:
+  using UsageError::ErrorOf;
+};
 
 /// Moves the store and the metadata together from one commit to the next, and keeps them in line
 /// with the ledger.

@@ -67,8 +67,7 @@ Task<bool> LedgerClient::try_refresh() {
     if (!has_gone_back) take(std::move(record), reading.version);
   }
   if (has_gone_back) {
-    trouble_ = "it has gone back to an older state";
-    ledger_.abandon();
+    abandon();
     co_return false;
   }
   if (context_.loop.now() - asked <= longest_delay_) {
@@ -77,6 +76,11 @@ Task<bool> LedgerClient::try_refresh() {
   }
   trouble_ = why_too_slow_;
   co_return false;
+}
+
+void LedgerClient::abandon() {
+  trouble_ = "it has gone back to an older state";
+  ledger_.abandon();
 }
 
 void LedgerClient::refuse_answers_slower_than(Duration delay, std::string why) {

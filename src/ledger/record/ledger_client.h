@@ -40,6 +40,8 @@ class LedgerClient {
   Task<> refresh();
   /// As Ledger::ping.
   Task<bool> ping();
+  /// As Ledger::abandon.
+  void abandon();
 
   /// Calls `change` on the current record and swaps the result in, until that wins or `change`
   /// returns false. A swap whose reply was lost may have won, so `change` must recognize its own

@@ -64,7 +64,7 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   app.add_option("--threads", worker.threads, "Compute threads in each worker");
   app.add_option("--run", worker.command.name,
                  "The run's name. The same command then begins it, joins it or goes on with it, "
-                 "and does nothing once it has finished")
+                 "and repeats no phase once it has finished")
       ->check(is_name())
       ->type_name("NAME");
   add_start_options(app, worker.start);

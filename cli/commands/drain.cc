@@ -20,7 +20,8 @@ namespace fs = std::filesystem;
 constexpr const char* kExamples =
     R"(Run it on each host that is to leave, while the job runs. It exits with 0 once the store needs
 nothing more of that host, and names the host's folder in --dir, which can then be removed.
-That takes the job's next two commits, and aborts no epoch.
+That takes the job's next two commits, and repeats no phase. A program that calls sync itself gets
+EpochAborted twice.
 The host then joins a job of this store only with `epocharray run --rejoin`.
 
 Example:

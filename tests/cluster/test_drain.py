@@ -3,9 +3,10 @@ import json
 import re
 import shutil
 import subprocess
+import sys
 
 import pytest
-from harness import EPOCHARRAY, wait_until
+from harness import BUILD, EPOCHARRAY, wait_until
 from probed import Committing
 from programs import command_line
 
@@ -226,3 +227,33 @@ def test_only_a_host_can_be_drained(start, folder):
     start("generate", "uniform", "-n", 1000, "--array", "a", "--dir", folder / "store").succeeds()
     alone = start("drain", "--dir", folder / "store")
     assert alone.wait() == 2 and "several hosts" in alone.stderr
+
+
+OWN_LOOP = """
+import os, time, epocharray as ea
+job = ea.join()
+while not job.attrs.get("stops"):
+    try:
+        step = job.attrs.get("step", 0) + 1
+        if job.rank == 0:
+            job.attrs.update(step=step, stops=os.path.exists("stop"))
+        time.sleep(0.05)
+        job.sync()
+        print("saved", step, flush=True)
+    except (ea.EpochAborted, ea.Fenced) as error:
+        print("caught", repr(error), flush=True)
+        job.recover()
+"""
+
+
+def test_a_program_that_calls_sync_gets_two_aborts_and_saves_each_step_once(make_hosts, folder):
+    hosts = make_hosts(3)
+    launchers = hosts.launch_all("--cache", "8MiB", "--failure-timeout", 20, "--", sys.executable,
+                                 "-c", OWN_LOOP, env={"PYTHONPATH": str(BUILD / "python")})
+    launchers[0].wait_for_output("saved 3")
+    hosts.drain(2).succeeds(90)
+    (folder / "stop").touch()
+    said = [launcher.succeeds().stdout for launcher in launchers.values()]
+    steps = list(map(int, re.findall(r"saved (\d+)", said[0])))
+    assert steps == list(range(1, len(steps) + 1))
+    assert [each.count("is being drained") for each in said[:2]] == [2, 2]

@@ -55,3 +55,11 @@ def test_options_that_change_nothing_are_still_accepted(store, start, folder):
 
     harmless = "--workers", 7, "--cache=1GiB", "--step-accuracy", 0.5, "--dir", f"{folder}/store/"
     assert nbody("a.npy", ["--start-over"], "--start-over", *harmless) == nbody("b.npy", [])
+
+
+@pytest.mark.parametrize("name", ["", "a b", "\u00e9", "a" * 101])
+def test_a_name_has_up_to_100_visible_characters_of_ascii(start, name):
+    generate = "generate", "uniform", "-n", 100, "--array", "x", *SMALL, "--dir", "store", "--run"
+    refused = start(*generate, name)
+    assert refused.wait() == 2 and "--run" in refused.stderr
+    start(*generate, "~" * 100).succeeds()

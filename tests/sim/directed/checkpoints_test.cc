@@ -90,6 +90,30 @@ TEST(Checkpoints, HoldTheirCommitWhileLaterOnesRewriteIt) {
   });
 }
 
+/// How many commits the job makes from its first checkpoint's first file to its manifest.
+uint64_t commits_during_a_checkpoint(Scenario scenario, bool blocks_commits) {
+  scenario = Job::with_checkpoints(std::move(scenario));
+  scenario.checkpoint.blocks_commits = blocks_commits;
+  Script job(scenario, Job::program(rewrite));
+  SimFolder& folder = job.cluster.checkpoints;
+  folder.latency = 200ms;
+  job.run_until([&] { return !folder.files.empty(); });
+  const uint64_t first = job.cluster.oracle.ledger().commit_epoch();
+  job.run_until([&] { return run_now(checkpoint::read_last(*folder.look())).has_value(); });
+  return job.cluster.oracle.ledger().commit_epoch() - first;
+}
+
+// So the disks never hold an old commit beside a new one.
+TEST(Checkpoints, ThatBlockLetNoCommitPass) {
+  auto counts = with_many_seeds({2, 1}, [](const Scenario& scenario) {
+    return std::map<std::string, uint64_t>{
+        {"blocking", commits_during_a_checkpoint(scenario, true)},
+        {"not blocking", commits_during_a_checkpoint(scenario, false)}};
+  });
+  EXPECT_EQ(counts["blocking"], 0);
+  EXPECT_GT(counts["not blocking"], 0);
+}
+
 TEST(Checkpoints, SurviveFaultsWhileTheyAreWrittenAndRestored) {
   auto counts = with_many_seeds({2, 1, 1}, [](Scenario scenario) {
     Job first(scenario);

@@ -7,8 +7,9 @@ import secrets
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
 
-from harness import program_of, send
+from harness import TEST_PROGRAMS, program_of, send
 
 ETCD_CLIENT_PORT = 14701
 
@@ -194,6 +195,19 @@ class Hosts:
         for namespace, device in ends:
             subprocess.run(["tc", "-n", namespace, "qdisc", "del", "dev", device, "root"],
                            check=True)
+
+    @contextlib.contextmanager
+    def round_trip(self, microseconds: int) -> Iterator[None]:
+        """Replaces the bridge, for good, by a switch that takes so much longer."""
+        ports = [f"port{host}" for host in range(len(self.addresses))]
+        subprocess.run(["ip", "-n", self._switch, "link", "delete", "hub"], check=True)
+        with subprocess.Popen(["ip", "netns", "exec", self._switch, TEST_PROGRAMS / "slow-switch",
+                               str(microseconds // 2), *ports]) as switch:
+            try:
+                os.setpriority(os.PRIO_PROCESS, switch.pid, -20)  # The hosts crowd the cores.
+                yield
+            finally:
+                switch.kill()
 
     def heal(self, *receivers):
         for host in receivers or range(len(self.addresses)):

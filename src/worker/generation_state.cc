@@ -43,9 +43,11 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
              observer_.sync_observer),
       confirmation_(context, peers_, rounds_, durable_state.store(), ledger.record()),
       checkpoint_member_{context, peers_, durable_state, checkpoints},
-      checkups_(context, peers_, durable_state.store(), ward,
-                {.is_syncing = [this] { return is_syncing_; },
-                 .lacks_copies = [this] { return is_repairing() || fewest_copies() < 2; }}),
+      checkups_(
+          context, peers_, durable_state.store(), ward,
+          {.is_syncing = [this] { return is_syncing_; },
+           .lacks_copies = [this] { return is_repairing() || fewest_copies() < 2; },
+           .are_disks_equal = [this] { return layout_ && !layout_->room().has_small_disks(); }}),
       scope_([this](const std::exception_ptr& error) { on_error(error); }) {
   steps_.before_end([this] { return checkpointer_.take_last(run_); });
 }

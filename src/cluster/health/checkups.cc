@@ -75,6 +75,7 @@ Task<> Checkups::run() {
   // that is out returns with a clean chart.
   Verdict inherited;
   *inherited.mutable_writing_disk() = ward_.verdict().writing_disk();
+  inherited.set_mean_disk_fill(ward_.verdict().mean_disk_fill());
   for (const Chart& chart : ward_.verdict().charts()) {
     if (find_sick_leave(ward_.ledger().record(), chart.sickness().machine()) == nullptr)
       *inherited.add_charts() = chart;
@@ -132,7 +133,10 @@ Task<Part> Checkups::measure() {
       }));
   vitals.set_network_bytes_per_s(static_cast<float>(network_bytes() - bytes_before) / seconds);
   add_disk(vitals, seconds);
-  if (Placer::is_near_quota(store_.bytes_in_use(), context_.settings.disk_bytes))
+  vitals.set_disk_fill(float(store_.bytes_in_use()) / float(context_.settings.disk_bytes));
+  if (Placer::is_near_quota(store_.bytes_in_use(), context_.settings.disk_bytes) ||
+      (questions_.are_disks_equal() &&
+       Placer::fills_ahead(vitals.disk_fill(), ward_.verdict().mean_disk_fill())))
     vitals.add_filling_workers(raw(peers_.self()));
   co_return with_waits(std::move(vitals), seconds);
 }
@@ -210,8 +214,12 @@ Task<> Checkups::decide(Part& all) {
   tell_of_long_wait(vitals);
   Verdict& verdict = *all.mutable_verdict() = judge(ward_.verdict(), vitals, peers_.roster());
   verdict.clear_filling_workers();
-  for (const Vitals& machine : vitals)
+  float fill = 0;
+  for (const Vitals& machine : vitals) {
     verdict.mutable_filling_workers()->MergeFrom(machine.filling_workers());
+    fill += machine.disk_fill();
+  }
+  verdict.set_mean_disk_fill(fill / float(peers_.roster().size()));
   co_return;
 }
 

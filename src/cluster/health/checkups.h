@@ -16,6 +16,8 @@ class Checkups {
   struct Questions {
     std::function<bool()> is_syncing;
     std::function<bool()> lacks_copies;
+    /// Unequal disks are rationed by their room, and are meant to fill unequally.
+    std::function<bool()> are_disks_equal;
   };
 
   Checkups(Context& context, Peers& peers, Store& store, Ward& ward, Questions questions)

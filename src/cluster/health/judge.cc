@@ -67,6 +67,7 @@ void add(Vitals& into, const Vitals& other) {
   into.set_suspect_bandwidth(into.suspect_bandwidth() + other.suspect_bandwidth());
   into.set_witness_bandwidth(into.witness_bandwidth() + other.witness_bandwidth());
   into.set_processor_rate(into.processor_rate() + other.processor_rate());
+  into.set_disk_fill(into.disk_fill() + other.disk_fill());
   into.mutable_filling_workers()->MergeFrom(other.filling_workers());
   if (!other.has_disk()) return;
 

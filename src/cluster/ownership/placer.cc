@@ -46,7 +46,7 @@ bool Placer::has_room_for(int64_t extents) const {
 /// of the free room, since it can't know what the others choose: half of its own disk's, and an
 /// even share of the other half of each other disk's.
 Crowding Placer::crowding(WorkerId worker) const {
-  if (worker == self_ ? limits_.disk_is_filling() : limits_.is_filling(worker))
+  if (limits_.is_filling(worker) || (worker == self_ && limits_.disk_is_filling()))
     return {Crowding::Level::full};
   const Room& room = layout_.room();
   if (!room.has_small_disks()) return {};

@@ -22,7 +22,7 @@ class Placer {
     std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
     /// Such a worker gets a new copy only if no other may have it.
     std::function<bool(WorkerId)> is_slow = [](WorkerId) { return false; };
-    /// Whether another worker has lately said that its disk is filling. Even a slow worker is
+    /// Whether a worker has lately said that its disk is filling. Even a slow worker is
     /// preferred to it, since a full disk stops the job.
     std::function<bool(WorkerId)> is_filling = [](WorkerId) { return false; };
     /// What the extents of the last commit take on this worker's disk, on average. 0 if it has
@@ -32,6 +32,14 @@ class Placer {
 
   static bool is_near_quota(uint64_t bytes_in_use, uint64_t quota_bytes) {
     return bytes_in_use > Room::usable_part(quota_bytes);
+  }
+
+  /// Whether a disk would be full well before the others. Both figures are parts of the quotas.
+  /// Counts of extents don't show that, since extents differ in size and grow after they are
+  /// placed.
+  static bool fills_ahead(float fill, float mean_fill) {
+    constexpr float kLeastFill = 0.5, kMostOverMean = 1.15;
+    return mean_fill > 0 && fill > std::max(kLeastFill, kMostOverMean * mean_fill);
   }
 
   /// A worker's backups normally go to the machines that its own machine shares data with anyway.

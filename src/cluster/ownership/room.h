@@ -20,7 +20,7 @@ struct Crowding {
     none,
     /// It should get no more than its part, by `pressure`.
     rationed,
-    /// It has said that it is above nine tenths already.
+    /// It has said that it is above nine tenths already, or fills well ahead of the others.
     full,
   };
 

@@ -180,6 +180,11 @@ bool end_all_sick_leaves(wire::LedgerRecord& record) {
 }
 
 bool recall_sick_for_good(wire::LedgerRecord& record) {
+  for (const wire::Identity& worker : record.identities()) {
+    if (find_sick_leave(record, worker.machine()) != nullptr &&
+        std::ranges::count(record.waiting(), worker.name()) == 0)
+      record.add_waiting(worker.name());
+  }
   for (wire::SickLeave& leave : *record.mutable_sick_leaves()) {
     if (leave.is_out()) leave.set_is_needed(true);
   }

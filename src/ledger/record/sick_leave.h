@@ -32,7 +32,7 @@ void leave_out_sick(wire::LedgerRecord& record, std::vector<wire::Member>& membe
 /// The workers then ask to join, as any others do. Each returns whether the record has changed.
 bool end_sick_leave(wire::LedgerRecord& record, std::string_view machine);
 bool end_all_sick_leaves(wire::LedgerRecord& record);
-/// The same, and those machines are never taken out again.
+/// The same, and those machines are never taken out again. The view change waits for their workers.
 bool recall_sick_for_good(wire::LedgerRecord& record);
 
 }  // namespace epocharray

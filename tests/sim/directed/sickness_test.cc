@@ -30,6 +30,10 @@ class Sickness : public testing::TestWithParam<uint64_t> {
   }
 
   Task<> step(Client& client) {
+    if (client.rank_info().machines < machines_for_room_) {
+      full_in_.insert(client.rank_info().stamp.generation);
+      throw OutOfDisk("too few machines");
+    }
     const auto node = std::ranges::find(script_->cluster.nodes, client.name(), &Node::name);
     const double work = &node->machine == overworked_ ? 10 : 1;
     co_await sleep(client.loop(), 2s * std::lround(work / node->machine.processor_rate));
@@ -69,6 +73,8 @@ class Sickness : public testing::TestWithParam<uint64_t> {
   std::optional<Script> script_;
   Duration network_latency_ = Scenario().network_latency;
   const Machine* overworked_ = nullptr;
+  int machines_for_room_ = 0;
+  std::set<Generation> full_in_;
 };
 
 constexpr size_t kPhasesToReturn = 22;
@@ -168,6 +174,17 @@ TEST_P(Sickness, AMachineThatIsOutIsTakenBackIfOnlyOneOtherIsLeft) {
   script_->faults.destroy(script_->machine((GetParam() + 1) % 3));
   script_->run_until([&] { return is_member(victim()); });
   script_->finish();
+}
+
+TEST_P(Sickness, TheAttemptAfterAFullDiskHasTheMachineThatWasOut) {
+  start({1, 1, 1, 1}, 14);
+  victim().processor_rate = 0.1;
+  expect_taken_out(wire::Sickness::PROCESSOR);
+  script_->run_to_epoch(record().commit_epoch() + 1);
+  machines_for_room_ = 4;
+  script_->finish();
+  EXPECT_TRUE(record().sick_leaves(0).is_needed());
+  EXPECT_EQ(full_in_.size(), 1);
 }
 
 TEST_P(Sickness, TheLogSaysForWhomASyncHasWaitedLong) {

@@ -1,0 +1,15 @@
+# A sick host that was needed for its disk was not waited for
+
+**Found by** an independent check that looked for the causes of the failed run on 400 machines, on pretend hosts.
+
+**How it showed.** A job that fits on four hosts took a slow one out. A later phase was tried twice on three hosts, and the job ended with `OutOfDisk`.
+
+**Cause.** The first `OutOfDisk` ended the host's leave, but the view change finished before that host had read the ledger.
+
+**Fix.** `recall_sick_for_good` lists the host's workers as joiners, for which a view change waits.
+
+**Test.** `TheAttemptAfterAFullDiskHasTheMachineThatWasOut` in tests/sim/directed/sickness_test.cc.
+
+**Cost.** If the host has died meanwhile, that view change waits out its window, 3 s by default.
+
+**What is left.** The others keep the copies that they pass to the returning host until the next commit. So the retry needs more room than a job that never lost the host.

@@ -12,6 +12,10 @@ All hosts shared five cores. The clean run, without the switch, took 23 s. Each 
 |---|---|---|
 | 36e33107 | 1 | All three sick hosts were taken out. Then [`OutOfDisk` in the first step](bugs/one-of-many-equal-disks-fills-first.md). |
 | With that fix, and [the wait for recalled hosts](bugs/sick-host-that-is-needed-for-its-disk-is-not-waited-for.md) | 1 | The clean run's digests, after 177 s and 9 recoveries |
+| The same | 2 | **`OutOfDisk` in the first step again,** and again on the 42nd host |
+
+**So the replay does not pass yet,** and its one success may be luck. The quota is below what the clean run's fullest disk takes without one.
+That the same host fills under other faults suggests that it gets a large share of the points. That was not checked.
 
 The two fixes were not replayed one by one. The large run's quota was tighter, at 1.23 times the mean peak, and that has not been tried.
 But shares are more uneven at this size: the clean run's fullest disk has 1.46 times the mean, against 1.07 in the rehearsal on 48 VMs.

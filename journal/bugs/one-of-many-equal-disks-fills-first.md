@@ -6,7 +6,7 @@
 
 **Cause (read).** Among equal disks the `Placer` counts extents, which differ in size. It heard of bytes only at nine tenths of the quota, too late for a disk that must still rewrite what it holds.
 
-**Fix.** The health rounds also carry the disks' mean fill. A worker that is over half full, and 15% above that mean, is spared new copies like one that is near its quota.
+**A partial fix.** The health rounds also carry the disks' mean fill. A worker that is over half full, and 15% above that mean, is spared new copies like one that is near its quota.
 
 **Trials.** At first the rule also applied to unequal quotas. `UnequalQuotas.WritesFit` then failed, so it now applies only where no disk is small. No other thresholds were tried.
 
@@ -14,4 +14,5 @@
 
 **Cost.** Such a worker does not keep what it writes, and `place` passes it over, so more crosses the network. We did not time that. A health message grows by six bytes for each machine.
 
-**What is left.** Repairs don't use this rule. It goes by `--disk`, not by the file system's free space, and needs three hosts.
+**What is left.** The replay's second seed still fails, so the bug is [still open](../../tests/known_bugs/one-of-many-equal-disks-fills-first/README.md).
+Repairs don't use this rule. It goes by `--disk`, not by the file system's free space, and needs three hosts.

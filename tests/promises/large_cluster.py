@@ -1,10 +1,11 @@
 #!/usr/bin/python3
-"""Runs the main job through what it met on 400 machines, and compares its digests with a clean run's. Needs root.
+"""Runs the main job through what it met on 400 machines, and checks its digests. Needs root.
 
     tests/promises/large_cluster.py --folder /dev/shm/large --seed 1
 
-The pretend hosts have a round trip of 2 ms, and tight quotas. From the load on, one has a narrow link, one loses packets,
-and one hardly gets its processor. Others pause briefly, and in each step one is lost with its disk.
+The pretend hosts have a round trip of 2 ms, and tight quotas. From the load on, one has a narrow
+link, one loses packets, and one hardly gets its processor. Others pause briefly, and in each step
+one is lost with its disk.
 All timeouts are the defaults. A run that fails leaves its logs in the folder.
 """
 import argparse
@@ -50,7 +51,8 @@ class Trouble:
             stack.enter_context(hosts.round_trip(2000))
             hosts.launch_all(*options)
             self._await("load: started")
-            self._say(f"narrow, lossy and starved: {[hosts.addresses[host] for host in self._victims[:3]]}")
+            sick = [hosts.addresses[host] for host in (narrow, lossy, starved)]
+            self._say(f"narrow, lossy and starved: {sick}")
             stack.enter_context(hosts.narrow_link(narrow, 5))
             hosts.lose_packets(lossy, 10)
             stack.enter_context(self._pausing(lambda: starved, 0.45, 0.05))
@@ -66,7 +68,8 @@ class Trouble:
         return dict(next(each for each in self._launchers if each.stdout).result())
 
     def _start(self, *arguments: Any, wrapper: list[str], env: None) -> Command:
-        self._launchers.append(Command(self._folder / f"launcher-{len(self._launchers) + 1}", arguments, wrapper, env))
+        log = self._folder / f"launcher-{len(self._launchers) + 1}"
+        self._launchers.append(Command(log, arguments, wrapper, env))
         return self._launchers[-1]
 
     def _say(self, text: str) -> None:
@@ -80,7 +83,8 @@ class Trouble:
             time.sleep(0.3)
 
     @contextlib.contextmanager
-    def _pausing(self, choose: Callable[[], int], paused_s: float, between_s: float) -> Iterator[None]:
+    def _pausing(self, choose: Callable[[], int], paused_s: float,
+                 between_s: float) -> Iterator[None]:
         is_over = threading.Event()
 
         def work() -> None:
@@ -105,29 +109,37 @@ class Trouble:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--folder", type=pathlib.Path, required=True, help="a new one")
     parser.add_argument("--seed", type=int, default=1, help="of the faults")
     parser.add_argument("--hosts", type=int, default=48)
     parser.add_argument("--points", type=int, default=8_000_000)
-    parser.add_argument("--room", type=float, default=1.35, help="each quota, over the clean run's mean peak")
-    parser.add_argument("--clean", type=pathlib.Path, help="the clean.out of an earlier run of this size")
+    parser.add_argument("--room", type=float, default=1.35,
+                        help="each quota, over the clean run's mean peak")
+    parser.add_argument("--clean", type=pathlib.Path,
+                        help="the clean.out of an earlier run of this size")
     arguments = parser.parse_args()
     folder = arguments.folder.resolve()
     folder.mkdir(parents=True)
     job = ["bench", "job", "--json", "--points", arguments.points]
     worker = ["--cache", "16MiB", "--threads", 1]
-    clean = json.loads(arguments.clean.read_text()) if arguments.clean else Command(folder / "clean", [
-        *job, *worker, "--workers", arguments.hosts, "--machines", arguments.hosts,
-        "--dir", folder / "clean-store"]).succeeds(PATIENCE_S).result()
+    if arguments.clean:
+        clean = json.loads(arguments.clean.read_text())
+    else:
+        clean = Command(folder / "clean", [
+            *job, *worker, "--workers", arguments.hosts, "--machines", arguments.hosts,
+            "--dir", folder / "clean-store"]).succeeds(PATIENCE_S).result()
 
     peak_bytes = max(stage["peak_disk_bytes"] for stage in clean["stages"])
     quota_bytes = int(arguments.room * peak_bytes / arguments.hosts)
     troubled = Trouble(folder, arguments.hosts, arguments.seed).run(
-        [*worker, "--workers-per-host", 1, "--disk", quota_bytes, "--no-tls", "--", EPOCHARRAY, *job])
+        [*worker, "--workers-per-host", 1, "--disk", quota_bytes, "--no-tls",
+         "--", EPOCHARRAY, *job])
     same = all(troubled[digest] == clean[digest] for digest in DIGESTS)
-    print(json.dumps({"same": same, "quota_bytes": quota_bytes, "clean_seconds": clean["seconds"]} | {
-        key: troubled[key] for key in ["ok", "failures", "seconds", "recoveries", "fullest_disk_over_mean", *DIGESTS]}))
+    shown = ["ok", "failures", "seconds", "recoveries", "fullest_disk_over_mean", *DIGESTS]
+    print(json.dumps({"same": same, "quota_bytes": quota_bytes} | {
+        key: troubled[key] for key in shown}))
     if not (same and clean["ok"] and troubled["ok"]):
         return 1
     shutil.rmtree(folder)

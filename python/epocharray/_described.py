@@ -7,15 +7,19 @@ from typing import Any, Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from ._samples import MOVED, SCALED, Sample, change_of
+
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
 # When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So that
 # gets a line for each softening, as from `softening_marks` in dataflow/tables/annotations.h.
 SOFTENING_MARK = "epocharray-softening={}/{}"
 # What a header has by the columns' names. Only Python has `doubts`: why a column can't be used.
 BY_COLUMN = ("units", "nulls", "doubts")
+# Also by name, and only in Python: what was done to a column since it got its header.
+_CHANGES = "changes"
 PLAIN = "position"  # The name of the one column of an array without fields.
 MIXED_UNITS = "mixed"  # As Column::kMixedUnits in dataflow/tables/table.h.
-_SAMPLED_ROWS = 1000
+UNCLEAR_UNIT = "unclear"  # As Column::kUnclearUnit.
 # NumPy's functions that give an array without fields back with the same kind of rows.
 _KEEP_ROWS = {"copy", "concatenate", "vstack", "append", "delete", "take", "compress", "unique",
               "split", "array_split", "vsplit"}
@@ -33,20 +37,24 @@ class Bodies(np.ndarray):  # type: ignore
     def of(records: NDArray[Any], meta: Mapping[str, str]) -> NDArray[Any]:
         if not meta:
             return records
-        bodies = records.view(Bodies)
-        bodies.meta = meta
-        return bodies
+        return _described(records.view(Bodies), meta)
 
     def __array_finalize__(self, source: Any) -> None:
-        # Without fields, a product would look just like a copy here.
-        self.meta = getattr(source, "meta", {}) if self.dtype.names else {}
+        # A copy has no values yet. If it is to hold a product, the source's sample will show that.
+        self.meta = {}
+        if not getattr(source, "meta", None):
+            return
+        if self.shape == source.shape and self.dtype == source.dtype:
+            self.meta, self._sample = source.meta, getattr(source, "_sample", None)
+        elif self.dtype.names:
+            self.meta = present_meta(source)
 
     def copy(self, order: Any = "C") -> Any:
-        return Bodies.of(super().copy(order), self.meta)
+        return Bodies.of(super().copy(order), present_meta(self))
 
     def astype(self, *args: Any, **kwargs: Any) -> Any:
         result = super().astype(*args, **kwargs)
-        return Bodies.of(result, self.meta) if isinstance(result, Bodies) else result
+        return Bodies.of(result, present_meta(self)) if isinstance(result, Bodies) else result
 
     def take(self, *args: Any, **kwargs: Any) -> Any:
         return np.take(self, *args, **kwargs)
@@ -55,15 +63,16 @@ class Bodies(np.ndarray):  # type: ignore
         return self.copy("K")
 
     def __deepcopy__(self, memo: Any) -> Any:
-        return Bodies.of(super().__deepcopy__(memo), self.meta)
+        return Bodies.of(super().__deepcopy__(memo), present_meta(self))
 
     def __array_wrap__(self, result: Any, *_: Any) -> Any:
         plain = np.asarray(result)
-        return Bodies.of(plain, self.meta) if plain.dtype.names else plain[()]
+        return Bodies.of(plain, present_meta(self)) if plain.dtype.names else plain[()]
 
     def squeeze(self, axis: Any = None) -> Any:
         """NumPy's own would take the scalar of `__array_wrap__` for a mistake."""
-        return Bodies.of(np.asarray(self).squeeze(axis), self.meta if self.dtype.names else {})
+        meta = present_meta(self) if self.dtype.names else {}
+        return Bodies.of(np.asarray(self).squeeze(axis), meta)
 
     def __array_function__(self, func: Any, types: Any, args: Any, kwargs: Any) -> Any:
         """NumPy works on plain arrays, so that its answer can't differ."""
@@ -88,22 +97,56 @@ class Bodies(np.ndarray):  # type: ignore
             for each in key[1:])
         if not isinstance(part, Bodies):
             return part
-        return np.asarray(part) if isinstance(key, str) or cuts_rows else Bodies.of(part, self.meta)
+        if isinstance(key, str) or cuts_rows:
+            return np.asarray(part)
+        return Bodies.of(part, present_meta(self))
 
     def __repr__(self) -> str:
         return repr(np.asarray(self))
 
     def __reduce_ex__(self, _protocol: Any) -> Any:
-        return Bodies.of, (np.asarray(self), self.meta)
+        return Bodies.of, (np.asarray(self), present_meta(self))
+
+
+def _described(rows: NDArray[Any], meta: Mapping[str, str]) -> NDArray[Any]:
+    """A masked array takes these attributes over, and hands them on to all that is made of it."""
+    vars(rows).update(meta=meta, _sample=Sample.of(rows))
+    return rows
+
+
+def present_meta(table: Any) -> Any:
+    """Any table's `meta`. That of an array also tells which columns have changed under it."""
+    meta = getattr(table, "meta", {})
+    before = getattr(table, "_sample", None) if isinstance(table, np.ndarray) else None
+    if not isinstance(before, Sample) or not meta:
+        return meta
+    after, rows = Sample.of(table), np.asarray(table)
+    is_comparable = before.shape == after.shape and before.rows.dtype.names == rows.dtype.names
+    if before.rows.tobytes() == after.rows.tobytes() or (rows.dtype.names and not is_comparable):
+        return meta
+    header = header_in(meta)
+    for name in rows.dtype.names or (PLAIN,):
+        old, new, whole = (each[name] if each.dtype.names and is_comparable else each
+                           for each in (before.rows, after.rows, rows))
+        if change := change_of(old, new, whole, header.get("box", ())) if is_comparable else MOVED:
+            _note_change(header, name, change)
+    return {**meta, **meta_of(header)}
+
+
+def _note_change(header: dict[str, Any], name: str, change: str) -> None:
+    if header.setdefault(_CHANGES, {}).get(name) != SCALED:
+        header[_CHANGES][name] = change
 
 
 def _on_plain_rows(operation: Any) -> Any:
-    return lambda rows, other: operation(np.asarray(rows), other)
+    return lambda rows, *args, **kwargs: operation(np.asarray(rows), *args, **kwargs)
 
 
 # Python lets a matrix or a masked array on the right decide only beside a plain array.
 for _name in "add sub mul matmul truediv floordiv mod pow eq ne lt le gt ge and or xor".split():
     setattr(Bodies, f"__{_name}__", _on_plain_rows(getattr(operator, f"__{_name}__")))
+for _name in "dot round cumsum cumprod".split():
+    setattr(Bodies, _name, _on_plain_rows(getattr(np.ndarray, _name)))
 
 
 def _has_rows_like(array: NDArray[Any], source: NDArray[Any]) -> bool:
@@ -133,8 +176,7 @@ def _described_by(parts: Sequence[Bodies], result: Any, function: str,
         return result
     rename_columns(header, renamed)
     if isinstance(result, np.recarray):
-        vars(result)["meta"] = meta_of(header)
-        return result
+        return _described(result, meta_of(header))
     rows = Bodies.of(np.asarray(result), meta_of(header))
     if not isinstance(result, np.ma.MaskedArray):
         return rows
@@ -142,7 +184,7 @@ def _described_by(parts: Sequence[Bodies], result: Any, function: str,
 
 
 def rename_columns(header: dict[str, Any], names: Mapping[str, str]) -> None:
-    for key in header.keys() & BY_COLUMN:
+    for key in header.keys() & {*BY_COLUMN, _CHANGES}:
         header[key] = {names.get(name, name): value for name, value in header[key].items()}
     if "bare" in header:
         header["bare"] = [names.get(name, name) for name in header["bare"]]
@@ -150,7 +192,7 @@ def rename_columns(header: dict[str, Any], names: Mapping[str, str]) -> None:
 
 def _shared_header(parts: Sequence[Bodies]) -> dict[str, Any]:
     """What the headers of joined rows agree on. The rest is marked, so that a call must ask."""
-    headers = [header_in(part.meta) for part in parts]
+    headers = [header_in(present_meta(part)) for part in parts]
     if not headers:
         return {}
     shared = {key: value for key, value in headers[0].items()
@@ -170,6 +212,9 @@ def _shared_header(parts: Sequence[Bodies]) -> dict[str, Any]:
         shared["left_out"] = sorted({name for each in headers for name in each.get("left_out", ())})
     if differing & set(BY_COLUMN):
         shared.update(_shared_by_column(parts, headers))
+    for header in headers:
+        for name, change in list(header.get(_CHANGES, {}).items()):
+            _note_change(shared, name, change)
     return shared
 
 
@@ -188,28 +233,31 @@ def _shared_by_column(parts: Sequence[Bodies], headers: Sequence[dict[str, Any]]
     return shared
 
 
+def is_described(array: Any) -> bool:
+    """Whether it has a header, as Bodies or as a masked array of them."""
+    return isinstance(array, np.ndarray) and hasattr(array, "_sample")
+
+
 def box_of_columns(columns: Sequence[Any]) -> dict[str, Any]:
     """What the headers of single columns say of the box, as a header."""
-    parts = [column for column in columns if isinstance(column, Bodies) and column.meta]
+    parts = [column for column in columns if is_described(column)]
     shared = _shared_header(parts)
+    doubt_changed_points(shared, [PLAIN])
     header = {key: shared[key] for key in ("box", "box_doubt") if key in shared}
     if "box" in header and "G_units" in shared:
         header["G_units"] = [shared["G_units"][0], "", ""]
     return header
 
 
-def doubt_outgrown_box(header: dict[str, Any], positions: Mapping[str, NDArray[Any]]) -> None:
-    """An array keeps its header if it is scaled in place. Points far outside the box show that."""
-    own_unit = header.get("G_units", [""])[0]
-    for name, values in positions.items():
-        if ("box" not in header or values.dtype.kind not in "iuf"
-                or own_unit not in ("", header.get("units", {}).get(name))):
-            continue
-        sample = np.ma.filled(values[::len(values) // _SAMPLED_ROWS + 1], 0)  # type: ignore
-        if 2 * np.count_nonzero(abs(sample) > 2 * max(header["box"])) > sample.size:
-            del header["box"]
-            header["box_doubt"] = (f"most of '{name}' is far outside the header's box, and may "
-                                   "have been converted")
+def doubt_changed_points(header: dict[str, Any], of_points: Sequence[str]) -> None:
+    """Takes the changes out of the header. A call must then ask for what they leave in doubt."""
+    changes = header.pop(_CHANGES, {})
+    for name in filter(changes.get, of_points):
+        if header.pop("box", None):
+            header["box_doubt"] = (f"'{name}' has changed since it got its box, and may have been "
+                                   "converted")
+        if changes[name] == SCALED and name in header.get("units", ()):
+            header["units"][name] = UNCLEAR_UNIT
 
 
 def meta_of(header: Mapping[str, Any]) -> dict[str, str]:

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from . import _arrow, _coordinates, _hdf5, _labels, _units
 from ._described import (HEADER_KEY, PLAIN, SOFTENING_MARK, Bodies, box_of_columns,
-                         doubt_outgrown_box, header_in)
+                         doubt_changed_points, header_in, is_described, present_meta)
 from ._labels import AXES
 from ._readable import Readable
 from .errors import UsageError
@@ -66,7 +66,7 @@ class Rows:
         if may_be_single:
             table = _with_single_point_as_row(table, named)
         self.columns: dict[str, Any] = {}
-        meta = _arrow.meta_of(table) if _arrow.is_table(table) else getattr(table, "meta", {})
+        meta = _arrow.meta_of(table) if _arrow.is_table(table) else present_meta(table)
         self.annotations = header_in(meta)
         # The columns that are left out although they hold numbers, and why.
         self.doubts: dict[str, str] = self.annotations.pop("doubts", {})
@@ -77,6 +77,7 @@ class Rows:
         wanted = [str(name).lower() for name in named] or [*_coordinates.POSITION_NAMES, *"xyz"]
         of_points = [name for name in columns if name.lower() in wanted or len(columns) == 1]
         self.annotations = self.annotations or box_of_columns([columns[name] for name in of_points])
+        doubt_changed_points(self.annotations, of_points)
         places = [name for name, column in columns.items() if _coordinates.are_coordinates(column)]
         plain = {name: _as_column(column) for name, column in columns.items() if name not in places}
         # Whether the positions have other axes, or another origin, than the user's own.
@@ -88,9 +89,6 @@ class Rows:
             self._add_coordinates(chosen, columns[chosen], plain, named)
         for name, column in plain.items():
             self._add(name, column)
-        if isinstance(table, np.ndarray):
-            doubt_outgrown_box(self.annotations, {name: self.columns[name] for name in of_points
-                                                  if name in self.columns})
         if chosen is None and not named:
             self._check_points_were_not_left_out(plain)
         lengths = {len(values) for values in self.columns.values()}
@@ -266,7 +264,7 @@ def _table_of_row(row: Any, named: Sequence[str]) -> Any:
         return _columns_of_fits_rows([row])
     if isinstance(row, np.void) and row.dtype.names:
         whole: Any = row.base
-        return Bodies.of(np.array([row]), whole.meta if isinstance(whole, Bodies) else {})
+        return Bodies.of(np.array([row]), present_meta(whole) if isinstance(whole, Bodies) else {})
     if isinstance(row, tuple) and hasattr(row, "_asdict") and 0 in map(np.ndim, row):
         fields = row._asdict()
         has_axes = any(axes <= set(map(str.lower, fields)) for axes in AXES)
@@ -300,10 +298,12 @@ def _as_column(given: Any) -> Column:
     if isinstance(given, Column):
         return given
     given = _column_in_memory(given)
-    if isinstance(given, Bodies) and not given.dtype.names:
-        header, saved = header_in(given.meta), np.asarray(given)
+    if is_described(given) and not given.dtype.names:
+        header, saved = header_in(present_meta(given)), np.asarray(given)
+        doubt_changed_points(header, [PLAIN])
+        is_null = _marked_as_missing({PLAIN: saved}, PLAIN, header.get("nulls", {}))
         return Column(saved, header.get("units", {}).get(PLAIN),
-                      _marked_as_missing({PLAIN: saved}, PLAIN, header.get("nulls", {})),
+                      is_null | getattr(given, "mask", False),
                       header.get("doubts", {}).get(PLAIN, ""))
     if _arrow.is_column(given):
         values, nulls = _arrow.split(given)

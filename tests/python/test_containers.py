@@ -312,6 +312,51 @@ def test_a_dict_or_a_view_of_datasets_has_the_box_of_its_positions():
         assert_array_equal(ea.knn(unrelated, 1)["ids"], ea.knn(POINTS, 1)["ids"])
 
 
+def stored_points(*part):
+    with h5py.File("snap.hdf5", "w") as file:
+        file.create_group("Header").attrs.update(
+            BoxSize=1.0, MassTable=[0, 1.0], NumPart_ThisFile=[0, 200], NumPart_Total=[0, 200])
+        file["PartType1/Coordinates"] = POINTS
+    return opened(":".join(["snap.hdf5", *part]))[:]
+
+
+def test_only_shifted_or_reordered_rows_keep_their_box():
+    stored, expected = stored_points(), ea.knn(POINTS, 1, box=1)["distances"].sum()
+    for change, keeps_box in [
+            (lambda x: x / 0.7, False), (lambda x: x * 0.999, False), (lambda x: x / 1000, False),
+            (lambda x: (x + 0.4) % 1 * 0.7, False), (lambda x: x * [1, 1, 1.1], False),
+            (lambda x: (x - [0.1, 0.5, 0.7]) % 1, True), (lambda x: 1 - x, True),
+            (lambda x: x[::-1, ::-1].copy(), True)]:
+        rows = stored.copy()
+        rows["Coordinates"][:] = change(rows["Coordinates"])
+        for given in (rows, rows[::-1], rows.copy(), np.ma.array(rows),
+                      np.concatenate([rows[:9], rows[9:]])):
+            if keeps_box:
+                assert ea.knn(given, 1)["distances"].sum() == pytest.approx(expected)
+                continue
+            with pytest.raises(ea.UsageError, match="may have been converted"):
+                ea.knn(given, 1)
+
+
+def test_points_that_were_scaled_in_place_need_their_unit():
+    Table({"position": POINTS * u.Mpc}).write("in.fits")
+    rows, reference = opened("in.fits")[:], POINTS * 1000 * u.kpc
+    rows["position"] *= 1000
+    with pytest.raises(ea.UsageError, match="units"):
+        ea.knn(rows, 1, reference=reference)
+    found = ea.knn(rows, 1, reference=reference, units={"position": "kpc"})
+    assert_array_equal(found["ids"].ravel(), range(200))
+
+
+def test_masked_points_keep_their_box_and_their_products_do_not():
+    masked = np.ma.masked_invalid(stored_points("PartType1/Coordinates"))
+    for given in masked, {"position": masked}:
+        assert_array_equal(ea.knn(given, 1)["ids"], ea.knn(POINTS, 1, box=1)["ids"])
+    for product in masked * 2, (masked * 2)[::2]:
+        with pytest.raises(ea.UsageError, match="may have been converted"):
+            ea.knn(product, 1)
+
+
 def test_rows_that_were_scaled_in_place_are_not_folded_into_their_old_box():
     Table({"position": POINTS}, meta={"BOXSIZE": 1.0}).write("in.fits")
     rows = opened("in.fits")[:].take(range(200))

@@ -41,7 +41,7 @@ def _change_of_axis(before: NDArray[Any], after: NDArray[Any], whole: NDArray[An
     old, new = values.astype(float), after[known][places].astype(float)
     if len(old) == 0 or _most(old == new):
         return None
-    precision = float(np.finfo(after.dtype if after.dtype.kind == "f" else float).eps)
+    precision = float(np.finfo(after.dtype.name if after.dtype.kind == "f" else "f8").eps)
     rounding = 16 * precision * max(abs(old).max(), abs(new).max(), *box)
     slips = np.subtract.outer(new - old, new - old)
     wrapped = [(slips + side / 2) % side - side / 2 for side in box if side > 0]

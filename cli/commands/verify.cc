@@ -1,8 +1,10 @@
 // verify: checks the copies on the disks, and perhaps repairs them.
 #include "commands.h"
 #include "inspection/checkpoint_audit.h"
+#include "inspection/in_parallel.h"
 #include "inspection/listing.h"
 #include "launcher/link/launcher_link.h"
+#include "launcher/process.h"
 #include "options.h"
 #include "worker_program.h"
 
@@ -38,6 +40,10 @@ int conclude(const Findings& findings, const Options& options,
 int verify_checkpoint(const std::string& location, const Options& options) {
   if (options.repair) throw UsageError("a checkpoint is one copy, so --repair has none to use");
   const CheckpointReader reader(checkpoint::parse_checkpoint_path(location), Caching::bypassed);
+  // A file that can't be opened would count as damaged.
+  raise_descriptor_limit(
+      std::min(reader.manifest().files_size(), CheckpointReader::kMostOpenFiles) +
+      3 * kDiskThreads);
   return conclude(audit_checkpoint(reader), options, "checkpoint");
 }
 

@@ -11,6 +11,9 @@ namespace epocharray {
 /// It reads the manifest at once, and opens data files as they are needed.
 class CheckpointReader final : public SavedCommit {
  public:
+  /// A checkpoint may have more files than a process can open.
+  static constexpr int kMostOpenFiles = 128;
+
   /// Throws as `find_manifest` does, and UsageError if the folder can't be read.
   explicit CheckpointReader(const checkpoint::Location& location,
                             Caching caching = Caching::allowed);
@@ -36,8 +39,7 @@ class CheckpointReader final : public SavedCommit {
   checkpoint::Manifest manifest_;
   Metadata metadata_;
   std::vector<Run> files_of_extents_;
-  // A checkpoint may have more files than a process can open.
-  Recent<checkpoint::DataFileReader> open_files_{128};
+  Recent<checkpoint::DataFileReader> open_files_{kMostOpenFiles};
   Recent<checkpoint::ExtentPlaces> places_{64};
 };
 

@@ -301,3 +301,12 @@ def test_the_sample_of_format_1_is_still_read():
     assert_array_equal(store["counts"], np.arange(20_000) % 7)
     assert_array_equal(store["noise"], (np.arange(1, 513, dtype="u8") * np.uint64(3**39)) ** 3)
     assert store.attrs["time"] == [1.5]
+
+
+def test_a_lack_of_descriptors_is_not_called_damage(start):
+    start("generate", "uniform", "-n", 300_000, "--array", "x", "--workers", 16, "--cache", "4MiB",
+          "--threads", 1, "--block-size", "4KiB", "--dir", "many",
+          "--checkpoint", "saved").succeeds()
+    start("verify", "--dir", "saved", wrapper=["prlimit", "--nofile=12:1024"]).succeeds()
+    refused = start("verify", "--dir", "saved", wrapper=["prlimit", "--nofile=12"])
+    assert refused.wait() == 2 and "ulimit" in refused.cause and "sound copy" not in refused.stdout

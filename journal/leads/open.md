@@ -8,10 +8,9 @@ They were noted at 5cf8f16e, so later fixes may have closed some.
 
 | Area | Lead | Evidence |
 |---|---|---|
-| saved | With `--etcd`, three machines confirm a sync. If a majority has only prepared it, has all the data, and is cut off from those three, a restore lets it undo that sync. After a restore, a starting worker whose disk is ahead exits, where it could have the launchers make a new ledger. | Read; the second seen |
 | saved | On a shared disk, a lost host that is listed again keeps its own old folder, even if a newer one has no host. A copy with linked folders that takes its original's path, after that has moved to another folder, is not refused. Three rebooted hosts that get wholly new names and lose a disk need `--rebuild-ledger`. | Read |
 | saved | One corrupt block, in place of the lost disk of `undone-commit-and-one-lost-disk-lose-data`; equal racks, in place of the unequal ones of `rack-cut-off-in-a-commit-...` | Read |
-| saved | Workers and relays take an equal revision of etcd for an unchanged record. A worker that is paused in a commit during a restore of etcd may get `EpochAborted` for an attempt that committed. | Read |
+| saved | A worker that is paused in a commit during a restore of etcd may get `EpochAborted` for an attempt that committed. | Read |
 | saved | The recipe for a drain also deletes folders that were set aside. `healed_blocks` counts blocks that were not written. | Read |
 | saved | Healing a block with deltas must fit in one epoch, and took 28 tries for 4 blocks. 40 MB of corruption in a derived array cost 21 rollbacks. | Seen |
 | saved | Under Slurm, a lost or sick host can make the racks "too uneven", which silently turns them off. `drop --lost` asks for no `--gone` for an unmounted disk, and takes a passing read error for corruption. A renamed host whose `worker-0` is empty leaves its other folders behind. | Read |

@@ -62,6 +62,11 @@ Json swap_request(const std::string& prefix, Ledger::Version expected,
   return request;
 }
 
+/// A condition of a transaction.
+Json has_value(const std::string& key, std::string_view value) {
+  return {{"key", etcd::encode(key)}, {"target", "VALUE"}, {"value", etcd::encode(value)}};
+}
+
 std::string record_in(const ConfirmedReads::Found& found) {
   if (version_in(found) == 0) return "";
   return RecordSplit().join(version_in(found), parts_in(found)).value();
@@ -173,6 +178,15 @@ class EtcdLedger final : public Ledger {
     if (is_abandoned_) throw std::runtime_error("it has gone back to an older state");
   }
 
+  /// A restored etcd may have reached the same version again, with another record.
+  void note_delta(Version version, const std::string& delta) {
+    if (is_ours() || version < delta_version_) return;
+    if (version == delta_version_ && delta != delta_) abandon();
+    check_is_not_abandoned();
+    delta_version_ = version;
+    delta_ = delta;
+  }
+
   Task<Reading> read(Version known) {
     check_is_not_abandoned();
     for (const bool with_base : {known == 0 && !route_.fetch, true}) {
@@ -194,9 +208,11 @@ class EtcdLedger final : public Ledger {
   std::optional<Reading> reading_from(const ConfirmedReads::Found& found, Version known,
                                       std::string_view fetched_base = {}) {
     const Version version = version_in(found);
-    if (version == known || version == 0) return Reading{.version = version};
+    if (version == 0) return Reading();
     try {
       const RecordSplit::Parts parts = parts_in(found);
+      note_delta(version, parts.delta);
+      if (version == known) return Reading{.version = version};
       std::optional<std::string> record = fetched_base.empty()
                                               ? split_.join(version, parts)
                                               : split_.join(version, parts.delta, fetched_base);
@@ -212,7 +228,9 @@ class EtcdLedger final : public Ledger {
   /// A swap that is said to have lost needs no second member, because its caller reads next.
   Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
     check_is_not_abandoned();
-    const Json request = swap_request(prefix_, expected, parts);
+    Json request = swap_request(prefix_, expected, parts);
+    if (expected != 0 && expected == delta_version_)
+      request["compare"].push_back(has_value(prefix_ + kDeltaKey, delta_));
     Json reply;
     try {
       reply = co_await etcd_.call_once("kv/txn", request, parts.base ? Size::large : Size::small);
@@ -235,6 +253,7 @@ class EtcdLedger final : public Ledger {
         throw std::runtime_error("two of its members disagree about a write");
       }
     }
+    note_delta(swap.version, parts.delta);
     split_.join(swap.version, parts);
     co_return swap;
   }
@@ -339,6 +358,9 @@ class EtcdLedger final : public Ledger {
   /// Until the status has been held against them.
   std::optional<std::set<std::string>> new_machines_;
   RecordSplit split_;
+  /// The latest that a site's etcd has shown.
+  Version delta_version_ = 0;
+  std::string delta_;
   /// The registrations as of a revision, by key, so that only newer ones have to travel.
   std::map<std::string, std::string> registry_;
   uint64_t registry_revision_ = 0;

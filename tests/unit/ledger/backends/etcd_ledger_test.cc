@@ -49,6 +49,18 @@ TEST(EtcdLedger, AReadTriesEveryEndpointAndThenGivesUp) {
   EXPECT_GE(second.connections(), 1);
 }
 
+TEST(EtcdLedger, ARestoredEtcdAtTheSameVersionPassesNeitherASwapNorARead) {
+  FakeEtcd etcd;
+  const Settings settings{.etcd_endpoints = {etcd.url(0)}};
+  BlockingLedger paused(settings), other(settings);
+  const Ledger::Version backup = paused.swap(0, "backup").version;
+  const Ledger::Version version = paused.swap(backup, "one history").version;
+  etcd.damage(0, [](FakeEtcd::Database& revisions) { revisions.pop_back(); });
+  ASSERT_EQ(other.swap(backup, "another").version, version);
+  EXPECT_FALSE(paused.swap(version, "its sequel").won);
+  EXPECT_THAT(paused.read(version).error, HasSubstr("gone back"));
+}
+
 std::string noise(size_t bytes) {
   std::string text;
   while (text.size() < bytes) text += static_cast<char>(scramble(text.size()));

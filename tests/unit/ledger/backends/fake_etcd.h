@@ -111,8 +111,8 @@ class FakeEtcd {
     bool succeeded = true;
     for (const Json& test : request.value("compare", Json::array())) {
       const auto found = keys.find(etcd::bytes_at(test, "key"));
-      succeeded &=
-          test["mod_revision"] == (found == keys.end() ? "0" : found->second["mod_revision"]);
+      const char* field = test["target"] == "VALUE" ? "value" : "mod_revision";
+      succeeded &= test[field] == (found == keys.end() ? "0" : found->second[field]);
     }
     Json reply{{"succeeded", succeeded}};
     for (const Json& step : request.value(succeeded ? "success" : "failure", Json::array())) {

@@ -11,7 +11,7 @@ Several losses in openings were found on real hosts, and by no simulator or mode
 
 The audit of every step made a seed of 111 workers run out of time. So it watches jobs of up to 12 workers: around each opening, and throughout in every 32nd seed.
 Its first form raised two false alarms: for a drained machine that was wiped (seed 2048), and for a rotten manifest (3040).
-One more of the seeds 2001 to 14000 fails, and is not explained: at 13664, a manifest names epoch 2 but reads only up to 1, so an opening without another machine would be refused.
+One more of the seeds 2001 to 14000 failed, for [a real bug](bugs/half-refilled-disk-keeps-the-store-shut.md).
 
 **A fix that the model refused.** For `two-working-hosts-of-four-wait-after-an-opening`, only the base's machines were to count as an opening's. With the other witnesses left out of the opening, an older job can then still renew its lease.
 A form in which those promise without counting was not tried.

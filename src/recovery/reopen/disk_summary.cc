@@ -63,6 +63,7 @@ DiskSummary summarize_manifest(store::Replayed manifest, std::string name,
   summary.set_damage(manifest.damage);
   if (manifest.latest_named.epoch > manifest.committed.epoch && !manifest.has_recorded_prepared()) {
     summary.set_lost_epoch(raw(manifest.latest_named.epoch));
+    summary.set_lost_generation(raw(manifest.latest_named.generation));
   }
   if (manifest.id == StoreId::none) return summary;
   summary.set_store(raw(manifest.id));

@@ -391,6 +391,30 @@ std::vector<DiskSummary> without_overruled_opening(std::span<const DiskSummary> 
   return result;
 }
 
+/// A commit's only record may be on a disk that is damaged, or half refilled. This returns the
+/// summaries as if a disk that has prepared that commit had the record, or nothing if none has.
+std::vector<DiskSummary> with_stray_record(std::span<const DiskSummary> summaries,
+                                           std::optional<uint64_t> back_to_epoch) {
+  const auto witness = std::ranges::max_element(summaries, {}, &DiskSummary::lost_epoch);
+  if (witness == summaries.end() || back_to_epoch.value_or(UINT64_MAX) < witness->lost_epoch())
+    return {};
+  const Stamp named{Generation{witness->lost_generation()}, Epoch{witness->lost_epoch()}};
+  const auto has_reached_it = [&](const DiskSummary& disk) {
+    return committed(disk).stamp.epoch >= named.epoch;
+  };
+  const auto holder = std::ranges::find_if(summaries, [&](const DiskSummary& disk) {
+    return disk.has_under_way() && decode(disk.prepared().commit()).stamp == named;
+  });
+  if (holder == summaries.end() || std::ranges::any_of(summaries, has_reached_it)) return {};
+  std::vector<DiskSummary> result(summaries.begin(), summaries.end());
+  DiskSummary& disk = result[holder - summaries.begin()];
+  *disk.mutable_parent() = holder->committed();
+  *disk.mutable_committed() = holder->prepared();
+  disk.clear_prepared();
+  disk.clear_under_way();
+  return result;
+}
+
 /// Commits are given up only if the operator has asked for just that.
 void check_loses_no_commit(const ReopenPlan& plan, std::span<const DiskSummary> summaries,
                            std::optional<uint64_t> back_to_epoch) {
@@ -413,6 +437,8 @@ void check_loses_no_commit(const ReopenPlan& plan, std::span<const DiskSummary> 
 
 ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t random, Duration lease,
                           std::optional<uint64_t> back_to_epoch, bool allows_missing_data) {
+  const std::vector<DiskSummary> completed = with_stray_record(summaries, back_to_epoch);
+  if (!completed.empty()) summaries = completed;
   const std::vector<DiskSummary> amended = without_overruled_opening(summaries);
   if (!amended.empty()) summaries = amended;
   const Disks disks = disks_of_one_store(summaries);

@@ -93,6 +93,21 @@ TEST(ReopenPlan, ABriefSummaryTellsOfCopiesOfTheRunsEndAndOfALaterCommit) {
   EXPECT_THROW(plan({leader, in_brief(prepared)}), DataUnavailable);
 }
 
+TEST(ReopenPlan, APreparedCommitIsTakenIfOnlyABrokenDiskHasRecordedIt) {
+  DiskSummary prepared = disk("a", 2), half_refilled, damaged = disk("b", 1);
+  *prepared.mutable_prepared() = disk("a", 3).committed();
+  *prepared.mutable_under_way() = prepared.prepared().commit();
+  for (DiskSummary broken : {half_refilled, damaged}) {
+    broken.set_lost_epoch(3);
+    broken.set_lost_generation(1);
+    std::vector disks{prepared, broken};
+    EXPECT_EQ(plan(disks).record.commit_epoch(), 3);
+    EXPECT_EQ(plan_reopening(disks, 1, 1s, 2).record.commit_epoch(), 2);
+    disks[1].set_lost_generation(2);  // The prepared attempt was aborted.
+    EXPECT_THROW(plan(disks), DataUnavailable);
+  }
+}
+
 TEST(ReopenPlan, WaitsForTheLongerOfTheOldLeaseAndTheNew) {
   EXPECT_EQ(plan({disk("a", 3)}, 1s).record.old_lease_ms(), 5000);
   EXPECT_EQ(plan({disk("a", 3)}, 9s).record.old_lease_ms(), 9000);

@@ -3,6 +3,8 @@
 
 #include "base/set_aside.h"
 #include "commands.h"
+#include "epocharray/errors.hpp"
+#include "launcher/hosts/superseded_disks.h"
 #include "monitoring/display/units.h"
 
 namespace epocharray::cli {
@@ -16,9 +18,23 @@ This works on one host's disk, also while a job runs. Run it on each host that h
 Example:
   epocharray discard --dir store)";
 
+void check_is_replaced(const SetAsideFolder& old) {
+  std::filesystem::path above;
+  for (const std::filesystem::path& name : std::filesystem::absolute(old.path).parent_path()) {
+    above /= name;
+    if (!std::filesystem::exists(above / kAwaitsRestoreFile)) continue;
+    throw UsageError(fmt::format(
+        "{} has given way to a checkpoint that has not been restored yet, and may be the only "
+        "sound copy. Nothing was discarded. If `epocharray verify` finds that checkpoint intact, "
+        "you may remove the folder yourself",
+        old.path));
+  }
+}
+
 int discard_all(const std::string& folder) {
   const std::vector<SetAsideFolder> found = find_set_aside(folder);
   if (found.empty()) fmt::print("nothing is set aside in {}\n", folder);
+  std::ranges::for_each(found, check_is_replaced);
   for (const SetAsideFolder& each : found) {
     discard(each);
     fmt::print("discarded {} ({})\n", each.path, monitoring::bytes_text(each.bytes));

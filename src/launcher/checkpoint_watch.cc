@@ -46,7 +46,7 @@ void make_mark(const fs::path& mark, std::string_view if_it_fails, std::string_v
 
 /// The prefix ends in the ledger's id, which is random.
 fs::path stop_mark(const fs::path& folder, const Settings& worker) {
-  return folder / ("stopped-" + fs::path(worker.etcd_prefix).filename().string());
+  return folder / (checkpoint::kStopMarkPrefix + fs::path(worker.etcd_prefix).filename().string());
 }
 
 }  // namespace

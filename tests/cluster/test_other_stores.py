@@ -217,6 +217,21 @@ def test_a_job_on_parts_of_a_copy_and_its_original_is_refused(make_hosts, folder
     passes(stores.launch("copy", stores.all, expect=1))
 
 
+@pytest.mark.parametrize("stray, is_renamed", [(2, False), (0, True)])
+def test_a_job_on_parts_of_two_copies_is_refused(make_hosts, folder, stray, is_renamed):
+    """The second is another copy, or the original under a new name."""
+    stores = StoreAndCopy(make_hosts(3), folder)
+    for host in stores.all:
+        make = shutil.move if is_renamed else copy_folder
+        make(stores.path("store", host), stores.path("second", host))
+    mixed = (stores.launch("second", [stray], expect=1, write=2)
+             | stores.launch("copy", set(stores.all) - {stray}, expect=1, write=2))
+    mixed[stray].wait_for_output("Give every host the same copy")
+    stores.hosts.crash(*stores.all)
+    passes(stores.launch("second", stores.all, expect=1))
+    passes(stores.launch("copy", stores.all, expect=1))
+
+
 def test_one_hosts_folder_may_be_moved_by_a_copy_and_a_removal(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(3), folder)
     shutil.rmtree(stores.path("store", 0))

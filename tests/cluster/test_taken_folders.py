@@ -160,6 +160,71 @@ def test_an_earlier_allocation_does_not_outvote_the_store_that_went_on(make_host
     job.stop()
 
 
+def launch_with_checkpoints(job, folder, *which, among=None, options=()):
+    job.launch(*which, among=among or which, failure_timeout_s=2,
+               options=("--checkpoint", folder / "saved", *options))
+
+
+def stop_at_a_checkpoint(job, folder, *which):
+    launch_with_checkpoints(job, folder, *which)
+    job.goes_on()
+    job.launchers[which[0]].process.send_signal(signal.SIGUSR1)
+    assert all(job.launchers.pop(host).wait(90) == 75 for host in which)
+
+
+def test_an_outdated_store_wins_neither_without_checkpoints_nor_by_being_first(make_hosts, folder):
+    job = Committing(make_hosts(5), folder)
+    stop_at_a_checkpoint(job, folder, 0, 1, 2)
+    launch_with_checkpoints(job, folder, 3, 4)
+    for _ in range(3):
+        job.goes_on()
+    job.hosts.crash(3, 4)
+    job.launch(3, 4, 0, 1, 2, failure_timeout_s=5)
+    job.launchers[0].wait_for_output("and another store")
+    job.hosts.crash(*range(5))
+
+    launch_with_checkpoints(job, folder, 0, 1, 2, among=range(5))
+    job.launchers[0].wait_for_output("may hold a store of its own")
+    launch_with_checkpoints(job, folder, 3, 4, among=range(5))
+    job.goes_on()
+    job.stop()
+
+
+def test_no_host_gives_way_beside_one_that_is_ahead_of_the_checkpoint(make_hosts, folder):
+    job = Committing(make_hosts(5), folder)
+    stop_at_a_checkpoint(job, folder, 0, 1, 2, 3)
+    launch_with_checkpoints(job, folder, 0, 1, 2)
+    job.goes_on()
+    job.hosts.crash(0, 1, 2)
+    launch_with_checkpoints(job, folder, 3, 2, 4, options=("--unavailable-timeout", 2))
+    assert job.launchers[3].wait(60) == 1
+    assert not list(folder.glob("*/*/set-aside"))
+
+
+def test_a_folder_that_gave_way_is_kept_until_the_restore_has_succeeded(make_hosts, start, folder):
+    hosts = make_hosts(3)
+
+    def run(among, options, *program):
+        job = hosts.launch_all("--cache", "32MiB", "--checkpoint", folder / "saved", *options,
+                               "--", EPOCHARRAY, *program, among=among)
+        return not any([launcher.wait(90) for launcher in job.values()])
+
+    make = "generate", "uniform", "-n", 1000, "--array"
+    assert run([0, 1], ("--run", "first"), *make, "points")
+    data = max((folder / "saved").glob("data-*"), key=lambda each: each.stat().st_size)
+    with data.open("r+b") as file:
+        file.write(b"damaged")
+    assert not run([1, 2], ("--run", "second", "--unavailable-timeout", 10), *make, "more")
+    refused = start("discard", "--dir", hosts.folder(1))
+    assert refused.wait() == 2 and "only sound copy" in refused.cause
+
+    own = hosts.launcher_folder(1)
+    (own / "worker-0").rename(folder / "new")
+    next(own.glob("set-aside/*/worker-0")).rename(own / "worker-0")
+    hosts.destroy(2)
+    assert run([1, 2], ["--rebuild-ledger"], "export", "points", "points.npy")
+
+
 def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):
     job = Committing(make_hosts(3), folder)
 

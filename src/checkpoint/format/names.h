@@ -26,5 +26,7 @@ std::optional<ParsedName> parse_name(const std::string& name);
 /// empty, a named run has succeeded. It gets a line `failed LAUNCH` for each launch that has not.
 constexpr std::string_view kSuccessMarkPrefix = "succeeded-";
 std::string success_mark_name(uint64_t run);
+/// With a ledger's id, it names the file which says that the ledger's job stopped at a checkpoint.
+constexpr const char* kStopMarkPrefix = "stopped-";
 
 }  // namespace epocharray::checkpoint

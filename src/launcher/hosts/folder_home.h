@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 namespace epocharray {
 
@@ -17,11 +18,16 @@ class FolderHome {
   /// False if the folder may be either: it has no note, or the folder of its note is gone.
   bool is_sure() const { return is_sure_; }
 
+  /// Where this folder would lie if it had been moved or copied as another host's was, whose --dir
+  /// is `dir`. Nothing if it has not left its home, or if that is its present place or its home.
+  std::optional<std::filesystem::path> counterpart_of(const std::filesystem::path& dir) const;
+
   /// Durably notes that the folder joins a job with that count. Throws std::system_error.
   void settle(uint32_t copyings);
 
  private:
   const std::filesystem::path folder_;
+  std::filesystem::path home_ = folder_;
   uint32_t copyings_ = 0;
   bool is_sure_ = false;
 };

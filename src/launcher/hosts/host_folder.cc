@@ -63,7 +63,6 @@ void HostFolder::restore() try {
 }
 
 wire::Offer HostFolder::examine_disks() {
-  are_superseded_.reset();
   wire::Offer offer;
   for (const Settings& worker : workers_) {
     DataFolder::lock_for_reading(worker.data_folder);  // Throws if a worker has yet to end.
@@ -105,9 +104,17 @@ wire::Offer HostFolder::examine_disks() {
   return offer;
 }
 
-bool HostFolder::are_disks_superseded() {
-  if (!are_superseded_) are_superseded_ = are_superseded_by_checkpoint(workers_);
-  return *are_superseded_;
+std::string HostFolder::find_copy_like(const std::string& dir) const try {
+  const std::optional<fs::path> place = home_.counterpart_of(dir);
+  if (!place || !has_workers_data(*place)) return "";
+  const std::optional<HostRecord> its = read_record(*place / kRecordFile);
+  return its && its->binding.store == record_.binding.store ? place->parent_path().string() : "";
+} catch (const std::system_error&) {
+  return "";  // It may be another user's.
+}
+
+bool HostFolder::are_disks_superseded() const {
+  return are_superseded_by_checkpoint(workers_, record_.binding.ledger);
 }
 
 void HostFolder::set_disks_aside() { epocharray::set_disks_aside(workers_); }
@@ -132,6 +139,7 @@ bool HostFolder::are_as_marked(const wire::Offer& offer) const {
 void HostFolder::note_caught_up() {
   std::error_code not_there;
   fs::remove(path_ / kEmptinessFile, not_there);
+  fs::remove(path_ / kAwaitsRestoreFile, not_there);
   if (!is_marked()) marking_.spawn(keep_marking());
 }
 

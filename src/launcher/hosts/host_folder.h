@@ -41,7 +41,8 @@ class HostFolder {
   /// Writes ledger.json again if someone has removed or emptied it.
   void restore();
   wire::Offer examine_disks();
-  bool are_disks_superseded();
+  std::string find_copy_like(const std::string& dir) const;
+  bool are_disks_superseded() const;
   void set_disks_aside();
   CommitHistory history_of_disks() const;
   /// As in recovery/reopen/opening.h, when the disks were last examined.
@@ -69,7 +70,6 @@ class HostFolder {
   const std::vector<Settings>& workers_;
   HostRecord record_;
   bool was_renamed_ = false;
-  std::optional<bool> are_superseded_;  ///< Until the disks are examined again.
   FolderHome home_{path_};
   RollbackMark mark_;
   std::vector<HeldMark> position_marks_;  ///< By worker.

@@ -39,6 +39,9 @@ class RealLedgerEnv final : public LedgerEnv {
   HostRecord load() override { return folder_.load(); }
   void save(const HostRecord& record) override { folder_.save(record); }
   wire::Offer examine_disks() override { return folder_.examine_disks(); }
+  std::string find_copy_like(const std::string& dir) override {
+    return folder_.find_copy_like(dir);
+  }
   bool are_disks_superseded() override { return folder_.are_disks_superseded(); }
   void set_disks_aside() override { folder_.set_disks_aside(); }
   CommitHistory history_of_disks() override { return folder_.history_of_disks(); }

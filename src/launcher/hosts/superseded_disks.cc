@@ -4,6 +4,7 @@
 
 #include "base/set_aside.h"
 #include "checkpoint/format/descent.h"
+#include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
 #include "launcher/link/store_folder.h"
 #include "monitoring/display/console.h"
@@ -16,8 +17,6 @@
 namespace epocharray {
 namespace {
 
-constexpr size_t kLongestHistory = 16;
-
 checkpoint::Manifest commit_on(const StoreInspector& disk) {
   Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
   for (const std::string& delta : disk.metadata().deltas)
@@ -25,39 +24,39 @@ checkpoint::Manifest commit_on(const StoreInspector& disk) {
   return checkpoint::name_commit(disk.id(), disk.committed(), metadata);
 }
 
-bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last) {
+bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last, bool has_stopped) {
   if (!disk.damage().empty()) return false;
   if (disk.id() == StoreId::none) return true;
-  // A job that stops for a checkpoint may have prepared the next epoch, but has not recorded it.
-  if (disk.manifest().has_recorded_prepared() &&
-      raw(disk.prepared()->epoch) > last.commit().epoch())
+  // A prepared epoch may have been saved, unless its job has stopped for a checkpoint instead.
+  if (disk.prepared() && raw(disk.prepared()->epoch) > last.commit().epoch() &&
+      (!has_stopped || disk.manifest().has_recorded_prepared()))
     return false;
   return descends_from(last, commit_on(disk));
 }
 
 }  // namespace
 
-bool are_superseded_by_checkpoint(const std::vector<Settings>& workers) try {
+bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t ledger) try {
   const Settings& job = workers.front();
   if (job.checkpoint.folder.empty() || job.start == Start::plain) return false;
   const auto last = run_now(checkpoint::read_last(*posix_folder(job.checkpoint.folder)));
+  const bool has_stopped = std::filesystem::exists(
+      fmt::format("{}/{}{:016x}", job.checkpoint.folder, checkpoint::kStopMarkPrefix, ledger));
   return last && std::ranges::all_of(workers, [&](const Settings& worker) {
-           return is_superseded(StoreInspector(worker.data_folder), *last);
+           return is_superseded(StoreInspector(worker.data_folder), *last, has_stopped);
          });
 } catch (const std::runtime_error&) {
   return false;
 }
 
 CommitHistory history_of(const std::vector<Settings>& workers) try {
-  if (workers.front().checkpoint.folder.empty()) return {};
   const StoreInspector disk(workers.front().data_folder);
   if (disk.id() == StoreId::none) return {};
   const checkpoint::Manifest commit = commit_on(disk);
   const auto& authors = commit.descent().authors();
   CommitHistory history;
   uint64_t last_epoch = commit.commit().epoch();
-  for (auto each = authors.rbegin(); each != authors.rend() && history.size() < kLongestHistory;
-       ++each) {
+  for (auto each = authors.rbegin(); each != authors.rend(); ++each) {
     // A branch that --from has begun is no sequel of its source.
     history.emplace_back(each->process() + commit.branchings(), last_epoch);
     last_epoch = each->first_epoch() - 1;
@@ -69,15 +68,21 @@ CommitHistory history_of(const std::vector<Settings>& workers) try {
 
 void set_disks_aside(const std::vector<Settings>& workers) {
   const std::vector<std::string> names(store::kFileNames.begin(), store::kFileNames.end());
+  const auto host_folder = std::filesystem::path(workers.front().data_folder).parent_path();
+  replace_file(host_folder / kAwaitsRestoreFile, "", Durability::synced);
   for (const Settings& worker : workers) {
     if (!has_written_files(worker.data_folder)) continue;
     const uint64_t epoch = raw(StoreInspector(worker.data_folder).committed().epoch);
     const std::string path = move_folder_aside(worker.data_folder, names, epoch);
     monitoring::announce(
         LogLevel::warning,
-        fmt::format("the checkpoint has all that {} has, whose store can't be opened on these "
-                    "hosts. So it is set aside in {}, and `epocharray discard` frees it",
-                    worker.data_folder, path));
+        fmt::format(
+            "the checkpoint has all that {} has, whose store can't be opened on these "
+            "hosts. So it is set aside in {}. Once the checkpoint is restored, run `epocharray "
+            "discard`. If the restore fails, put that folder back in place of the new one, empty "
+            "the "
+            "new hosts' --dir, and start with --rebuild-ledger",
+            worker.data_folder, path));
   }
 }
 

@@ -11,10 +11,15 @@
 namespace epocharray {
 
 /// Whether the job would go on from a checkpoint that descends from every commit on these disks.
-bool are_superseded_by_checkpoint(const std::vector<Settings>& workers);
+/// `ledger` is the last that the host has joined.
+bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t ledger);
 
-/// As in LauncherStatus. Empty unless the job has checkpoints.
+/// As in LauncherStatus.
 CommitHistory history_of(const std::vector<Settings>& workers);
+
+/// In a host's folder, from when it sets its disks aside until a worker has run there. So long,
+/// nothing shows that the checkpoint can be read.
+constexpr const char* kAwaitsRestoreFile = "launcher.awaits-restore";
 
 /// It erases nothing. Throws std::system_error.
 void set_disks_aside(const std::vector<Settings>& workers);

@@ -98,6 +98,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
       known_hosts_(options_.hosts),
       changed_(loop) {
   opener_.make_offer();
+  self_.is_superseded = self_.store != 0 && env_.are_disks_superseded();
   scope_.spawn(consult_peers_forever());
   if (self_.order == options_.hosts.size()) scope_.spawn(call_listed_hosts_forever());
 }
@@ -145,6 +146,9 @@ LauncherStatus LedgerAgent::answer(const LedgerEnv::PollOptions& poll) {
       std::ranges::count(options_.hosts, poll.caller) == 0)
     callers_.note(poll.caller, poll.callers_store, loop_.now());
   LauncherStatus status = self_;
+  const bool compares_stores =
+      poll.caller == self_.host || (!poll.caller.empty() && poll.callers_store != self_.store);
+  if (!compares_stores && !status.history.empty()) status.history.resize(1);
   if (self_.offer_id != 0) status.callers = callers_.stores(loop_.now());
   status.age_ms = age() / 1ms;
   if (member_) status.member = member_->state();
@@ -280,6 +284,23 @@ bool LedgerAgent::is_held_by_another_store(uint64_t store) {
   return true;
 }
 
+/// Two fresh copies of a store have the same bytes, and a job on parts of both would spoil both.
+bool LedgerAgent::is_held_by_another_copy(const Answers& answers) {
+  for (const LauncherStatus& other : answers) {
+    if (self_.store == 0 || other.store != self_.store || other.host == self_.host || !other.busy ||
+        other.job_is_over)
+      continue;
+    const std::string copy = env_.find_copy_like(other.job.folder);
+    if (copy.empty()) continue;
+    self_.obstacle = fmt::format(
+        "{} was given the copy of the store that is {} here. Give every host the same copy. If "
+        "that folder is only left over, remove it",
+        other.host, copy);
+    return true;
+  }
+  return false;
+}
+
 /// Only at a job's start: a job that has run would lose its work since the checkpoint. And only in
 /// another allocation: with the same list, the hosts that it misses are added ones that are late.
 bool LedgerAgent::can_do_without_disks() const {
@@ -289,7 +310,7 @@ bool LedgerAgent::can_do_without_disks() const {
   return self_.store != 0 && self_.offer_id != 0 && self_.promised.first == 0 &&
          left_ledger_ == 0 && !options_.rebuild &&
          (std::ranges::any_of(record_.once_listed, is_gone) || peers_.has_sequel(self_.store)) &&
-         env_.are_disks_superseded();
+         self_.is_superseded && peers_.is_superseded(self_.store);
 }
 
 void LedgerAgent::give_up_disks() {
@@ -306,7 +327,7 @@ Task<> LedgerAgent::search() {
   if (self_.binding.ledger != 0) co_return;  // The ledger has answered meanwhile.
 
   const uint64_t store = self_.store != 0 ? self_.store : peers_.best_known_store();
-  if (is_held_by_another_store(store)) co_return aim_at({});
+  if (is_held_by_another_store(store) || is_held_by_another_copy(answers)) co_return aim_at({});
   const auto first = std::ranges::min_element(answers, comes_before);
   if (first != answers.end() && comes_before(*first, self_) && first->state < State::waiting) {
     self_.obstacle = first->obstacle;
@@ -326,7 +347,8 @@ Task<> LedgerAgent::take_part_in_opening() try {
   const std::vector<std::string> proposer{proposer_};
   while (true) {
     const Answers answers = co_await env_.poll(proposer, options);
-    if (answers.empty() || self_.state != State::searching) co_return;
+    if (answers.empty() || self_.state != State::searching || is_held_by_another_copy(answers))
+      co_return;
     const LauncherStatus& coordinator = answers.front();
     opener_.promise(coordinator.proposal);
     const bool is_made =
@@ -400,7 +422,8 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   const std::vector<std::string> callers = co_await ask_callers(store, offering);
   std::ranges::copy(callers, std::back_inserter(hosts));
   if (store == 0) store = peers_.best_known_store();
-  if (self_.offer_id == 0 || is_held_by_another_store(store)) co_return;
+  if (self_.offer_id == 0 || is_held_by_another_store(store) || is_held_by_another_copy(offering))
+    co_return;
   if (std::ranges::any_of(offering, is_opening)) co_return able_since_.reset();
   const LauncherStatus* at_work = with_newest_ledger(offering, store);
   const bool hears_of_ledger = at_work != nullptr && at_work->binding.ledger != left_ledger_;
@@ -412,11 +435,13 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   if (find_host(offering, options_.self) == nullptr) co_return;
   std::set<std::string> others(hosts.begin(), hosts.end());
   for (const LauncherStatus& each : offering) others.erase(each.host);
-  const OpeningTerms terms{.listed = options_.hosts,
-                           .callers = callers,
-                           .silent_are_empty = options_.may_be_new && age() >= kGrace &&
-                                               peers_.sign_of_a_store(others).empty(),
-                           .unlisted_are_gone = options_.rebuild};
+  const OpeningTerms terms{
+      .listed = options_.hosts,
+      .callers = callers,
+      .silent_are_empty =
+          options_.may_be_new && age() >= kGrace && peers_.sign_of_a_store(others).empty(),
+      .unlisted_are_gone = options_.rebuild,
+      .may_have_sequel = peers_.is_superseded(store) && peers_.count_unheard() > 0};
   std::optional<OpeningPlan> plan;
   try {
     plan = co_await opener_.plan(offering, terms);
@@ -763,6 +788,7 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
 
   opener_.withdraw_offer();
   self_.store = binding.store;
+  self_.is_superseded = false;
   options_.may_be_new = options_.rebuild = false;
   read_at_ = loop_.now();
   able_since_.reset();

@@ -97,6 +97,7 @@ class LedgerAgent {
   Task<Answers> ask(std::vector<std::string> hosts);
   std::vector<std::string> a_few_hosts();
   bool is_held_by_another_store(uint64_t store);
+  bool is_held_by_another_copy(const Answers& answers);
   bool can_do_without_disks() const;
   void give_up_disks();
 

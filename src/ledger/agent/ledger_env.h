@@ -96,7 +96,11 @@ struct LauncherStatus {
   MemberState member = MemberState::none;
   /// Names its present offer. 0 if it makes none.
   uint64_t offer_id = 0;
-  CommitHistory history;  ///< As of its last offer.
+  /// As of its last offer. The store's other hosts get only the latest entry.
+  CommitHistory history;
+  /// Whether the job's checkpoint had all that its disks have when it started. False from its first
+  /// ledger on.
+  bool is_superseded = false;
   /// That offer and its --hosts, if it was asked for them.
   wire::Offer offer;
   std::vector<std::string> listed;
@@ -178,6 +182,8 @@ struct OpeningTerms {
   /// The operator's word: --new, and --rebuild-ledger.
   bool silent_are_empty = false;
   bool unlisted_are_gone = false;
+  /// The store is no further than its checkpoint, from which other hosts may have gone on.
+  bool may_have_sequel = false;
   /// By host, as in LauncherStatus.
   std::map<std::string, PointInHistory> empty_since;
 };
@@ -234,6 +240,9 @@ class LedgerEnv {
   virtual void save(const HostRecord& record) = 0;
   /// What this host offers, but for what is in ledger.json. No worker may be running.
   virtual wire::Offer examine_disks() = 0;
+  /// If this host's folder has just been copied or moved: the --dir of another copy on this host,
+  /// which is named like another host's `dir`. Empty if there is none.
+  virtual std::string find_copy_like(const std::string& /*dir*/) { return ""; }
   /// As in launcher/hosts/superseded_disks.h.
   virtual bool are_disks_superseded() { return false; }
   virtual void set_disks_aside() {}

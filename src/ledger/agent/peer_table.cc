@@ -69,9 +69,12 @@ void PeerTable::find_sequels() {
   with_sequel_.clear();
   for (const auto& [store, history] : foremost) {
     const auto [author, epoch] = history->front();
-    for (const auto& [other, later] : foremost) {
-      const auto shared = std::ranges::find(*later, author, &CommitHistory::value_type::first);
-      if (shared != later->end() && shared->second >= epoch && later->front().second > epoch)
+    for (const auto& [host, other] : entries_) {
+      if (other.store() == 0) continue;
+      const CommitHistory& later = other.status.history;
+      const auto shared = std::ranges::find(later, author, &CommitHistory::value_type::first);
+      if (shared != later.end() && shared->second >= epoch &&
+          foremost.at(other.store())->front().second > epoch)
         with_sequel_.insert(store);
     }
   }
@@ -79,6 +82,12 @@ void PeerTable::find_sequels() {
   for (const auto& [host, entry] : entries_) {
     if (entry.status.binding.ledger != 0) with_sequel_.erase(entry.store());
   }
+}
+
+bool PeerTable::is_superseded(uint64_t store) const {
+  return std::ranges::all_of(entries_, [store](const auto& entry) {
+    return entry.second.store() != store || entry.second.status.is_superseded;
+  });
 }
 
 bool PeerTable::is_of_another_job(const std::string& host) const {

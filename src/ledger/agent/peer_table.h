@@ -31,6 +31,10 @@ class PeerTable {
   /// Whether another store has gone on from a checkpoint of this one, beyond all of its hosts. It
   /// is then contested, and counts against no other.
   bool has_sequel(uint64_t store) const { return with_sequel_.contains(store); }
+  /// Whether none of its hosts is known to have more than the job's checkpoint.
+  bool is_superseded(uint64_t store) const;
+  /// How many listed hosts have not said which store they belong to, if any.
+  int count_unheard() const;
   /// Whether most hosts belong to a store other than `store`.
   bool outvotes(uint64_t store) const;
   /// Whether some host belongs to another store, which this job could run on as well as on `store`.
@@ -59,8 +63,6 @@ class PeerTable {
     uint64_t store() const { return is_believed() ? status.store : 0; }
   };
   size_t count_believed() const;
-  /// How many listed hosts have not said which store they belong to, if any.
-  int count_unheard() const;
   size_t sample_size() const;
   void find_sequels();
 

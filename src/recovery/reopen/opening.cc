@@ -145,7 +145,8 @@ class Opening {
   }
 
   /// Silent hosts that are new to the store may have another, and run this very job on it. Of
-  /// two such groups only the larger goes on. Returns those hosts, unless they are the fewer.
+  /// two such groups only the larger goes on. Returns those hosts, unless they are the fewer, and
+  /// can't have the sequel of this store.
   MachineNames possible_rivals(const ReopenPlan& base, const OpeningPlan& plan) const {
     const auto has_run_on_it = [&](const wire::Offer* offer) {
       return std::ranges::count(disks_[base.latest_ledger].ledger().launches(), offer->launch()) !=
@@ -157,7 +158,8 @@ class Opening {
     for (const wire::Offer* offer : offers_) {
       for (const std::string& host : offer->once_listed()) strangers.erase(host);
     }
-    return strangers.size() < answers_.witnesses.size() ? MachineNames() : strangers;
+    return strangers.size() < answers_.witnesses.size() && !terms_.may_have_sequel ? MachineNames()
+                                                                                   : strangers;
   }
 
   /// A machine whose disk is lost may have gone on with any host that was listed then, and a lone

@@ -18,3 +18,4 @@ A form in which those promise without counting was not tried.
 
 **A damaged leader.** The launchers' simulator once lost a ledger in `damage_the_leader_and_wipe_a_disk`. The controller checks its own member before it adds or promotes one, but before a removal only once in its term.
 Of three voters, a damaged leader can so remove the wiped one, and its own end then leaves one of two. That did not recur in 3,000 seeds of that fault alone. It costs an opening, and no data.
+Passing seeds lose the ledger in that way too, since two of its three members are gone. The launchers then open the store again within seconds.

@@ -132,6 +132,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [check-of-deltas-and-steps.md](check-of-deltas-and-steps.md) | An independent check of deltas, accumulating and individual steps |
 | [promises-at-ac2ff59.md](promises-at-ac2ff59.md), [contradictions.md](contradictions.md) | Where the documents promised less than was asked, or disagreed |
 | [checks-0.3.md](checks-0.3.md) | What the checks ran and counted after 0.2.0 |
+| [unmerged/](unmerged/README.md) | Two fixes that cost too much as they are |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |
 | [layout.md](layout.md) | Layers that a listing shows, a library for each use, and a log with levels |

@@ -2,16 +2,18 @@
 
 The library takes all that runs on the body's thread for work of the running attempt. But an event
 loop also resumes the tasks that an aborted attempt has left in it. So an abort lists all tasks.
-A callback is known by its context, where the attempt is kept too. That would not do for tasks: a
-coroutine that calls `sync` can change no context but its own, and an `asyncio.Runner` keeps one.
+It also marks the contexts of the callbacks that are waiting. That would not do for tasks, which may
+share a context with later ones, as those of an `asyncio.Runner` do.
 """
 import contextlib
 import contextvars
+import functools
 import gc
 import sys
 import threading
+import types
 import weakref
-from typing import TYPE_CHECKING, Any, Container, Iterator, Optional
+from typing import TYPE_CHECKING, Any, Container, Iterable, Iterator, Optional
 
 from . import _native
 
@@ -36,12 +38,16 @@ class Attempt:
 
     def take_tasks(self, running: "Optional[asyncio.AbstractEventLoop]" = None,
                    spared: "Container[asyncio.Task[Any]]" = ()) -> None:
-        """Takes the tasks of `running`, and of all loops that are not running, for its own."""
-        for loop in _event_loops():
+        """Takes the tasks and callbacks of `running`, and of all idle loops, for its own."""
+        loops, handles, futures = _all_of_asyncio("AbstractEventLoop", "Handle", "Future")
+        for loop in loops:
             if loop.is_closed() or (loop.is_running() and loop is not running):
                 continue
             _listed_loops.add(loop)
             _old_tasks.update((task, self) for task in _tasks_of(loop) if task not in spared)
+            for context in _contexts_of_callbacks(loop, handles, futures):
+                with contextlib.suppress(RuntimeError):  # It is the caller's own.
+                    context.run(self.enter)
             if not isinstance(factory := loop.get_task_factory(), _TaskFactory):
                 loop.set_task_factory(_TaskFactory(factory))
 
@@ -64,10 +70,43 @@ _old_tasks: "weakref.WeakKeyDictionary[asyncio.Task[Any], Attempt]" = weakref.We
 _listed_loops: "weakref.WeakSet[asyncio.AbstractEventLoop]" = weakref.WeakSet()
 
 
-def _event_loops() -> "list[asyncio.AbstractEventLoop]":
-    """asyncio keeps no list of them."""
-    kind = getattr(sys.modules.get("asyncio"), "AbstractEventLoop", None)
-    return [each for each in gc.get_objects() if issubclass(type(each), kind)] if kind else []
+def _all_of_asyncio(*classes: str) -> list[list[Any]]:
+    """The objects of each of those classes. asyncio keeps no lists of them."""
+    kinds = tuple(getattr(sys.modules.get("asyncio"), name, ()) for name in classes)
+    found = [each for each in gc.get_objects() if issubclass(type(each), kinds)] if kinds[0] else []
+    return [[each for each in found if isinstance(each, kind)] for kind in kinds]
+
+
+def _contexts_of_callbacks(loop: "asyncio.AbstractEventLoop", handles: Iterable[Any],
+                           futures: Iterable[Any]) -> list[contextvars.Context]:
+    """Of those that the loop or its futures are still to call, other than to resume a task."""
+    waiting = [(each._callback, each._context) for each in handles
+               if getattr(each, "_loop", None) is loop and hasattr(each, "_callback")]
+    for future in futures:
+        if getattr(future, "_loop", None) is loop:
+            waiting += future._callbacks or ()
+    return [context for callback, context in waiting
+            if not isinstance(getattr(callback, "__self__", None), sys.modules["asyncio"].Task)]
+
+
+def _tasks_awaiting(task: "asyncio.Task[Any]") -> "list[asyncio.Task[Any]]":
+    """Itself, and those that its end would wake, also through `gather`, `wait` or a TaskGroup."""
+    library = sys.modules["asyncio"]
+    reached: dict[int, Any] = {}
+    pending: list[Any] = [task]
+    while pending:
+        if id(link := pending.pop()) in reached:
+            continue
+        reached[id(link)] = link
+        if isinstance(link, library.Future):
+            pending += (callback for callback, _ in link._callbacks or ())
+        elif isinstance(link, functools.partial):
+            pending += link.args
+        elif isinstance(link, types.FunctionType) and link.__module__ == "asyncio.tasks":
+            pending += gc.get_referents(*link.__closure__ or ())
+        elif isinstance(link, (types.MethodType, types.BuiltinMethodType)):
+            pending.append(getattr(link.__self__, "_parent_task", link.__self__))
+    return [each for each in reached.values() if isinstance(each, library.Task)]
 
 
 def _tasks_of(loop: "asyncio.AbstractEventLoop") -> "set[asyncio.Task[Any]]":
@@ -120,21 +159,18 @@ class OwnLoop:
 
     def __init__(self, job: _native.Job) -> None:
         self._job = job
-        # The tasks that have made those calls, and those that may be awaiting them.
+        # The tasks that have made those calls, and those that were awaiting them.
         self._spared: "weakref.WeakSet[asyncio.Task[Any]]" = weakref.WeakSet()
         self.begin_attempt()
 
     def begin_attempt(self) -> None:
-        leader = lead()
-        self._leaders = {leader or threading.current_thread()}
-        if leader is not None:
-            self._spared.update(_tasks_of(leader.get_loop()))
+        self._leaders = {self.note_leader() or threading.current_thread()}
         self._attempt, self._generation = Attempt(self._job), self._job.generation()
         self._attempt.enter()
 
     def note_leader(self) -> "Optional[asyncio.Task[Any]]":
         if (leader := lead()) is not None:
-            self._spared.add(leader)
+            self._spared.update(_tasks_awaiting(leader))
         return leader
 
     def after_recover(self) -> None:

@@ -59,6 +59,9 @@ class Bodies(np.ndarray):  # type: ignore
     def take(self, *args: Any, **kwargs: Any) -> Any:
         return np.take(self, *args, **kwargs)
 
+    def compress(self, condition: Any, *args: Any, **kwargs: Any) -> Any:  # type: ignore
+        return np.compress(condition, self, *args, **kwargs)
+
     def __copy__(self) -> Any:
         return self.copy("K")
 
@@ -92,11 +95,12 @@ class Bodies(np.ndarray):  # type: ignore
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)
-        cuts_rows = isinstance(key, tuple) and not self.dtype.names and not all(
-            each is Ellipsis or (isinstance(each, slice) and each == slice(None))
-            for each in key[1:])
         if not isinstance(part, Bodies):
             return part
+        cuts_rows = isinstance(key, tuple) and not self.dtype.names and not (
+            part.shape[-1:] == self.shape[-1:]
+            and all(each is Ellipsis or (isinstance(each, slice) and each.step in (None, 1))
+                    for each in key[1:]))
         if isinstance(key, str) or cuts_rows:
             return np.asarray(part)
         return Bodies.of(part, present_meta(self))

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from . import _arrow
 from ._units import comes_from
 from .errors import UsageError
 
@@ -20,14 +21,20 @@ def _is_table_or_row(value: Any) -> bool:
 
 def computed(value: Any) -> Any:
     """A Dask array shows its mask only once it is computed."""
-    is_lazy = type(value) not in _PLAIN and comes_from("dask", value) and hasattr(value, "chunks")
-    return value.compute() if is_lazy else value
+    if type(value) in _PLAIN:
+        return value
+    if type(value) in (list, tuple) and not _PLAIN.issuperset(map(type, value)):
+        return type(value)(map(computed, value))
+    return value.compute() if comes_from("dask", value) and hasattr(value, "chunks") else value
 
 
 def with_masks(value: Any) -> Any:
     """NumPy would drop the masks of what is in a list, and those of a table's columns."""
     if type(value) in _PLAIN:
         return value
+    value = computed(value)
+    if _arrow.is_column(value) and value.null_count:
+        return np.ma.MaskedArray(*_arrow.split(value))  # type: ignore
     if _is_table_or_row(value):
         is_table = hasattr(value, "as_array")
         return value.as_array() if is_table else value.table[[value.index]].as_array().reshape(())
@@ -35,7 +42,8 @@ def with_masks(value: Any) -> Any:
         return np.ma.MaskedArray(np.asarray(value.unmasked), value.mask)  # type: ignore
     if not _holds_masked(value):
         return value
-    return np.ma.stack([with_masks(part) for part in value])
+    hidden = np.ma.MaskedArray(False, True)  # type: ignore  # np.ma.masked would make all floats.
+    return np.ma.stack([hidden if part is np.ma.masked else with_masks(part) for part in value])
 
 
 def is_masked(value: Any) -> bool:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _masks, _units
+from . import _fits, _masks, _units
 from .errors import UsageError
 
 Chunks = Union[None, bool, int, Sequence[Optional[int]]]
@@ -117,6 +117,7 @@ def _plain(descr: Any) -> Any:
 
 def as_values(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """An array that NumPy can assign to one of `dtype`. It is not converted if it is one already."""
+    value = _fits.as_table(value)
     _units.check_is_plain(value, "an array of the store")
     value = _masks.filled(value, dtype)
     value = _with_fields_in_order(value, dtype) if dtype.names else value

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
-from . import _arrow, _coordinates, _hdf5, _labels, _units
+from . import _arrow, _coordinates, _fits, _hdf5, _labels, _units
 from ._described import (HEADER_KEY, PLAIN, SOFTENING_MARK, Bodies, box_of_columns,
                          doubt_changed_points, header_in, is_described, present_meta)
 from ._labels import AXES
@@ -247,7 +247,14 @@ def _in_memory(given: Any) -> Any:
         return given[:]
     if _units.comes_from("h5py", given):
         return _hdf5.load(given)
-    return given.compute() if _units.comes_from("dask", given) else given
+    return _computed(given) if _units.comes_from("dask", given) else given
+
+
+def _computed(lazy: Any) -> Any:
+    """Chunks that cut the rows have no header, so a mere wrapper is replaced by what it wraps."""
+    name = f"original-{getattr(lazy, 'name', '')}"
+    wrapped = lazy.dask.get(name) if hasattr(lazy, "chunks") else None
+    return _in_memory(wrapped) if isinstance(wrapped, Readable) else lazy.compute()
 
 
 def _column_in_memory(given: Any) -> Any:
@@ -260,7 +267,7 @@ def _table_of_row(row: Any, named: Sequence[str]) -> Any:
     """That row of its own table, which has the units, the masks and the header. None for no row."""
     if hasattr(type(row), "as_void"):  # astropy's Row.
         return row.table[[row.index]]
-    if _is_row_of_fits(row):
+    if _fits.is_row(row):
         return _columns_of_fits_rows([row])
     if isinstance(row, np.void) and row.dtype.names:
         whole: Any = row.base
@@ -387,31 +394,16 @@ def columns_of(table: Any) -> Mapping[Any, Any]:
     if _arrow.is_table(table):
         return {name: _as_column(column)._replace(unit=unit, doubt=doubt)
                 for name, column, unit, doubt in _arrow.columns_of(table)}
-    if isinstance(table, (list, tuple)) and table and all(map(_is_row_of_fits, table)):
+    if isinstance(table, (list, tuple)) and table and all(map(_fits.is_row, table)):
         return _columns_of_fits_rows(table)
     if hasattr(table, "colnames"):
         return {name: table[name] for name in table.colnames}
     if _coordinates.are_coordinates(table):
         return {"position": table}
     if is_from_astropy(table) and hasattr(table, "columns"):
-        return {column.name: _column_of_fits(table, column) for column in table.columns}
+        return {column.name: Column(*_fits.split(table, column)) for column in table.columns}
     names = getattr(getattr(table, "dtype", None), "names", None) or getattr(table, "columns", None)
     return {"position": table} if names is None else {name: table[name] for name in names}
-
-
-def _column_of_fits(records: Any, column: Any) -> Column:
-    """Of a table that astropy.io.fits has read. TNULL is a value as it is stored, before scaling."""
-    values = np.asarray(records[column.name])
-    if column.null in (None, ""):
-        return Column(values, column.unit or None)
-    stored = np.asarray(records)[column.name]
-    is_text = stored.dtype.kind == "S"  # As in an ASCII table.
-    mask = np.char.strip(stored) == str(column.null).strip().encode() if is_text else stored == column.null
-    return Column(values, column.unit or None, mask)
-
-
-def _is_row_of_fits(value: Any) -> bool:
-    return _units.comes_from("astropy", value) and hasattr(value, "array") and hasattr(value, "row")
 
 
 def _columns_of_fits_rows(rows: Sequence[Any]) -> dict[str, Column]:

@@ -33,7 +33,9 @@ class Accumulator:
         _masks.check_indices(rows)
         indices = row_indices(rows, len(array))
         _units.check_is_plain(values, "an accumulator")
-        values = _masks.with_masks(_masks.computed(values))
+        values = _masks.with_masks(values)
+        if values is np.ma.masked:  # It is a float.
+            values = np.ma.MaskedArray(0, True)  # type: ignore
         given = np.asarray(values)
         if given.size > 0 and given.dtype.kind not in ("biuf" if array.dtype.kind == "f" else "biu"):
             raise TypeError(f"values of {given.dtype} can't be added to {array!r}")

@@ -28,6 +28,8 @@ State = TypeVar("State")
 Value = TypeVar("Value")
 
 _joined: Optional["Job"] = None
+# The modules whose threads catch a task's exception, and keep it until somebody asks.
+_POOLS = ("concurrent.futures.thread", "multiprocessing.pool")
 
 
 def join() -> "Job":
@@ -70,7 +72,7 @@ def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
     if error is not None and error is not earlier_error and not _is_at_prompt():
         return job._fail_for(error)
     try:
-        job.leave()
+        job._leave_unless_task_failed()
     except BaseException as failure:  # Raising would leave the exit code at 0.
         if isinstance(failure, UsageError) and not _has_launcher():
             return job._job.fail(_describe(failure), True)  # It keeps a code other than 0.
@@ -195,8 +197,28 @@ class Job(Reductions):
     def __init__(self, native: _native.Job) -> None:
         super().__init__(native)
         self._collected_generation = self.generation
+        self._error_of_thread: Optional[BaseException] = None
         # A notebook's cells are tasks, and no work of an attempt.
         self._own_loop = None if _is_at_prompt() else _attempts.OwnLoop(native)
+
+    @contextlib.contextmanager
+    def _leading(self) -> Iterator[None]:
+        """Around a phase or sync. Keeps the error of the latest, if another thread has got it."""
+        self._error_of_thread = None
+        try:
+            yield
+        except BaseException as error:
+            if threading.current_thread() is not threading.main_thread() and not _is_at_prompt():
+                self._error_of_thread = error
+            raise
+
+    def _leave_unless_task_failed(self) -> None:
+        """A traceback begins where its exception was last caught."""
+        error = self._error_of_thread if self._job.is_open() else None
+        trace = error.__traceback__ if error else None
+        if error and trace and trace.tb_frame.f_globals.get("__name__") in _POOLS:
+            return self.fail(f"{_describe(error)}, in a task whose result nobody has taken")
+        return self.leave()
 
     def _collect_after_abort(self) -> None:
         """An abort's traceback may keep a generator, with its open views, in a cycle."""
@@ -228,14 +250,16 @@ class Job(Reductions):
             raise ValueError(f"an array can't have {rows} rows")
         row = Row.of(np.dtype(dtype), tuple(rest)).in_chunks(chunks, rows)
         record_bytes = row.record_bytes(self.block_bytes)
-        return Array(self._job.array(name, rows * row.nbytes // record_bytes, record_bytes,
-                                     row.text()), row)
+        native = self._job.array(name, rows * row.nbytes // record_bytes, record_bytes, row.text())
+        return self._with_header(Array(native, row))
 
     def open(self, name: str, dtype: DTypeLike = None) -> Array:
         """An array that exists. With `dtype`, its records are seen as that: for a C++ struct."""
         native = self._job.open(name)
-        array = Array(native, row_of(native, dtype))
-        array._meta = stored_meta(SavedAttributes(self._job), name, array.dtype)
+        return self._with_header(Array(native, row_of(native, dtype)))
+
+    def _with_header(self, array: Array) -> Array:
+        array._meta = stored_meta(SavedAttributes(self._job), array.name, array.dtype)
         return array
 
     def __getitem__(self, name: str) -> Array:
@@ -275,8 +299,9 @@ class Job(Reductions):
             if _call_in_phase(f"make {array.name}", make, part) is not None:
                 raise UsageError("a recipe must write its slice of the array, and return nothing")
 
-        self._job.derive(array._native, [source._native for source in sources],
-                         step * array._records_per_row, make_slice)
+        with self._leading():
+            self._job.derive(array._native, [source._native for source in sources],
+                             step * array._records_per_row, make_slice)
 
     def phase(self, name: str, body: Callable[[Phase], object]) -> Results:
         """Collective. Runs `body` and syncs; after a failure, recovers and runs it again.
@@ -300,7 +325,8 @@ class Job(Reductions):
                 raise
             self._collect_after_abort()
 
-        return Results(self._job.phase(name, run_body))
+        with self._leading():
+            return Results(self._job.phase(name, run_body))
 
     def loop(self, name: str, state: State, goes_on: Callable[[State], object],
              step: Callable[[State], State]) -> State:
@@ -318,8 +344,9 @@ class Job(Reductions):
             nonlocal state
             state = step(state)
 
-        self._job.loop(name, lambda: pickle.dumps(state), restore, lambda: bool(goes_on(state)),
-                       advance)
+        with self._leading():
+            self._job.loop(name, lambda: pickle.dumps(state), restore, lambda: bool(goes_on(state)),
+                           advance)
         return state
 
     def set_progress(self, words: str, done: float, total: float) -> None:
@@ -328,10 +355,11 @@ class Job(Reductions):
 
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
-        self._collect_after_abort()
         if self._own_loop:
             self._own_loop.note_leader()
-        results = Results(self._job.sync())
+        with self._leading():
+            self._collect_after_abort()
+            results = Results(self._job.sync())
         if self._own_loop:
             self._own_loop.begin_attempt()
         return results
@@ -339,7 +367,8 @@ class Job(Reductions):
     def recover(self) -> None:
         """After EpochAborted, Fenced or a sync that was refused: waits until the job runs again,
         at its last commit. The reductions given since then are forgotten."""
-        self._job.recover()
+        with self._leading():
+            self._job.recover()
         if self._own_loop:
             self._own_loop.after_recover()
 
@@ -365,7 +394,7 @@ class Job(Reductions):
 
     def __exit__(self, _type: object, error: Optional[BaseException], _traceback: object) -> None:
         if error is None or (isinstance(error, SystemExit) and not error.code):
-            self.leave()
+            self._leave_unless_task_failed()
         else:
             self._fail_for(error)
 

@@ -38,7 +38,8 @@ constexpr std::string_view kEndedByException =
     "on "
     "after an exception, catch it inside the loop's body, or inside the hook that threw";
 constexpr std::string_view kLeftEarly =
-    "a loop over a share was left before its end, so some items went to nobody. Catch exceptions "
+    "a loop over a share was left before its end, so some items were not finished. Catch "
+    "exceptions "
     "inside the loop. To stop early on purpose, call `skip_remaining_items` after the loop (in C "
     "and Fortran, ea_skip_remaining_items)";
 
@@ -47,9 +48,11 @@ void note_skipped_items(detail::Client& client, std::string_view cause = kEndedB
   client.runtime().attempts().note_half_done(detail::Attempts::kWhicheverRuns, cause);
 }
 
-bool has_items_left(detail::Client& client) {
+bool is_loop_unfinished(detail::Client& client) {
   return client.runtime().enter([](Worker& worker) {
-    return worker.attempt() != nullptr && worker.attempt()->work().size() > 0;
+    if (worker.attempt() == nullptr) return false;
+    const WorkQueue& work = worker.attempt()->work();
+    return work.size() > 0 || work.is_amid_item();
   });
 }
 
@@ -129,7 +132,7 @@ uint64_t detail::open_loop(Client& client, Assignment assignment) {
 }
 
 void detail::end_latest_loop(Client& client) {
-  if (has_items_left(client)) note_skipped_items(client, kLeftEarly);
+  if (is_loop_unfinished(client)) note_skipped_items(client, kLeftEarly);
 }
 
 std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t loop,
@@ -189,7 +192,7 @@ Chunks Phase::large_chunks(const RawArray& array) const {
 void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& body) {
   const std::exception_ptr error = run_items(*client_, share(items), body);
   if (!error) return;
-  if (has_items_left(*client_)) note_skipped_items(*client_);
+  note_skipped_items(*client_);
   std::rethrow_exception(error);
 }
 
@@ -202,13 +205,7 @@ void Phase::for_each(const Chunks& chunks, const std::function<void(Range)>& bod
                     }};
   for_each(tasks, [&](uint64_t task) {
     const uint64_t end = std::min(count, (task + 1) * per_task);
-    uint64_t next = task * per_task;
-    try {
-      while (next < end) body(chunks[next++]);
-    } catch (...) {
-      if (next < end) note_skipped_items(*client_);
-      throw;
-    }
+    for (uint64_t chunk = task * per_task; chunk < end; ++chunk) body(chunks[chunk]);
   });
 }
 

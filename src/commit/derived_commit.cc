@@ -16,12 +16,25 @@ bool changes_derived_array(const Catalogue& catalogue, std::string_view blocks) 
   });
 }
 
-wire::Derived checksums_of_staged(const Store& store, const DerivedExtents& derived) {
+/// An extent of zeros gets the same as one that nobody has written.
+uint32_t as_recorded(uint32_t checksum) {
+  return std::max(checksum, DerivedExtents::kAnyChecksum + 1);
+}
+
+/// Whether a block of zeros is stored depends on earlier makings, so such blocks don't count. In
+/// the checksums that 0.2.0 has saved they do.
+wire::Derived checksums_of_staged(const Store& store, const DerivedExtents& derived,
+                                  bool is_remake) {
   RunWriter checksums;
+  RunReader saved(derived.checksums());
   for (const ExtentId extent : store.staged_extents()) {
     if (!derived.includes(extent)) continue;
-    checksums.add(raw(extent),
-                  std::max(store.checksum_after_commit(extent), DerivedExtents::kAnyChecksum + 1));
+    const auto checksum = [&](bool ignores_zeros) {
+      return as_recorded(store.checksum_after_commit(extent, ignores_zeros));
+    };
+    const bool has_counted_zeros = is_remake && saved.contains(raw(extent)) &&
+                                   saved.peek()->value == checksum(/*ignores_zeros=*/false);
+    checksums.add(raw(extent), checksum(!has_counted_zeros));
   }
   wire::Derived mine;
   mine.set_checksums(checksums.finish());
@@ -65,7 +78,8 @@ Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metada
   wire::Derived derived;
   if (changes_derived_array(metadata.catalogue(), changes.blocks())) {
     Task<wire::Derived> round = rounds.exchange<wire::Derived>(
-        wire::Round::CHECKSUMS, checksums_of_staged(store, metadata.derived()),
+        wire::Round::CHECKSUMS,
+        checksums_of_staged(store, metadata.derived(), changes.outcome().step().is_remake()),
         [](wire::Derived& into, const wire::Derived& other) {
           into.set_checksums(merge_runs(into.checksums(), other.checksums()));
         },
@@ -102,7 +116,7 @@ wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std:
   RunReader found(outcome);
   for_each_in(expected, [&](uint64_t extent, uint32_t checksum) {
     if (checksum == DerivedExtents::kAnyChecksum || !found.contains(extent)) return;
-    if (found.peek()->value != checksum) differing.insert(recipe_of(extent));
+    if (as_recorded(found.peek()->value) != checksum) differing.insert(recipe_of(extent));
   });
 
   RunWriter checksums, still_lost;

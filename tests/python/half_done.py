@@ -44,6 +44,17 @@ def shares_that_are_left_early(job):
     assert job.phase("search", on_purpose)["n"] == 2 * job.size
 
 
+def exception_in_a_last_item(job):
+    def body(phase):
+        with contextlib.suppress(OSError):
+            for _ in phase.share(1):
+                phase.sum("begun", 1)
+                raise OSError
+
+    with raises(ea.Error, match="skip_remaining_items"):
+        job.phase("count", body)
+
+
 def refused_assignments(job):
     """Rank 0 has the last element of each array."""
     every = slice(None)
@@ -325,6 +336,67 @@ def tasks_in_a_context_that_is_kept(job, in_phases=True):
 
 def such_tasks_before_recover(job):
     tasks_in_a_context_that_is_kept(job, in_phases=False)
+
+
+def old_callbacks_and_old_consumers(job):
+    x, refused = job.array("x", job.size, "i8"), []
+
+    def add_one(*_):
+        try:
+            x[job.rank] += 1
+        except ea.EpochAborted:
+            refused.append(1)
+
+    async def consume(item):
+        await item
+        add_one()
+
+    async def recover():
+        job.recover()
+
+    async def main():
+        events = asyncio.get_running_loop()
+        item = events.create_future()
+        consumer = asyncio.ensure_future(consume(item))
+        job.sync()
+        item.add_done_callback(add_one)
+        refuse_a_sync(job)
+        recovery = asyncio.ensure_future(recover())
+        events.call_soon(add_one)
+        await recovery
+        item.set_result(None)
+        await consumer
+        assert len(refused) == 3
+        events.call_soon(add_one)
+        await asyncio.sleep(0)
+        job.sync()
+
+    asyncio.run(main())
+    assert_array_equal(x[:], 1)
+
+
+def tasks_that_await_a_recovery(job):
+    x = job.array("x", job.size, "i8")
+
+    async def recover():
+        await asyncio.sleep(0)
+        refuse_a_sync(job)
+        job.recover()
+
+    async def add_after(waiting):
+        await waiting
+        x[job.rank] += 1
+
+    async def main():
+        task = asyncio.ensure_future(recover())
+        for wait in (lambda task: task, asyncio.gather, asyncio.shield,
+                     lambda task: asyncio.wait([task]), lambda task: asyncio.wait_for(task, 99)):
+            task = asyncio.ensure_future(add_after(wait(task)))
+        await task
+        job.sync()
+
+    asyncio.run(main())
+    assert_array_equal(x[:], 5)
 
 
 def bodies_that_do_not_run(job):

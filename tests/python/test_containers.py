@@ -366,3 +366,13 @@ def test_rows_that_were_scaled_in_place_are_not_folded_into_their_old_box():
     with pytest.raises(ea.UsageError, match="may have been converted"):
         ea.knn(rows, 1)
     assert_array_equal(ea.knn(rows, 1, box=1000)["ids"], ea.knn(POINTS, 1, box=1)["ids"])
+
+
+def test_whole_rows_keep_their_box_however_they_are_spelled():
+    lazy = pytest.importorskip("dask.array")
+    with h5py.File("in.h5", "w") as file:
+        file["data"], file.attrs["BoxSize"] = POINTS, 1.0
+    saved = opened("in.h5")
+    for rows in (saved[:][:, :3], saved[:].reshape(-1, 3), saved[:].compress([True] * 200, axis=0),
+                 lazy.from_array(saved, chunks=(99, 2))):
+        assert ea.pairs(rows, [0, 0.3]) == ea.pairs(POINTS, [0, 0.3], box=1)

@@ -258,3 +258,35 @@ def test_a_replay_meets_the_errors_that_the_program_has_caught(start):
     job = start("run", "--workers", 2, "--machines", 2, "--cache", "16MiB", "--threads", 1, "--dir",
                 "store", "--", sys.executable, "-c", CATCHES, env=ENVIRONMENT)
     assert job.succeeds().stdout.count("total 200000") == 2
+
+
+DERIVES_TWICE = """
+import os, epocharray
+job = epocharray.join()
+marks = job.array("marks", 3_000_000, "i8")
+
+def whole(rows):
+    marks[rows] = 0
+    marks[rows.start] = 5
+
+def sparse(rows):
+    if rows.start < 2_000_000:
+        marks[rows.start] = 1
+
+def count(phase):
+    if job.size == 3 and job.rank == busiest:
+        os.kill(os.getpid(), 9)
+    phase.max("marks", marks[:].sum())
+    phase.sum("remade", job.counters()["parts_remade"])
+
+job.derive(marks, [], whole, rows=50_000)
+job.derive(marks, [], sparse, rows=50_000)
+written = job.counters()["disk_bytes_written"]
+busiest = job.phase("ask", lambda phase: phase.max("most", written * 3 + job.rank))["most"] % 3
+found = job.phase("count", count)
+print("counted", found["marks"], found["remade"] > 0)
+"""
+
+
+def test_a_second_recipe_that_skips_rows_is_remade(start):
+    assert "counted 40 True" in run(start, program=DERIVES_TWICE).succeeds().stdout

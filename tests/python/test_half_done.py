@@ -28,7 +28,8 @@ def run(start, *arguments):
     "extremes_beyond_the_type", "masked_values", "leading_axes_of_one",
     "attributes_of_a_dropped_array", "tasks_in_a_context_that_is_kept", "such_tasks_before_recover",
     "bodies_that_do_not_run", "recover_in_a_child_task", "recover_on_a_thread_of_a_coroutine",
-    "threads_that_write_long_columns"])
+    "threads_that_write_long_columns", "exception_in_a_last_item",
+    "old_callbacks_and_old_consumers", "tasks_that_await_a_recovery"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 
@@ -79,6 +80,17 @@ def test_an_error_of_the_thread_that_runs_the_phases_fails_the_job(start, work, 
     source = f"import threading; threading.Thread(target=lambda: {work}).start()"
     job = run(start, "-c", PREAMBLE + source)
     assert job.wait(60) == code and "ZeroDivisionError" in (job.cause if code else job.stderr)
+
+
+@pytest.mark.parametrize("sequel, code", [
+    ("", 1), ("with job: task.exception()", 1), ("task.exception(); job.leave()", 0),
+    ("task.exception(); job.phase('other', id)", 0),
+    ("try: task.result()\nexcept Exception: pass", 0)])
+def test_a_failed_phase_in_a_task_that_nobody_asks_fails_the_job(start, sequel, code):
+    source = ("from concurrent.futures import ThreadPoolExecutor\n"
+              "task = ThreadPoolExecutor().submit(job.phase, 'load', lambda _: 1 / 0)\n")
+    job = run(start, "-c", PREAMBLE + source + sequel)
+    assert job.wait(60) == code and (code == 0 or "ZeroDivisionError" in job.cause)
 
 
 @pytest.mark.parametrize("end", ["job.leave()", "job.fail('enough')"])

@@ -26,6 +26,14 @@ std::optional<json> find_saved(const Job& job, const std::string& name) {
   return json::parse(*text);
 }
 
+/// 0.2.0 has not recorded whether the unit came with the box or from --length-unit.
+TreeRecipe recipe_of(const json& saved) {
+  TreeRecipe recipe = saved.at("recipe");
+  recipe.is_unit_implied = saved.at("recipe").value(
+      "is_unit_implied", !recipe.box.empty() && !recipe.options_unit.empty());
+  return recipe;
+}
+
 class DescribedTable : public TableReader {
  public:
   DescribedTable(const TreeRecipe& recipe, std::shared_ptr<const TableReader> table)
@@ -68,7 +76,7 @@ class DescribedTable : public TableReader {
 
 }  // namespace
 
-TreeRecipe recipe_in(const std::string& attribute) { return json::parse(attribute).at("recipe"); }
+TreeRecipe recipe_in(const std::string& attribute) { return recipe_of(json::parse(attribute)); }
 
 std::shared_ptr<const TableReader> described_by(const TreeRecipe& recipe,
                                                 std::shared_ptr<const TableReader> table) {
@@ -77,7 +85,7 @@ std::shared_ptr<const TableReader> described_by(const TreeRecipe& recipe,
 
 std::optional<TreeRecipe> saved_recipe(const Job& job, const std::string& name) {
   const std::optional<json> saved = find_saved(job, name);
-  return saved ? std::optional(saved->at("recipe").get<TreeRecipe>()) : std::nullopt;
+  return saved ? std::optional(recipe_of(*saved)) : std::nullopt;
 }
 
 std::string array_with_rows(const Job& job, const std::string& name) {

@@ -70,7 +70,7 @@ WorkQueue::WorkQueue(Context& context, Peers& peers)
 void WorkQueue::open(Assignment assignment) {
   items_ = std::move(assignment.items);
   digest_ = scramble(digest_ + assignment.digest);
-  exhausted_ = is_withdrawn_ = waits_for_cores_ = false;
+  exhausted_ = has_told_end_ = is_withdrawn_ = waits_for_cores_ = false;
   waiting_since_.reset();
   takes_ = taken_ = withdrawn_ = 0;
   finished_before_ = assignment.finished_before;
@@ -93,21 +93,24 @@ void WorkQueue::close() {
 
 void WorkQueue::abandon() {
   items_.clear();
-  exhausted_ = true;
+  exhausted_ = has_told_end_ = true;
 }
 
 std::deque<Range> WorkQueue::withdraw() {
   EA_CHECK(!stealing_);
   withdrawn_ = size();
   is_withdrawn_ = !exhausted_;
-  exhausted_ = true;
+  exhausted_ = has_told_end_ = true;
   return std::exchange(items_, {});
 }
 
 Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
   ++takes_;
   while (items_.empty()) {
-    if (exhausted_) co_return std::nullopt;
+    if (exhausted_) {
+      has_told_end_ = true;
+      co_return std::nullopt;
+    }
     if (stealing_) {
       co_await changed_.wait();
       continue;

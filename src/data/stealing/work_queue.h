@@ -30,6 +30,8 @@ class WorkQueue {
   uint64_t digest() const { return digest_; }
   /// How many items are waiting here.
   uint64_t size() const;
+  /// Whether this loop has handed out an item, and has told nobody since that there are no more.
+  bool is_amid_item() const { return taken_ > 0 && !has_told_end_; }
 
   struct Taken {
     uint64_t item = 0;
@@ -90,6 +92,7 @@ class WorkQueue {
   bool closed_ = false;
   bool stealing_ = false;
   bool exhausted_ = false;
+  bool has_told_end_ = false;
   bool is_withdrawn_ = false;          // `withdraw` was called before this worker ran out of items.
   bool waits_for_cores_ = false;       // The loop calls `wait_for_core`.
   std::optional<Time> waiting_since_;  // Since when this worker has waited for a core.

@@ -173,15 +173,25 @@ std::vector<ExtentId> ShadowStore::staged_extents() const {
   return extents_in(contents_.changes.staged);
 }
 
-uint32_t ShadowStore::checksum_after_commit(ExtentId extent) const {
+uint32_t ShadowStore::checksum_after_commit(ExtentId extent, bool ignores_zeros) const {
+  if (checksums_of_zeros_.empty()) {
+    const Buffer zeros = page_buffer(contents_.block_bytes);
+    std::fill_n(zeros.data(), contents_.block_bytes, std::byte{});
+    const Buffer compressed = compress(zeros.data(), page_buffer(contents_.block_bytes));
+    checksums_of_zeros_ = {checksum(zeros.span()), checksum(compressed.span())};
+  }
   uint64_t digest = 0;
+  bool is_empty = ignores_zeros;
   for (uint32_t position = 0; position < kExtentBlocks; ++position) {
     const BlockId block = block_at(extent, position);
     const auto location =
         locate(is_staged(block) ? contents_.changes.staged : contents_.held, block);
-    digest = scramble(digest + (location ? location->checksum + uint64_t{2} : 1));
+    const bool counts = location && !(ignores_zeros && std::ranges::count(checksums_of_zeros_,
+                                                                          location->checksum) > 0);
+    is_empty &= !counts;
+    digest = scramble(digest + (counts ? location->checksum + uint64_t{2} : 1));
   }
-  return static_cast<uint32_t>(digest);
+  return is_empty ? 0 : static_cast<uint32_t>(digest);
 }
 
 bool ShadowStore::is_staged(BlockId block) const {

@@ -35,7 +35,7 @@ class ShadowStore final : public Store {
   std::optional<BlockId> next_stored(BlockId block) const override;
   FileRange place_of(BlockId block) const override;
   std::vector<ExtentId> staged_extents() const override;
-  uint32_t checksum_after_commit(ExtentId extent) const override;
+  uint32_t checksum_after_commit(ExtentId extent, bool ignores_zeros) const override;
   bool has_corrupt_block(ExtentId extent) const override { return corrupt_.contains(extent); }
   std::vector<ExtentId> prepared_extents() const override;
   bool is_staged(BlockId block) const override;
@@ -188,6 +188,7 @@ class ShadowStore final : public Store {
   Signal merge_ended_;
   ManifestRecorder recorder_;
   ReadBack read_back_;
+  mutable std::vector<uint32_t> checksums_of_zeros_;  // Of a block of them, in either encoding.
 };
 
 }  // namespace epocharray::store

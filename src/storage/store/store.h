@@ -126,7 +126,8 @@ class Store {
   /// In ascending order.
   virtual std::vector<ExtentId> staged_extents() const = 0;
   /// Of the extent's encoded blocks, with the staged ones in place of the committed ones.
-  virtual uint32_t checksum_after_commit(ExtentId extent) const = 0;
+  /// If it `ignores_zeros`, a stored block of zeros counts as absent, and an extent of zeros has 0.
+  virtual uint32_t checksum_after_commit(ExtentId extent, bool ignores_zeros) const = 0;
   /// Whether a read has found one of the extent's committed blocks corrupt, since the store gained
   /// it.
   virtual bool has_corrupt_block(ExtentId extent) const = 0;

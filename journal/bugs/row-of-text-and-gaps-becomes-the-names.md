@@ -1,0 +1,13 @@
+# A first row such as `foo,NA` became the names
+
+**Found by** an independent check of the programs' interfaces and inputs.
+
+**How it showed.** The table lacked its first row.
+
+**Cause.** `NA` above numbers counts as a name, as it must in `region,NA,EU`.
+
+**Fix.** If nothing else makes names of the line, both readings fit, and the file is refused. An output quotes such names.
+
+**Test.** `test_a_first_row_with_only_text_and_gaps_is_not_taken_for_names` in tests/python/test_text_tables.py.
+
+**Cost.** A table whose only column of numbers is named `NA` needs quotes.

@@ -1,0 +1,48 @@
+"""Reads the tables of astropy.io.fits. np.asarray would give their bytes as the file has them."""
+import importlib
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _units
+
+_DEFAULT_NULL = 999999  # astropy's, which wraps around in a narrow type.
+
+
+def is_row(value: Any) -> bool:
+    return _units.comes_from("astropy", value) and hasattr(value, "array") and hasattr(value, "row")
+
+
+def split(records: Any, column: Any) -> tuple[NDArray[Any], Any, Any]:
+    """A column's values, unit and mask. TNULL is a value as it is stored, before scaling."""
+    values, unit = np.asarray(records[column.name]), column.unit or None
+    if column.null in (None, ""):
+        return values, unit, False
+    stored = np.asarray(records)[column.name]
+    if stored.dtype.kind == "S":  # As in an ASCII table.
+        return values, unit, np.char.strip(stored) == str(column.null).strip().encode()
+    # But astropy adds an unsigned column's offset, as in `integer_null` of fits_input.cc.
+    span, null = 256**values.dtype.itemsize, column.null
+    if values.dtype.kind == "u" and (null >= span // 2 or null == _DEFAULT_NULL % span):
+        stored = values
+    return values, unit, stored == column.null
+
+
+def as_table(value: Any) -> Any:
+    """Such a table, or rows of one, as astropy's Table or Rows. Anything else stays as it is."""
+    if isinstance(value, list) and value and is_row(value[0]):
+        return list(map(as_table, value))
+    if hasattr(value, "row") and is_row(value):
+        table = as_table(value.array[[value.row]])
+        return table[table.colnames[value.start:value.end:value.step]][0]
+    if not (isinstance(value, np.recarray) and _units.comes_from("astropy", value)):
+        return value
+    tables = importlib.import_module("astropy.table")
+    table = tables.Table()
+    for column in value.columns:
+        values, unit, mask = split(value, column)
+        if values.dtype.kind == "U":
+            values = np.char.rstrip(values)
+        table[column.name] = tables.MaskedColumn(values, unit=unit, mask=mask)
+    return table

@@ -1,0 +1,87 @@
+"""What other libraries' containers show is what the store and the science calls get."""
+
+import sys
+
+import astropy.units as u
+import numpy as np
+import pytest
+from astropy.io import fits
+from astropy.table import Table
+from numpy.testing import assert_array_equal
+
+from harness import BUILD
+
+sys.path.insert(0, str(BUILD / "python"))
+ea = pytest.importorskip("epocharray")
+
+GAP = np.ma.array([2, 1, 0], mask=[False, True, False])
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("EPOCHARRAY_DIR", str(tmp_path / "store"))
+    joined = ea.join()
+    yield joined
+    joined.leave_without_saving()
+
+
+def test_rows_of_fits_are_stored_with_their_scales_and_nulls(job):
+    Table({"id": np.arange(3, dtype="u4"), "good": [False] * 3, "n": GAP}).write("in.fits")
+    rows = fits.getdata("in.fits")
+    x = job.array("x", 3, [("id", "u4"), ("good", "?"), ("n", "f8")])
+    for given in rows, list(rows):
+        x[:] = given
+        assert_array_equal(x[:].tolist(), [(0, 0, 2), (1, 0, np.nan), (2, 0, 0)])
+
+
+def test_an_unsigned_null_of_fits_is_no_weight(tmp_path):
+    Table({"position": np.eye(3), "w": GAP.astype("u4")}).write(tmp_path / "in.fits")
+    with pytest.raises(ea.UsageError, match="row 1"):
+        ea.pairs(fits.getdata(tmp_path / "in.fits"), [0, 2], weight="w")
+
+
+def test_masks_of_dask_count_in_lists_and_indices(job):
+    lazy = pytest.importorskip("dask.array").ma.masked_equal(GAP.data, 1)
+    x = job.array("x", (3, 3))
+    x[:] = [lazy] * 3
+    assert_array_equal(x[:], [[2, np.nan, 0]] * 3)
+    with pytest.raises(IndexError, match="masked"):
+        x[lazy] = 7
+
+
+def test_a_missing_integer_of_arrow_is_refused(job):
+    column = pytest.importorskip("pyarrow").array([2, None, 0])
+    with pytest.raises(ea.UsageError, match="masked"):
+        job.array("whole", 3, "i8")[:] = column
+    real = job.array("real", 3)
+    real[:] = column
+    assert_array_equal(real[:], [2, np.nan, 0])
+
+
+def test_the_masked_constant_adds_nothing_to_integers(job):
+    x = job.array("x", 2, "i8")
+    job.sync()
+    sums = job.accumulate(x)
+    sums.add([0], np.ma.masked)
+    sums.add([0, 1], [np.ma.masked, 2**60 + 1])
+    job.sync()
+    assert x[:].tolist() == [0, 2**60 + 1]
+
+
+def test_an_array_that_is_opened_by_its_shape_has_its_header(job):
+    Table({"position": np.eye(3)}, meta={"BOXSIZE": 2.0}).write("in.fits")
+    x = ea.import_file(job, "in.fits", "x")
+    same = job.array("x", x.shape, x.dtype)
+    found = job.phase("look", lambda phase: phase.gather("meta", 0, same[:].meta))
+    assert "box" in str(found["meta"])
+
+
+def test_a_tree_of_0_2_0_does_not_pass_the_unit_of_its_box_on(job):
+    ea.Tree(job, np.eye(3) / 2 * u.Mpc, name="old", box=1000 * u.kpc)
+    (name,) = (name for name in job.attrs if "recipe" in job.attrs[name])
+    saved = job.attrs[name]
+    del saved["recipe"]["is_unit_implied"]
+    job.phase("age it", lambda phase: phase.attrs.update({name: saved}))
+    with pytest.raises(ea.UsageError, match="box was given in 'kpc'"):
+        ea.pairs(job, "old", [0, 0.3])

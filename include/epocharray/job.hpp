@@ -95,9 +95,9 @@ class Phase : public Accumulating {
   /// in ascending order, and then steals from other workers, first on its own machine. The call
   /// returns when this worker finds nothing more to do, so it is not a barrier.
   ///
-  /// If `body` throws, this worker takes no more items, and the call rethrows the exception. If
-  /// that leaves items unrun, the phase fails even if it catches the exception. To go on after an
-  /// exception, catch it inside `body`.
+  /// If `body` throws, this worker takes no more items, and the call rethrows the exception. The
+  /// phase then fails even if it catches the exception. To go on after an exception, catch it
+  /// inside `body`.
   void for_each(const Items& items, const std::function<void(std::uint64_t item)>& body);
   void for_each(std::uint64_t count, const std::function<void(std::uint64_t item)>& body) {
     for_each(Items{count}, body);

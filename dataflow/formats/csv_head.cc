@@ -222,11 +222,6 @@ Head parse_head(const std::string& path, std::string_view text, std::uint64_t si
   };
   std::span<const Line> rows = top.lines;
   const bool is_named = head.ecsv || top.starts_with_names();
-  if (is_named && !head.ecsv && top.may_start_with_gaps()) {
-    throw UsageError(place(rows[0]) +
-                     " may be names, or a row with missing values. If it is a row, put a line of "
-                     "names above it. If not, put the names in quotes");
-  }
   head.comments = top.comments;
   head.columns = named_by(rows[0], is_named, place(rows[0]));
   if (is_named) {

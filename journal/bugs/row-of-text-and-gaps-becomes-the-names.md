@@ -11,3 +11,5 @@
 **Test.** `test_a_first_row_with_only_text_and_gaps_is_not_taken_for_names` in tests/python/test_text_tables.py.
 
 **Cost.** A table whose only column of numbers is named `NA` needs quotes.
+
+**Undone,** with its tests. It refused `name,NA` above `Vega,2`, a column of sodium that 0.2.0 reads rightly. The two files have the same form, so the bug is open.

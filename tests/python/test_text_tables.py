@@ -259,18 +259,3 @@ def test_random_tables_in_random_dialects(read, seed):
         assert rows.tolist() == [tuple(map(float, row)) for row in fields], text
         assert heading is None or list(rows.dtype.names) == names, text
     assert refused < 20
-
-
-def test_a_first_row_with_only_text_and_gaps_is_not_taken_for_names(read):
-    with pytest.raises(ea.UsageError, match="may be names, or a row"):
-        read("row.csv", "foo,NA\nbar,1.5\n")
-    assert read("quoted.csv", '"foo","NA"\nbar,1.5\n').dtype.names == ("foo", "NA")
-    assert read("names.csv", "foo,NA,EU\nbar,1.5,2\n").dtype.names == ("foo", "NA", "EU")
-
-
-def test_such_names_are_written_so_that_they_are_read_back(job, read, tmp_path):
-    rows = np.array([(b"bar", 1.5)], [("foo", "S3"), ("NA", "f8")])
-    np.save(tmp_path / "in.npy", rows)
-    table = ea.import_file(job, tmp_path / "in.npy", "named")
-    ea.export(table, tmp_path / "out.csv")
-    assert_array_equal(read("out.csv"), rows)

@@ -17,7 +17,6 @@ from numpy.typing import NDArray
 from . import _arrow, _coordinates, _fits, _hdf5, _labels, _units
 from ._described import (HEADER_KEY, PLAIN, SOFTENING_MARK, Bodies, box_of_columns,
                          doubt_changed_points, header_in, is_described, present_meta)
-from ._labels import AXES
 from ._readable import Readable
 from .errors import UsageError
 
@@ -73,7 +72,7 @@ class Rows:
         self.given_units: dict[str, Any] = {}
         self._keeps_text = keeps_text
         columns = {str(name): _column_in_memory(column)
-                   for name, column in columns_of(table).items()}
+                   for name, column in columns_of(table, named).items()}
         wanted = [str(name).lower() for name in named] or [*_coordinates.POSITION_NAMES, *"xyz"]
         of_points = [name for name in columns if name.lower() in wanted or len(columns) == 1]
         self.annotations = self.annotations or box_of_columns([columns[name] for name in of_points])
@@ -272,15 +271,9 @@ def _table_of_row(row: Any, named: Sequence[str]) -> Any:
     if isinstance(row, np.void) and row.dtype.names:
         whole: Any = row.base
         return Bodies.of(np.array([row]), present_meta(whole) if isinstance(whole, Bodies) else {})
-    if isinstance(row, tuple) and hasattr(row, "_asdict") and 0 in map(np.ndim, row):
-        fields = row._asdict()
-        has_axes = any(axes <= set(map(str.lower, fields)) for axes in AXES)
-        if _units.comes_from("pandas", row):
-            fields.pop("Index", None)
-        elif len(row) <= 3 and not named and not has_axes:
-            return None  # Its names say nothing, so it is two or three numbers.
-        return {name: [value] for name, value in fields.items()}
-    return None
+    if hasattr(row, "_asdict") and 0 not in map(np.ndim, row):
+        return None  # It holds rows, or columns.
+    return _labels.table_of_rows([row], named)
 
 
 def _with_single_point_as_row(table: Any, named: Sequence[str]) -> Any:
@@ -289,9 +282,7 @@ def _with_single_point_as_row(table: Any, named: Sequence[str]) -> Any:
         return table
     if (of_row := _table_of_row(table, named)) is not None:
         return of_row
-    if _units.comes_from("pandas", table) and table.ndim == 1 and table.index.dtype.kind == "O":
-        table = dict(table.items())
-    columns = columns_of(table)
+    columns = columns_of(table, named)
     if columns.get("position") is table:
         is_short = len(table) <= 3 if isinstance(table, (list, tuple)) else np.ndim(table) == 1
         is_single = is_short and _as_column(table).values.shape in ((2,), (3,))
@@ -386,9 +377,9 @@ def _unused_null(values: NDArray[Any], mask: NDArray[Any]) -> Any:
     return None if np.equal(values, null, signature="dd->?")[~mask].any() else null
 
 
-def columns_of(table: Any) -> Mapping[Any, Any]:
+def columns_of(table: Any, named: Sequence[str] = ()) -> Mapping[Any, Any]:
     if _labels.is_table(table):
-        return _labels.columns_of(table)
+        return _labels.columns_of(table, named)
     if isinstance(table, Mapping):
         return table
     if _arrow.is_table(table):
@@ -396,6 +387,8 @@ def columns_of(table: Any) -> Mapping[Any, Any]:
                 for name, column, unit, doubt in _arrow.columns_of(table)}
     if isinstance(table, (list, tuple)) and table and all(map(_fits.is_row, table)):
         return _columns_of_fits_rows(table)
+    if isinstance(table, (list, tuple)) and (of_rows := _labels.table_of_rows(table, named)):
+        return of_rows
     if hasattr(table, "colnames"):
         return {name: table[name] for name in table.colnames}
     if _coordinates.are_coordinates(table):

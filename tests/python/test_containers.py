@@ -79,6 +79,36 @@ def test_a_row_of_bodies_keeps_its_unit():
     assert ea.knn(bodies[20], 1, reference=reference)["ids"].tolist() == [[20]]
 
 
+@pytest.mark.parametrize("names", [("dec", "ra"), ("RAJ2000", "DEJ2000"), ("lon", "lat")])
+def test_rows_with_names_are_read_as_their_table(names):
+    angles = np.array([[1.0, 359, 20], [80, 80, 70]])
+    columns = dict(zip(names, angles[::-1] if "ra" in names else angles))
+    stars = [collections.namedtuple("Star", names)(*row) for row in zip(*columns.values())]
+    tables, rows = [stars, tuple(stars)], [stars[0]]
+    if importlib.util.find_spec("xarray"):
+        frame = importlib.import_module("pandas").DataFrame(columns)
+        array = importlib.import_module("xarray").DataArray(frame)
+        tables += [list(frame.itertuples()), [row for _, row in frame.iterrows()], array]
+        tables += [list(array)] + [frame.to_xarray().to_array()] * ("ra" in names)
+        rows += [frame.iloc[0], array[0]]
+    sky = {"sky": names} if "lon" in names else {}
+    for table in tables:
+        assert_array_equal(ea.knn(table, 1, **sky), ea.knn(columns, 1, **sky))
+        if sky:
+            with pytest.raises(ea.UsageError, match="`sky`"):
+                ea.knn(table, 1)
+    for row in rows:
+        assert ea.Tree(columns, **sky).knn(row, 1, **sky)["distances"].tolist() == [[0]]
+
+
+def test_rows_whose_names_make_no_difference_are_numbers():
+    Point, Other = (collections.namedtuple("Point", names) for names in ("x y z", "a b c"))
+    for rows in [Other(*row) for row in POINTS], [Point(*POINTS[0]), *POINTS[1:]]:
+        assert_array_equal(ea.knn(rows), ea.knn(POINTS))
+    with pytest.raises(ea.UsageError, match="differ in their names"):
+        ea.knn([Point(1, 2, 3), Other(4, 5, 6)], 1)
+
+
 def test_a_named_tuple_is_read_by_names_that_say_something():
     rows = [
         collections.namedtuple("Point", "z y x")(*POINTS[20, ::-1]),

@@ -19,16 +19,12 @@ Example:
   epocharray discard --dir store)";
 
 void check_is_replaced(const SetAsideFolder& old) {
-  std::filesystem::path above;
-  for (const std::filesystem::path& name : std::filesystem::absolute(old.path).parent_path()) {
-    above /= name;
-    if (!std::filesystem::exists(above / kAwaitsRestoreFile)) continue;
-    throw UsageError(fmt::format(
-        "{} has given way to a checkpoint that has not been restored yet, and may be the only "
-        "sound copy. Nothing was discarded. If `epocharray verify` finds that checkpoint intact, "
-        "you may remove the folder yourself",
-        old.path));
-  }
+  if (!awaits_restore(old.path)) return;
+  throw UsageError(fmt::format(
+      "{} has given way to a checkpoint that has not been restored on this host, and may be the "
+      "only sound copy. Nothing was discarded. If `epocharray verify` finds that checkpoint "
+      "intact, you may remove the folder yourself",
+      old.path));
 }
 
 int discard_all(const std::string& folder) {

@@ -215,6 +215,8 @@ def test_a_folder_that_gave_way_is_kept_until_the_restore_has_succeeded(make_hos
     with data.open("r+b") as file:
         file.write(b"damaged")
     assert not run([1, 2], ("--run", "second", "--unavailable-timeout", 10), *make, "more")
+    for launcher in hosts.launch_all("--", EPOCHARRAY, "verify", among=[1, 2]).values():
+        launcher.wait(90)
     refused = start("discard", "--dir", hosts.folder(1))
     assert refused.wait() == 2 and "only sound copy" in refused.cause
 
@@ -223,6 +225,15 @@ def test_a_folder_that_gave_way_is_kept_until_the_restore_has_succeeded(make_hos
     next(own.glob("set-aside/*/worker-0")).rename(own / "worker-0")
     hosts.destroy(2)
     assert run([1, 2], ["--rebuild-ledger"], "export", "points", "points.npy")
+
+
+def test_a_folder_that_gave_way_can_be_discarded_after_a_mere_restore(make_hosts, start, folder):
+    job = Committing(make_hosts(3), folder)
+    stop_at_a_checkpoint(job, folder, 0, 1)
+    restore = "--cache", "32MiB", "--checkpoint", folder / "saved", "--resume", "--", EPOCHARRAY
+    for launcher in job.hosts.launch_all(*restore, "ls", among=[1, 2]).values():
+        launcher.succeeds(90)
+    assert "discarded" in start("discard", "--dir", job.hosts.folder(1)).succeeds().stdout
 
 
 def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):

@@ -139,7 +139,6 @@ bool HostFolder::are_as_marked(const wire::Offer& offer) const {
 void HostFolder::note_caught_up() {
   std::error_code not_there;
   fs::remove(path_ / kEmptinessFile, not_there);
-  fs::remove(path_ / kAwaitsRestoreFile, not_there);
   if (!is_marked()) marking_.spawn(keep_marking());
 }
 

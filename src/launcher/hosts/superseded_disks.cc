@@ -17,6 +17,11 @@
 namespace epocharray {
 namespace {
 
+namespace fs = std::filesystem;
+
+/// In a host's folder. It ends in the name under which the disks of that epoch are set aside.
+constexpr const char* kGaveWayPrefix = "launcher.gave-way-at-";
+
 checkpoint::Manifest commit_on(const StoreInspector& disk) {
   Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
   for (const std::string& delta : disk.metadata().deltas)
@@ -32,6 +37,16 @@ bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last,
       (!has_stopped || disk.manifest().has_recorded_prepared()))
     return false;
   return descends_from(last, commit_on(disk));
+}
+
+bool replaces(const fs::path& folder, const fs::path& old_folder) try {
+  const StoreInspector present(folder), old(old_folder);
+  // A crash may have left another worker's folder of the old store in its place.
+  if (present.id() == old.id() && present.committed() == old.committed()) return false;
+  return old.id() != StoreId::none && present.id() != StoreId::none &&
+         descends_from(commit_on(present), commit_on(old));
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 }  // namespace
@@ -69,10 +84,11 @@ CommitHistory history_of(const std::vector<Settings>& workers) try {
 void set_disks_aside(const std::vector<Settings>& workers) {
   const std::vector<std::string> names(store::kFileNames.begin(), store::kFileNames.end());
   const auto host_folder = std::filesystem::path(workers.front().data_folder).parent_path();
-  replace_file(host_folder / kAwaitsRestoreFile, "", Durability::synced);
   for (const Settings& worker : workers) {
     if (!has_written_files(worker.data_folder)) continue;
     const uint64_t epoch = raw(StoreInspector(worker.data_folder).committed().epoch);
+    replace_file(host_folder / fmt::format("{}epoch-{}", kGaveWayPrefix, epoch), "",
+                 Durability::synced);
     const std::string path = move_folder_aside(worker.data_folder, names, epoch);
     monitoring::announce(
         LogLevel::warning,
@@ -84,6 +100,19 @@ void set_disks_aside(const std::vector<Settings>& workers) {
             "new hosts' --dir, and start with --rebuild-ledger",
             worker.data_folder, path));
   }
+}
+
+bool awaits_restore(const fs::path& old_folder) {
+  const fs::path group = fs::absolute(old_folder).parent_path();
+  const std::string mark = kGaveWayPrefix + group.stem().string();
+  fs::path host_folder = group;
+  while (!fs::exists(host_folder / mark)) {
+    if (!host_folder.has_relative_path()) return false;
+    host_folder = host_folder.parent_path();
+  }
+  return std::ranges::none_of(fs::directory_iterator(host_folder), [&](const fs::path& present) {
+    return present.filename().string().starts_with("worker-") && replaces(present, old_folder);
+  });
 }
 
 }  // namespace epocharray

@@ -3,6 +3,7 @@
 // without it. These block.
 #pragma once
 
+#include <filesystem>
 #include <vector>
 
 #include "base/settings.h"
@@ -17,11 +18,11 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t
 /// As in LauncherStatus.
 CommitHistory history_of(const std::vector<Settings>& workers);
 
-/// In a host's folder, from when it sets its disks aside until a worker has run there. So long,
-/// nothing shows that the checkpoint can be read.
-constexpr const char* kAwaitsRestoreFile = "launcher.awaits-restore";
-
 /// It erases nothing. Throws std::system_error.
 void set_disks_aside(const std::vector<Settings>& workers);
+
+/// Whether this worker's folder was set aside so, and no commit of its host descends from it. So
+/// long, nothing shows that the checkpoint can be read.
+bool awaits_restore(const std::filesystem::path& old_folder);
 
 }  // namespace epocharray

@@ -30,7 +30,7 @@ struct Comments : TableReader {
     header.has_unread_names = head.has_unread_names;
     if (head.ecsv) head.ecsv->annotate(*this);
     decode_annotation_comment(head.comments, *this);
-    forget_stacked_kinds({head.comments}, header);
+    forget_what_differs_in_stack({head.comments}, header);
   }
   void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
 };

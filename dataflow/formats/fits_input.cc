@@ -215,7 +215,7 @@ class FitsReader : public TableReader {
     if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
     AstropyDescription(astropy_description(file_.get()), origin).give_units(columns);
     decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);
-    forget_stacked_kinds(cards_of(file_.get(), "HISTORY "), header);
+    forget_what_differs_in_stack(cards_of(file_.get(), "HISTORY "), header);
     for (std::size_t index = 0; index < columns.size(); ++index) check_null(index);
     rows = row_count;
     check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes_, rows);

@@ -88,7 +88,7 @@ std::uint64_t create_without_rows(const std::string& path, const Columns& column
     fits_write_key_longwarn(created, &status);
     fits_write_key_longstr(created, kHeaderKeyword, text.c_str(), nullptr, &status);
   }
-  for (const std::string& mark : softening_marks(header))
+  for (const std::string& mark : history_marks(header))
     fits_write_history(created, mark.c_str(), &status);
   LONGLONG header_offset = 0, data_offset = 0;
   fits_flush_file(created, &status);

@@ -72,7 +72,7 @@ class Hdf5Reader : public TableReader {
     if (type_of(part) != SIZE_MAX) snapshot_file = path;
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
     astropys_.annotate(*this);
-    forget_stacked_kinds(astropys_history_, header);
+    forget_what_differs_in_stack(astropys_history_, header);
     // The column of a single dataset has no name that could tell this later.
     if (header.box && columns[0].name.empty() &&
         is_named_motion(part.substr(part.rfind('/') + 1))) {

@@ -41,6 +41,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view kMarkStart = "epocharray-softening=";
+constexpr std::string_view kBoxMark = "epocharray-box=";
+constexpr std::string_view kConstantMark = "epocharray-G=";
 
 template <class T>
 void put(Json& json, const char* key, const std::optional<T>& value) {
@@ -60,6 +62,14 @@ std::vector<std::string> lines_after(std::string_view start, std::string_view te
     lines.emplace_back(text.substr(0, text.find('\n')));
   }
   return lines;
+}
+
+/// Whether the numbers after each `start` differ. YAML may put other text behind them.
+bool marks_differ(std::string_view start, std::string_view text) {
+  std::set<std::string> marks;
+  for (const std::string& line : lines_after(start, text))
+    marks.insert(line.substr(0, line.find_first_not_of("0123456789+-.e/")));
+  return marks.size() > 1;
 }
 
 struct NoRows : TableReader {
@@ -197,18 +207,17 @@ void decode_annotation_comment(std::string_view text, TableReader& table) {
   const std::string_view first = text.substr(0, text.find('\n'));
   decode_annotations(std::string(first), table);
   // A stack of tables may have the comment of each.
-  if (table.header.kinds.size() > 1) return;
-  std::vector<std::string> marks = softening_marks(table.header);
+  std::vector<std::string> marks = history_marks(table.header);
   for (const std::string& line : lines_after(kAnnotationComment, text)) {
     NoRows other;
     other.origin = table.origin;
     decode_annotations(line, other);
-    add_new_names(softening_marks(other.header), marks);
+    add_new_names(history_marks(other.header), marks);
   }
-  forget_stacked_kinds(marks, table.header);
+  forget_what_differs_in_stack(marks, table.header);
 }
 
-std::vector<std::string> softening_marks(const TableHeader& header) {
+std::vector<std::string> history_marks(const TableHeader& header) {
   std::vector<std::string> marks;
   const auto add = [&](double length, double most) {
     add_new_names({fmt::format("{}{}/{}", kMarkStart, length, most)}, marks);
@@ -216,12 +225,27 @@ std::vector<std::string> softening_marks(const TableHeader& header) {
   for (const ParticleKind& kind : header.kinds) add(kind.softening, kind.max_physical_softening);
   if (header.run && header.kinds.empty()) add(header.run->softening, 0);
   for (const double length : header.lost_softening) add(length, 0);
+  if (header.box || header.gravitational_constant) {
+    const auto sides = header.box.value_or(std::array<double, 3>());
+    marks.push_back(fmt::format("{}{:.9g}", kBoxMark, fmt::join(sides, "/")));
+  }
+  if (header.gravitational_constant)
+    marks.push_back(fmt::format("{}{:.9g}", kConstantMark, *header.gravitational_constant));
   return marks;
 }
 
-void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& header) {
+void forget_what_differs_in_stack(const std::vector<std::string>& history, TableHeader& header) {
+  const std::string text = absl::StrJoin(history, "\n");
+  if (marks_differ(kBoxMark, text)) {
+    header.box.reset();
+    header.box_doubt = "its joined parts differ in their box";
+  }
+  if (marks_differ(kConstantMark, text)) {
+    header.gravitational_constant.reset();
+    header.unknown_constant = "a different constant for each joined part";
+  }
   std::set<std::pair<double, double>> marks;
-  for (const std::string& line : lines_after(kMarkStart, absl::StrJoin(history, "\n"))) {
+  for (const std::string& line : lines_after(kMarkStart, text)) {
     const char* const end = line.data() + line.size();
     double length = 0, most = 0;
     const char* const slash = std::from_chars(line.data(), end, length).ptr;

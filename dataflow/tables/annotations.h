@@ -29,11 +29,11 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
 void decode_annotation_comment(std::string_view text, TableReader& table);
 
 /// When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So
-/// that gets these lines, one for each softening of the header. python/epocharray/_tables.py has
-/// them too.
-std::vector<std::string> softening_marks(const TableHeader& header);
-/// If the texts hold marks that differ, a single softening no longer holds for all rows. It is then
-/// lost, and so is the header's only kind.
-void forget_stacked_kinds(const std::vector<std::string>& history, TableHeader& header);
+/// that gets these lines, for the header's box, G and each softening. python/epocharray/_stacks.py
+/// has them too.
+std::vector<std::string> history_marks(const TableHeader& header);
+/// If the texts hold marks that differ, the box, G or a single softening no longer holds for all
+/// rows. It is then lost, and with the softening the header's only kind.
+void forget_what_differs_in_stack(const std::vector<std::string>& history, TableHeader& header);
 
 }  // namespace epocharray::dataflow

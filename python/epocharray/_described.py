@@ -1,18 +1,15 @@
 """Arrays that keep their units, nulls, box, G and time while NumPy cuts, copies and joins them."""
 import json
 import operator
-import re
 from typing import Any, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _stacks
 from ._samples import MOVED, SCALED, Sample, change_of
 
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
-# When astropy stacks tables, it keeps the header of only the last, but the HISTORY of all. So that
-# gets a line for each softening, as from `softening_marks` in dataflow/tables/annotations.h.
-SOFTENING_MARK = "epocharray-softening={}/{}"
 # What a header has by the columns' names. Only Python has `doubts`: why a column can't be used.
 BY_COLUMN = ("units", "nulls", "doubts")
 # Also by name, and only in Python: what was done to a column since it got its header.
@@ -209,9 +206,9 @@ def _shared_header(parts: Sequence[Bodies]) -> dict[str, Any]:
     if differing & {"run", "kinds", "lost_softening"}:
         shared["lost_softening"] = sorted(lengths - {0})
     if differing & {"G", "unknown_G"}:
-        shared["unknown_G"] = "a different constant for each joined part"
+        shared["unknown_G"] = _stacks.OTHER_CONSTANTS
     if differing & {"box", "box_doubt"}:
-        shared["box_doubt"] = "its joined parts differ in their box"
+        shared["box_doubt"] = _stacks.OTHER_BOXES
     if "left_out" in differing:
         shared["left_out"] = sorted({name for each in headers for name in each.get("left_out", ())})
     if differing & set(BY_COLUMN):
@@ -274,12 +271,7 @@ def header_in(meta: Any) -> dict[str, Any]:
     header: dict[str, Any] = json.loads(meta.get(HEADER_KEY) or "{}")
     if meta.get("BOXSIZE", 0) > 0:
         header.setdefault("box", [float(meta["BOXSIZE"])] * 3)
-    number = r"([-+.e\d]+)"
-    marks = {(float(length), float(most)) for length, most in
-             re.findall(SOFTENING_MARK.format(number, number), str(meta.get("HISTORY")))}
-    if len(header.get("kinds", ())) <= 1 and len(marks) > 1:
-        header.pop("kinds", None)
-        header["lost_softening"] = sorted(length for length, _ in marks if length > 0)
+    _stacks.forget_what_differs(str(meta.get("HISTORY")), header)
     return header
 
 

@@ -14,9 +14,9 @@ import numpy as np
 from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
-from . import _arrow, _coordinates, _fits, _hdf5, _labels, _units
-from ._described import (HEADER_KEY, PLAIN, SOFTENING_MARK, Bodies, box_of_columns,
-                         doubt_changed_points, header_in, is_described, present_meta)
+from . import _arrow, _coordinates, _fits, _hdf5, _labels, _stacks, _units
+from ._described import (HEADER_KEY, PLAIN, Bodies, box_of_columns, doubt_changed_points, header_in,
+                         is_described, present_meta)
 from ._readable import Readable
 from .errors import UsageError
 
@@ -453,12 +453,8 @@ def for_user(raw: RawTable, as_astropy: Optional[bool], given_units: Mapping[str
         table[name].unit = unit
     if annotations:
         table.meta[HEADER_KEY] = json.dumps(annotations)
-    marks = {(kind["softening"], kind["max_physical_softening"]) for kind in annotations.get("kinds", ())}
-    if "run" in annotations and not marks:
-        marks.add((annotations["run"]["softening"], 0))
-    marks |= {(length, 0) for length in annotations.get("lost_softening", ())}
-    if marks:
-        table.meta["HISTORY"] = [SOFTENING_MARK.format(*mark) for mark in sorted(marks)]
+    if marks := _stacks.history_marks(annotations):
+        table.meta["HISTORY"] = marks
     return table
 
 

@@ -11,7 +11,7 @@ import astropy.units as u
 import numpy as np
 import pytest
 from astropy.io import fits
-from astropy.table import MaskedColumn, Table
+from astropy.table import MaskedColumn, Table, vstack
 from numpy.lib import recfunctions
 from numpy.testing import assert_allclose, assert_array_equal
 
@@ -406,3 +406,27 @@ def test_whole_rows_keep_their_box_however_they_are_spelled():
     for rows in (saved[:][:, :3], saved[:].reshape(-1, 3), saved[:].compress([True] * 200, axis=0),
                  lazy.from_array(saved, chunks=(99, 2))):
         assert ea.pairs(rows, [0, 0.3]) == ea.pairs(POINTS, [0, 0.3], box=1)
+
+
+@pytest.mark.parametrize("kind", ["", "fits", "ecsv"])
+def test_a_stack_of_results_has_only_the_box_and_g_that_they_share(kind):
+    small = dict(workers=1, threads=1, cache="16MiB")
+    at_start = dict(steps=0, softening=0.01, **small)
+
+    def stack(*tables):
+        both = vstack(tables, metadata_conflicts="silent")
+        if kind:
+            both.write(f"both.{kind}", overwrite=True)
+        return f"both.{kind}" if kind else both
+
+    ea.nbody(POINTS[:9], G=1 / 3, box=1, output="first.fits", **at_start)
+    first = Table.read("first.fits")
+    same = ea.nbody(POINTS[9:20], G=1 / 3, box=1, table=True, **at_start).bodies
+    other = ea.nbody(POINTS[9:20], G=2, table=True, **at_start).bodies
+    periodic = ea.pairs(POINTS[:20], [0, 0.4], box=1)
+    assert ea.pairs(stack(first, same), [0, 0.4], **small) == periodic
+    with pytest.raises(ea.UsageError, match="differ in their box"):
+        ea.knn(stack(first, other), **small)
+    with pytest.raises(ea.UsageError, match="a different constant"):
+        ea.nbody(stack(other, first), open=True, **at_start)
+    assert len(ea.nbody(stack(other, first), open=True, G=1, **at_start).bodies) == 20

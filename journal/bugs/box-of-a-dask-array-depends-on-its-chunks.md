@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** `np.ascontiguousarray` gives a plain array, as `np.asarray` does. A selection from a Dask array whose chunks cut the rows has no header either.
+**What remains.** `np.ascontiguousarray` gives a plain array, as `np.asarray` does. A selection from a Dask array whose chunks cut the rows was [fixed later](selection-of-dask-loses-the-box.md).

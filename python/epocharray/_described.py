@@ -14,6 +14,8 @@ HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it re
 BY_COLUMN = ("units", "nulls", "doubts")
 # Also by name, and only in Python: what was done to a column since it got its header.
 _CHANGES = "changes"
+# All that the header of some columns of N x 3 numbers has: their range, and the whole rows' header.
+_CUT = "cut"
 PLAIN = "position"  # The name of the one column of an array without fields.
 MIXED_UNITS = "mixed"  # As Column::kMixedUnits in dataflow/tables/table.h.
 UNCLEAR_UNIT = "unclear"  # As Column::kUnclearUnit.
@@ -98,6 +100,10 @@ class Bodies(np.ndarray):  # type: ignore
             part.shape[-1:] == self.shape[-1:]
             and all(each is Ellipsis or (isinstance(each, slice) and each.step in (None, 1))
                     for each in key[1:]))
+        if cuts_rows and self.ndim == part.ndim == len(key) == 2 and isinstance(key[1], slice):
+            width = self.shape[1]
+            return Bodies.of(np.asarray(part),
+                             meta_of_cut(present_meta(self), range(width)[key[1]], width))
         if isinstance(key, str) or cuts_rows:
             return np.asarray(part)
         return Bodies.of(part, present_meta(self))
@@ -173,6 +179,8 @@ def _described_by(parts: Sequence[Bodies], result: Any, function: str,
             or not (result.dtype.names or function in _KEEP_ROWS)):
         return result
     header = _shared_header([part for part in parts if part.meta and _has_rows_like(result, part)])
+    if not header and function == "concatenate":
+        header = _header_of_joined_cuts(parts, result)
     if not header:
         return result
     rename_columns(header, renamed)
@@ -182,6 +190,37 @@ def _described_by(parts: Sequence[Bodies], result: Any, function: str,
     if not isinstance(result, np.ma.MaskedArray):
         return rows
     return np.ma.MaskedArray(rows, result.mask, fill_value=result.fill_value)  # type: ignore
+
+
+def meta_of_cut(meta: Mapping[str, str], columns: Any, width: int) -> dict[str, str]:
+    """Dask's chunks may cut the rows. The header is of no use until they are joined again."""
+    if not meta or not isinstance(columns, range) or columns.step != 1 or width > 3:
+        return {}
+    return meta_of({_CUT: [columns.start, columns.stop, width, header_in(meta)]})
+
+
+def _header_of_joined_cuts(parts: Sequence[Bodies], joined: NDArray[Any]) -> dict[str, Any]:
+    """That of the whole rows, if the parts are all their columns, in order and unchanged."""
+    headers = [header_in(present_meta(part)) for part in parts]
+    if any(header.keys() != {_CUT} for header in headers):
+        return {}
+    starts, stops, widths, wholes = zip(*(header[_CUT] for header in headers))
+    is_whole = (0, *stops) == (*starts, widths[0]) and joined.shape[1:] == widths[:1]
+    return dict(wholes[0]) if is_whole and wholes.count(wholes[0]) == len(wholes) else {}
+
+
+def meta_of_field(meta: Mapping[str, str], name: str) -> dict[str, str]:
+    """What a table's header says of one column, as the header of an array without fields."""
+    whole = header_in(meta)
+    header: dict[str, Any] = {key: {PLAIN: whole[key][name]} for key in BY_COLUMN
+                              if name in whole.get(key, ())}
+    header |= {key: whole[key] for key in ("box", "box_doubt") if key in whole}
+    if "box" in header and name.lower() not in ("position", "coordinates", "centre"):
+        del header["box"]
+        header["box_doubt"] = f"its table has a box, but '{name}' may not hold positions"
+    if "box" in header and "G_units" in whole and PLAIN in header.get("units", ()):
+        header["G_units"] = [whole["G_units"][0], "", ""]
+    return meta_of(header)
 
 
 def rename_columns(header: dict[str, Any], names: Mapping[str, str]) -> None:

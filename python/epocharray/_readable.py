@@ -6,7 +6,7 @@ from typing import Any, Iterator, Mapping, Optional, Sequence, Union
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from ._described import Bodies
+from ._described import Bodies, meta_of_cut, meta_of_field
 from ._records import Records, Row
 from ._selection import (Axis, Selection, are_whole, is_run, numpy_index, pieces, run_starts,
                          select, starts_by_axis)
@@ -106,9 +106,16 @@ class Readable:
             for place, axes in self._pieces(chosen):
                 records = fields_of(self._get_records(axes), chosen.fields)
                 result[place] = records[self._within_records(chosen)]
-        is_table = len(chosen.fields) != 1 and are_whole(chosen.axes[1:], self._row.shape)
         result = result.reshape(chosen.shape + dtype.shape)
-        return Bodies.of(result, self._meta if is_table else {})[()]
+        return Bodies.of(result, self._meta_of(chosen))[()]
+
+    def _meta_of(self, chosen: Selection) -> Mapping[str, str]:
+        if not are_whole(chosen.axes[1:], self._row.shape):
+            is_cut = self.ndim == len(chosen.shape) == 2 and not self.dtype.names
+            return meta_of_cut(self._meta, chosen.axes[1], self.shape[1]) if is_cut else {}
+        if len(chosen.fields) != 1:
+            return self._meta
+        return meta_of_field(self._meta, chosen.fields[0]) if chosen.has_list_of_fields else {}
 
     def read_direct(self, into: NDArray[Any], start: int = 0) -> None:
         """Fills a C-contiguous array from row `start` on, and so saves allocating one."""

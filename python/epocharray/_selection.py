@@ -15,6 +15,7 @@ class Selection(NamedTuple):
     shape: tuple[int, ...]
     """The result's shape, which lacks the axes that were indexed with an integer."""
     fields: list[str]
+    has_list_of_fields: bool
 
     @property
     def lengths(self) -> tuple[int, ...]:
@@ -24,11 +25,12 @@ class Selection(NamedTuple):
 def select(key: Any, shape: tuple[int, ...]) -> Selection:
     """As in h5py: integers, slices, an ellipsis, names of fields, and one list or mask."""
     fields: list[str] = []
-    keys = []
+    keys, has_list_of_fields = [], False
     for part in key if isinstance(key, tuple) else (key,):
         names = part if isinstance(part, list) and part else [part]
         if all(isinstance(name, str) for name in names):
             fields += names
+            has_list_of_fields |= names is part
         else:
             keys.append(part)
 
@@ -42,7 +44,7 @@ def select(key: Any, shape: tuple[int, ...]) -> Selection:
     if sum(not isinstance(axis, range) for axis in axes) > 1:
         raise IndexError("only one axis can have a list of indices")
     kept = [axis for axis, part in zip(axes, keys) if isinstance(part, slice) or np.ndim(part)]
-    return Selection(axes, tuple(len(axis) for axis in kept), fields)
+    return Selection(axes, tuple(len(axis) for axis in kept), fields, has_list_of_fields)
 
 
 def _axis(key: Any, length: int) -> Axis:

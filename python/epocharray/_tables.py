@@ -246,14 +246,7 @@ def _in_memory(given: Any) -> Any:
         return given[:]
     if _units.comes_from("h5py", given):
         return _hdf5.load(given)
-    return _computed(given) if _units.comes_from("dask", given) else given
-
-
-def _computed(lazy: Any) -> Any:
-    """Chunks that cut the rows have no header, so a mere wrapper is replaced by what it wraps."""
-    name = f"original-{getattr(lazy, 'name', '')}"
-    wrapped = lazy.dask.get(name) if hasattr(lazy, "chunks") else None
-    return _in_memory(wrapped) if isinstance(wrapped, Readable) else lazy.compute()
+    return given.compute() if _units.comes_from("dask", given) else given
 
 
 def _column_in_memory(given: Any) -> Any:

@@ -408,6 +408,30 @@ def test_whole_rows_keep_their_box_however_they_are_spelled():
         assert ea.pairs(rows, [0, 0.3]) == ea.pairs(POINTS, [0, 0.3], box=1)
 
 
+@pytest.mark.parametrize("chunks", [(99, 3), (99, 2), (200, 1)])
+def test_rows_that_dask_selects_keep_their_box(chunks):
+    lazy = pytest.importorskip("dask.array")
+    with h5py.File("in.h5", "w") as file:
+        file["data"], file.attrs["BoxSize"] = POINTS, 1.0
+    saved = opened("in.h5")
+    for source in saved, saved[:]:
+        rows = lazy.from_array(source, chunks=chunks)
+        for key in slice(150), slice(None, None, -2), [150, 3, 7, 120], POINTS[:, 0] < 0.8:
+            assert_array_equal(ea.knn(rows[key], 1), ea.knn(POINTS[key], 1, box=1))
+        for change in lambda x: x * 2, lambda x: x[:, :2], lambda x: x[:, ::-1]:
+            assert_array_equal(ea.knn(change(rows), 1), ea.knn(change(POINTS), 1))
+
+
+def test_a_list_of_one_field_keeps_its_box_and_unit():
+    columns = {"Coordinates": POINTS * u.kpc, "Velocities": POINTS * u.km / u.s}
+    Table(columns, meta={"BOXSIZE": 1.0}).write("in.fits")
+    saved = opened("in.fits")
+    found = ea.knn(saved[["Coordinates"]], table=True)
+    assert_array_equal(found["distances"], ea.knn(POINTS, box=1)["distances"] * u.kpc)
+    with pytest.raises(ea.UsageError, match="may not hold positions"):
+        ea.knn(saved[["Velocities"]])
+
+
 @pytest.mark.parametrize("kind", ["", "fits", "ecsv"])
 def test_a_stack_of_results_has_only_the_box_and_g_that_they_share(kind):
     small = dict(workers=1, threads=1, cache="16MiB")

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness import CORES, settings_of
+from harness import CORES, EPOCHARRAY, settings_of
 
 BODY = [("position", "<f8", (3,)), ("velocity", "<f4", (3,)), ("mass", "<f4")]
 SMALL_CLUSTER = ("--workers", 3, "--cache", "16MiB", "--threads", 1)
@@ -86,6 +86,20 @@ def test_narrower_vectors_round_differently(nbody, start, monkeypatch):
     refused = start("nbody", "in.npy", "-o", "other.npy", "--dt", 1e-3, *SMALL_CLUSTER)
     assert refused.wait() != 0
     assert "EPOCHARRAY_VECTOR_BITS must be 128, 256 or 512" in refused.cause
+
+
+@pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="needs two widths")
+def test_mixed_processors_round_like_the_oldest(start, folder):
+    np.save(folder / "in.npy", at_rest(np.random.default_rng(5).random((60_000, 3))))
+
+    def velocities(narrow_ranks):
+        wrapper = (f'case $EPOCHARRAY_WORKER in {narrow_ranks}) export EPOCHARRAY_VECTOR_BITS=128;; '
+                   'esac; exec "$@"')
+        start("run", *SMALL_CLUSTER, "--", "sh", "-c", wrapper, "sh", EPOCHARRAY, "nbody",
+              "in.npy", "--dt", 1e-3, "--steps", 2, "-o", "out.npy").succeeds()
+        return np.load(folder / "out.npy")["velocity"]
+
+    np.testing.assert_array_equal(velocities("2"), velocities("*"))
 
 
 @pytest.mark.parametrize("shape", ["line", "15 orders of magnitude"])

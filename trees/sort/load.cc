@@ -2,6 +2,7 @@
 
 #include "dataflow/passes/arrays.h"
 #include "dataflow/shuffle/partitions.h"
+#include "trees/simd/instruction_set.h"
 #include "trees/sort/derived_points.h"
 #include "trees/sort/loaded_runs.h"
 #include "trees/sort/plan_layout.h"
@@ -17,6 +18,17 @@ constexpr std::uint64_t kPointsPerCall = 1 << 12;
 constexpr std::uint64_t kReadAheadPoints = 1 << 17;
 /// A load that consumes its input needs several phases, since only a commit frees disk space.
 constexpr int kConsumingPhases = 3;
+
+/// `measure_cluster`, in whose phase the workers also agree on their instruction set.
+ClusterSize plan_load(Job& job, const std::string& name) {
+  const int own_bits = static_cast<int>(fastest_instruction_set());
+  const Results plan = job.phase("plan " + name, [&](Phase& phase) {
+    count_worker(job, phase);
+    phase.min("vector_bits", own_bits);
+  });
+  keep_to(static_cast<InstructionSet>(plan.integer("vector_bits", own_bits)));
+  return cluster_size_in(job, plan).value();
+}
 
 void wrap(const Space& space, std::span<Point> points) {
   for (Point& point : points) point.position = space.wrap(point.position);
@@ -133,7 +145,7 @@ void LoadedPoints::drop() const { contents->drop(); }
 
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
                          const PointSource& source, const PointOrigin& origin, const Space& space) {
-  const ClusterSize now = measure_cluster(job, name), first = origin.first_cluster.value_or(now);
+  const ClusterSize now = plan_load(job, name), first = origin.first_cluster.value_or(now);
   const bool fits = first.threads >= now.threads && first.thread_bytes <= now.thread_bytes &&
                     first.worker_bytes <= now.worker_bytes;
   Layout layout = layout_for(fits ? first : now, count);

@@ -69,6 +69,36 @@ def test_workers_that_start_on_a_backup_get_a_new_ledger(make_hosts, folder):
         job.stop()
 
 
+def test_a_worker_that_starts_on_a_backup_beside_paused_ones_ends_nothing(make_hosts, folder):
+    hosts = make_hosts(4)
+    job, gate = Committing(hosts, folder), folder / "gate"
+    job.wrapper = "sh", "-c", f'while [ -e {gate} ]; do echo gate; sleep 0.1; done; exec "$@"', "sh"
+
+    def send(some, number):
+        for pid in [pid for host in some for pid in hosts.pids(host, "commit_probe")]:
+            os.kill(pid, number)
+
+    with empty_etcd(hosts, folder / "site") as site:
+        job.launch(0, 1, 2, among=range(3), options=site, failure_timeout_s=2)
+        job.goes_on()
+        hosts.signal(3, signal.SIGSTOP)
+        shutil.copytree(folder / "site", folder / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+        hosts.signal(3, signal.SIGCONT)
+        for _ in range(5):
+            job.goes_on()
+        gate.touch()
+        send([2], signal.SIGKILL)
+        job.launchers[2].wait_for_output("gate")
+        send([0, 1], signal.SIGSTOP)
+
+    with empty_etcd(hosts, folder / "backup"):
+        gate.unlink()
+        time.sleep(2)  # For the new worker to read the backup first.
+        send([0, 1], signal.SIGCONT)
+        job.goes_on()
+        job.stop()
+
+
 READER = """
 import time, epocharray as ea
 job = ea.join()

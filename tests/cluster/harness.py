@@ -19,6 +19,15 @@ if subprocess.getoutput('stat --file-system --format=%T "${TMPDIR:-/tmp}"') == "
     os.environ["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"
 
 
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
 def wait_until(condition, what, timeout_s=60):
     """Returns the first true value of condition()."""
     deadline = time.monotonic() + timeout_s

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness import settings_of
+from harness import crc32c, settings_of
 from programs import KIB, MIB
 
 WORDS = 100_000
@@ -50,15 +50,6 @@ def test_a_port_in_use_is_named_and_loses_nothing(make_store, ports):
         job = store.run("Driven.CheckAndWrite", "--port", ports[0], expect=1, write=2, words=WORDS)
         assert job.wait() != 0 and str(ports[2]) in job.cause
     store.passes("Driven.CheckAndWrite", expect=1, words=WORDS)
-
-
-def crc32c(data):
-    crc = 0xffffffff
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82f63b78 * (crc & 1)
-    return crc ^ 0xffffffff
 
 
 def test_a_disk_of_an_unknown_format_is_refused_and_kept(make_store):

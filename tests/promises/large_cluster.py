@@ -13,7 +13,6 @@ import contextlib
 import json
 import pathlib
 import random
-import shutil
 import signal
 import sys
 import threading
@@ -25,9 +24,9 @@ sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "cluster"))
 
 import namespaces
 from harness import EPOCHARRAY, Command, send
+from main_job_storm import verdict
 
 STEPS = ["knn and gravity 1", "gravity 2", "gravity 3"]
-DIGESTS = ["neighbour_digest", "motion_digest"]
 PATIENCE_S = 1200
 
 
@@ -136,14 +135,8 @@ def main() -> int:
     troubled = Trouble(folder, arguments.hosts, arguments.seed).run(
         [*worker, "--workers-per-host", 1, "--disk", quota_bytes, "--no-tls",
          "--", EPOCHARRAY, *job])
-    same = all(troubled[digest] == clean[digest] for digest in DIGESTS)
-    shown = ["ok", "failures", "seconds", "recoveries", "fullest_disk_over_mean", *DIGESTS]
-    print(json.dumps({"same": same, "quota_bytes": quota_bytes} | {
-        key: troubled[key] for key in shown}))
-    if not (same and clean["ok"] and troubled["ok"]):
-        return 1
-    shutil.rmtree(folder)
-    return 0
+    return verdict(folder, clean, troubled, ["seconds", "fullest_disk_over_mean"],
+                   quota_bytes=quota_bytes)
 
 
 if __name__ == "__main__":

@@ -82,6 +82,17 @@ class Storm:
                 self.launchers[host] = self.hosts.launch(host, "--resume", *self._options)
 
 
+def verdict(folder, clean, troubled, shown, **figures):
+    """Prints how the runs compare, and gives the exit code. A failure keeps its folder."""
+    same = all(troubled[digest] == clean[digest] for digest in DIGESTS)
+    print(json.dumps({"same": same} | figures | {
+        key: troubled[key] for key in ["ok", "failures", "recoveries", *shown, *DIGESTS]}))
+    if not (same and clean["ok"] and troubled["ok"]):
+        return 1
+    shutil.rmtree(folder)
+    return 0
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawTextHelpFormatter)
@@ -109,13 +120,7 @@ def main():
     finally:
         storm.hosts.crash(*range(MACHINES))
         storm.hosts.remove()
-    same = all(troubled[digest] == clean[digest] for digest in DIGESTS)
-    print(json.dumps({"same": same, "faults": storm.counts} | {
-        key: troubled[key] for key in ["ok", "failures", "points", "recoveries", *DIGESTS]}))
-    if not (same and clean["ok"] and troubled["ok"]):
-        return 1
-    shutil.rmtree(folder)
-    return 0
+    return verdict(folder, clean, troubled, ["points"], faults=storm.counts)
 
 
 if __name__ == "__main__":

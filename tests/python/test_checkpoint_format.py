@@ -3,15 +3,7 @@ import collections
 import struct
 
 import numpy as np
-
-
-def crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return crc ^ 0xFFFFFFFF
+from harness import crc32c
 
 
 def varints(stream):

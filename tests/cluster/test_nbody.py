@@ -92,8 +92,8 @@ def test_narrower_vectors_round_differently(nbody, start, monkeypatch):
 def test_mixed_processors_round_like_the_oldest(start, folder):
     np.save(folder / "in.npy", at_rest(np.random.default_rng(5).random((60_000, 3))))
 
-    def velocities(narrow_ranks):
-        wrapper = (f'case $EPOCHARRAY_WORKER in {narrow_ranks}) export EPOCHARRAY_VECTOR_BITS=128;; '
+    def velocities(narrow):
+        wrapper = (f'case $EPOCHARRAY_WORKER in {narrow}) export EPOCHARRAY_VECTOR_BITS=128;; '
                    'esac; exec "$@"')
         start("run", *SMALL_CLUSTER, "--", "sh", "-c", wrapper, "sh", EPOCHARRAY, "nbody",
               "in.npy", "--dt", 1e-3, "--steps", 2, "-o", "out.npy").succeeds()

@@ -35,6 +35,10 @@ def with_masks(value: Any) -> Any:
     value = computed(value)
     if _arrow.is_column(value) and value.null_count:
         return np.ma.MaskedArray(*_arrow.split(value))  # type: ignore
+    if _arrow.is_table(value) and any(column.null_count for column in value.columns):
+        return np.ma.stack([with_masks(column) for column in value.columns], axis=1)
+    if comes_from("pandas", value) and hasattr(value, "isna"):
+        return _with_masks_of_pandas(value)
     if _is_table_or_row(value):
         is_table = hasattr(value, "as_array")
         return value.as_array() if is_table else value.table[[value.index]].as_array().reshape(())
@@ -44,6 +48,23 @@ def with_masks(value: Any) -> Any:
         return value
     hidden = np.ma.MaskedArray(False, True)  # type: ignore  # np.ma.masked would make all floats.
     return np.ma.stack([hidden if part is np.ma.masked else with_masks(part) for part in value])
+
+
+def _with_masks_of_pandas(value: Any) -> Any:
+    """Among NumPy's own floats and times, NaN and NaT are values like any other."""
+    if value.ndim == 2:
+        columns = [_with_masks_of_pandas(column) for _, column in value.items()]
+        return np.ma.stack(columns, axis=1) if any(map(np.ma.isMA, columns)) else value
+    kind, is_numpys = value.dtype.kind, isinstance(value.dtype, np.dtype)
+    if kind in "mM" or (is_numpys and kind != "O") or hasattr(value, "levels"):
+        return value
+    is_missing = np.asarray(value.isna())
+    if not is_missing.any():
+        return value
+    present = np.asarray(value[~is_missing], getattr(value.dtype, "numpy_dtype", None))
+    values = np.zeros(len(value), present.dtype)
+    values[~is_missing] = present
+    return np.ma.MaskedArray(values, is_missing)  # type: ignore
 
 
 def is_masked(value: Any) -> bool:

@@ -85,3 +85,26 @@ def test_a_tree_of_0_2_0_does_not_pass_the_unit_of_its_box_on(job):
     job.phase("age it", lambda phase: phase.attrs.update({name: saved}))
     with pytest.raises(ea.UsageError, match="box was given in 'kpc'"):
         ea.pairs(job, "old", [0, 0.3])
+
+
+def test_what_pandas_misses_is_masked(job):
+    pandas = pytest.importorskip("pandas")
+    names, total = job.array("names", 2, "S8"), job.array("total", 1, "i8")
+    for dtype in "string", "category", object:
+        names[:] = pandas.Series(["Vega", None], dtype=dtype)
+        assert names[:].tolist() == [b"Vega", b""]
+    job.accumulate(total).add([0, 0], pandas.Series([2**60 + 1, None], dtype="Int64"))
+    job.sync()
+    assert total[0] == 2**60 + 1
+
+
+def test_a_table_with_a_missing_integer_is_refused(job):
+    pandas, arrow = pytest.importorskip("pandas"), pytest.importorskip("pyarrow")
+    columns = {"a": [1, None], "b": [3, 4]}
+    whole, real = job.array("whole", (2, 2), "i8"), job.array("real", (2, 2))
+    frames = [pandas.DataFrame(columns, dtype=dtype) for dtype in ("Int64", "category")]
+    for table in arrow.table(columns), arrow.record_batch(columns), *frames:
+        with pytest.raises(ea.UsageError, match="masked"):
+            whole[:] = table
+        real[:] = table
+        assert_array_equal(real[:], [[1, 3], [np.nan, 4]])

@@ -119,9 +119,16 @@ def as_values(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """An array that NumPy can assign to one of `dtype`. It is not converted if it is one already."""
     value = _fits.as_table(value)
     _units.check_is_plain(value, "an array of the store")
-    value = _masks.filled(value, dtype)
+    value = _masks.filled(value if dtype.names else _with_rows_as_lists(value), dtype)
     value = _with_fields_in_order(value, dtype) if dtype.names else value
     return value if isinstance(value, np.ndarray) else np.asarray(value, dtype)
+
+
+def _with_rows_as_lists(value: Any) -> Any:
+    """NumPy takes astropy's Row only as a record."""
+    if isinstance(value, list) and value and hasattr(type(value[0]), "as_void"):
+        return list(map(_with_rows_as_lists, value))
+    return list(value) if hasattr(type(value), "as_void") else value
 
 
 def _with_fields_in_order(value: Any, dtype: np.dtype[Any]) -> Any:

@@ -108,3 +108,10 @@ def test_a_table_with_a_missing_integer_is_refused(job):
             whole[:] = table
         real[:] = table
         assert_array_equal(real[:], [[1, 3], [np.nan, 4]])
+
+
+def test_rows_of_fits_fill_rows_of_numbers(job):
+    Table({"id": np.arange(3, dtype="u4"), "n": GAP}).write("in.fits")
+    rows, x = fits.getdata("in.fits"), job.array("x", (4, 2))
+    x[:3], x[3] = list(rows), rows[0]
+    assert_array_equal(x[:], [(0, 2), (1, np.nan), (2, 0), (0, 2)])

@@ -21,7 +21,11 @@ MIXED_UNITS = "mixed"  # As Column::kMixedUnits in dataflow/tables/table.h.
 UNCLEAR_UNIT = "unclear"  # As Column::kUnclearUnit.
 # NumPy's functions that give an array without fields back with the same kind of rows.
 _KEEP_ROWS = {"copy", "concatenate", "vstack", "append", "delete", "take", "compress", "unique",
-              "split", "array_split", "vsplit"}
+              "split", "array_split", "vsplit", "flip", "flipud", "roll", "insert", "repeat",
+              "tile", "resize", "take_along_axis"}
+# As in `usual_sky_names` of trees/files/column_choice.cc.
+_SKY_NAMES = {"ra", "dec", "ra_deg", "dec_deg", "ra_icrs", "de_icrs", "raj2000", "dej2000",
+              "decj2000"}
 
 
 class Bodies(np.ndarray):  # type: ignore
@@ -129,15 +133,41 @@ def present_meta(table: Any) -> Any:
         return meta
     after, rows = Sample.of(table), np.asarray(table)
     is_comparable = before.shape == after.shape and before.rows.dtype.names == rows.dtype.names
-    if before.rows.tobytes() == after.rows.tobytes() or (rows.dtype.names and not is_comparable):
+    seen = after.rows.tobytes()
+    if before.rows.tobytes() == seen or (rows.dtype.names and not is_comparable):
         return meta
+    # A loop that indexes changed rows must not search all of them each time.
+    last = vars(table).get("_last_look")
+    if last is not None and last[0] is before and last[1:3] == (seen, meta):
+        return last[3]
     header = header_in(meta)
-    for name in rows.dtype.names or (PLAIN,):
-        old, new, whole = (each[name] if each.dtype.names and is_comparable else each
-                           for each in (before.rows, after.rows, rows))
-        if change := change_of(old, new, whole, header.get("box", ())) if is_comparable else MOVED:
-            _note_change(header, name, change)
-    return {**meta, **meta_of(header)}
+    for names in _columns_of_points(rows) if is_comparable else ():
+        axes = (_axes_of(each, names) for each in (before.rows, after.rows, rows))
+        if change := change_of(next(axes), next(axes), next(axes), header.get("box", ())):
+            for name in names:
+                _note_change(header, name, change)
+    if not is_comparable:
+        _note_change(header, PLAIN, MOVED)
+    present = {**meta, **meta_of(header)}
+    vars(table)["_last_look"] = before, seen, dict(meta), present
+    return present
+
+
+def _columns_of_points(rows: NDArray[Any]) -> list[list[str]]:
+    """Each column that may hold coordinates, by itself. But x, y and z go together."""
+    columns = {name: rows[name] for name in rows.dtype.names} if rows.dtype.names else {PLAIN: rows}
+    names = [name for name, column in columns.items()
+             if column.dtype.kind in "iuf" and column.shape[1:] in ((), (2,), (3,))]
+    for axes in "xyz", "XYZ":
+        if all(name in names and columns[name].ndim < 2 for name in axes):
+            return [list(axes), *([name] for name in names if name not in list(axes))]
+    return [[name] for name in names]
+
+
+def _axes_of(rows: NDArray[Any], names: Sequence[str]) -> list[NDArray[Any]]:
+    rows = np.atleast_1d(rows)
+    columns = [rows[name] for name in names] if rows.dtype.names else [rows]
+    return [axis for column in columns for axis in column.reshape(len(rows), -1).T]
 
 
 def _note_change(header: dict[str, Any], name: str, change: str) -> None:
@@ -187,6 +217,8 @@ def _described_by(parts: Sequence[Bodies], result: Any, function: str,
     if isinstance(result, np.recarray):
         return _described(result, meta_of(header))
     rows = Bodies.of(np.asarray(result), meta_of(header))
+    if not rows.dtype.names and len(parts) == 1 and rows.shape == parts[0].shape:
+        vars(rows)["_sample"] = Sample.of(parts[0])  # It may have worked along the other axis.
     if not isinstance(result, np.ma.MaskedArray):
         return rows
     return np.ma.MaskedArray(rows, result.mask, fill_value=result.fill_value)  # type: ignore
@@ -296,7 +328,9 @@ def doubt_changed_points(header: dict[str, Any], of_points: Sequence[str]) -> No
         if header.pop("box", None):
             header["box_doubt"] = (f"'{name}' has changed since it got its box, and may have been "
                                    "converted")
-        if changes[name] == SCALED and name in header.get("units", ()):
+    for name, change in changes.items():
+        is_used = name in of_points or name.lower() in _SKY_NAMES
+        if change == SCALED and is_used and name in header.get("units", ()):
             header["units"][name] = UNCLEAR_UNIT
 
 

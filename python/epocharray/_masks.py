@@ -54,7 +54,9 @@ def _with_masks_of_pandas(value: Any) -> Any:
     """Among NumPy's own floats and times, NaN and NaT are values like any other."""
     if value.ndim == 2:
         columns = [_with_masks_of_pandas(column) for _, column in value.items()]
-        return np.ma.stack(columns, axis=1) if any(map(np.ma.isMA, columns)) else value
+        if not any(map(np.ma.isMA, columns)):
+            return value
+        return np.ma.stack([np.asanyarray(column) for column in columns], axis=1)
     kind, is_numpys = value.dtype.kind, isinstance(value.dtype, np.dtype)
     if kind in "mM" or (is_numpys and kind != "O") or hasattr(value, "levels"):
         return value

@@ -378,6 +378,70 @@ def test_points_that_were_scaled_in_place_need_their_unit():
     assert_array_equal(found["ids"].ravel(), range(200))
 
 
+TURN = np.array([[0.6, 0.8, 0], [-0.48, 0.36, 0.8], [0.64, -0.48, 0.6]])
+
+
+@pytest.mark.parametrize("names", [["position"], ["x", "y", "z"]])
+def test_what_points_keep_after_several_changes_in_place(names):
+    sides = np.array([100, 50, 20])
+    points = np.random.default_rng(1).random((2000, 3)) * sides
+    columns = points.T if len(names) == 3 else [points]
+    meta = {"EPOCHARR": '{"box": [100, 50, 20]}'}
+    Table(dict(zip(names, columns * u.Mpc)), meta=meta).write("in.fits")
+    stored, order = opened("in.fits"), np.argsort(points[:, 0])
+    for changed, lost in [
+        (((points + 3) % sides)[order], ""),
+        (-points % sides, ""),
+        (points[:, [2, 0, 1]], "box"),
+        (points @ TURN, "box"),
+        (points * [1, 1, 0], "box"),
+        ((points - 7) % sides * 1000, "units"),
+        ((points - 7) % sides * 0.999, "units"),
+        (points @ TURN / 0.7, "units"),
+        (points[order] / 0.7, "units"),
+    ]:
+        rows = stored[:]
+        for name, column in zip(names, changed.T if len(names) == 3 else [changed]):
+            rows[name] = column
+        if lost:
+            with pytest.raises(ea.UsageError, match=f"`{lost}"):
+                ea.knn(rows, 1)
+        given = {"open": True} if lost else {}
+        given |= {"units": dict.fromkeys(names, "kpc")} if lost == "units" else {}
+        expected = ea.knn(changed, 1, box=None if lost else sides)
+        assert_array_equal(ea.knn(rows, 1, **given)["ids"], expected["ids"])
+
+
+def test_angles_that_were_converted_in_place_need_their_unit():
+    STARS.write("in.fits")
+    rows = opened("in.fits")[:]
+    for name in RADIANS:
+        rows[name] = np.degrees(rows[name])
+    with pytest.raises(ea.UsageError, match="no single one that is clearly that of 'ra'"):
+        ea.knn(rows)
+    found = ea.knn(rows, units={"ra": "deg", "dec": "deg"})
+    assert_array_equal(found["ids"], ea.knn(STARS)["ids"])
+
+
+def test_rows_that_numpy_reorders_keep_their_box():
+    rows = stored_points("PartType1/Coordinates")
+    for reorder in (
+        np.flipud,
+        lambda x: np.flip(x, 0),
+        lambda x: np.roll(x, 1, 0),
+        lambda x: np.insert(x[1:], 5, x[0], 0),
+        lambda x: np.repeat(x, 2, 0),
+    ):
+        assert_array_equal(ea.knn(reorder(rows)), ea.knn(reorder(POINTS), box=1))
+
+
+def test_a_loop_over_changed_rows_looks_at_the_change_once(monkeypatch):
+    rows, looks = stored_points("PartType1/Coordinates"), []
+    monkeypatch.setattr("epocharray._described.change_of", lambda *given: looks.append(given))
+    rows[:] = POINTS[::-1]
+    assert all(len(rows[index : index + 1]) == 1 for index in range(200)) and len(looks) == 1
+
+
 def test_masked_points_keep_their_box_and_their_products_do_not():
     masked = np.ma.masked_invalid(stored_points("PartType1/Coordinates"))
     for given in masked, {"position": masked}:

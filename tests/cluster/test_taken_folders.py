@@ -165,8 +165,8 @@ def launch_with_checkpoints(job, folder, *which, among=None, options=()):
                options=("--checkpoint", folder / "saved", *options))
 
 
-def stop_at_a_checkpoint(job, folder, *which):
-    launch_with_checkpoints(job, folder, *which)
+def stop_at_a_checkpoint(job, folder, *which, **how):
+    launch_with_checkpoints(job, folder, *which, **how)
     job.goes_on()
     job.launchers[which[0]].process.send_signal(signal.SIGUSR1)
     assert all(job.launchers.pop(host).wait(90) == 75 for host in which)
@@ -188,6 +188,43 @@ def test_an_outdated_store_wins_neither_without_checkpoints_nor_by_being_first(m
     launch_with_checkpoints(job, folder, 3, 4, among=range(5))
     job.goes_on()
     job.stop()
+
+
+def test_an_outdated_store_waits_for_once_listed_hosts_that_have_gone_on(make_hosts, folder):
+    job = Committing(make_hosts(5), folder)
+    stop_at_a_checkpoint(job, folder, 0, 1, 2, among=range(5),
+                         options=("--new", "--start-timeout", 5))
+    launch_with_checkpoints(job, folder, 3, 4)
+    for _ in range(3):
+        job.goes_on()
+    job.hosts.crash(3, 4)
+    launch_with_checkpoints(job, folder, 0, 1, 2, among=range(5))
+    job.launchers[0].wait_for_output("may hold a store of its own")
+    launch_with_checkpoints(job, folder, 3, 4, among=range(5))
+    job.goes_on()
+    job.stop()
+
+
+def test_of_two_stores_that_have_diverged_the_older_does_not_win_by_its_hosts(make_hosts, start,
+                                                                              folder):
+    job = Committing(make_hosts(5), folder)
+    launch_with_checkpoints(job, folder, 0, 1, 2)
+    job.goes_on()
+    start("checkpoint", folder / "saved", "--dir", job.hosts.folder(0)).succeeds()
+    for _ in range(2):
+        job.goes_on()
+    job.hosts.crash(0, 1, 2)
+    launch_with_checkpoints(job, folder, 3, 4)
+    for _ in range(2):
+        job.goes_on(3, 4)
+    job.hosts.crash(3, 4)
+    launch_with_checkpoints(job, folder, *range(5))
+    for launcher in job.launchers.values():
+        assert launcher.wait(60) == 2 and "and another store on" in launcher.cause
+        assert not launcher.stdout
+    launch_with_checkpoints(job, folder, 3, 4)
+    job.goes_on(3, 4)
+    job.hosts.crash(3, 4)
 
 
 def test_no_host_gives_way_beside_one_that_is_ahead_of_the_checkpoint(make_hosts, folder):

@@ -28,5 +28,7 @@ constexpr std::string_view kSuccessMarkPrefix = "succeeded-";
 std::string success_mark_name(uint64_t run);
 /// With a ledger's id, it names the file which says that the ledger's job stopped at a checkpoint.
 constexpr const char* kStopMarkPrefix = "stopped-";
+/// Of the file with the id of the store on which the folder's latest job on several hosts has run.
+constexpr const char* kLatestStoreName = "latest-store";
 
 }  // namespace epocharray::checkpoint

@@ -121,6 +121,8 @@ void HostFolder::set_disks_aside() { epocharray::set_disks_aside(workers_); }
 
 CommitHistory HostFolder::history_of_disks() const { return history_of(workers_); }
 
+uint64_t HostFolder::latest_store() const { return read_latest_store(workers_.front()); }
+
 /// The host's word is that of its foremost disk, so only that one must be as far as any has been.
 bool HostFolder::are_as_marked(const wire::Offer& offer) const {
   DiskPosition found, marked;
@@ -140,6 +142,8 @@ void HostFolder::note_caught_up() {
   std::error_code not_there;
   fs::remove(path_ / kEmptinessFile, not_there);
   if (!is_marked()) marking_.spawn(keep_marking());
+  if (!std::exchange(has_noted_store_, true))
+    note_latest_store(workers_.front(), record_.binding.store);
 }
 
 std::optional<std::string> HostFolder::find_new_emptiness(uint64_t opening) const {

@@ -45,6 +45,7 @@ class HostFolder {
   bool are_disks_superseded() const;
   void set_disks_aside();
   CommitHistory history_of_disks() const;
+  uint64_t latest_store() const;
   /// As in recovery/reopen/opening.h, when the disks were last examined.
   bool was_renamed() const { return was_renamed_; }
 
@@ -70,6 +71,7 @@ class HostFolder {
   const std::vector<Settings>& workers_;
   HostRecord record_;
   bool was_renamed_ = false;
+  bool has_noted_store_ = false;
   FolderHome home_{path_};
   RollbackMark mark_;
   std::vector<HeldMark> position_marks_;  ///< By worker.

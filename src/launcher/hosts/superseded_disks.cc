@@ -64,6 +64,29 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t
   return false;
 }
 
+uint64_t read_latest_store(const Settings& job) try {
+  const fs::path folder = job.checkpoint.folder;
+  if (folder.empty()) return 0;
+  if (const std::optional<std::string> id = read_file(folder / checkpoint::kLatestStoreName))
+    return strtoull(id->c_str(), nullptr, 16);
+  const auto last = run_now(checkpoint::read_last(*posix_folder(folder)));
+  return last ? last->store() : 0;
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
+void note_latest_store(const Settings& job, uint64_t store) try {
+  if (job.checkpoint.folder.empty() || job.start == Start::visit || read_latest_store(job) == store)
+    return;
+  replace_file(fs::path(job.checkpoint.folder) / checkpoint::kLatestStoreName,
+               fmt::format("{:016x}\n", store), Durability::synced);
+} catch (const std::system_error& error) {
+  if (read_latest_store(job) == store) return;  // Another host has written it at the same time.
+  monitoring::announce(
+      LogLevel::warning,
+      fmt::format("a later job may take an older store for this one: {}", error.what()));
+}
+
 CommitHistory history_of(const std::vector<Settings>& workers) try {
   const StoreInspector disk(workers.front().data_folder);
   if (disk.id() == StoreId::none) return {};

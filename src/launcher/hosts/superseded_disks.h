@@ -15,6 +15,12 @@ namespace epocharray {
 /// `ledger` is the last that the host has joined.
 bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t ledger);
 
+/// The store of the latest job that has run with this job's folder of checkpoints, or 0. It may
+/// have saved more than any checkpoint shows.
+uint64_t read_latest_store(const Settings& job);
+/// Only warns if it fails.
+void note_latest_store(const Settings& job, uint64_t store);
+
 /// As in LauncherStatus.
 CommitHistory history_of(const std::vector<Settings>& workers);
 

@@ -72,7 +72,7 @@ struct Use {
 
 bool is_a_checkpoints_name(const std::string& name) {
   return checkpoint::parse_name(name) || name.starts_with(checkpoint::kStopMarkPrefix) ||
-         name.starts_with("succeeded-");
+         name.starts_with("succeeded-") || name == checkpoint::kLatestStoreName;
 }
 
 constexpr Use kStore{"read or change the store",

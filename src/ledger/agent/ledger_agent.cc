@@ -99,6 +99,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
       changed_(loop) {
   opener_.make_offer();
   self_.is_superseded = self_.store != 0 && env_.are_disks_superseded();
+  peers_.set_latest_store(env_.latest_store());
   scope_.spawn(consult_peers_forever());
   if (self_.order == options_.hosts.size()) scope_.spawn(call_listed_hosts_forever());
 }
@@ -441,7 +442,8 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
       .silent_are_empty =
           options_.may_be_new && age() >= kGrace && peers_.sign_of_a_store(others).empty(),
       .unlisted_are_gone = options_.rebuild,
-      .may_have_sequel = peers_.is_superseded(store) && peers_.count_unheard() > 0};
+      .may_have_sequel = peers_.is_superseded(store) && peers_.count_unheard() > 0,
+      .has_successor = peers_.has_successor(store) && peers_.count_unheard() > 0};
   std::optional<OpeningPlan> plan;
   try {
     plan = co_await opener_.plan(offering, terms);
@@ -525,9 +527,8 @@ std::string LedgerAgent::describe(const OpeningPlan& refused) const {
   std::string sign = peers_.sign_of_a_store(refused.silent);
   if (refused.may_have_rival && !sign.empty()) return sign;
   if (refused.may_have_rival) {
-    return fmt::format(
-        "{} does not answer, has never had this store, and may hold a store of its own. {}",
-        *refused.silent.begin(), options_.new_advice);
+    return fmt::format("{} does not answer, and may hold a store of its own. {}",
+                       *refused.silent.begin(), options_.new_advice);
   }
   if (refused.is_new && !sign.empty())
     return peers_.best_known_store() == 0 ? sign : sign + ". " + options_.rebuild_advice();
@@ -789,6 +790,7 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
   opener_.withdraw_offer();
   self_.store = binding.store;
   self_.is_superseded = false;
+  peers_.set_latest_store(0);
   options_.may_be_new = options_.rebuild = false;
   read_at_ = loop_.now();
   able_since_.reset();

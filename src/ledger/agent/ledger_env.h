@@ -184,6 +184,8 @@ struct OpeningTerms {
   bool unlisted_are_gone = false;
   /// The store is no further than its checkpoint, from which other hosts may have gone on.
   bool may_have_sequel = false;
+  /// The job has since run on another store, which any host may have by now.
+  bool has_successor = false;
   /// By host, as in LauncherStatus.
   std::map<std::string, PointInHistory> empty_since;
 };
@@ -247,6 +249,7 @@ class LedgerEnv {
   virtual bool are_disks_superseded() { return false; }
   virtual void set_disks_aside() {}
   virtual CommitHistory history_of_disks() { return {}; }
+  virtual uint64_t latest_store() { return 0; }
   /// As in recovery/reopen.
   virtual wire::DiskSummary in_brief(const wire::DiskSummary& disk) const = 0;
   virtual OpeningPlan plan_opening(std::span<const wire::Offer> offers,

@@ -90,6 +90,10 @@ bool PeerTable::is_superseded(uint64_t store) const {
   });
 }
 
+bool PeerTable::must_heed_successor(uint64_t store) const {
+  return has_successor(store) && !has_sequel(latest_store_) && !is_superseded(latest_store_);
+}
+
 bool PeerTable::is_of_another_job(const std::string& host) const {
   const auto found = entries_.find(host);
   if (found == entries_.end() || found->second.is_believed()) return false;
@@ -114,7 +118,8 @@ uint64_t PeerTable::best_known_store() const {
 bool PeerTable::outvotes(uint64_t store) const {
   const size_t others = std::ranges::count_if(entries_, [&](const auto& entry) {
     const uint64_t other = entry.second.store();
-    return other != 0 && other != store && !has_sequel(other);
+    return other != 0 && other != store && !has_sequel(other) &&
+           !(store == latest_store_ && must_heed_successor(other));
   });
   return others >= sample_size() && 2 * others > count_believed();
 }
@@ -130,7 +135,8 @@ bool PeerTable::is_contested(uint64_t store) const {
         status.state == LauncherState::ready && status.busy && !status.job_is_over;
   }
   if (others == 0 || own_at_work >= kHostsToCommit) return false;
-  return has_sequel(store) || others_at_work >= kHostsToCommit || own <= others + count_unheard();
+  return has_sequel(store) || must_heed_successor(store) || others_at_work >= kHostsToCommit ||
+         own <= others + count_unheard();
 }
 
 std::set<std::string> PeerTable::folders() const {

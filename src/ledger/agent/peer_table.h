@@ -22,6 +22,10 @@ class PeerTable {
                                      std::vector<LauncherStatus> answers, Duration age,
                                      const LauncherStatus& self, uint64_t own_ledger);
 
+  /// The store on which the job has last run, as its folder of checkpoints says. 0 if unknown.
+  void set_latest_store(uint64_t store) { latest_store_ = store; }
+  bool has_successor(uint64_t store) const { return latest_store_ != 0 && latest_store_ != store; }
+
   /// Whether that host's last answer was from another job, or from a previous one that is over.
   bool is_of_another_job(const std::string& host) const;
   /// Whether enough hosts have answered to tell which store most of them belong to.
@@ -65,10 +69,14 @@ class PeerTable {
   size_t count_believed() const;
   size_t sample_size() const;
   void find_sequels();
+  /// Whether the successor of `store` has answered, and may have saved what no other store and no
+  /// checkpoint has. No number of hosts outweighs that.
+  bool must_heed_successor(uint64_t store) const;
 
   const std::vector<std::string>& listed_;
   std::map<std::string, Entry> entries_;
   std::set<uint64_t> with_sequel_;
+  uint64_t latest_store_ = 0;
 };
 
 /// Whether `peer` is neither of the store nor of the job of `self`. It then counts as silent.

@@ -17,11 +17,14 @@ def is_row(value: Any) -> bool:
 def split(records: Any, column: Any) -> tuple[NDArray[Any], Any, Any]:
     """A column's values, unit and mask. TNULL is a value as it is stored, before scaling."""
     values, unit = np.asarray(records[column.name]), column.unit or None
-    if column.null in (None, ""):
-        return values, unit, False
     stored = np.asarray(records)[column.name]
-    if stored.dtype.kind == "S":  # As in an ASCII table.
-        return values, unit, np.char.strip(stored) == str(column.null).strip().encode()
+    has_null = column.null not in (None, "")
+    if stored.dtype.kind == "S" and (has_null or values.dtype.kind in "iuf"):  # An ASCII table.
+        nulls = [str(column.null).strip().encode()] if has_null else []
+        blanks = [b""] if values.dtype.kind in "iuf" else []
+        return values, unit, np.isin(np.char.strip(stored), nulls + blanks)
+    if not has_null:
+        return values, unit, False
     # But astropy adds an unsigned column's offset, as in `integer_null` of fits_input.cc.
     span, null = 256**values.dtype.itemsize, column.null
     if values.dtype.kind == "u" and (null >= span // 2 or null == _DEFAULT_NULL % span):

@@ -115,3 +115,14 @@ def test_rows_of_fits_fill_rows_of_numbers(job):
     rows, x = fits.getdata("in.fits"), job.array("x", (4, 2))
     x[:3], x[3] = list(rows), rows[0]
     assert_array_equal(x[:], [(0, 2), (1, np.nan), (2, 0), (0, 2)])
+
+
+def test_a_blank_number_of_an_ascii_table_is_missing(job, tmp_path):
+    columns = [fits.Column(name, "I5", array=[1, value]) for name, value in zip("xyz", (7, 77, 2))]
+    fits.TableHDU.from_columns(columns).writeto(path := tmp_path / "in.fits")
+    path.write_bytes(path.read_bytes().replace(b"   77", b"     "))
+    with pytest.raises(ea.UsageError, match="row 1"):
+        ea.knn(fits.getdata(path), 1)
+    x = job.array("x", 2, [(name, "f8") for name in "xyz"])
+    x[:] = fits.getdata(path)
+    assert_array_equal(x["y"], [1, np.nan])

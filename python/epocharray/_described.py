@@ -132,6 +132,10 @@ def present_meta(table: Any) -> Any:
     if not isinstance(before, Sample) or not meta:
         return meta
     after, rows = Sample.of(table), np.asarray(table)
+    if before.rows.dtype.names == rows.dtype.names and before.names != after.names:
+        header = header_in(meta)
+        rename_columns(header, dict(zip(before.names, after.names)))
+        meta = {**meta, **meta_of(header)}
     is_comparable = before.shape == after.shape and before.rows.dtype.names == rows.dtype.names
     seen = after.rows.tobytes()
     if before.rows.tobytes() == seen or (rows.dtype.names and not is_comparable):
@@ -217,8 +221,11 @@ def _described_by(parts: Sequence[Bodies], result: Any, function: str,
     if isinstance(result, np.recarray):
         return _described(result, meta_of(header))
     rows = Bodies.of(np.asarray(result), meta_of(header))
-    if not rows.dtype.names and len(parts) == 1 and rows.shape == parts[0].shape:
-        vars(rows)["_sample"] = Sample.of(parts[0])  # It may have worked along the other axis.
+    # It may have worked along the other axis, or have made rows that are still to be filled.
+    if (len(parts) == 1 and rows.shape == parts[0].shape
+            and rows.dtype.names == parts[0].dtype.names
+            and (not rows.dtype.names or function.endswith("_like"))):
+        vars(rows)["_sample"] = Sample.of(parts[0])
     if not isinstance(result, np.ma.MaskedArray):
         return rows
     return np.ma.MaskedArray(rows, result.mask, fill_value=result.fill_value)  # type: ignore

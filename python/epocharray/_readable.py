@@ -152,7 +152,10 @@ class Readable:
     def _dtype_of(self, fields: list[str]) -> np.dtype[Any]:
         if len(fields) == 1:
             return self.dtype[fields[0]]
-        return np.dtype([(name, self.dtype[name]) for name in fields]) if fields else self.dtype
+        if fields:
+            return np.dtype([(name, self.dtype[name]) for name in fields])
+        # A copy, or new names for the rows that were read would part later ones from their header.
+        return self.dtype.newbyteorder("|") if self._meta and self.dtype.names else self.dtype
 
     def _is_one_run(self, chosen: Selection) -> bool:
         return (not chosen.fields and not self._row.chunks and is_run(chosen.axes[0])
@@ -176,7 +179,7 @@ class Readable:
         return np.zeros((*map(len, axes), *self.shape[len(axes):]), self.dtype)
 
     def _get_rows(self, first: int, count: int) -> NDArray[Any]:
-        rows = np.empty((count, *self._row.shape), self._row.dtype)
+        rows = np.empty((count, *self._row.shape), self._dtype_of([]))
         if count > 0:
             self._fill_rows(first, rows)
         return rows

@@ -16,11 +16,12 @@ Axes = Sequence[NDArray[Any]]  # The x, y and z of points, or fewer.
 class Sample(NamedTuple):
     shape: tuple[int, ...]  # Of the whole array.
     rows: NDArray[Any]
+    names: Sequence[str]  # The rows' own would change with the array's.
 
     @staticmethod
     def of(array: NDArray[Any]) -> "Sample":
         rows = np.asarray(array) if array.ndim else np.asarray(array)[None]
-        return Sample(array.shape, rows[::len(rows) // _ROWS + 1].copy())
+        return Sample(array.shape, rows[::len(rows) // _ROWS + 1].copy(), rows.dtype.names or ())
 
 
 def change_of(before: Axes, after: Axes, whole: Axes, box: Sequence[float]) -> Optional[str]:
@@ -45,6 +46,8 @@ def _factor_of(before: NDArray[Any], after: NDArray[Any], box: Sequence[float]) 
     # Each value counts once, since a conversion leaves all zeros as they are.
     values, places = np.unique(before[known], return_index=True)
     old, new = values.astype(float), after[known][places].astype(float)
+    if len(old) == 1 and np.ptp(after[known]) > 0:
+        return None
     if len(old) == 0 or _most(old == new):
         return 1
     precision = float(np.finfo(after.dtype.name if after.dtype.kind == "f" else "f8").eps)

@@ -423,6 +423,27 @@ def test_angles_that_were_converted_in_place_need_their_unit():
     assert_array_equal(found["ids"], ea.knn(STARS)["ids"])
 
 
+def test_rows_that_are_renamed_in_place_keep_their_units():
+    Table(list(ANGLES.values()), names=["delta", "alpha"], units=["rad"] * 2).write("in.fits")
+    stored = opened("in.fits")
+    rows = stored[:]
+    rows.dtype.names = "dec", "ra"
+    for found in ea.knn(rows), ea.knn(rows[:].copy()), ea.knn(stored[:], sky="alpha,delta"):
+        assert_array_equal(found["ids"], ea.knn(STARS)["ids"])
+
+
+def test_blank_rows_keep_their_unit_only_for_values_like_their_models():
+    Table({"position": POINTS * u.Mpc}).write("in.fits")
+    rows = opened("in.fits")[:]
+    for blank in np.zeros_like(rows), np.empty_like(rows):
+        blank["position"] = POINTS
+        assert ea.knn(blank, table=True)["distances"].unit == u.Mpc
+    for blank in np.zeros_like(rows), np.empty_like(rows), np.zeros_like(rows, shape=150):
+        blank["position"] = POINTS[: len(blank)] * 1000
+        with pytest.raises(ea.UsageError, match="`units"):
+            ea.knn(blank)
+
+
 def test_rows_that_numpy_reorders_keep_their_box():
     rows = stored_points("PartType1/Coordinates")
     for reorder in (

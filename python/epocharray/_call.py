@@ -63,6 +63,8 @@ class Call(contextlib.ExitStack):
         self.job: Optional[Job] = self.options.pop("job", None)
         if self.job is None and any(isinstance(table, Array) for table in inputs):
             self.job = join()
+        if self.job is not None:
+            self.enter_context(self.job._leading())
         self.quiet = self.options.pop("quiet", False)
         self.as_astropy = self.options.pop("table", any(map(_tables.is_from_astropy, inputs)) or None)
         self.output = os.fspath(self.options.pop("output", ""))

@@ -8,7 +8,7 @@ from typing import Sequence, Union
 
 from ._wording import rewording_errors, with_arguments
 from .array import Array
-from .job import Job
+from .job import Job, leading_joined
 
 Path = Union[str, "os.PathLike[str]"]
 Names = Union[str, Sequence[str]]
@@ -21,7 +21,7 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
     With `check`, a `position` must not be NaN or infinite.
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
-    with rewording_errors(lambda text: with_arguments(text, "import_file", has_job=True)):
+    with job._leading(), rewording_errors(lambda text: with_arguments(text, "import_file", True)):
         left_out, others, text = _science.import_file(job._job, os.fspath(path), name,
                                                       _names(columns), check)
     if text:
@@ -37,8 +37,9 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
 def export(array: Array, path: Path, columns: Names = ()) -> None:
     """Writes a .npy, .h5, .fits or .csv file, which has its name only once it is whole."""
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
-    lost = _science.export_array(array._native, array._other_type(), os.fspath(path),
-                                 _names(columns))
+    with leading_joined():
+        lost = _science.export_array(array._native, array._other_type(), os.fspath(path),
+                                     _names(columns))
     if lost:
         warnings.warn(f"{path}: unlike .h5 and .fits, it does not record the unit or null value of: "
                       f"{', '.join(lost)}", stacklevel=2)

@@ -11,7 +11,7 @@ import pickle
 import sys
 import threading
 import time
-from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar, Union
+from typing import Any, Callable, ContextManager, Iterator, Optional, Sequence, TypeVar, Union
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -55,6 +55,11 @@ def join() -> "Job":
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
         atexit.register(_end_at_exit, _joined, getattr(sys, "last_value", None))
     return _joined
+
+
+def leading_joined() -> ContextManager[None]:
+    """As `Job._leading`, for a call that is given only an array."""
+    return _joined._leading() if _joined else contextlib.nullcontext()
 
 
 def _has_launcher() -> bool:

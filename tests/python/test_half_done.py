@@ -93,6 +93,14 @@ def test_a_failed_phase_in_a_task_that_nobody_asks_fails_the_job(start, sequel, 
     assert job.wait(60) == code and (code == 0 or "ZeroDivisionError" in job.cause)
 
 
+@pytest.mark.parametrize("call", ["ea.knn, job, 'none.h5'", "ea.import_file, job, 'none.h5', 'y'",
+                                  "ea.export, x, 'none/out.h5'"])
+def test_so_does_a_failed_science_call(start, call):
+    source = f"import concurrent.futures as f; f.ThreadPoolExecutor().submit({call})"
+    job = run(start, "-c", PREAMBLE + source)
+    assert job.wait(60) != 0 and "nobody has taken" in job.cause
+
+
 @pytest.mark.parametrize("end", ["job.leave()", "job.fail('enough')"])
 def test_a_job_that_has_ended_frees_its_store_in_spite_of_forked_children(folder, end):
     source = PREAMBLE + f"""

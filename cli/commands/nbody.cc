@@ -116,12 +116,11 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
   app.add_option("--step-accuracy", task.step_accuracy,
                  "A body's step is at most sqrt(2 x this x softening / acceleration)")
       ->default_str(fmt::format("{}", gravity::Physics().step_accuracy));
-  // With this, one hard orbit does not set the pace of all (journal/individual-steps.md). It is off
-  // since a body whose pulls cancel gets too long a step. Use it where no small bound system
-  // matters (journal/bugs/individual-steps-blow-up-a-triple-of-equal-masses.md).
+  // It saves most of the forces beside a few hard orbits. It is off because a global step may keep
+  // the energy better (journal/bugs/individual-steps-blow-up-a-triple-of-equal-masses.md).
   app.add_flag("--individual-steps", task.individual_steps,
-               "On the way to an end, each body takes its own steps: faster, but it can break up "
-               "small bound systems");
+               "On the way to an end, each body takes its own steps: faster beside a few "
+               "hard orbits");
   app.add_flag("--global-step", task.global_step,
                "All bodies take the shortest step that any needs, as they do by default");
   // This gains plain Newtonian steps in a box with a cosmology (not measured). It is off since such

@@ -8,7 +8,7 @@
 
 **Fix.** Global steps are the default again, for the command, Python and C++. `--individual-steps` asks for the others. A resume takes its kind of steps from the saved run, so one that 0.2.0 began keeps them.
 
-**What remains.** With `--individual-steps` the triple still breaks up. The criterion needs a quantity that can't cancel. These were tried in a NumPy model, but none in the product, for lack of time:
+**What remained,** until [a later fix](steps-follow-only-the-net-acceleration.md). With `--individual-steps` the triple still broke up. The criterion needs a quantity that can't cancel. These were tried in a NumPy model, but none in the product, for lack of time:
 
 | Criterion | The triple's error of energy | A nucleus swells | Steps of a Plummer sphere |
 |---|---|---|---|

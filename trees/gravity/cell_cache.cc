@@ -111,7 +111,7 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, LeafExpander 
   Multipole whole = read_root(reader, root);
   if (space.periodic()) whole.radius = std::ranges::max(space.lengths());
   const double softening = kinds_.largest();
-  require_storable_forces(whole, softening);
+  if (!settings.is_part) require_storable_forces(whole, softening);
   units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
   if (space.periodic()) {

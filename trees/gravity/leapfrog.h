@@ -42,7 +42,8 @@ struct Physics {
   /// accelerations.
   double dt = 0;
   /// A chosen step lasts sqrt(2 x step_accuracy x softening / acceleration), for the point that
-  /// needs the shortest step. This is GADGET's criterion, with its ErrTolIntAccuracy.
+  /// needs the shortest step. This is GADGET's criterion, with its ErrTolIntAccuracy. pace.h has
+  /// further limits.
   double step_accuracy = 0.025;
 
   /// Whether the velocities are float64, with remainders in the place of each point's `user` and
@@ -88,7 +89,7 @@ struct Measured {
 struct Sums {
   enum Index { kKinetic, kPotential, kMomentum, kSpin = kMomentum + 3, kCount = kSpin + 3 };
   std::array<double, kCount> values{};
-  double steepest = 0;  ///< The greatest acceleration over softening, if steps are chosen.
+  double steepest = 0;  ///< If steps are chosen: the greatest steepness (pace.h).
 };
 
 /// Throws UsageError if a force was too large.

@@ -35,6 +35,8 @@ MemorySteps::Solution MemorySteps::solve(std::vector<Point>& points, const Leapf
       space_.periodic() ? mesh_in_memory(tree, settings, fastest_instruction_set()) : nullptr;
 
   std::vector<Force> forces(points.size());
+  std::vector<Pace> paces(points.size());
+  const Velocity64 frame = frame_of(points);
   const std::uint64_t calls = useful_threads(points.size());
   std::atomic<std::uint64_t> next = 0;
   const auto work = [&](std::size_t thread) {
@@ -44,7 +46,11 @@ MemorySteps::Solution MemorySteps::solve(std::vector<Point>& points, const Leapf
     solver.set_mesh(mesh.get());
     for (std::uint64_t call = next++; call < calls; call = next++) {
       const Range some{call * forces.size() / calls, (call + 1) * forces.size() / calls};
-      solver.evaluate(some, std::span(forces).subspan(some.begin, some.size()));
+      const std::span found = std::span(forces).subspan(some.begin, some.size());
+      solver.evaluate(some, found);
+      std::ranges::copy(paces_of(std::span(points).subspan(some.begin, some.size()), found, tree,
+                                 leapfrog, frame),
+                        std::span(paces).subspan(some.begin).begin());
     }
   };
   std::vector<std::future<void>> others;
@@ -52,17 +58,18 @@ MemorySteps::Solution MemorySteps::solve(std::vector<Point>& points, const Leapf
     others.push_back(std::async(std::launch::async, work, thread));
   work(0);
   for (std::future<void>& other : others) other.get();
-  std::vector<Rung> rungs = Rungs(leapfrog, lightest_).of(points, forces, tree);
-  return {std::move(forces), std::move(rungs)};
+  std::vector<Rung> rungs = Rungs(leapfrog, lightest_).of(points, forces, paces, tree);
+  return {std::move(forces), std::move(paces), std::move(rungs)};
 }
 
 Leapfrog::Step MemorySteps::step(std::vector<Point>& points, const Leapfrog& leapfrog,
                                  const Plan& plan) {
   const Settings settings = leapfrog.settings();
-  const auto [forces, rungs] = solve(points, leapfrog);
+  const auto [forces, paces, rungs] = solve(points, leapfrog);
   Survey survey;
   for (std::size_t i = 0; i < points.size(); ++i) {
     leapfrog.measure(points[i], forces[i], settings, survey.sums);
+    survey.add(paces[i]);
     survey.census.add(rungs[i]);
   }
   check_finite(survey.sums);

@@ -35,6 +35,7 @@ class MemorySteps {
  private:
   struct Solution {
     std::vector<Force> forces;
+    std::vector<Pace> paces;
     std::vector<Rung> rungs;
   };
 

@@ -7,13 +7,11 @@
 
 #include "base/check.h"
 #include "trees/gravity/multipole.h"
+#include "trees/gravity/surroundings.h"
 
 namespace epocharray::trees::gravity {
 namespace {
 
-/// The greatest pull of a softened mass, in units of mass / softening^2. The spline's is a little
-/// less than this, which is Plummer's.
-constexpr double kPeakPull = 0.385;
 /// A body of up to this many times the least mass feels about as much as it makes others feel.
 constexpr double kLightMasses = 2;
 
@@ -128,6 +126,7 @@ class Costs {
       : leapfrog_(leapfrog),
         top_(rung_of(survey.sums.steepest)),
         shortest_(leapfrog.length_for(survey.sums.steepest)),
+        longest_(survey.flyby > 0 ? leapfrog.length_for(survey.flyby) : kInfinity),
         solver_bodies_(space.periodic() ? kSolverBodiesInBox : kSolverBodies) {
     const auto& counts = survey.census.counts;
     bodies_ = static_cast<double>(std::reduce(counts.begin(), counts.end()));
@@ -163,7 +162,7 @@ class Costs {
   /// Infinite if steps may not be that long.
   double per_time(double length) const {
     const int depth = top_ - last_slow_rung(length).value_or(top_);
-    return depth <= deepest_ ? of_step(bodies_, depth) / length : kInfinity;
+    return depth <= deepest_ && length <= longest_ ? of_step(bodies_, depth) / length : kInfinity;
   }
 
  private:
@@ -191,7 +190,7 @@ class Costs {
 
   const Leapfrog& leapfrog_;
   const Rung top_;
-  const double shortest_;
+  const double shortest_, longest_;
   const double solver_bodies_;
   double bodies_ = 0;
   int deepest_ = 0;
@@ -208,6 +207,7 @@ std::uint64_t first_fast_id(std::span<const KindSoftening> kinds, std::uint64_t 
 Physics for_substeps(const Physics& outer) {
   Physics physics = outer;
   physics.settings.has_coarse_images = true;
+  physics.settings.is_part = true;
   for (KindSoftening& kind : physics.settings.kinds)
     kind.first_id = first_fast_id(outer.settings.kinds, kind.first_id);
   return physics;
@@ -230,7 +230,7 @@ Rungs::Rungs(const Leapfrog& leapfrog, float lightest)
 /// miss the pull on their way in, and lose energy on their way out. So every body also counts the
 /// pull of the closest encounter that is to be expected, which is what sets a global step.
 std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force> forces,
-                            TreeReader& tree) const {
+                            std::span<const Pace> paces, TreeReader& tree) const {
   std::vector<Rung> rungs(points.size());
   std::vector<Probe> probes;
   const auto extra_mass = [&](const Point& point) {
@@ -255,13 +255,14 @@ std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force
     if (peak > felt && steepness > harmless_steepness_)
       probes.push_back({&points[i], extra_mass(points[i]) / felt});
   }
-  if (probes.empty()) return rungs;
   find_nearest(tree, root, probes);
   for (const auto& [point, squared] : probes) {
     const double pull = constant_ * extra_mass(*point) / squared;  // Without a neighbour, `felt`.
     Rung& rung = rungs[point - points.data()];
     rung = std::min(rung, rung_of(pull / softening_of(settings_, point->id)));
   }
+  for (std::size_t i = 0; i < points.size(); ++i)
+    rungs[i] = std::max(rungs[i], rung_of(paces[i].local));
   return rungs;
 }
 

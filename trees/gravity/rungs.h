@@ -3,8 +3,7 @@
 
 #include <memory>
 
-#include "trees/gravity/leapfrog.h"
-#include "trees/node.h"
+#include "trees/gravity/pace.h"
 
 namespace epocharray::trees::gravity {
 
@@ -20,7 +19,7 @@ class Rungs {
 
   /// For some of the tree's points.
   std::vector<Rung> of(std::span<const Point> points, std::span<const Force> forces,
-                       TreeReader& tree) const;
+                       std::span<const Pace> paces, TreeReader& tree) const;
 
  private:
   Settings settings_;
@@ -43,6 +42,12 @@ struct Census {
 struct Survey {
   Sums sums;
   Census census;
+  double flyby = 0;  ///< The greatest of any Pace.
+
+  void add(const Pace& pace) {
+    sums.steepest = std::max({sums.steepest, pace.local, pace.flyby});
+    flyby = std::max(flyby, pace.flyby);
+  }
 };
 
 struct StepPlan {

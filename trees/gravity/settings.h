@@ -46,6 +46,9 @@ struct Settings {
   /// their accuracy. Substeps turn it on, since a smooth error cancels between their kicks
   /// (journal/individual-steps.md).
   bool has_coarse_images = false;
+  /// The points are the fast part of a system that has been judged as a whole. So it does not
+  /// matter if their pulls on each other are too weak for float32, or too weak to bind them.
+  bool is_part = false;
 };
 
 /// What all other points do to one.

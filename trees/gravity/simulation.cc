@@ -132,12 +132,17 @@ void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
     TreeForces solvers(job_, *tree_, settings);
     const auto kick = [&](const Batch& batch, std::span<ActivePoint> active) {
       const std::span<const Force> forces = solvers.of(batch);
-      contribute(batch.phase, leapfrog_.kick(batch.points, forces, settings, step, active));
-      if (stepping == Stepping::global) return;
-      Census census;
-      const auto rungs = rungs_in(*tree_, batch, forces, {leapfrog_, individual_.lightest});
-      for (const ActivePoint& point : active) census.add(rungs[point.place]);
-      contribute(batch.phase, census);
+      StoredTreeReader reader(*tree_);
+      const auto paces =
+          paces_of(batch.points, forces, reader, leapfrog_, frame_of(leapfrog_, reader));
+      Survey found{leapfrog_.kick(batch.points, forces, settings, step, active), {}};
+      for (const ActivePoint& point : active) found.add(paces[point.place]);
+      if (stepping == Stepping::individual) {
+        const auto rungs =
+            Rungs(leapfrog_, individual_.lightest).of(batch.points, forces, paces, reader);
+        for (const ActivePoint& point : active) found.census.add(rungs[point.place]);
+      }
+      contribute(batch.phase, found);
     };
     Motion moved = move_or_drop(job_, "gravity", *tree_, plan, kick, [&] { solvers.finish(); });
     solvers.finish();
@@ -181,11 +186,17 @@ void Simulation::measure(const std::function<PassResults(const Probe& probe)>& s
   const Probe probe = [&](const Batch& batch) {
     const std::span<const Force> forces = solvers.of(batch);
     std::vector<Measured> all(forces.size());
-    Sums sums;
-    for (std::size_t i = 0; i < all.size(); ++i) {
-      all[i] = leapfrog_.measure(batch.points[i], forces[i], settings, sums);
+    StoredTreeReader reader(tree());
+    Survey found;
+    if (leapfrog_.needs_forces()) {
+      for (const Pace& pace :
+           paces_of(batch.points, forces, reader, leapfrog_, frame_of(leapfrog_, reader)))
+        found.add(pace);
     }
-    contribute(batch.phase, sums);
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      all[i] = leapfrog_.measure(batch.points[i], forces[i], settings, found.sums);
+    }
+    contribute(batch.phase, found);
     return all;
   };
   note(survey_in(sweep_with ? sweep_with(probe) : sweep(job_, "gravity", tree(), probe)).sums);

@@ -195,6 +195,7 @@ void Solver::meet_accuracy(const auto& solve, const auto& body_at, std::span<For
 
 /// CellCache has checked the pull on most points. Those that have nearly all the mass feel less.
 void Solver::require_storable(const auto& body_at, std::span<const Force> forces) {
+  if (settings_.is_part) return;
   const float weakest = weakest_pull(settings_.accuracy);
   const auto is_lost = [&](float part) { return std::abs(part) < weakest; };
   std::optional<Reference> right;

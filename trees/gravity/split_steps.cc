@@ -119,18 +119,21 @@ Survey SplitSteps::survey(const Leapfrog& leapfrog) {
     const std::span<const Force> forces = solvers.of(batch);
     std::vector<Point> copy;
     std::vector<Pull> pulls(forces.size());
-    const std::vector<Rung> rungs = rungs_in(tree_, batch, forces, {leapfrog, lightest_});
     Survey found;
     for_each_part({0, forces.size()}, [&](Range part) {
-      std::size_t i = part.begin;
-      for (const Point& point : landed(batch.points.subspan(i, part.size()), copy)) {
-        leapfrog.measure(point, forces[i], settings, found.sums);
-        pulls[i] = {forces[i].acceleration, rungs[i]};
-        found.census.add(rungs[i++]);
+      const auto points = landed(batch.points.subspan(part.begin, part.size()), copy);
+      const auto felt = forces.subspan(part.begin, part.size());
+      StoredTreeReader reader(tree_);
+      const auto paces = paces_of(points, felt, reader, leapfrog, frame_of(leapfrog, reader));
+      const auto rungs = Rungs(leapfrog, lightest_).of(points, felt, paces, reader);
+      for (std::size_t i = 0; i < points.size(); ++i) {
+        leapfrog.measure(points[i], felt[i], settings, found.sums);
+        pulls[part.begin + i] = {felt[i].acceleration, rungs[i]};
+        found.add(paces[i]);
+        found.census.add(rungs[i]);
       }
     });
-    contribute(batch.phase, found.sums);
-    contribute(batch.phase, found.census);
+    contribute(batch.phase, found);
     Phase::repeatable([&] { pulls_.put(batch.first, pulls); });
   });
   solvers.finish();

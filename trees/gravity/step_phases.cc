@@ -7,6 +7,7 @@ namespace {
 
 constexpr char kSums[] = "gravity.totals";
 constexpr char kSteepest[] = "gravity.steepest";
+constexpr char kFlyby[] = "gravity.flyby";
 constexpr char kCensus[] = "gravity.census";
 constexpr char kForces[] = "gravity.forces";
 
@@ -15,27 +16,20 @@ constexpr double kTimeOfSyncs = 50'000, kTimeInPass = 2, kSerialTimeInMemory = 0
 
 }  // namespace
 
-void contribute(const Phase& phase, const Sums& sums) {
-  check_finite(sums);
-  sum_exactly(phase, kSums, sums.values);
-  phase.max(kSteepest, sums.steepest);
-}
-
-void contribute(const Phase& phase, const Census& census) {
-  phase.reduce(kCensus, Reduce::sum, census.counts);
+void contribute(const Phase& phase, const Survey& survey) {
+  check_finite(survey.sums);
+  sum_exactly(phase, kSums, survey.sums.values);
+  phase.max(kSteepest, survey.sums.steepest);
+  phase.max(kFlyby, survey.flyby);
+  phase.reduce(kCensus, Reduce::sum, survey.census.counts);
 }
 
 Survey survey_in(const PassResults& results) {
-  Survey survey{{.steepest = results.real(kSteepest, Reduce::max)}, {}};
+  Survey survey{
+      {.steepest = results.real(kSteepest, Reduce::max)}, {}, results.real(kFlyby, Reduce::max)};
   std::ranges::copy(results.exact_sums(kSums), survey.sums.values.begin());
   std::ranges::copy(results.integers(kCensus, Reduce::sum), survey.census.counts.begin());
   return survey;
-}
-
-std::vector<Rung> rungs_in(const Tree& tree, const Batch& batch, std::span<const Force> forces,
-                           const Rungs& rungs) {
-  StoredTreeReader reader(tree);
-  return rungs.of(batch.points, forces, reader);
 }
 
 StepRemainders remainders_for(const Leapfrog& leapfrog) {

@@ -8,12 +8,8 @@
 namespace epocharray::trees::gravity {
 
 /// Throws UsageError if the sums are not finite.
-void contribute(const Phase& phase, const Sums& sums);
-void contribute(const Phase& phase, const Census& census);
+void contribute(const Phase& phase, const Survey& survey);
 Survey survey_in(const PassResults& results);
-
-std::vector<Rung> rungs_in(const Tree& tree, const Batch& batch, std::span<const Force> forces,
-                           const Rungs& rungs);
 
 StepRemainders remainders_for(const Leapfrog& leapfrog);
 /// `kick_and_drift` for a run, which can't go on without some of its bodies. If the step is

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -21,6 +22,14 @@ constexpr std::int64_t kNowhere = INT64_MAX;
 constexpr std::int64_t kNull = INT64_MIN;
 constexpr std::string_view kDigitsOfNull = "-9223372036854775808";
 constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
+
+bool is_label_of_totals(std::string_view field) {
+  if (field.ends_with(':')) field.remove_suffix(1);
+  return std::ranges::any_of(std::array{"total", "totals", "grand total", "sum", "mean", "average"},
+                             [&](const char* label) {
+                               return absl::EqualsIgnoreCase({field.data(), field.size()}, label);
+                             });
+}
 
 /// What the comments at the top of one file say of the columns that it has.
 struct Comments : TableReader {
@@ -83,6 +92,7 @@ class CsvReader : public TableReader {
     choose_types(results.integers("evidence"), results.integers("first_text"));
     take_decimal_commas(results.integers("commas"));
     check_comments(summaries);
+    check_has_no_totals(summaries);
   }
 
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
@@ -383,6 +393,42 @@ class CsvReader : public TableReader {
                        " may be a row or a comment. In a row, put the first field in quotes. In a "
                        "comment, put a space after the #");
     }
+  }
+
+  /// A spreadsheet's sums would pass as a point.
+  void check_has_no_totals(const std::vector<Summary>& summaries) const {
+    const auto is_text = [](const Column& column) { return column.type[1] == 'S'; };
+    const auto texts = static_cast<std::size_t>(std::ranges::count_if(columns, is_text));
+    if (texts == 0 || columns.size() < texts + 2) return;
+    std::optional<std::size_t> checked_file;
+    for (std::size_t index = chunks_.size(); index-- > 0;) {
+      const Summary& summary = summaries[index];
+      if (summary.rows == summary.last_empty_rows || checked_file == chunks_[index].file) continue;
+      checked_file = chunks_[index].file;
+      check_last_row_of(chunks_[index]);
+    }
+  }
+
+  /// A label that other rows have too is a kind of row, as `total` is beside `disc` and `bulge`.
+  void check_last_row_of(const Chunk& chunk) const {
+    std::string text = text_of(chunk);
+    const Dialect dialect = dialect_of(chunk);
+    std::set<std::string> labels;
+    std::string error;
+    for (Lines lines(text, dialect); lines.next();) {
+      const auto first = std::ranges::find_if_not(lines.fields(), &std::string_view::empty);
+      if (first == lines.fields().end()) continue;
+      const auto column = static_cast<std::size_t>(first - lines.fields().begin());
+      error.clear();
+      if (column >= columns.size() || declared_[column] == Declared::text ||
+          !is_label_of_totals(*first) || !labels.emplace(*first).second)
+        continue;
+      error = fmt::format(
+          "{} has the label '{}', and so may sum up the other rows. If it does, put '# ' before "
+          "it. If not, begin the file with the line '{}{}'",
+          place(chunk, lines.count()), *first, kTextColumns, columns[column].name);
+    }
+    if (!error.empty()) throw UsageError(error);
   }
 
   std::shared_ptr<std::vector<std::byte>> parse_chunk(std::size_t chunk) const {

@@ -259,3 +259,14 @@ def test_random_tables_in_random_dialects(read, seed):
         assert rows.tolist() == [tuple(map(float, row)) for row in fields], text
         assert heading is None or list(rows.dtype.names) == names, text
     assert refused < 20
+
+
+def test_a_last_row_of_totals_is_refused_with_advice_that_works(read):
+    table = "name,x,y,z\n" + lines(start="a,")
+    for last in "Total,12.75,16.25,19.75\n", "mean:,4.25,,\n,,,\n\n":
+        with pytest.raises(ea.UsageError, match=r"line 5 has the label .* as text: name'"):
+            read("a.csv", table + last)
+        assert len(read("a.csv", table + "# " + last)) == 3
+        assert len(read("a.csv", "# epocharray reads as text: name\n" + table + last)) == 4
+    assert len(read("a.csv", table + lines(start="total,"))) == 6
+    assert len(read("a.csv", table + "Sum,1,2,3\nb,4,5,6\n")) == 5

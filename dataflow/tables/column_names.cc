@@ -67,4 +67,9 @@ bool is_named_motion(const std::string& name) {
          !has_word(name, {"pos", "position", "positions", "coords", "coordinates"});
 }
 
+bool is_named_position(const std::string& name) {
+  return has_part(name, {"pos", "coord", "centre", "center", "xyz"}) ||
+         has_word(name, {"x", "y", "z", "r", "px", "py", "pz", "cm", "com", "cop"});
+}
+
 }  // namespace epocharray::dataflow

@@ -11,5 +11,7 @@ bool is_named_parallax(const std::string& name);
 bool is_named_distance(const std::string& name);
 /// A velocity, or another vector of a body that is no position, such as its acceleration.
 bool is_named_motion(const std::string& name);
+/// It may be that of a motion too, as "CentreOfMassVelocity" is.
+bool is_named_position(const std::string& name);
 
 }  // namespace epocharray::dataflow

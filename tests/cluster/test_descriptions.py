@@ -117,6 +117,7 @@ def test_a_third_sky_column_needs_a_unit_or_the_name_of_a_distance(nearest, fold
     "source",
     [
         "snap.h5 --position Velocities",
+        "snap.h5 --position Drift",
         "snap.h5:PartType1/Velocities",
         "snap.h5:Group/CentreOfMassVelocity",
         "snap.h5:Group --position GroupVel",
@@ -129,7 +130,7 @@ def test_velocities_are_not_wrapped_into_the_box(nearest, folder, source):
         file.create_group("Header").attrs.update(NumPart_Total=[0, 2], BoxSize=50.0, Redshift=1.0)
         for name in "PartType1/Coordinates", "PartType1/Velocities", "Group/GroupVel":
             file[name] = SPEEDS
-        file["Group/CentreOfMassVelocity"] = SPEEDS
+        file["Group/CentreOfMassVelocity"] = file["PartType1/Drift"] = SPEEDS
     assert "does not seem to hold positions" in nearest(*source.split())
     assert nearest(*source.split(), "--open") == 48
 

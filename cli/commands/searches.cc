@@ -85,11 +85,21 @@ Report fof(Job& job, const FofTask& task) {
                       outcome.groups, outcome.rows, task.output.name, outcome.largest)};
 }
 
+/// JSON has no number for a sum that has overflowed, so that is the text "inf", "-inf" or "nan".
+Json json_of_sums(const std::vector<double>& sums) {
+  Json json = Json::array();
+  for (const double sum : sums) {
+    json.push_back(std::isfinite(sum) ? Json(sum)
+                                      : Json(std::isnan(sum) ? "nan" : fmt::to_string(sum)));
+  }
+  return json;
+}
+
 Report pairs(Job& job, const PairsTask& task) {
   const PairsOutcome outcome = run_pairs(job, task);
   const auto& [counts, weights] = outcome.totals;
   Report report{{{"edges", task.edges},
-                 {"counts", weights.empty() ? Json(counts) : Json(weights)},
+                 {"counts", weights.empty() ? Json(counts) : json_of_sums(weights)},
                  {"unweighted", counts},
                  {"points", outcome.points},
                  {"reference_points", outcome.references},
@@ -98,8 +108,9 @@ Report pairs(Job& job, const PairsTask& task) {
                  {"skipped_rows", outcome.skipped_rows}},
                 fmt::format("{:>14} {:>14} {:>22}", "from", "below", "pairs")};
   for (std::size_t bin = 0; bin < counts.size(); ++bin) {
+    const Json& count = report.figures["counts"][bin];
     report.text += fmt::format("\n{:14.8g} {:14.8g} {:>22}", task.edges[bin], task.edges[bin + 1],
-                               report.figures["counts"][bin].dump());
+                               count.is_string() ? count.get<std::string>() : count.dump());
   }
   return report;
 }

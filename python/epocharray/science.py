@@ -78,7 +78,8 @@ def pairs(points: Any, edges: Any, *, reference: Any = None, weight: Optional[st
     highest edge, and there are 20 logarithmic bins between them.
     """
     with Call("pairs", points, dict(options, edges=edges, reference=reference, weight=weight)) as call:
-        return np.array(call.run(None)["counts"])
+        counts = call.run(None)["counts"]
+    return np.array([float(count) if isinstance(count, str) else count for count in counts])
 
 
 class Groups(NamedTuple):

@@ -539,3 +539,10 @@ def test_a_stack_of_results_has_only_the_box_and_g_that_they_share(kind):
     with pytest.raises(ea.UsageError, match="a different constant"):
         ea.nbody(stack(other, first), open=True, **at_start)
     assert len(ea.nbody(stack(other, first), open=True, G=1, **at_start).bodies) == 20
+
+
+def test_a_weighted_count_that_overflows_is_the_same_from_the_command():
+    table = {"position": np.eye(3)[:2], "w": [1e200, 1e200]}
+    here = ea.pairs(table, [0, 1, 2], weight="w")
+    assert here[0] == 0 and not np.isfinite(here[1])
+    assert_array_equal(ea.pairs(table, [0, 1, 2], weight="w", workers=1, threads=1), here)

@@ -32,8 +32,20 @@ def columns_of(table: Any, named: Sequence[str] = ()) -> dict[Any, Any]:
         of_rows = {(), *(column.dims[:1] for column in columns.values())}
         labels = {name: label for name, label in table.coords.items()
                   if name not in _UNNAMED and (label.dims[:1] in of_rows or not columns)}
+    is_plane = not named and {str(name).lower() for name in columns} - {"id"} == {"x", "y"}
     return columns | {name: label for name, label in labels.items()
-                      if name not in columns and _may_be_numbers(label)}
+                      if name not in columns and _may_be_numbers(label)
+                      and not (is_plane and _is_surely_a_label(str(name).lower(), label))}
+
+
+def _is_surely_a_label(name: str, label: Any) -> bool:
+    """Unlike a third coordinate, a mass, a velocity or a weight."""
+    values = label.to_numpy()
+    if values.ndim == 0:
+        return not name.startswith(("z", "m", "v", "w"))
+    counts_rows = (values.dtype.kind in "iu" and len(values) > 2 and values[0] in (0, 1)
+                   and bool((np.diff(values) == 1).all()))
+    return name.endswith("_id") or (counts_rows and not name.startswith(("z", "m", "v", "w")))
 
 
 def _split(array: Any, named: Sequence[str]) -> dict[Any, Any]:

@@ -234,6 +234,19 @@ def test_an_index_or_a_coordinate_is_a_column():
         assert ea.knn(table, 1)["distances"].max() == 5
 
 
+def test_row_numbers_and_scalars_are_no_third_coordinate():
+    pandas, _ = pytest.importorskip("pandas"), pytest.importorskip("xarray")
+    plane = pandas.DataFrame({"x": [0.0, 3, 6], "y": [0.0, 4, 8]})
+    for table in (
+        plane.rename_axis("star"),
+        plane.set_index(pandas.Index([7, 2, 9], name="source_id")),
+        plane.to_xarray().assign_coords(time=3.5),
+    ):
+        assert ea.knn(table, 1)["distances"].max() == 5
+    with pytest.raises(ea.UsageError, match="`position`"):
+        ea.knn(plane.set_index(pandas.Index([7, 2, 9], name="height")), 1)
+
+
 def write_snapshot(file):
     file.create_group("Header").attrs.update(
         NumPart_Total=[7, 400], NumFilesPerSnapshot=2, MassTable=[0, 3.0], BoxSize=1.0

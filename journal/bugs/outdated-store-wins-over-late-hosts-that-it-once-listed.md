@@ -3,7 +3,7 @@
 **Found by** two independent checks of openings, on pretend hosts.
 
 **How it showed.** A run stopped at a checkpoint, and went on from it on two other hosts. Then all hosts started, those two 8 s late. The old store opened, and repeated their saved steps.
-In one check the old store had only listed the two hosts. In the other they were one of its own racks.
+In one check the old store had only listed the two hosts. In the other (`outdated-store-wins-over-its-own-late-rack`) they were one of its own racks.
 
 **Cause.** A store waited only for silent hosts that were strangers to it. Nothing told it that the run had gone on elsewhere.
 

@@ -232,6 +232,28 @@ def test_a_job_on_parts_of_two_copies_is_refused(make_hosts, folder, stray, is_r
     passes(stores.launch("copy", stores.all, expect=1))
 
 
+@pytest.mark.parametrize("how", ["deeper", "by a link", "verified"])
+def test_a_mix_of_two_copies_is_refused_however_they_are_named(make_hosts, folder, how):
+    stores = StoreAndCopy(make_hosts(2), folder)
+    second = "backup/store" if how == "deeper" else "backup"
+    mix = "copy", second
+    for host in stores.all:
+        stores.path(second, host).parent.mkdir(exist_ok=True)
+        copy_folder(stores.path("store", host), stores.path(second, host))
+        stores.path("current", host).symlink_to(mix[host])
+    for name in mix if how == "verified" else ():
+        stores.hosts.folder = lambda host, name=name: stores.path(name, host)
+        for launcher in stores.hosts.launch_all("--", EPOCHARRAY, "verify").values():
+            launcher.succeeds(90)
+    mixed = {}
+    for host in stores.all:
+        mixed |= stores.launch("current" if how == "by a link" else mix[host], [host], *IMPATIENT,
+                               expect=1, write=2)
+    assert all(launcher.wait(60) == 1 for launcher in mixed.values())
+    assert "Give every host the same copy" in mixed[0].cause
+    passes(stores.launch(second, stores.all, expect=1))
+
+
 def test_one_hosts_folder_may_be_moved_by_a_copy_and_a_removal(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(3), folder)
     shutil.rmtree(stores.path("store", 0))

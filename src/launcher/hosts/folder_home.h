@@ -15,20 +15,25 @@ class FolderHome {
 
   /// How many copyings lie between the store's first folders and this one. A job's hosts agree.
   uint32_t copyings() const { return copyings_; }
+  /// Tells copies of one count apart: the id of the first opening in which a worker has run on
+  /// this one. 0 before that, and for the store's first folders.
+  uint64_t copy_id() const { return copy_id_; }
   /// False if the folder may be either: it has no note, or the folder of its note is gone.
   bool is_sure() const { return is_sure_; }
 
-  /// Where this folder would lie if it had been moved or copied as another host's was, whose --dir
-  /// is `dir`. Nothing if it has not left its home, or if that is its present place or its home.
+  /// The workers' data on this host whose path has the longest ending in common with `dir`, which
+  /// is another host's --dir. Nothing if this folder has not left its home, or if that is its
+  /// present place or its home.
   std::optional<std::filesystem::path> counterpart_of(const std::filesystem::path& dir) const;
 
-  /// Durably notes that the folder joins a job with that count. Throws std::system_error.
-  void settle(uint32_t copyings);
+  /// Durably notes that the folder joins a job on that copy. Throws std::system_error.
+  void settle(uint32_t copyings, uint64_t copy_id);
 
  private:
   const std::filesystem::path folder_;
   std::filesystem::path home_ = folder_;
   uint32_t copyings_ = 0;
+  uint64_t copy_id_ = 0;
   bool is_sure_ = false;
 };
 

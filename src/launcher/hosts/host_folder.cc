@@ -50,7 +50,9 @@ HostFolder::HostFolder(Loop& loop, fs::path path, const std::vector<Settings>& w
 }
 
 void HostFolder::save(const HostRecord& record) {
-  if (record.binding != record_.binding) home_.settle(record.binding.copyings);
+  // The opening may yet be abandoned, so a new id of the copy waits for a worker to run.
+  if (const LedgerBinding& joined = record.binding; joined != record_.binding)
+    home_.settle(joined.copyings, joined.copy_id == home_.copy_id() ? joined.copy_id : 0);
   replace_file(path_ / kRecordFile, with_checksum(record), Durability::synced);
   record_ = record;
   if (is_marked()) mark_.advance();
@@ -91,6 +93,7 @@ wire::Offer HostFolder::examine_disks() {
   was_renamed_ = is_renamed(offer);
   offer.set_is_marked(is_marked());
   offer.set_copyings(home_.copyings());
+  offer.set_copy_id(home_.copy_id());
   offer.set_is_sure_of_copyings(home_.is_sure());
   offer.set_folder_place(workers_.front().folder_place);
   offer.set_rack(workers_.front().rack);
@@ -106,7 +109,7 @@ wire::Offer HostFolder::examine_disks() {
 
 std::string HostFolder::find_copy_like(const std::string& dir) const try {
   const std::optional<fs::path> place = home_.counterpart_of(dir);
-  if (!place || !has_workers_data(*place)) return "";
+  if (!place) return "";
   const std::optional<HostRecord> its = read_record(*place / kRecordFile);
   return its && its->binding.store == record_.binding.store ? place->parent_path().string() : "";
 } catch (const std::system_error&) {
@@ -144,6 +147,12 @@ void HostFolder::note_caught_up() {
   if (!is_marked()) marking_.spawn(keep_marking());
   if (!std::exchange(has_noted_store_, true))
     note_latest_store(workers_.front(), record_.binding.store);
+  try {
+    if (home_.copy_id() != record_.binding.copy_id)
+      home_.settle(record_.binding.copyings, record_.binding.copy_id);
+  } catch (const std::system_error&) {
+    // Without an id the folder goes with any copy of its count, and the next call tries again.
+  }
 }
 
 std::optional<std::string> HostFolder::find_new_emptiness(uint64_t opening) const {

@@ -27,7 +27,7 @@ namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Proposal, id, number, witnesses, folder_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerBinding, ledger, members, revision, member_id,
-                                                store, opening, number, copyings)
+                                                store, opening, number, copyings, copy_id)
 
 /// Use it on the loop. Functions that have a counterpart in LedgerEnv are documented there.
 class HostFolder {

@@ -66,7 +66,11 @@ JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
   const fs::path folder =
       options.folder.empty() ? ""
                              : (fs::absolute(options.folder) / "").lexically_normal().parent_path();
-  return {.command = digest(program), .hosts = digest(listed), .folder = folder};
+  std::error_code unreadable;
+  return {.command = digest(program),
+          .hosts = digest(listed),
+          .folder = folder,
+          .real_folder = fs::canonical(folder, unreadable)};
 }
 
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,

@@ -13,8 +13,8 @@
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, common_start, common_ending,
-                                   has_compared_folders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, real_folder, common_start,
+                                   common_ending, has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, rack, launcher, job, order, state, store,
                                    binding, member, offer_id, history, is_superseded, offer, listed,
                                    callers, empty_since, proposal, promised, obstacle, has_failed,

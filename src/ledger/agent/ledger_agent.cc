@@ -291,7 +291,8 @@ bool LedgerAgent::is_held_by_another_copy(const Answers& answers) {
     if (self_.store == 0 || other.store != self_.store || other.host == self_.host || !other.busy ||
         other.job_is_over)
       continue;
-    const std::string copy = env_.find_copy_like(other.job.folder);
+    std::string copy = env_.find_copy_like(other.job.real_folder);
+    if (copy.empty()) copy = env_.find_copy_like(other.job.folder);
     if (copy.empty()) continue;
     self_.obstacle = fmt::format(
         "{} was given the copy of the store that is {} here. Give every host the same copy. If "
@@ -576,6 +577,7 @@ Task<> LedgerAgent::open(OpeningPlan plan) {
     binding.opening = opening->id;
     binding.number = opening->number;
     binding.copyings = plan.copyings;
+    binding.copy_id = plan.copy_id == 0 && plan.copyings != 0 ? opening->id : plan.copy_id;
     if (options_.rebuild || left_ledger_ != 0 || (!plan.is_new && !plan.silent.empty()))
       env_.log(LogLevel::info, plan.description);
     bind(binding);

@@ -54,6 +54,7 @@ struct LedgerBinding {
   uint64_t opening = 0;
   uint64_t number = 0;
   uint32_t copyings = 0;  ///< As in the offers of its opening.
+  uint64_t copy_id = 0;
   bool operator==(const LedgerBinding&) const = default;
 };
 
@@ -210,6 +211,7 @@ struct OpeningPlan {
   /// The store would open, but the `silent` hosts may be running this job on another one.
   bool may_have_rival = false;
   uint32_t copyings = 0;
+  uint64_t copy_id = 0;
   /// For the operator: the epoch, and what was left out.
   std::string description;
 };

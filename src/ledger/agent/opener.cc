@@ -83,7 +83,9 @@ wire::Offer Opener::offer(std::optional<size_t> whole_disk) const {
 }
 
 bool Opener::is_of_another_copy(const LedgerBinding& ledger) const {
-  return self_.store != 0 && disks_.is_sure_of_copyings() && disks_.copyings() != ledger.copyings &&
+  const bool differs = disks_.copyings() != ledger.copyings ||
+                       (disks_.copy_id() != 0 && disks_.copy_id() != ledger.copy_id);
+  return self_.store != 0 && disks_.is_sure_of_copyings() && differs &&
          ledger.opening != self_.promised.first;
 }
 

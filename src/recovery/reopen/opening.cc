@@ -82,6 +82,21 @@ uint32_t agree_on_copyings(const Offers& offers, const OpeningTerms& terms) {
       sure.rbegin()->second, sure.begin()->second));
 }
 
+/// Likewise for two copies that have each had a job. 0 if none of the witnesses' has.
+uint64_t agree_on_copy_id(const Offers& offers, const OpeningTerms& terms, uint32_t copyings) {
+  std::map<uint64_t, std::string> sure;
+  uint64_t any = 0;
+  for (const wire::Offer* offer : offers) {
+    if (!is_witness(*offer) || offer->copy_id() == 0 || offer->copyings() != copyings) continue;
+    any = offer->copy_id();
+    if (offer->is_sure_of_copyings()) sure.try_emplace(any, offer->disks(0).name());
+  }
+  if (sure.size() < 2 || terms.unlisted_are_gone) return sure.empty() ? any : sure.begin()->first;
+  throw DataUnavailable(
+      fmt::format("{} and {} are of two copies of the store. Give every host the same copy",
+                  sure.begin()->second, sure.rbegin()->second));
+}
+
 /// One try at opening a store that some of the offers hold.
 class Opening {
  public:
@@ -107,6 +122,7 @@ class Opening {
     }
     OpeningPlan plan{.silent = silent_hosts(offers_, terms_),
                      .copyings = agree_on_copyings(offers_, terms_)};
+    plan.copy_id = agree_on_copy_id(offers_, terms_, plan.copyings);
     // A drained host counts for nothing, whether it is silent, wiped or still has its folder.
     const bool must_answer = may_have_rejoined(disks_[base.latest_ledger]);
     for (const std::string& host : drained_for_good(base.record)) {

@@ -45,7 +45,7 @@ In the worst case, the disks' budget cuts the steps into more phases (31 to 40 s
 Its peak is during the output, when the tree and the rows on their way to the file both hold the remainders. Without an output it is 3.13.
 So the documented bound now counts 12 bytes of results for `nbody`, which makes it 3.56, and 32 more for `--forces`.
 
-A `Simulation` of one's own has remainders only with `Physics::has_remainders`, since [the bytes may hold its results](bugs/simulation-overwrites-its-points-results.md).
+A `Simulation` of one's own has remainders only with `Physics::has_remainders`, since [the bytes may hold its results](bugs/simulation-overwrites-its-points-results.md). Otherwise its rounding is [dithered](bugs/own-simulation-loses-tiny-kicks.md).
 The main job has no remainders. It pays one predictable branch for each point and step.
 
 ## Runs that version 0.1 stopped

@@ -129,3 +129,8 @@ def test_full_remainders_keep_to_the_bound_on_the_disks(start, folder):
 def test_a_simulation_of_ones_own_carries_its_points_results_along(start, folder, steps):
     store = Store(start, folder / "store", workers=2, cache=16 * MIB)
     store.passes(f"Driven.SimulatesPointsWithResults{steps}", "--threads", 1)
+
+
+def test_a_simulation_without_remainders_loses_no_kicks(start, folder):
+    store = Store(start, folder / "store", workers=2, cache=16 * MIB)
+    store.passes("Driven.SimulatesTheFallOfAFastPair", "--threads", 1)

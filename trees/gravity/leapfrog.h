@@ -47,9 +47,10 @@ struct Physics {
   double step_accuracy = 0.025;
 
   /// Whether the velocities are float64, with remainders in the place of each point's `user` and
-  /// `neighbourhood.checksum` (remainders.h). Without them, a kick of less than 2^-24 of a velocity
-  /// may be rounded away. It is off only because those bytes are the caller's: turn it on, as
-  /// `nbody` does, if they are 0 or `set_velocity64` has filled them. See journal/small-kicks.md.
+  /// `neighbourhood.checksum` (remainders.h). Without them, small kicks still add up, but a
+  /// velocity is right only to a few last bits of its float32. It is off only because those bytes
+  /// are the caller's: turn it on, as `nbody` does, if they are 0 or `set_velocity64` has filled
+  /// them. See journal/small-kicks.md.
   bool has_remainders = false;
 };
 
@@ -155,8 +156,9 @@ class Leapfrog {
   /// Call it for each point in a pass over the forces. `settings` are those of that pass.
   Measured measure(const Point& point, const Force& force, const Settings& settings,
                    Sums& sums) const;
-  /// The velocity for the step's drift.
-  static Velocity kicked(const Measured& now, const Step& step);
+  /// The velocity for the step's drift. It is rounded up or down, by the point's id and the step's
+  /// number, so that kicks of less than its last bit add up rightly.
+  Velocity kicked(const Measured& now, const Step& step, std::uint64_t id) const;
   /// The same with `has_remainders`. Give it to `set_velocity64`.
   Velocity64 kicked64(const Measured& now, const Step& step) const;
   /// Measures each of the `active` points, and gives it its velocity for the step's drift.

@@ -43,5 +43,25 @@ TEST(Driven, SimulatesPointsWithResultsInPasses) {
   expect_results_are_carried_along(40'000, false);
 }
 
+/// Each kick is a third of the last bit of a float32 velocity.
+TEST(Driven, SimulatesTheFallOfAFastPair) {
+  Job job = Job::join();
+  const auto source = [](uint64_t id, std::span<Point> points) {
+    for (Point& point : points) {
+      point = {id, {double(id), 0, 0}, {1000, 0, 0}, 1};
+      ++id;
+    }
+  };
+  const gravity::Physics physics{.settings = {}, .dt = 2e-5};
+  const gravity::Goal goal{.steps = 10'000};
+  gravity::Simulation simulation(job, load_points(job, "points", 2, source), physics);
+  while (!simulation.leapfrog().has_reached(goal)) simulation.advance(goal);
+  const PassResults results = sweep(job, "measure", simulation.tree(), [](const Batch& batch) {
+    for (const Point& point : batch.points)
+      batch.phase.sum("gap", point.id == 0 ? -point.position[0] : point.position[0]);
+  });
+  EXPECT_NEAR(results.real("gap", Reduce::sum), 0.959447, 1e-4);
+}
+
 }  // namespace
 }  // namespace epocharray::test

@@ -11,12 +11,13 @@ _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _THIS_PACKAGE = os.path.dirname(__file__) + os.sep  # A run may go on after an upgrade.
 
 
-def _report(file: Optional[str], is_input: bool = False) -> None:
+def _report(file: Optional[str], name: str = "") -> None:
     """Installed packages are left out, since they have thousands of files."""
     if not isinstance(file, str) or file.startswith(_STANDARD_LIBRARY):
         return
     if not {"site-packages", "dist-packages"} & set(file.split(os.sep)):
-        _native.report_code(os.fsencode(file), is_input and not file.startswith(_THIS_PACKAGE))
+        name = "" if file.startswith(_THIS_PACKAGE) else name
+        _native.report_code(os.fsencode(file), os.fsencode(name))
 
 
 class _LaterImports:
@@ -32,7 +33,7 @@ def report_modules() -> None:
     """Those that are imported, which a resume compares too, and from now on those that will be."""
     if any(isinstance(finder, _LaterImports) for finder in sys.meta_path):
         return
-    for module in list(sys.modules.values()):
+    for name, module in list(sys.modules.items()):
         if issubclass(type(module), type(sys)):  # Any use of a lazy module would load it.
-            _report(object.__getattribute__(module, "__dict__").get("__file__"), is_input=True)
+            _report(object.__getattribute__(module, "__dict__").get("__file__"), str(name))
     sys.meta_path.insert(0, _LaterImports())

@@ -48,17 +48,19 @@ struct Inputs {
   /// Real digests are odd.
   static constexpr uint32_t kMayDiffer = 0;
   static constexpr uint32_t kAbsent = UINT32_MAX - 1;
+  /// In a module's name among `files`, this follows what is compared, and precedes what is shown.
+  static constexpr char kBeforePath = '\t';
   Digests variables;
   Digests files;
   /// Of those `files` whose digest there is only of their size and time: one of all their bytes,
-  /// or if those are too many to read, of a sample.
+  /// unless those are too many to read, and one of a sample.
   Digests contents;
   Digests samples;
   /// A named run's variables, which a host compares only with those of its own earlier launches.
   /// Workers get just the outcome, in `EarlierLaunch`.
   Digests own_variables;
-  /// As a value for --may-differ: the named folders that stayed as they were until this host's last
-  /// launch of the command was cut short, and have changed since.
+  /// As a value for --may-differ: the named folders and huge files that stayed as they were until
+  /// this host's last launch of the command was cut short, and have changed since.
   std::string changed_folders;
   /// Of what is in the folders that the command names. Jobs write their logs and results there, so
   /// this counts only for late hosts, before a run's first commit.

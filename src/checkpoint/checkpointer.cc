@@ -5,6 +5,7 @@
 #include "base/run_list.h"
 #include "checkpoint/choice.h"
 #include "checkpoint/format/descent.h"
+#include "checkpoint/format/location.h"
 #include "checkpoint/format/names.h"
 #include "checkpoint/shared_files.h"
 
@@ -211,7 +212,12 @@ Task<> Checkpointer::decide(Part& wishes) {
 Task<> Checkpointer::ask_if_folder_has_earlier_run(Part& wishes) {
   const wire::Run run = member_.state.metadata().run();
   if (run.id() != own_run() || run.command().words().empty()) co_return;
-  const std::optional<Manifest> last = co_await read_last(*folder_);
+  std::optional<Manifest> last = co_await read_last(*folder_);
+  // While the job's own folder is empty, a resume on empty disks restores the source.
+  if (SharedFolder* const source = schedule_.seams().source; !last && source != nullptr) {
+    const Location from = parse_checkpoint_path(member_.context.settings.checkpoint.from);
+    last = co_await find_manifest(*source, from.epoch, from.sequence);
+  }
   if (last && passes_for(*last, run)) wishes.set_is_due(true);
 }
 

@@ -19,14 +19,17 @@ bool goes_on(const Settings& settings) {
 }
 
 bool resumes(const Settings& settings, const wire::Run& run) {
-  return settings.start == Start::named ? settings.command.name == run.command().name()
-                                        : asks_to_resume(settings.start);
+  const std::string& name = settings.command.name;
+  if (name == run.command().name()) return asks_to_resume(settings.start);
+  const bool is_other_run = !name.empty() && !run.command().name().empty();
+  return settings.start != Start::named && asks_to_resume(settings.start) && !is_other_run;
 }
 
 /// Otherwise the job goes on with that run, or is one of its earlier ones, or is refused.
 bool begins_run(const Settings& settings, const wire::Run& run) {
-  if (settings.start != Start::named) return !resumes(settings, run);
-  return look_up_run(run, purpose_of(settings).command()).standing == NamedRun::is_new;
+  if (!asks_to_resume(settings.start)) return true;
+  return !resumes(settings, run) &&
+         look_up_run(run, purpose_of(settings).command()).standing == NamedRun::is_new;
 }
 
 /// Refuses what a store with this run would refuse, before any time is spent on restoring it.
@@ -51,6 +54,29 @@ Task<> heed_success_mark(SharedFolder& folder, Manifest& manifest) {
   if (mark) run.set_has_succeeded(mark->bytes() == 0);
   if (!run.has_succeeded()) run.set_state(wire::Run::UNFINISHED);
   manifest.set_metadata(snapshot.SerializeAsString());
+}
+
+/// A run that has just begun has the epoch and the arrays of the one before, but none of its saved
+/// phases. `last` is the last checkpoint of its epoch.
+Task<> check_names_one_run(SharedFolder& folder, const Manifest& last) {
+  std::vector<uint64_t> sequences = co_await list_sequences(folder);
+  std::erase_if(sequences, [&](uint64_t each) { return each >= last.sequence(); });
+  for (; !sequences.empty() && last.beginnings() != 0; sequences.pop_back()) {
+    std::optional<Manifest> other;
+    try {
+      other = co_await read_manifest(folder, sequences.back());
+    } catch (const DataUnavailable&) {
+      continue;  // A damaged checkpoint must not keep a sound one from being restored.
+    }
+    if (!other || other->commit().epoch() == last.commit().epoch()) continue;
+    if (shown_epoch(*other) != shown_epoch(last)) co_return;
+    throw UsageError(fmt::format(
+        "two runs have a checkpoint {0}@{1}. Nothing was changed. For the earlier run, of `{2}`, "
+        "give --from {0}@{1}:{3} instead. For the one that began there, of `{4}`, give --from "
+        "{0}@{1}:{5}",
+        folder.path(), shown_epoch(last), run_of(*other).command().words(), other->sequence(),
+        run_of(last).command().words(), last.sequence()));
+  }
 }
 
 /// Whether the job has said what it means to do with the run of a checkpoint that is ahead.
@@ -149,7 +175,7 @@ Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
   const Location location = parse_checkpoint_path(from);
   Manifest source;
   try {
-    source = co_await find_manifest(*seams.source, location.epoch);
+    source = co_await find_manifest(*seams.source, location.epoch, location.sequence);
   } catch (const UsageError&) {
     co_return;  // It was pruned, so the text names no other.
   } catch (const std::system_error& error) {
@@ -195,7 +221,10 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& st
   }
   if (seams.source != nullptr && epoch == 0) {
     const Location location = parse_checkpoint_path(settings.checkpoint.from);
-    Manifest source = co_await find_manifest(*seams.source, location.epoch);
+    Manifest source = co_await find_manifest(*seams.source, location.epoch, location.sequence);
+    if (location.epoch && !location.sequence &&
+        (goes_on(settings) || settings.start == Start::visit))
+      co_await check_names_one_run(*seams.source, source);
     co_await heed_success_mark(*seams.source, source);
     co_return plan_restore(context, *seams.source, std::move(source), true, own_run);
   }

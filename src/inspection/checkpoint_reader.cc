@@ -18,7 +18,8 @@ void clear(std::span<std::byte> bytes) { std::memset(bytes.data(), 0, bytes.size
 
 Manifest manifest_at(const Location& location) {
   try {
-    return run_now(find_manifest(*posix_folder(location.folder), location.epoch));
+    return run_now(
+        find_manifest(*posix_folder(location.folder), location.epoch, location.sequence));
   } catch (const std::system_error& error) {
     throw UsageError(error.what());
   }

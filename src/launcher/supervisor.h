@@ -200,7 +200,7 @@ class Supervisor {
   monitoring::Monitor monitor_;
   CheckpointWatch checkpoints_{loop_, options_.worker.checkpoint, folder_};
   CodeWatch code_{options_};
-  const Inputs::Digests folders_at_start_ = folders_named_by(options_.program);
+  const Inputs::Digests folders_at_start_ = unread_inputs_of(options_.program);
   std::deque<Worker> workers_;
 
   bool any_joined_ = false;

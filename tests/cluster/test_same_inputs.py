@@ -224,10 +224,151 @@ def test_hosts_start_together_only_with_copies_of_the_same_files(
     jobs = list(hosts.launch_all(*OPTIONS, *patience, *words, env=ENV).values())
     if stale:
         # Whichever host opens the job, the two versions don't both get in.
-        advice = f"--may-differ 'home/{stale}'"
-        wait_until(lambda: any(advice in job.stderr for job in jobs), "a refusal", 120)
+        # If the stale one opens it alone, it has not learnt that the huge copies' times differ.
+        advice = re.compile(f"--may-differ '(home/huge,)?home/{stale}(,home/huge)?'")
+        wait_until(lambda: any(advice.search(job.stderr) for job in jobs), "a refusal", 120)
         assert not all("holding" in job.stdout for job in jobs[1:])
     else:
         for job in jobs:
             job.wait_for_output("holding")
         finish(folder, *jobs)
+
+
+def test_other_bytes_of_the_same_size_and_time_are_refused(run, folder):
+    def install(byte):
+        (folder / "table").write_bytes(byte * 2_000_000)
+        os.utime(folder / "table", (1, 1))
+
+    install(b"a")
+    stop(run(*PROGRAM, "table"))
+    install(b"b")
+    (folder / "hold").unlink()
+    assert advice_of(run("--resume", *PROGRAM, "table"))[1] == "table"
+
+
+def test_fresh_copies_of_many_inputs_are_taken(run, folder):
+    parts = [f"part-{number:02}" for number in range(70)]
+    for part in parts:
+        (folder / part).write_bytes(bytes(2_000_000 if part == parts[-1] else 1))
+    stop(run(*PROGRAM, *parts))
+    os.utime(folder / parts[-1], (1, 1))
+    finish(folder, run("--resume", *PROGRAM, *parts))
+
+
+def test_a_module_is_compared_wherever_it_is_found(run, write, folder):
+    for step in 1, 2:
+        write("from model import STEP", name=f"v{step}/adds.py")
+        (folder / f"v{step}/model.py").write_text(f"STEP = 1  # {step}")
+    words = "--", sys.executable, "current/adds.py"
+    (folder / "current").symlink_to("v1")
+    stop(run(*words))
+    for name in "current", "hold":
+        (folder / name).unlink()
+    (folder / "current").symlink_to("v2")
+    finish(folder, run("--resume", *advice_of(run("--resume", *words)), *words))
+
+
+def test_a_module_that_a_mended_program_adds_is_compared(run, write, folder):
+    stop(run(*PROGRAM))
+    write("from model import STEP")
+    (folder / "model.py").write_text("STEP = 1")
+    job = run("--resume-changed", *PROGRAM)
+    job.wait_for_output("holding", times=2)
+    stop(job)
+    (folder / "model.py").write_text("STEP = 100")
+    (folder / "hold").unlink()
+    assert advice_of(run("--resume", *PROGRAM))[1] == "model.py"
+
+
+def test_resume_changed_never_takes_one_name_for_another(run, write, folder):
+    finish(folder, run("--run", "a", *PROGRAM))
+    (folder / "hold").touch()
+    stop(run("--run", "b", *PROGRAM))
+    (folder / "hold").unlink()
+    write("# Mended.")
+    again = "--resume-changed", *PROGRAM
+    assert "has finished already" in run("--run", "a", *again).succeeds().stderr
+    finish(folder, run("--run", "b", *again), answer=4)
+    assert run("--run", "c", *again).wait(60) != 0
+    finish(folder, run("--run", "c", *PROGRAM), answer=6)
+
+
+def test_each_of_two_runs_at_one_epoch_can_be_named(run, write, folder):
+    write(after="while os.path.exists('wait'): print('holding', flush=True); time.sleep(0.1)")
+    stop(first := run("--checkpoint", "saved", *PROGRAM))
+    (folder / "hold").rename(folder / "wait")
+    stop(run("--checkpoint", "saved", "--start-over", *PROGRAM))
+    (folder / "wait").unlink()
+    name = re.search(r"\S+@\d+", first.cause)[0]
+    refused = run("--from", name, "--resume", *PROGRAM, store="new")
+    assert refused.wait(60) != 0
+    earlier, later = re.findall(r"--from (\S+:\d+)", refused.cause)
+    finish(folder, run("--from", earlier, "--resume", *PROGRAM, store="new"))
+    finish(folder, run("--from", later, "--resume", *PROGRAM, store="other"), answer=3)
+
+
+def test_a_branch_that_repeats_its_source_takes_a_checkpoint_at_once(run, folder):
+    finish(folder, run("--checkpoint", "first", *PROGRAM))
+    (folder / "hold").touch()
+    words = "--from", "first", "--checkpoint", "next", *PROGRAM
+    job = run(*words, store="second")
+    job.wait_for_output(" is saved: ", timeout_s=20)
+    job.process.terminate()
+    job.wait(60)
+    finish(folder, run("--resume", *words, store="third"), answer=4)
+
+
+def test_a_repeat_is_held_to_the_folders_as_a_resume_is(run, folder):
+    (folder / "parts").mkdir()
+    (folder / "parts/a").touch()
+    stop(run(*PROGRAM, "parts"))
+    (folder / "parts/b").touch()
+    assert advice_of(run(*PROGRAM, "parts"))[1] == "parts"
+
+
+def test_a_jobs_own_snapshots_keep_no_stopped_host_out(make_hosts, write, folder):
+    (folder / "snapshots").mkdir()
+    (folder / "snapshots/0").touch()
+    words = *OPTIONS, "--run", "r", *PROGRAM, "snapshots"
+    hosts = make_hosts(3)
+    jobs = [hosts.launch(host, *words, env=ENV) for host in range(3)]
+    jobs[2].wait_for_output("holding")
+    jobs[2].process.terminate()
+    jobs[2].wait(60)
+    jobs[0].wait_for_output("holding", times=jobs[0].stdout.count("holding") + 10)
+    (folder / "snapshots/1").touch()
+    jobs[2] = hosts.launch(2, *words, env=ENV)
+    jobs[2].wait_for_output("holding")
+    finish(folder, *jobs)
+
+
+@pytest.mark.parametrize(("change", "keeps_time"), [(0, True), (5_000_000, False)])
+def test_huge_copies_of_different_times_are_still_compared(
+    make_hosts, write, folder, monkeypatch, change, keeps_time
+):
+    """The first byte is in the sample. Only each host's own note tells of a change in the other."""
+    for host in range(2):
+        write(name=f"home-{host}/adds.py")
+        (folder / f"home-{host}/hold").touch()
+        with open(folder / f"home-{host}/huge", "w") as file:
+            file.truncate(300_000_000)
+        os.utime(file.name, (host, host))
+    hosts = make_hosts(2)
+    enter = hosts.wrapper
+    monkeypatch.setattr(hosts, "wrapper", lambda host: [*enter(host), "env", "-C", f"home-{host}"])
+    words = *OPTIONS, "--run", "r", *PROGRAM, "huge"
+    jobs = list(hosts.launch_all(*words, env=ENV).values())
+    for job in jobs:
+        job.wait_for_output("holding")
+    for job in jobs:
+        job.process.terminate()
+    for job in jobs:
+        job.wait(60)
+    for host in range(2):
+        with open(folder / f"home-{host}/huge", "r+b") as file:
+            file.seek(change)
+            file.write(b"x")
+        if keeps_time:
+            os.utime(file.name, (host, host))
+    jobs = list(hosts.launch_all(*words, env=ENV).values())
+    wait_until(lambda: any("--may-differ 'huge'" in job.stderr for job in jobs), "a refusal", 30)

@@ -1,4 +1,4 @@
-// How users name a checkpoint: CKPT or CKPT@EPOCH.
+// How users name a checkpoint: CKPT, CKPT@EPOCH or CKPT@EPOCH:NUMBER.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,8 @@ namespace epocharray::checkpoint {
 struct Location {
   std::filesystem::path folder;
   std::optional<uint64_t> epoch;
+  /// Of the manifest. A run that has just begun has the epoch at which the one before it ended.
+  std::optional<uint64_t> sequence;
 };
 
 /// The text alone decides. So a folder whose own name ends in `@12` is written `NAME@12/`.

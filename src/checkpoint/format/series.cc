@@ -168,7 +168,14 @@ Task<std::optional<Manifest>> read_last(SharedFolder& folder) {
                      : "The folder has no sound one"));
 }
 
-Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch) {
+Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch,
+                             std::optional<uint64_t> sequence) {
+  if (sequence) {
+    std::optional<Manifest> manifest = co_await read_manifest(folder, *sequence);
+    if (manifest && shown_epoch(*manifest) == epoch) co_return std::move(*manifest);
+    throw UsageError(fmt::format("there is no {} of epoch {} in {}", manifest_name(*sequence),
+                                 epoch.value_or(0), folder.path()));
+  }
   std::vector<uint64_t> sequences = co_await list_sequences(folder);
   while (true) {
     std::optional<Manifest> manifest = co_await search(folder, sequences, epoch);

@@ -40,7 +40,8 @@ Task<SeriesEnd> read_end(SharedFolder& folder);
 
 /// What CKPT[@EPOCH] means: the last checkpoint, or the last one of that epoch. Throws UsageError
 /// if there is none, and DataUnavailable if it is damaged. Both name the epochs that can be read.
-Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch);
+Task<Manifest> find_manifest(SharedFolder& folder, std::optional<uint64_t> epoch,
+                             std::optional<uint64_t> sequence = std::nullopt);
 
 /// An attempt's manifest, which is empty until it is published.
 struct Draft {

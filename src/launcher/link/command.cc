@@ -29,13 +29,16 @@ constexpr size_t kMaxNameBytes = 100;
 /// In place of kMaxReadBytes, for a program, which is often built again, or copied to each host.
 constexpr uintmax_t kMaxProgramBytes = 128 << 20;
 /// Of the larger files that a command names, so much is read in all, so that a copy with another
-/// time is known for the same. Any others are sampled.
+/// time is known for the same. Every launcher reads them, so there must be a bound.
 constexpr uintmax_t kMaxContentBytes = 256 << 20;
 constexpr uintmax_t kPieceBytes = 1 << 20;
 constexpr uintmax_t kSampledPieces = 16;
+/// Of the large files among "more-files". The others have only their sizes in the sample.
+constexpr size_t kMaxSampledOfRest = 16;
 /// Beyond these numbers, the rest count as one.
 constexpr size_t kMaxVariables = 512;
 constexpr size_t kMaxFiles = 64;
+constexpr size_t kMaxModules = 256;
 /// So that a huge folder does not hold up the start.
 constexpr size_t kMaxListed = 4096;
 
@@ -174,13 +177,19 @@ States variables_of(const JobOptions& options) {
   return variables;
 }
 
+std::set<std::string> files_named_by(const std::vector<std::string>& words) {
+  std::set<std::string> files;
+  std::error_code ignored;
+  for (const std::string& path : paths_in(words)) {
+    if (fs::is_regular_file(path, ignored)) files.insert(path);
+  }
+  return files;
+}
+
 /// The program, and the files that its arguments name.
 States files_of(const std::vector<std::string>& words) {
   States files;
-  std::error_code ignored;
-  for (const std::string& path : paths_in(words)) {
-    if (fs::is_regular_file(path, ignored)) files[path] = state_of_input(path);
-  }
+  for (const std::string& path : files_named_by(words)) files[path] = state_of_input(path);
   files = at_most(kMaxFiles, std::move(files), "more-files");
   files[words.front()] = state_of_input(find_program(words.front()));
   return files;
@@ -188,22 +197,74 @@ States files_of(const std::vector<std::string>& words) {
 
 uint32_t digest_of_input(const std::string& state) { return uint32_t(digest_of({&state, 1})) | 1; }
 
-void add_bytes_of_large_files(const JobOptions& options, Inputs& inputs) {
-  std::vector<std::string> names = paths_in(options.program);
-  names.insert(names.begin(), options.program.front());
-  uintmax_t left = kMaxContentBytes;
-  for (const std::string& name : names) {
-    if (!inputs.files.contains(name_of_input(name))) continue;
-    const fs::path file = &name == &names.front() ? find_program(name) : fs::path(name);
-    std::error_code error;
-    const uintmax_t size = fs::file_size(file, error);
-    if (error || size <= max_read_bytes_of(file)) continue;
-    const bool is_whole = size <= left;
-    if (is_whole) left -= size;
-    if (const auto state =
-            state_of_pieces(file, size, is_whole ? kPieceBytes : size / kSampledPieces))
-      (is_whole ? inputs.contents : inputs.samples)[name_of_input(name)] = digest_of_input(*state);
+bool is_large(const fs::path& file) {
+  std::error_code error;
+  return fs::file_size(file, error) > max_read_bytes_of(file) && !error;
+}
+
+/// Notes the bytes of the `files` that count as the input `name`, if one of them is large.
+void add_bytes(const std::string& name, const std::set<fs::path>& files, uintmax_t& bytes_left,
+               Inputs& inputs) {
+  if (!inputs.files.contains(name) || std::ranges::none_of(files, is_large)) return;
+  std::string content, sample;
+  bool is_whole = true;
+  size_t sampled = 0;
+  for (const fs::path& file : files) {
+    if (!is_large(file)) {
+      const std::string state = state_of_input(file);
+      content += state;
+      sample += state;
+      continue;
+    }
+    std::error_code ignored;
+    const uintmax_t size = fs::file_size(file, ignored);
+    is_whole = is_whole && size <= bytes_left;
+    if (is_whole) bytes_left -= size;
+    const auto all = is_whole ? state_of_pieces(file, size, kPieceBytes) : "";
+    const auto some =
+        sampled++ < kMaxSampledOfRest
+            ? state_of_pieces(file, size, std::max(size / kSampledPieces, kPieceBytes))
+            : std::to_string(size);
+    if (!all || !some) return;
+    content += *all;
+    sample += *some;
   }
+  if (is_whole) inputs.contents[name] = digest_of_input(content);
+  inputs.samples[name] = digest_of_input(sample);
+}
+
+void add_bytes_of_large_files(const JobOptions& options, Inputs& inputs) {
+  uintmax_t bytes_left = kMaxContentBytes;
+  const std::string& program = options.program.front();
+  add_bytes(name_of_input(program), {find_program(program)}, bytes_left, inputs);
+  std::set<fs::path> rest;
+  size_t count = 0;
+  for (const std::string& path : files_named_by(options.program)) {
+    if (count++ < kMaxFiles) {
+      add_bytes(name_of_input(path), {path}, bytes_left, inputs);
+    } else {
+      rest.insert(path);
+    }
+  }
+  add_bytes("more-files", rest, bytes_left, inputs);
+}
+
+/// For each folder that the arguments name, a digest of its files' names, sizes and times.
+Inputs::Digests folders_named_by(const std::vector<std::string>& words) {
+  Inputs::Digests folders;
+  for (const std::string& path : paths_in(words)) {
+    std::error_code error;
+    if (!fs::is_directory(path, error) || folders.size() == kMaxFiles) continue;
+    std::vector<std::string> files;
+    for (fs::directory_iterator each(path, error); each != end(each) && files.size() < kMaxListed;
+         each.increment(error)) {
+      files.push_back(each->path().string() + size_and_time(*each));
+    }
+    if (files.size() == kMaxListed) files.push_back(size_and_time(path));
+    std::ranges::sort(files);
+    folders[name_of_input(path)] = files.empty() ? Inputs::kAbsent : uint32_t(digest_of(files)) | 1;
+  }
+  return folders;
 }
 
 Inputs inputs_of_program(const JobOptions& options, const std::string& host) {
@@ -285,21 +346,14 @@ fs::path find_program(const std::string& name) {
   return name;
 }
 
-Inputs::Digests folders_named_by(const std::vector<std::string>& words) {
-  Inputs::Digests folders;
-  for (const std::string& path : paths_in(words)) {
+Inputs::Digests unread_inputs_of(const std::vector<std::string>& words) {
+  Inputs::Digests inputs = folders_named_by(words);
+  for (const std::string& path : files_named_by(words)) {
     std::error_code error;
-    if (!fs::is_directory(path, error) || folders.size() == kMaxFiles) continue;
-    std::vector<std::string> files;
-    for (fs::directory_iterator each(path, error); each != end(each) && files.size() < kMaxListed;
-         each.increment(error)) {
-      files.push_back(each->path().string() + size_and_time(*each));
-    }
-    if (files.size() == kMaxListed) files.push_back(size_and_time(path));
-    std::ranges::sort(files);
-    folders[name_of_input(path)] = files.empty() ? Inputs::kAbsent : uint32_t(digest_of(files)) | 1;
+    if (fs::file_size(path, error) > kMaxContentBytes && inputs.size() < 2 * kMaxFiles)
+      inputs[name_of_input(path)] = digest_of_input(size_and_time(path));
   }
-  return folders;
+  return inputs;
 }
 
 Command describe_command(const JobOptions& options) {
@@ -345,7 +399,7 @@ Inputs describe_inputs(const JobOptions& options, const std::string& host) {
   return inputs;
 }
 
-void add_modules(Inputs& inputs, const std::vector<std::string>& files) {
+void add_modules(Inputs& inputs, const Modules& modules) {
   if (inputs.variables.empty()) return;  // Nothing is compared.
   std::error_code ignored;
   const fs::path here = fs::current_path(ignored);
@@ -353,12 +407,18 @@ void add_modules(Inputs& inputs, const std::vector<std::string>& files) {
   for (const Inputs::Digests* digests : {&inputs.variables, &inputs.files}) {
     for (const auto& [name, digest] : *digests) known.insert((here / name).lexically_normal());
   }
-  for (const std::string& each : std::span(files).first(std::min(files.size(), kMaxFiles))) {
-    const fs::path file = (here / each).lexically_normal();
+  States states;
+  for (const auto& [name, path] : modules) {
+    const fs::path file = (here / path).lexically_normal();
     if (!known.insert(file).second || !fs::is_regular_file(file, ignored)) continue;
     const std::string relative = file.lexically_relative(here);
-    inputs.files.emplace(name_of_input(relative.starts_with("../") ? file.string() : relative),
-                         digest_of_input(state_of_file(file, kMaxProgramBytes)));
+    const std::string place = name_of_input(relative.starts_with("../") ? file.string() : relative);
+    if (!inputs.variables.contains(place))
+      states[short_digest(name) + Inputs::kBeforePath + place] =
+          state_of_file(file, kMaxProgramBytes);
+  }
+  for (const auto& [name, state] : at_most(kMaxModules, std::move(states), "more-modules")) {
+    if (!inputs.variables.contains(name)) inputs.files.emplace(name, digest_of_input(state));
   }
 }
 

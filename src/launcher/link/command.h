@@ -21,8 +21,9 @@ bool is_of_system(const std::filesystem::path& file);
 /// The file that the PATH leads to.
 std::filesystem::path find_program(const std::string& name);
 
-/// For each folder that the arguments name, a digest of its files' names, sizes and times.
-Inputs::Digests folders_named_by(const std::vector<std::string>& words);
+/// For each folder that the arguments name, a digest of its files' names, sizes and times, and for
+/// each file that is too large to read, of its size and time. Those may be this host's own.
+Inputs::Digests unread_inputs_of(const std::vector<std::string>& words);
 
 Command describe_command(const JobOptions& options);
 
@@ -38,7 +39,10 @@ std::vector<std::string> arguments_of_process();
 /// the files those of `program`, the words of the process that the wrappers have started.
 void leave_out_wrappers(Settings& worker, std::vector<std::string> program);
 
+/// The files of a program's modules, by the names under which it imports them.
+using Modules = std::map<std::string, std::string>;
+
 /// Adds the files that a worker's code comes from, as far as its launcher has not seen them.
-void add_modules(Inputs& inputs, const std::vector<std::string>& files);
+void add_modules(Inputs& inputs, const Modules& modules);
 
 }  // namespace epocharray

@@ -87,7 +87,7 @@ Settings settings_in(const char* text) {
   return json;
 }
 
-std::vector<std::string> g_modules;  // It is complete before the process joins.
+Modules g_modules;  // It is complete before the process joins.
 std::atomic<bool> g_has_left = false;
 std::atomic<bool> g_is_success_denied = false;
 std::atomic<bool> g_has_reported_result = false;
@@ -219,15 +219,15 @@ bool has_reported_result() { return g_has_reported_result; }
 
 void report_output(const std::string& file) {
   // A module that the run's first job had not imported is still code.
-  const auto is_it = [&](const std::string& module) {
+  const auto is_it = [&](const auto& module) {
     std::error_code ignored;
-    return std::filesystem::equivalent(module, file, ignored);
+    return std::filesystem::equivalent(module.second, file, ignored);
   };
   if (std::ranges::none_of(g_modules, is_it)) send({Report::Kind::output, file});
 }
 
-void report_code(const std::string& file, bool is_input) {
-  if (is_input) g_modules.push_back(file);
+void report_code(const std::string& file, const std::string& module_name) {
+  if (!module_name.empty()) g_modules[module_name] = file;
   std::error_code ignored;
   send({Report::Kind::code, std::filesystem::absolute(file, ignored)});
 }

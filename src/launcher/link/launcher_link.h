@@ -45,8 +45,8 @@ void report_result(const std::string& text);
 bool has_reported_result();
 
 /// Tells the launcher of a file that this process's code comes from (launcher/code_watch.h). If
-/// the process has yet to join, and `is_input`, the file also becomes an input of its run.
-void report_code(const std::string& file, bool is_input = false);
+/// the process has yet to join, a named module also becomes an input of its run.
+void report_code(const std::string& file, const std::string& module_name = "");
 /// Tells the launcher that a file which the command names is no input of the job.
 void report_output(const std::string& file);
 /// Tells the launcher that this process is about to join the job. From then on the process ends

@@ -115,7 +115,7 @@ std::string changed_folders(const fs::path& folder, const std::vector<std::strin
   const Inputs::Digests before = input_folders_in(folder, worker);
   if (before.empty()) return "";
   std::set<std::string> names;
-  for (const auto& [name, digest] : folders_named_by(program)) {
+  for (const auto& [name, digest] : unread_inputs_of(program)) {
     // The names of --may-differ are among the variables.
     if (before.contains(name) && before.at(name) != digest &&
         !worker.inputs.variables.contains(name))
@@ -288,7 +288,7 @@ void note_failure(const fs::path& folder, const Settings& worker) {
 
 void note_input_folders(const fs::path& folder, const Settings& worker,
                         const std::vector<std::string>& program, Inputs::Digests at_start) try {
-  Inputs::Digests now = folders_named_by(program);
+  Inputs::Digests now = unread_inputs_of(program);
   // An empty folder is waiting for output.
   std::erase_if(at_start, [&](const auto& each) {
     return each.second == Inputs::kAbsent || now[each.first] != each.second;

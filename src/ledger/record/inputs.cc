@@ -13,7 +13,9 @@ namespace {
 
 using Entries = google::protobuf::RepeatedField<uint64_t>;
 
-uint32_t key_for(const std::string& name) { return checksum(std::as_bytes(std::span(name))); }
+uint32_t key_for(std::string_view name) {
+  return checksum(std::as_bytes(std::span(name.substr(0, name.find(Inputs::kBeforePath)))));
+}
 uint32_t key_of(uint64_t entry) { return static_cast<uint32_t>(entry >> 32); }
 uint32_t digest_of(uint64_t entry) { return static_cast<uint32_t>(entry); }
 uint64_t entry_of(uint32_t key, uint32_t digest) { return uint64_t{key} << 32 | digest; }
@@ -24,8 +26,10 @@ std::optional<uint32_t> look_up(const Entries& entries, uint32_t key) {
   return digest_of(*found);
 }
 
-bool is_in_both(const Entries& a, const Entries& b, uint32_t key) {
-  return look_up(a, key) && look_up(a, key) == look_up(b, key);
+/// Nothing unless both have the key.
+std::optional<bool> has_same(const Entries& a, const Entries& b, uint32_t key) {
+  if (!look_up(a, key) || !look_up(b, key)) return std::nullopt;
+  return look_up(a, key) == look_up(b, key);
 }
 
 /// A variable that only one side has is a difference. Such a file is none: the job may have
@@ -43,7 +47,14 @@ std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) 
   compare(a.variables(), b.variables(), !b.variables().empty());
   compare(b.variables(), a.variables(), !a.variables().empty());
   compare(a.files(), b.files(), false);
-  std::erase_if(keys, [&](uint32_t key) { return is_in_both(a.contents(), b.contents(), key); });
+  // A large file's time counts only for want of a digest of all its bytes. Its sample always does.
+  for (const uint64_t entry : a.files()) {
+    const uint32_t key = key_of(entry);
+    if (!look_up(b.files(), key)) continue;
+    const std::optional<bool> is_same = has_same(a.contents(), b.contents(), key);
+    if (is_same == true) keys.erase(key);
+    if (is_same == false || has_same(a.samples(), b.samples(), key) == false) keys.insert(key);
+  }
   return keys;
 }
 
@@ -55,7 +66,8 @@ uint64_t entry_in(const wire::Inputs& inputs, uint32_t key) {
 /// Some variables are compared as files are. Our own commands have only one such, and no variables.
 bool has_other_bytes(const wire::Inputs& job, const wire::Inputs& host, uint32_t key) {
   return look_up(job.files(), key) && !job.variables().empty() && !look_up(job.variables(), key) &&
-         !is_in_both(job.samples(), host.samples(), key);
+         (has_same(job.contents(), host.contents(), key) == false ||
+          has_same(job.samples(), host.samples(), key) != true);
 }
 
 void let_differ(Entries& entries, uint32_t key) {
@@ -91,11 +103,23 @@ wire::Inputs encode_inputs(const Inputs& inputs) {
   return encoded;
 }
 
-void leave_out_outputs(wire::Inputs& job, const wire::Inputs& run) {
+void inherit_inputs(wire::Inputs& job, const wire::Inputs& run) {
   if (run.variables().empty()) return;  // Its files were not noted.
+  const wire::Inputs own = job;
+  const bool is_like_run = agree(own, run);
+  if (is_like_run) job = run;
   Entries& files = *job.mutable_files();
   const auto is_output = [&](uint64_t entry) { return !look_up(run.files(), key_of(entry)); };
   files.erase(std::remove_if(files.begin(), files.end(), is_output), files.end());
+  for (const std::string& name : own.names()) {
+    const uint32_t key = key_for(name);
+    const std::optional<uint32_t> digest = look_up(own.files(), key);
+    const bool is_module = name.find(Inputs::kBeforePath) != std::string::npos;
+    if (!is_module || !digest || look_up(run.files(), key)) continue;
+    files.Add(entry_of(key, *digest));
+    if (is_like_run) job.add_names(name);
+  }
+  std::sort(files.begin(), files.end());
 }
 
 std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& own) {
@@ -109,11 +133,12 @@ std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& ow
 bool agree(const wire::Inputs& a, const wire::Inputs& b) { return differing_keys(a, b).empty(); }
 
 std::string differences(const wire::Inputs& a, const wire::Inputs& b) {
-  const std::set<uint32_t> keys = differing_keys(a, b);
+  std::set<uint32_t> keys = differing_keys(a, b);
   std::set<std::string> names;
-  for (const wire::Inputs* inputs : {&a, &b}) {
+  for (const wire::Inputs* inputs : {&b, &a}) {
     for (const std::string& name : inputs->names()) {
-      if (keys.contains(key_for(name))) names.insert(name);
+      if (keys.erase(key_for(name)) != 0)
+        names.insert(name.substr(name.find(Inputs::kBeforePath) + 1));
     }
   }
   return fmt::format("{}", fmt::join(names, ","));

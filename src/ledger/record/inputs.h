@@ -14,11 +14,12 @@ wire::Inputs encode_inputs(const Inputs& inputs);
 /// Whether nothing differs that both are held to.
 bool agree(const wire::Inputs& a, const wire::Inputs& b);
 
-/// What differs, as a value for --may-differ. Empty if they agree.
+/// What differs, as a value for --may-differ. Empty if they agree. A module has its path in `b`.
 std::string differences(const wire::Inputs& a, const wire::Inputs& b);
 
-/// For a `job` that continues a `run`: a file that was not there when the run began is its output.
-void leave_out_outputs(wire::Inputs& job, const wire::Inputs& run);
+/// For a `job` that continues a `run`: a file that was not there when the run began is its output,
+/// unless it is a module. If the two agree, the job is held to all that the run was, and no more.
+void inherit_inputs(wire::Inputs& job, const wire::Inputs& run);
 
 /// The names of those files of `own` that the `job` does not have, such as the ones that it has
 /// made.

@@ -59,6 +59,15 @@ std::string shown(const wire::Command& command) {
   return command.name().empty() ? words : fmt::format("{} (--run {})", words, command.name());
 }
 
+std::string why_not_under_name(const wire::Run& saved, const wire::Command& own) {
+  return fmt::format(
+      "this job is {}, but the run that it continues would be that of {}. Nothing was changed. To "
+      "go on with that run, give its name. To begin this one, leave out --resume and "
+      "--resume-changed{}",
+      shown(own), shown(saved.command()),
+      saved.state() == wire::Run::FINISHED ? "" : ", and give that run up with --start-over");
+}
+
 bool has_begun_unsaved(const Record& record, const wire::Command& command) {
   return absl::c_any_of(record.unsaved_commands(),
                         [&](const wire::Command& each) { return is_same(each, command); });
@@ -75,9 +84,23 @@ void erase_launches(Launches& launches, Predicate is_gone) {
 
 // ---- Which run
 
+bool has_other_name(const wire::Run& run, const wire::Command& command) {
+  const std::string& name = run.command().name();
+  return !name.empty() && !command.name().empty() && name != command.name();
+}
+
 bool is_held_to_its_name(const Settings& settings) {
   return !settings.command.name.empty() && settings.spares_saved_run &&
-         settings.start != Start::visit && settings.start != Start::resume_changed;
+         settings.start != Start::visit;
+}
+
+/// --resume-changed vouches for other files, and for the last run's other arguments. It never makes
+/// one name stand for another.
+NamedRun look_up_own_run(const wire::Run& saved, const wire::Purpose& purpose) {
+  if (start_of(purpose) != Start::resume_changed)
+    return look_up_run(saved, purpose.command(), purpose.inputs());
+  if (saved.command().name() == purpose.command().name()) return {NamedRun::is_last};
+  return look_up_run(saved, purpose.command());
 }
 
 /// Our commands find bad input only after their first phases, and advise other arguments. They
@@ -95,15 +118,34 @@ bool is_unfinished_program(const wire::Run& run) {
   return run.state() != wire::Run::FINISHED && !command.is_own() && !command.words().empty();
 }
 
+/// Such a job may go on as with --resume, and so is held to the same inputs.
+bool repeats_stopped_run(const wire::Run& run, const wire::Purpose& purpose) {
+  return purpose.spares_saved_run() && !asks_to_resume(purpose) && is_unfinished_program(run) &&
+         run.state() == wire::Run::UNFINISHED && is_same(run.command(), purpose.command());
+}
+
+/// Whether the job that this host has left is running without it, and so may have written to the
+/// folders that the host had found unchanged.
+bool has_job_gone_on_without(const Record& record, const Settings& host) {
+  const auto was_in_job = [&](const EarlierLaunch& each) { return is_of_job(record, each.launch); };
+  const auto is_here = [&](const wire::Member& each) {
+    return member_identity(record, each).machine() == host.machine;
+  };
+  return host.ledger_folder.empty() && record.state() != Record::ENDED &&
+         !record.members().empty() && std::ranges::any_of(host.earlier_launches, was_in_job) &&
+         absl::c_none_of(record.members(), is_here);
+}
+
 /// Whether a job of this purpose goes on with the saved run.
 bool wants_saved_run(const Record& record, const wire::Purpose& purpose) {
   if (!record.has_saved_run()) return false;
   if (!asks_to_resume(purpose)) return start_of(purpose) == Start::visit;
   const wire::Run& saved = record.saved_run();
   const wire::Command& command = purpose.command();
-  const bool fits = start_of(purpose) == Start::resume_changed ||
-                    may_resume(saved.command(), command) ||
-                    (record.run() == saved.id() && is_same(record.purpose().command(), command));
+  const bool fits =
+      (start_of(purpose) == Start::resume_changed && !has_other_name(saved, command)) ||
+      may_resume(saved.command(), command) ||
+      (record.run() == saved.id() && is_same(record.purpose().command(), command));
   // If the command was started anew after the saved run had finished, that start is to be resumed.
   return fits && (saved.state() != wire::Run::FINISHED || !has_begun_unsaved(record, command));
 }
@@ -238,11 +280,6 @@ void take_up_saved_run(Record& record, const wire::Purpose& purpose) {
   displace_job(record);
   *record.mutable_purpose() = purpose;
   adopt_saved_run(record);
-  // The run's own inputs also tell what may differ.
-  const wire::Inputs& inputs = record.saved_run().inputs();
-  if (!inputs.variables().empty() && agree(inputs, purpose.inputs())) {
-    *record.mutable_purpose()->mutable_inputs() = inputs;
-  }
   if (runs_saved_run(record) && record.saved_run().state() == wire::Run::FAILED) {
     record.mutable_saved_run()->set_state(wire::Run::UNFINISHED);
   }
@@ -265,6 +302,9 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   displace_job(record);
   record.set_run(random | 1);
   *record.mutable_purpose() = purpose;
+  if (repeats_stopped_run(record.saved_run(), purpose) &&
+      agree(record.saved_run().inputs(), purpose.inputs()))
+    inherit_inputs(*record.mutable_purpose()->mutable_inputs(), record.saved_run().inputs());
   if (is_program_beside_run(record)) begin_or_resume_guest(record);
   auto& unsaved = *record.mutable_unsaved_commands();
   if (has_begun_unsaved(record, purpose.command())) return;
@@ -512,8 +552,7 @@ bool has_nothing_to_do(const Record& record, const Settings& settings) {
   if (start_of(record.purpose()) == Start::over && may_join(record, settings.launch, purpose))
     return false;
   const wire::Run& saved = record.saved_run();
-  if (look_up_run(saved, purpose.command(), purpose.inputs()).standing == NamedRun::has_finished)
-    return true;
+  if (look_up_own_run(saved, purpose).standing == NamedRun::has_finished) return true;
   // A program goes on after its last barrier. Unless that part is known to have run, it runs again.
   return settings.start == Start::named && succeeded_run(record, settings) != 0 &&
          !is_of_job(record, settings.launch) && wants_saved_run(record, purpose) &&
@@ -532,7 +571,8 @@ std::string why_refused(const Record& record, const Settings& settings) {
       fate_in_finished_run(record, settings) == Fate::superseded) {
     return kNothingToResume;
   }
-  if (goes_on && !is_finished && !settings.inputs.changed_folders.empty())
+  if (((goes_on && !is_finished) || repeats_stopped_run(saved, purpose)) &&
+      !settings.inputs.changed_folders.empty() && !has_job_gone_on_without(record, settings))
     return why_unlike_run(settings.inputs.changed_folders);
   if (may_join(record, settings.launch, purpose)) return "";
   if (!is_resume && goes_on && saved.has_succeeded() &&
@@ -540,7 +580,7 @@ std::string why_refused(const Record& record, const Settings& settings) {
     return kFailedOnlyHere;
   }
   if (is_held_to_its_name(settings)) {
-    NamedRun run = look_up_run(saved, purpose.command(), purpose.inputs());
+    NamedRun run = look_up_own_run(saved, purpose);
     if (run.standing == NamedRun::is_refused) return std::move(run.refusal);
     if (run.standing == NamedRun::has_finished && record.commit_epoch() > settings.ask_after_epoch)
       return kMayHaveRunAgain;
@@ -556,7 +596,11 @@ std::string why_refused(const Record& record, const Settings& settings) {
     const std::string names = differences(saved.inputs(), purpose.inputs());
     return names.empty() ? "" : why_unlike_run(names);
   }
-  if (!is_resume || has_begun_unsaved(record, purpose.command())) return "";
+  if (has_begun_unsaved(record, purpose.command())) return "";
+  if ((is_resume || settings.start == Start::resume_changed) &&
+      has_other_name(saved, purpose.command()))
+    return why_not_under_name(saved, purpose.command());
+  if (!is_resume) return "";
   return fmt::format(
       "this job is {}, but the run that it continues would be that of {}. Nothing was changed. "
       "In place of --resume, --resume-changed skips the phases that the other command saved. {} to "
@@ -628,8 +672,8 @@ void choose_job(Record& record, Registrations registrations, const Settings& fin
 void adopt_saved_run(Record& record) {
   const wire::Run& saved = record.saved_run();
   record.set_run(saved.id());
-  if (is_same(saved.command(), record.purpose().command()))
-    leave_out_outputs(*record.mutable_purpose()->mutable_inputs(), saved.inputs());
+  wire::Inputs& inputs = *record.mutable_purpose()->mutable_inputs();
+  if (is_same(saved.command(), record.purpose().command())) inherit_inputs(inputs, saved.inputs());
 }
 
 void add_launch(Record& record, uint64_t launch) {

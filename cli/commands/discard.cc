@@ -21,7 +21,7 @@ Example:
 void check_is_replaced(const SetAsideFolder& old) {
   if (!awaits_restore(old.path)) return;
   throw UsageError(fmt::format(
-      "{} has given way to a checkpoint that has not been restored on this host, and may be the "
+      "{} has given way to a checkpoint that has not been restored yet, and may be the "
       "only sound copy. Nothing was discarded. If `epocharray verify` finds that checkpoint "
       "intact, you may remove the folder yourself",
       old.path));

@@ -273,6 +273,19 @@ def test_a_folder_that_gave_way_can_be_discarded_after_a_mere_restore(make_hosts
     assert "discarded" in start("discard", "--dir", job.hosts.folder(1)).succeeds().stdout
 
 
+def test_a_folder_that_gave_way_can_be_discarded_once_the_other_hosts_have_restored(make_hosts,
+                                                                                    start, folder):
+    job = Committing(make_hosts(4), folder)
+    stop_at_a_checkpoint(job, folder, 0, 1)
+    launch_with_checkpoints(job, folder, 2, 3, among=[2, 3, 1], options=("--start-timeout", 3))
+    job.wrapper = "sh", "-c", "sleep 600"  # Its worker stays out, as one without room does.
+    launch_with_checkpoints(job, folder, 1, among=[2, 3, 1])
+    job.goes_on(2, 3)
+    wait_until(lambda: start("discard", "--dir", job.hosts.folder(1)).wait() == 0, "the restore")
+    assert not list(folder.glob("*/*/set-aside/*"))
+    job.hosts.crash(1, 2, 3)
+
+
 def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):
     job = Committing(make_hosts(3), folder)
 

@@ -40,6 +40,10 @@ std::optional<HostRecord> read_record(const fs::path& file) {
 
 }  // namespace
 
+uint64_t last_joined_store(const fs::path& folder) {
+  return read_record(folder / kRecordFile).value_or(HostRecord()).binding.store;
+}
+
 HostFolder::HostFolder(Loop& loop, fs::path path, const std::vector<Settings>& workers)
     : loop_(loop), path_(std::move(path)), workers_(workers), mark_(path_) {
   for (const Settings& worker : workers) position_marks_.emplace_back(worker.data_folder);
@@ -110,8 +114,8 @@ wire::Offer HostFolder::examine_disks() {
 std::string HostFolder::find_copy_like(const std::string& dir) const try {
   const std::optional<fs::path> place = home_.counterpart_of(dir);
   if (!place) return "";
-  const std::optional<HostRecord> its = read_record(*place / kRecordFile);
-  return its && its->binding.store == record_.binding.store ? place->parent_path().string() : "";
+  const uint64_t store = last_joined_store(*place);
+  return store != 0 && store == record_.binding.store ? place->parent_path().string() : "";
 } catch (const std::system_error&) {
   return "";  // It may be another user's.
 }

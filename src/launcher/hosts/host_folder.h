@@ -29,6 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Proposal, id, number, witnesses,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerBinding, ledger, members, revision, member_id,
                                                 store, opening, number, copyings, copy_id)
 
+/// The store of the last ledger that the host with this folder has joined, or 0.
+uint64_t last_joined_store(const std::filesystem::path& folder);
+
 /// Use it on the loop. Functions that have a counterpart in LedgerEnv are documented there.
 class HostFolder {
  public:

@@ -6,6 +6,7 @@
 #include "checkpoint/format/descent.h"
 #include "checkpoint/format/names.h"
 #include "checkpoint/format/series.h"
+#include "launcher/hosts/host_folder.h"
 #include "launcher/link/store_folder.h"
 #include "monitoring/display/console.h"
 #include "platform/disk/posix_folder.h"
@@ -20,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 /// In a host's folder. It ends in the name under which the disks of that epoch are set aside.
+/// It holds the path of the folder of checkpoints.
 constexpr const char* kGaveWayPrefix = "launcher.gave-way-at-";
 
 checkpoint::Manifest commit_on(const StoreInspector& disk) {
@@ -49,6 +51,23 @@ bool replaces(const fs::path& folder, const fs::path& old_folder) try {
   return false;
 }
 
+/// 0 if the folder of checkpoints has no such note.
+uint64_t noted_store(const fs::path& folder) {
+  return strtoull(read_file(folder / checkpoint::kLatestStoreName).value_or("").c_str(), nullptr,
+                  16);
+}
+
+/// For a host whose workers have stayed out, as for want of room: whether the store that it has
+/// joined has run from the checkpoints.
+bool have_others_restored(const fs::path& mark, const fs::path& old_folder) try {
+  const uint64_t joined = last_joined_store(mark.parent_path());
+  return joined != 0 && joined != raw(StoreInspector(old_folder).id()) &&
+         !has_written_files(mark.parent_path() / old_folder.filename()) &&
+         joined == noted_store(read_file(mark).value_or(""));
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 }  // namespace
 
 bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t ledger) try {
@@ -67,8 +86,7 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t
 uint64_t read_latest_store(const Settings& job) try {
   const fs::path folder = job.checkpoint.folder;
   if (folder.empty()) return 0;
-  if (const std::optional<std::string> id = read_file(folder / checkpoint::kLatestStoreName))
-    return strtoull(id->c_str(), nullptr, 16);
+  if (const uint64_t noted = noted_store(folder)) return noted;
   const auto last = run_now(checkpoint::read_last(*posix_folder(folder)));
   return last ? last->store() : 0;
 } catch (const std::runtime_error&) {
@@ -76,7 +94,8 @@ uint64_t read_latest_store(const Settings& job) try {
 }
 
 void note_latest_store(const Settings& job, uint64_t store) try {
-  if (job.checkpoint.folder.empty() || job.start == Start::visit || read_latest_store(job) == store)
+  if (job.checkpoint.folder.empty() || job.start == Start::visit ||
+      noted_store(job.checkpoint.folder) == store)
     return;
   replace_file(fs::path(job.checkpoint.folder) / checkpoint::kLatestStoreName,
                fmt::format("{:016x}\n", store), Durability::synced);
@@ -110,8 +129,8 @@ void set_disks_aside(const std::vector<Settings>& workers) {
   for (const Settings& worker : workers) {
     if (!has_written_files(worker.data_folder)) continue;
     const uint64_t epoch = raw(StoreInspector(worker.data_folder).committed().epoch);
-    replace_file(host_folder / fmt::format("{}epoch-{}", kGaveWayPrefix, epoch), "",
-                 Durability::synced);
+    replace_file(host_folder / fmt::format("{}epoch-{}", kGaveWayPrefix, epoch),
+                 fs::absolute(workers.front().checkpoint.folder).string(), Durability::synced);
     const std::string path = move_folder_aside(worker.data_folder, names, epoch);
     monitoring::announce(
         LogLevel::warning,
@@ -133,6 +152,7 @@ bool awaits_restore(const fs::path& old_folder) {
     if (!host_folder.has_relative_path()) return false;
     host_folder = host_folder.parent_path();
   }
+  if (have_others_restored(host_folder / mark, old_folder)) return false;
   return std::ranges::none_of(fs::directory_iterator(host_folder), [&](const fs::path& present) {
     return present.filename().string().starts_with("worker-") && replaces(present, old_folder);
   });

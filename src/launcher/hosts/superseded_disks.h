@@ -27,8 +27,8 @@ CommitHistory history_of(const std::vector<Settings>& workers);
 /// It erases nothing. Throws std::system_error.
 void set_disks_aside(const std::vector<Settings>& workers);
 
-/// Whether this worker's folder was set aside so, and no commit of its host descends from it. So
-/// long, nothing shows that the checkpoint can be read.
+/// Whether this worker's folder was set aside so, and nothing shows yet that the checkpoint can be
+/// read: neither a commit of its host, nor a job that runs without this worker.
 bool awaits_restore(const std::filesystem::path& old_folder);
 
 }  // namespace epocharray

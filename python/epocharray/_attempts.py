@@ -122,6 +122,11 @@ def _current_task() -> "Optional[asyncio.Task[Any]]":
     return task
 
 
+def caller() -> object:
+    """The running task, or else the thread."""
+    return _current_task() or threading.current_thread()
+
+
 def _callers_attempt() -> Optional[Attempt]:
     task = _current_task() if _listed_loops else None
     if task is not None and task.get_loop() in _listed_loops:

@@ -324,7 +324,9 @@ class Job(Reductions):
             attempt = _attempts.Attempt(self._job)
             try:
                 with attempt.entered():
-                    check_has_run(_call_in_phase(name, body, Phase(self._job, native, attempt)))
+                    phase = Phase(self._job, native, attempt)
+                    check_has_run(_call_in_phase(name, body, phase))
+                    phase._note_unfinished_loops()
             except BaseException:
                 attempt.abort()  # The others may do the retry without this worker.
                 raise

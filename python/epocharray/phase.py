@@ -135,19 +135,49 @@ def check_has_run(returned: object) -> None:
                          "run. Give a plain function that runs it, as with asyncio.run or list")
 
 
-class _SharedItems(Iterator[int]):
-    """Several threads may ask at once. `iter(share.next, None)` would drop the item that one thread
-    is getting while another finds the end."""
+class _SharedItems(Iterator[Any]):
+    """Several threads may ask at once. The library knows only whether any of them has found the
+    end. So each `for` loop gets an iterator of its own, which tells whether it has."""
 
-    def __init__(self, share: _native.Share) -> None:
-        self._share, self._has_ended = share, False
+    def __init__(self, share: _native.Share, item_at: Callable[[Any], Any]) -> None:
+        self.share, self._item_at, self._has_ended = share, item_at, False
+        # By thread or task, so that one may take its items in batches, as with `islice`.
+        self._latest_loops: dict[object, _Loop] = {}
 
-    def __next__(self) -> int:
-        item = None if self._has_ended else self._share.next()
+    def __iter__(self) -> Iterator[Any]:
+        loop = self._latest_loops[_attempts.caller()] = _Loop(self)
+        return loop
+
+    def __next__(self) -> Any:
+        item = None if self._has_ended else self.share.next()
         if item is None:
             self._has_ended = True
             raise StopIteration
+        return self._item_at(item)
+
+    def has_unfinished_loop(self) -> bool:
+        return any(loop.is_amid_item for loop in list(self._latest_loops.values()))
+
+    def forget_loops(self) -> None:
+        self._latest_loops.clear()
+
+
+class _Loop(Iterator[Any]):
+    def __init__(self, items: _SharedItems) -> None:
+        self._items, self._has_ended, self._has_begun = items, False, False
+
+    def __next__(self) -> Any:
+        try:
+            item = next(self._items)
+        except StopIteration:
+            self._has_ended = True
+            raise
+        self._has_begun = True
         return item
+
+    @property
+    def is_amid_item(self) -> bool:
+        return self._has_begun and not self._has_ended
 
 
 class Phase(Reductions):
@@ -157,7 +187,7 @@ class Phase(Reductions):
 
     def __init__(self, job: _native.Job, native: _native.Phase, attempt: _attempts.Attempt) -> None:
         super().__init__(job, attempt)
-        self._share: Optional[_native.Share] = None
+        self._shares: list[_SharedItems] = []
         self._native = native
 
     @overload
@@ -174,14 +204,23 @@ class Phase(Reductions):
         A phase also fails if a `break` or an exception leaves items to nobody.
         """
         count, over, item_at = self._plan(items, rows)
-        self._share = self._native.share(count, over)
-        return map(item_at, _SharedItems(self._share))
+        latest = _SharedItems(self._native.share(count, over), item_at)
+        self._shares = [*filter(_SharedItems.has_unfinished_loop, self._shares), latest]
+        return latest
 
     def skip_remaining_items(self) -> None:
         """Call it after a loop over a `share` that was left early on purpose, as by a search that
         has its answer. Nobody runs the items that were waiting for this worker."""
-        if self._share is not None:
-            self._share.skip_remaining_items()
+        if self._shares:
+            self._shares[-1].share.skip_remaining_items()
+            self._shares[-1].forget_loops()
+
+    def _note_unfinished_loops(self) -> None:
+        if any(map(_SharedItems.has_unfinished_loop, self._shares)):
+            self._job.note_half_done(
+                "a loop over a share was left before its end, so some items were not finished. "
+                "Catch exceptions inside the loop. To stop early on purpose, call "
+                "`skip_remaining_items` after the loop")
 
     def for_each(self, items: Union[int, Array], body: Callable[[Any], object],
                  rows: Optional[int] = None) -> None:

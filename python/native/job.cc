@@ -235,6 +235,13 @@ void bind_job(py::module_& module) {
              self.call(
                  [&](Job&) { detail::own_client().runtime().attempts().refuse_old_work(message); });
            })
+      .def("note_half_done",
+           [](Session& self, const std::string& cause) {
+             self.call([&](Job&) {
+               detail::own_client().runtime().attempts().note_half_done(
+                   detail::Attempts::kWhicheverRuns, cause);
+             });
+           })
       .def("is_led_by_this_thread",
            [](const Session& self) {
              return self.is_open() && detail::own_client().runtime().attempts().is_leader();

@@ -399,6 +399,36 @@ def tasks_that_await_a_recovery(job):
     assert_array_equal(x[:], 5)
 
 
+def exception_in_one_of_several_loops(job):
+    def in_threads(phase, bad):
+        items = phase.share(100)
+        first = ThreadPoolExecutor(1).submit(lambda: [1 / (not bad) for _ in items]).exception()
+        assert list(items) == [] or first
+
+    def in_tasks(phase, bad):
+        async def work(items, fails):
+            for _ in items:
+                await asyncio.sleep(1 / (not fails) * 0)
+
+        async def main(items):
+            await asyncio.gather(work(items, bad), work(items, False), return_exceptions=True)
+        asyncio.run(main(phase.share(100)))
+
+    def in_batches_and_one_by_one(phase):
+        items = phase.share(100)
+        while batch := list(itertools.islice(items, 7)):
+            phase.sum("n", len(batch))
+        items = phase.share(100)
+        while ThreadPoolExecutor(1).submit(next, items, None).result() is not None:
+            phase.sum("n", 1)
+
+    for body in in_threads, in_tasks:
+        job.phase("sound", lambda phase, body=body: body(phase, False))
+        with raises(ea.Error, match="skip_remaining_items"):
+            job.phase("spoiled", lambda phase, body=body: body(phase, True))
+    assert job.phase("count", in_batches_and_one_by_one)["n"] == 200
+
+
 def bodies_that_do_not_run(job):
     async def coroutine(_):
         pass

@@ -29,7 +29,8 @@ def run(start, *arguments):
     "attributes_of_a_dropped_array", "tasks_in_a_context_that_is_kept", "such_tasks_before_recover",
     "bodies_that_do_not_run", "recover_in_a_child_task", "recover_on_a_thread_of_a_coroutine",
     "threads_that_write_long_columns", "exception_in_a_last_item",
-    "old_callbacks_and_old_consumers", "tasks_that_await_a_recovery"])
+    "old_callbacks_and_old_consumers", "tasks_that_await_a_recovery",
+    "exception_in_one_of_several_loops"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 

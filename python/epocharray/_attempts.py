@@ -3,12 +3,14 @@
 The library takes all that runs on the body's thread for work of the running attempt. But an event
 loop also resumes the tasks that an aborted attempt has left in it. So an abort lists all tasks.
 It also marks the contexts of the callbacks that are waiting. That would not do for tasks, which may
-share a context with later ones, as those of an `asyncio.Runner` do.
+share a context with later ones, as those of an `asyncio.Runner` do. Plain generators have no
+context, so they are listed too.
 """
 import contextlib
 import contextvars
 import functools
 import gc
+import inspect
 import sys
 import threading
 import types
@@ -16,12 +18,15 @@ import weakref
 from typing import TYPE_CHECKING, Any, Container, Iterable, Iterator, Optional
 
 from . import _native
+from .errors import UsageError
 
 if TYPE_CHECKING:  # A program without tasks need not wait for this import.
     import asyncio
 
 
 class Attempt:
+    of_old_generators: "Optional[_Unnamed]" = None
+
     def __init__(self, job: _native.Job) -> None:
         self._job, self.is_aborted = job, False
 
@@ -35,6 +40,14 @@ class Attempt:
         if not self.is_aborted:
             self.is_aborted = True
             self.take_tasks()
+            self._take_generators()
+
+    def _take_generators(self) -> None:
+        """Those that are running drive the program."""
+        for each in gc.get_objects():
+            if type(each) is types.GeneratorType and not each.gi_running and each.gi_frame:
+                _old_generators[id(each.gi_frame)] = each
+        Attempt.of_old_generators = _Unnamed(self._job, "a generator that is older than an abort")
 
     def take_tasks(self, running: "Optional[asyncio.AbstractEventLoop]" = None,
                    spared: "Container[asyncio.Task[Any]]" = ()) -> None:
@@ -44,6 +57,7 @@ class Attempt:
             if loop.is_closed() or (loop.is_running() and loop is not running):
                 continue
             _listed_loops.add(loop)
+            _mark_calls_of_threads(loop, _Unnamed(self._job, "what a thread handed to asyncio"))
             _old_tasks.update((task, self) for task in _tasks_of(loop) if task not in spared)
             for context in _contexts_of_callbacks(loop, handles, futures):
                 with contextlib.suppress(RuntimeError):  # It is the caller's own.
@@ -68,6 +82,49 @@ _current: contextvars.ContextVar[Attempt] = contextvars.ContextVar("epocharray's
 # The tasks that aborted attempts have left, whatever their contexts say.
 _old_tasks: "weakref.WeakKeyDictionary[asyncio.Task[Any], Attempt]" = weakref.WeakKeyDictionary()
 _listed_loops: "weakref.WeakSet[asyncio.AbstractEventLoop]" = weakref.WeakSet()
+# The generators that were unfinished at an abort, by the ids of their frames.
+_old_generators: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
+
+
+class _Unnamed(Attempt):
+    """For work that may be an aborted attempt's or not. To drop it would be as wrong as to count
+    it, so its change fails the phase."""
+
+    def __init__(self, job: _native.Job, who: str) -> None:
+        super().__init__(job)
+        self._who = who
+
+    def check(self) -> None:
+        cause = (f"a change was made by {self._who}, and may be an aborted attempt's work. Give it "
+                 "a handle, from `on` or `reductions`")
+        self._job.note_half_done(cause)
+        raise UsageError(cause)
+
+
+def _mark_calls_of_threads(loop: Any, unnamed: _Unnamed) -> None:
+    call_soon = type(loop).call_soon_threadsafe
+
+    def call_marked(callback: Any, *args: Any, context: Any = None) -> Any:
+        if context is None and _current.get(None) is None:
+            context = contextvars.copy_context()
+            context.run(unnamed.enter)
+        return call_soon(loop, callback, *args, context=context)
+    with contextlib.suppress(AttributeError):
+        loop.call_soon_threadsafe = call_marked
+
+
+def _is_in_old_generator() -> bool:
+    """Only within a body: such a generator may also run phases of its own, or enclose one."""
+    frame: Optional[types.FrameType] = sys._getframe()
+    has_met_one = False
+    while frame is not None:
+        if frame.f_code.co_flags & inspect.CO_GENERATOR:
+            has_met_one |= getattr(_old_generators.get(id(frame)), "gi_frame", None) is frame
+        elif (frame.f_code.co_name in ("run_body", "run_item")
+              and frame.f_globals.get("__package__") == __package__):
+            return has_met_one
+        frame = frame.f_back
+    return False
 
 
 def _all_of_asyncio(*classes: str) -> list[list[Any]]:
@@ -149,7 +206,7 @@ class _TaskFactory:
 
     def __call__(self, loop: "asyncio.AbstractEventLoop", coroutine: Any, **options: Any) -> Any:
         attempt, plain = _callers_attempt(), sys.modules["asyncio"].Task
-        if attempt and attempt.is_aborted:
+        if attempt and (attempt.is_aborted or isinstance(attempt, _Unnamed)):
             options.pop("eager_start", None)  # It must not run before it is listed.
             task = plain(coroutine, loop=loop, **options)
             _old_tasks[task] = attempt
@@ -203,5 +260,7 @@ def _is_main_task(task: "asyncio.Task[Any]") -> bool:
 
 def check(named: Optional[Attempt]) -> None:
     """Call it before a change, with the attempt that its handle names. Raises EpochAborted."""
+    if named is None and _old_generators and _is_in_old_generator():
+        named = Attempt.of_old_generators
     if attempt := named or _callers_attempt():
         attempt.check()

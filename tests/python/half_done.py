@@ -429,6 +429,58 @@ def exception_in_one_of_several_loops(job):
     assert job.phase("count", in_batches_and_one_by_one)["n"] == 200
 
 
+def old_generators(job):
+    x, pending = job.array("x", job.size, "i8"), []
+
+    def add_one(to):
+        to[job.rank] += 1
+        yield
+
+    def body(phase, is_named):
+        pending.append(add_one(phase.on(x) if is_named else x))
+        if len(pending) == 1:
+            raise ea.EpochAborted("a machine was lost")
+        for work in pending:
+            with contextlib.suppress(ea.Error):
+                list(work)
+
+    def drive(action):
+        yield job.phase("add", action)
+
+    later = drive(lambda _: next(add_one(x)))
+    with raises(ea.Error, match="a generator that is older"):
+        next(drive(lambda phase: body(phase, False)))
+    pending.clear()
+    next(drive(lambda phase: body(phase, True)))
+    next(later)
+    job.phase("look", lambda _: assert_array_equal(x[:], 2))
+
+
+def threads_that_write_through_an_event_loop(job):
+    x, events, attempts = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
+
+    def add_one(to):
+        to[job.rank] += 1
+
+    async def add_in_task(to):
+        add_one(to)
+
+    def body(phase, hand_over, is_named):
+        attempts.append(phase)
+        if len(attempts) == 1:
+            raise ea.EpochAborted("a machine was lost")
+        events.run_until_complete(
+            events.run_in_executor(None, hand_over, phase.on(x) if is_named else x))
+        events.run_until_complete(asyncio.sleep(0.01))
+
+    for hand_over in (lambda to: events.call_soon_threadsafe(add_one, to),
+                      lambda to: [asyncio.run_coroutine_threadsafe(add_in_task(to), events)]):
+        with raises(ea.Error, match="Give it a handle"):
+            job.phase("bare", lambda phase, way=hand_over: body(phase, way, False))
+        job.phase("named", lambda phase, way=hand_over: body(phase, way, True))
+    job.phase("look", lambda _: assert_array_equal(x[:], 2))
+
+
 def bodies_that_do_not_run(job):
     async def coroutine(_):
         pass

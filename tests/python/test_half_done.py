@@ -30,7 +30,8 @@ def run(start, *arguments):
     "bodies_that_do_not_run", "recover_in_a_child_task", "recover_on_a_thread_of_a_coroutine",
     "threads_that_write_long_columns", "exception_in_a_last_item",
     "old_callbacks_and_old_consumers", "tasks_that_await_a_recovery",
-    "exception_in_one_of_several_loops"])
+    "exception_in_one_of_several_loops", "old_generators",
+    "threads_that_write_through_an_event_loop"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 

@@ -6,7 +6,7 @@
 
 **Cause.** An abort marked only the callbacks that were waiting. A later one runs on the body's thread, with an empty context.
 
-**Fix.** After an abort, a loop marks what threads without an attempt hand to it. A pool's thread may serve both attempts, so such a change is not dropped: it fails the phase, unless it has a handle.
+**Fix.** After an abort, a loop marks what threads hand to it, unless their context is newer than the abort. A pool's thread may serve both attempts, so such a change is not dropped: it fails the phase or sync, unless it has a handle or has made that sync itself.
 
 **Test.** `threads_that_write_through_an_event_loop` in tests/python/half_done.py.
 

@@ -16,7 +16,7 @@ from typing import Any, Callable, ContextManager, Iterator, Optional, Sequence, 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _attempts, _code, _deadlock, _native, _units
+from . import _attempts, _code, _deadlock, _native, _tasks, _units
 from ._described import stored_meta
 from ._records import Chunks, Row, row_of
 from .array import Array
@@ -315,7 +315,7 @@ class Job(Reductions):
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
         attempt: Optional[_attempts.Attempt] = None
-        _attempts.lead()
+        _tasks.lead()
 
         def run_body(native: _native.Phase) -> None:
             nonlocal attempt
@@ -323,10 +323,11 @@ class Job(Reductions):
                 attempt.abort()  # It may have been aborted in its sync.
             attempt = _attempts.Attempt(self._job)
             try:
-                with attempt.entered():
-                    phase = Phase(self._job, native, attempt)
+                phase = Phase(self._job, native, attempt)
+                with _tasks.in_body() as attempt.body:
                     check_has_run(_call_in_phase(name, body, phase))
-                    phase._note_unfinished_loops()
+                phase._note_unfinished_loops()
+                _attempts.note_doubtful_changes(self._job)
             except BaseException:
                 attempt.abort()  # The others may do the retry without this worker.
                 raise
@@ -362,13 +363,13 @@ class Job(Reductions):
 
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
-        if self._own_loop:
-            self._own_loop.note_leader()
         with self._leading():
+            if self._own_loop:
+                self._own_loop.before_sync()
             self._collect_after_abort()
             results = Results(self._job.sync())
         if self._own_loop:
-            self._own_loop.begin_attempt()
+            self._own_loop.after_sync()
         return results
 
     def recover(self) -> None:

@@ -8,7 +8,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _attempts, _masks, _native, _units
+from . import _attempts, _masks, _native, _tasks, _units
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -228,8 +228,8 @@ class Phase(Reductions):
         count, over, item_at = self._plan(items, rows)
 
         def run_item(index: int) -> None:
-            with self._attempt.entered():
-                check_has_run(body(item_at(index)))
+            _tasks.note_new_attempt()
+            check_has_run(body(item_at(index)))
         self._native.for_each(count, over, run_item)
 
     def _plan(self, items: Union[int, Array], rows: Optional[int]

@@ -376,6 +376,7 @@ def old_callbacks_and_old_consumers(job):
 
 
 def tasks_that_await_a_recovery(job):
+    """They were made by the aborted attempt, so each must recover before its change counts."""
     x = job.array("x", job.size, "i8")
 
     async def recover():
@@ -385,7 +386,11 @@ def tasks_that_await_a_recovery(job):
 
     async def add_after(waiting):
         await waiting
+        with raises(ea.EpochAborted):
+            x[job.rank] += 100
+        job.recover()
         x[job.rank] += 1
+        job.sync()
 
     async def main():
         task = asyncio.ensure_future(recover())
@@ -393,10 +398,167 @@ def tasks_that_await_a_recovery(job):
                      lambda task: asyncio.wait([task]), lambda task: asyncio.wait_for(task, 99)):
             task = asyncio.ensure_future(add_after(wait(task)))
         await task
-        job.sync()
 
     asyncio.run(main())
     assert_array_equal(x[:], 5)
+
+
+def drivers_that_wait_in_any_way(job):
+    x = job.array("x", job.size, "i8")
+
+    async def step(faults):
+        try:
+            x[job.rank] += 1
+            if faults.pop(0) if faults else False:
+                refuse_a_sync(job)
+                raise ea.EpochAborted("a machine was lost")
+            return [job.sync()]
+        except ea.EpochAborted:
+            return job.recover()
+
+    async def poll(task):
+        while not task.done():
+            await asyncio.sleep(0)
+        return task.result()
+
+    async def drive(wait, faults):
+        for _ in range(3):
+            while not await wait(asyncio.ensure_future(step(faults))):
+                pass
+
+    async def main(wait, faults):
+        await asyncio.gather(drive(wait, faults))
+        x[job.rank] += 1
+        job.sync()
+
+    job.sync()
+    for wait in poll, asyncio.shield, lambda task: next(iter(asyncio.as_completed([task]))):
+        for faults in [True], [False, True], [True, False, True, True]:
+            asyncio.run(main(wait, faults))
+    assert_array_equal(x[:], 9 * 4)
+
+
+def a_driver_whose_refusal_nobody_sees(job):
+    x = job.array("x", job.size, "i8")
+
+    async def call(action):
+        action()
+
+    async def drive():
+        await asyncio.ensure_future(call(lambda: (refuse_a_sync(job), job.recover())))
+        asyncio.get_running_loop().call_soon(x.__setitem__, job.rank, 1)
+        await asyncio.sleep(0)
+        with raises(ea.EpochAborted):
+            job.sync()
+        job.recover()
+        asyncio.get_running_loop().call_soon(x.__setitem__, job.rank, 1)
+        await asyncio.sleep(0)
+        job.sync()
+
+    async def main():
+        await asyncio.gather(drive())
+
+    asyncio.run(main())
+    assert_array_equal(x[:], 1)
+
+
+def later_callbacks_of_an_old_task(job):
+    x = job.array("x", job.size, "i8")
+
+    async def call(action):
+        return action()
+
+    async def work(go):
+        await go
+        asyncio.get_running_loop().call_soon(x.__setitem__, job.rank, 1)
+
+    async def main():
+        await asyncio.ensure_future(call(job.sync))
+        go = asyncio.get_running_loop().create_future()
+        old = asyncio.ensure_future(work(go))
+        await asyncio.ensure_future(call(lambda: (refuse_a_sync(job), job.recover())))
+        go.set_result(None)
+        await old
+        await asyncio.ensure_future(call(job.sync))
+
+    asyncio.run(main())
+    assert_array_equal(x[:], 0)
+
+
+def callbacks_of_a_retry_under_a_runner(job, in_phases=True):
+    x, attempts = job.array("x", job.size, "i8"), []
+
+    def add_one():
+        x[job.rank] += 1
+
+    async def add(then):
+        asyncio.get_running_loop().call_soon(add_one)
+        await asyncio.sleep(0)
+        then()
+
+    def fail_once():
+        attempts.append(1)
+        if len(attempts) == 1:
+            raise ea.EpochAborted("a machine was lost")
+
+    if not hasattr(asyncio, "Runner"):  # It came with Python 3.11.
+        return
+    run = asyncio.Runner().run
+    if in_phases:
+        job.phase("add", lambda _: run(add(fail_once)))
+        job.phase("check", lambda _: assert_array_equal(x[:], 1))
+        return
+    run(add(job.sync))
+    run(add(lambda: refuse_a_sync(job)))
+    job.recover()
+    run(add(job.sync))
+    assert_array_equal(x[:], 2)
+
+
+def such_callbacks_after_recover(job):
+    callbacks_of_a_retry_under_a_runner(job, in_phases=False)
+
+
+def phases_in_a_coroutine(job):
+    """Only what the aborted body has made is old, of all the tasks in the loop that it blocks."""
+    x, tasks = job.array("x", 1), []
+
+    async def take_handle():
+        job.on(x)
+
+    def body(_):
+        tasks.append(asyncio.ensure_future(take_handle()))
+        if len(tasks) == 2:
+            raise ea.EpochAborted("a machine was lost")
+
+    async def main():
+        tasks.append(asyncio.ensure_future(take_handle()))
+        job.phase("make", body)
+        await asyncio.wait(tasks)
+
+    asyncio.run(main())
+    assert [isinstance(task.exception(), ea.EpochAborted) for task in tasks] == [False, True, False]
+
+
+def steps_that_a_thread_hands_to_a_loop(job):
+    x, events = job.array("x", job.size, "i8"), asyncio.new_event_loop()
+
+    async def step(fails):
+        if fails:
+            refuse_a_sync(job)
+            return job.recover()
+        x[job.rank] += 1
+        return job.sync()
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(job.recover)  # That thread leads from now on.
+        pool.submit(events.run_forever)
+        try:
+            for fails in True, False, True, False:
+                asyncio.run_coroutine_threadsafe(step(fails), events).result()
+        finally:
+            events.call_soon_threadsafe(events.stop)
+    assert_array_equal(x[:], 2)
 
 
 def exception_in_one_of_several_loops(job):

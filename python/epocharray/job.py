@@ -16,7 +16,7 @@ from typing import Any, Callable, ContextManager, Iterator, Optional, Sequence, 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _attempts, _code, _deadlock, _native, _tasks, _units
+from . import _attempts, _code, _deadlock, _native, _tasks, _unasked, _units
 from ._described import stored_meta
 from ._records import Chunks, Row, row_of
 from .array import Array
@@ -28,8 +28,6 @@ State = TypeVar("State")
 Value = TypeVar("Value")
 
 _joined: Optional["Job"] = None
-# The modules whose threads catch a task's exception, and keep it until somebody asks.
-_POOLS = ("concurrent.futures.thread", "multiprocessing.pool")
 
 
 def join() -> "Job":
@@ -208,20 +206,18 @@ class Job(Reductions):
 
     @contextlib.contextmanager
     def _leading(self) -> Iterator[None]:
-        """Around a phase or sync. Keeps the error of the latest, if another thread has got it."""
+        """Around a phase or sync. Keeps the error of the latest, if a thread or task has got it."""
         self._error_of_thread = None
         try:
             yield
         except BaseException as error:
-            if threading.current_thread() is not threading.main_thread() and not _is_at_prompt():
+            if _attempts.caller() is not threading.main_thread() and not _is_at_prompt():
                 self._error_of_thread = error
             raise
 
     def _leave_unless_task_failed(self) -> None:
-        """A traceback begins where its exception was last caught."""
         error = self._error_of_thread if self._job.is_open() else None
-        trace = error.__traceback__ if error else None
-        if error and trace and trace.tb_frame.f_globals.get("__name__") in _POOLS:
+        if error is not None and _unasked.is_kept_by_task(error):
             return self.fail(f"{_describe(error)}, in a task whose result nobody has taken")
         return self.leave()
 

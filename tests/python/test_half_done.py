@@ -98,6 +98,31 @@ def test_a_failed_phase_in_a_task_that_nobody_asks_fails_the_job(start, sequel, 
     assert job.wait(60) == code and (code == 0 or "ZeroDivisionError" in job.cause)
 
 
+@pytest.mark.parametrize("work, taken, code", [
+    ("await asyncio.to_thread(fail)", "", 1), ("fail()", "", 1),
+    ("with open(os.devnull): await asyncio.to_thread(fail)", "", 1),
+    ("try: fail()\n finally: id(0)", "", 1), ("try: fail()\n except Exception: raise", "", 1),
+    ("try: fail()\n except Exception: pass", "", 0),
+    ("try: fail()\n except Exception: await asyncio.sleep(99)", "", 0),
+    ("try: fail()\n except Exception: raise OSError", "", 0),
+    ("await asyncio.to_thread(fail)", "try: await task\n except Exception: pass", 0)])
+def test_so_does_one_in_a_task_of_asyncio(folder, work, taken, code):
+    source = PREAMBLE + f"""
+import asyncio, os
+def fail(): job.phase("load", lambda _: 1 / 0)
+async def work():
+ {work}
+async def main():
+ task = asyncio.ensure_future(work())
+ await asyncio.wait([task], timeout={0 if "sleep" in work else None})
+ {taken}
+asyncio.run(main())
+"""
+    done = subprocess.run([sys.executable, "-c", source], cwd=folder, text=True,
+                          env=os.environ | ENVIRONMENT, capture_output=True, timeout=120)
+    assert done.returncode == code, done.stderr
+
+
 @pytest.mark.parametrize("call", ["ea.knn, job, 'none.h5'", "ea.import_file, job, 'none.h5', 'y'",
                                   "ea.export, x, 'none/out.h5'"])
 def test_so_does_a_failed_science_call(start, call):

@@ -14,3 +14,5 @@
 
 **What remains.** A read that a body opens and hands to a thread still ends when that body fails. To keep it would stall
 programs that count on that end, and a copy would no longer show the worker's later writes.
+tests/known_bugs/read-that-a-c-body-hands-on-ends-with-it shows it. A copy that each of the worker's writes keeps up to date would mend it,
+but would copy every read of C and Fortran, beyond the cache's bound. That was not tried.

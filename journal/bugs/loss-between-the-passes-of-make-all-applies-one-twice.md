@@ -18,3 +18,6 @@ set `must_match`, which no longer compiles. Without that word it passes.
 
 **What remains.** A pass that hands half-made values to other work, such as a reduction, can see the last ones. The
 recipe can't give half-made values, and the library can't tell them from finished ones.
+tests/known_bugs/reduction-in-make-all-sees-finished-records shows it. The fix is a second copy until `make_all` has returned, which
+needs a new state in the layout, the commit and the checkpoints, and was not tried. To refuse such a pass instead would also stop a last
+pass that rightly counts finished records, and no resume could get past it.

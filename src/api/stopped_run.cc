@@ -51,7 +51,8 @@ void check_was_not_dropped(Worker& worker, std::string_view name) {
   if (!worker.metadata().was_dropped_under(run_in_store(worker, record.run()), name)) return;
   if (!is_held_to_run(worker)) return;
   throw UsageError(fmt::format(
-      "the array '{}' was dropped after this run had made it. If the run needs nothing that was "
+      "the array '{}' was dropped after this run had made or changed it. If the run needs nothing "
+      "that was "
       "in it, go on with --resume-changed. Otherwise it can only begin again, with --start-over",
       name));
 }

@@ -14,6 +14,14 @@ bool changes_blocks(const wire::Changes& changes) {
          has_edit(changes.outcome().step(), wire::Edit::SHRINK);
 }
 
+void note_first_writes(const wire::Changes& changes, const Metadata& metadata, wire::Delta& delta) {
+  for (RunReader runs(changes.blocks()); runs.peek();) {
+    const ArrayId array = array_of(BlockId{runs.peek()->begin});
+    if (!metadata.was_written_by(delta.run(), array)) delta.add_first_written(raw(array));
+    runs.skip_to((uint64_t{raw(array)} + 1) * kMaxArrayBlocks);
+  }
+}
+
 }  // namespace
 
 SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
@@ -119,6 +127,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
     *delta.mutable_changed_run() = run_;
   }
   *delta.mutable_outcome() = changes.outcome();
+  if (!is_guest && !is_visit_) note_first_writes(changes, durable_state_.metadata(), delta);
   // Without the repairs the map stays as it is, and every disk keeps the copies that it has.
   std::vector<ExtentId> strays = repairs.strays;
   if (changes.skips_repairs()) {

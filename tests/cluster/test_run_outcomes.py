@@ -290,6 +290,23 @@ def test_a_resume_does_not_make_a_dropped_array_again_unasked(run, start, folder
     assert counts_of(run("new", "--start-over", *PROGRAM)) == [1] * PHASES
 
 
+@pytest.mark.parametrize("saved_phases", [0, 2])
+def test_an_older_array_that_was_dropped_is_missed_if_the_run_has_written_to_it(
+    run, start, folder, saved_phases
+):
+    assert counts_of(run("store", *PROGRAM)) == [1] * PHASES
+    (folder / "counts.py").write_text(COUNTS.replace(
+        "as job:", "as job:\n    job.phase('first', lambda phase: None)"))
+    cut_short(folder, f"stop-{saved_phases}", lambda: run("store", *PROGRAM))
+    start("drop", "x", "--dir", "store", "--checkpoint", "saved").succeeds()
+    for place in ("new", "--from", "saved"), ("store",):
+        job = run(*place, "--resume", *PROGRAM)
+        if saved_phases:
+            assert job.wait(60) != 0 and "the array 'x' was dropped" in job.cause
+        else:
+            assert counts_of(job) == [1] * PHASES
+
+
 def test_a_run_that_has_lost_records_is_not_begun_again_unasked(run, start, folder):
     start("generate", "uniform", "-n", 100_000, "--array", "points", "--dir", "store",
           "--workers", 1).succeeds()

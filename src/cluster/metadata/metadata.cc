@@ -59,6 +59,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   guest_commits_ = parsed.guest_commits();
   beginnings_ = parsed.beginnings();
   dropped_by_visits_.insert(parsed.dropped_by_visits().begin(), parsed.dropped_by_visits().end());
+  for (const uint64_t array : parsed.written_by_run()) written_by_run_.insert(ArrayId(array));
   for (const wire::Array& array : parsed.catalogue().arrays()) {
     if (array.is_scratch()) scratch_.insert(ArrayId{array.id()});
   }
@@ -108,6 +109,7 @@ std::string Metadata::snapshot() const {
   snapshot.set_guest_commits(guest_commits_);
   snapshot.set_beginnings(beginnings_);
   for (const std::string& name : dropped_by_visits_) snapshot.add_dropped_by_visits(name);
+  for (const ArrayId array : written_by_run_) snapshot.add_written_by_run(raw(array));
   std::string bytes = snapshot.SerializeAsString();
   // The saved phases can be far larger than all the rest, so they are not first copied into the
   // message.
@@ -202,8 +204,10 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
     guest_commits_ = 0;
     parameters_.clear();
     dropped_by_visits_.clear();
+    written_by_run_.clear();
   }
   if (delta.is_of_visit() && has_setup_) ++guest_commits_;  // Its program may count its own syncs.
+  for (const uint64_t array : delta.first_written()) written_by_run_.insert(ArrayId(array));
   note_drops(delta);
   if (delta.outcome().step().begins_run()) ++beginnings_;
   const bool is_phase = delta.outcome().step().kind() == wire::Step::PHASE;
@@ -225,13 +229,15 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
 }
 
 /// A derived array is left out, since its recipe gives it its values again. So is one from
-/// before the run: an operator drops an old result to make room for the new one.
+/// before the run that it has not written to: an operator drops an old result to make room for the
+/// new one.
 void Metadata::note_drops(const wire::Delta& delta) {
   for (const wire::Edit& edit : delta.outcome().step().edits()) {
     if (edit.kind() == wire::Edit::CREATE) dropped_by_visits_.erase(edit.array().name());
     const ArrayId id{edit.array().id()};
-    if (edit.kind() == wire::Edit::DROP && delta.is_of_visit() &&
-        catalogue_at_run_start_.find(id) == nullptr &&
+    if (edit.kind() != wire::Edit::DROP) continue;
+    const bool was_written = written_by_run_.erase(id) != 0;
+    if (delta.is_of_visit() && (was_written || catalogue_at_run_start_.find(id) == nullptr) &&
         std::ranges::count(catalogue_.derived(), id) == 0) {
       dropped_by_visits_.insert(edit.array().name());
     }

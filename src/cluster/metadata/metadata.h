@@ -81,6 +81,9 @@ class Metadata {
   bool was_dropped_under(uint64_t run, std::string_view name) const {
     return run == run_.id() && dropped_by_visits_.contains(name);
   }
+  bool was_written_by(uint64_t run, ArrayId array) const {
+    return run == run_.id() && written_by_run_.contains(array);
+  }
 
   /// Visits the changes that `delta` would make to the map. Those are its moves, except any beyond
   /// the end of an array, and the release of all extents that it removes by shrinking or dropping
@@ -123,6 +126,7 @@ class Metadata {
   uint64_t guest_commits_ = 0;
   uint64_t beginnings_ = 0;
   std::set<std::string, std::less<>> dropped_by_visits_;
+  std::set<ArrayId> written_by_run_;
   std::set<ArrayId> scratch_;  // The arrays that guests have made.
 };
 

@@ -28,10 +28,42 @@ secret=$HOME/.epocharray-secret
 logs=epocharray-$allocation
 mkdir "$logs"
 
-# Slurm does not empty /tmp, and the stores of this job's earlier allocations would only take room.
-if [[ -z ${STORE:-} && $allocation != "$SLURM_JOB_ID" ]]; then
-  srun --no-kill sh -c 'rm -rf -- "$0" "$0"-[0-9]*' "/tmp/epocharray-$USER-$SLURM_JOB_ID" || true
+# This file names the last allocation's nodes and store, for as long as that store may be ahead of
+# the checkpoints, as after a preemption.
+unsaved=epocharray-$SLURM_JOB_ID.unsaved
+nodes=${SLURM_JOB_NODELIST:-$allocation}
+if [[ -z ${STORE:-} ]]; then
+  if [[ -e $unsaved ]]; then
+    # Go on from that store if all of it is here. Otherwise leave it alone.
+    if read -r last_nodes last_store < "$unsaved" && [[ $last_nodes == "$nodes" ]] &&
+      srun --no-kill test -d "$last_store"; then
+      store=$last_store
+    fi
+  elif [[ $allocation != "$SLURM_JOB_ID" ]]; then
+    # Slurm does not empty /tmp, and this job's earlier stores would only take room.
+    srun --no-kill sh -c 'rm -rf -- "$0" "$0"-[0-9]*' "/tmp/epocharray-$USER-$SLURM_JOB_ID" || true
+  fi
+  echo "$nodes $store" > "$unsaved"
+  sync "$unsaved"
 fi
+
+# One task of a job array has the id of the whole array.
+task=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+task=${task:-$SLURM_JOB_ID}
+logs_say() { grep -qs "$1" "$logs"/*.log; }
+
+# If the checkpoint fails or is too slow, the job runs into its time limit. One that has saved no
+# checkpoint at all could repeat the same work for ever, so it waits for `scontrol release`.
+requeue_at_time_limit() {
+  logs_say 'SIGUSR1: the job will take a checkpoint' || return 0
+  [[ $(squeue --noheader --states all --jobs "$task" --format %r) == TimeLimit ]] || return 0
+  if logs_say 'checkpoint .* is saved'; then
+    scontrol requeue "$task"
+  else
+    scontrol requeuehold "$task"
+  fi
+}
+trap requeue_at_time_limit EXIT
 
 # The first three options of srun keep this step running when a node fails, whatever the site's
 # defaults are. The run has a name, so the same command begins it and goes on with it.
@@ -42,9 +74,10 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 --output "$logs/%N.log" \
   --secret-file "$secret" --report "$logs/report.html" -- "$@" || status=$?
 
 # srun exits with its tasks' highest code, which may be that of a node that failed long ago.
-if ((status == 75)) || { ((status > 0)) && grep -qs '^epocharray: stopped by SIGUSR1' "$logs"/*.log; }; then
-  # One task of a job array has the id of the whole array.
-  task=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
-  scontrol requeue "${task:-$SLURM_JOB_ID}"
+if ((status == 75)) || { ((status > 0)) && logs_say '^epocharray: stopped by SIGUSR1'; }; then
+  rm -f "$unsaved"
+  scontrol requeue "$task"
+elif ((status == 0)); then
+  rm -f "$unsaved"
 fi
 exit "$status"

@@ -130,3 +130,55 @@ def test_a_task_of_a_job_array_requeues_only_itself(folder, array, requeued):
     done = subprocess.run(["bash", ROOT / "examples/job.sbatch", "true"], cwd=folder, check=False,
                           env=job | array, text=True, stdout=subprocess.PIPE)
     assert (done.returncode, done.stdout) == (75, f"requeue {requeued}\n")
+
+
+# It leaves a file in the store, and ends as SAYS and ENDS tell it to.
+SRUN = """#!/bin/bash
+while [[ $1 == --* ]]; do shift; done
+[[ $1 == *.log ]] || exec "$@"
+echo "$SAYS" > "$1"
+while [[ $1 != --dir ]]; do shift; done
+mkdir -p "$2" && touch "$2/work$SLURM_RESTART_COUNT"
+[[ $ENDS != killed ]] || kill $PPID
+exit "${ENDS/killed/143}"
+"""
+
+
+def allocation(folder: pathlib.Path, count: object, nodes: str, **variables: str) -> str:
+    """Runs job.sbatch beside stand-ins for Slurm's commands. Returns what it asks of scontrol."""
+    commands = {"srun": SRUN, "squeue": "#!/bin/sh\necho $REASON", "scontrol": "#!/bin/sh\necho $@"}
+    for name, text in commands.items():
+        (folder / name).write_text(text)
+        (folder / name).chmod(0o755)
+    script = (ROOT / "examples/job.sbatch").read_text().replace("/tmp/", f"{folder}/tmp/")
+    job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "ENDS": "killed",
+           "SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(count), "SLURM_JOB_NODELIST": nodes}
+    return subprocess.run(["bash", "-c", script, "job.sbatch", "true"], cwd=folder, check=False,
+                          env=job | variables, text=True, stdout=subprocess.PIPE).stdout.strip()
+
+
+def test_a_store_that_is_ahead_of_its_checkpoints_is_taken_up_or_kept(folder):
+    def work() -> set[str]:
+        return {str(path).rpartition("epocharray-me-")[2] for path in folder.glob("tmp/*/*")}
+
+    allocation(folder, "", "n[1-2]")
+    allocation(folder, 1, "n[1-2]")
+    assert work() == {"7/work", "7/work1"}
+    allocation(folder, 2, "n[2-3]")
+    allocation(folder, 3, "n[1-2]")
+    assert work() == {"7/work", "7/work1", "7-2/work2", "7-3/work3"}
+    shutil.rmtree(folder / "tmp/epocharray-me-7-3")
+    assert allocation(folder, 4, "n[1-2]", ENDS="75") == "requeue 7"
+    assert work() == {"7/work", "7/work1", "7-2/work2", "7-4/work4"}
+    allocation(folder, 5, "n[1-2]", ENDS="0")
+    assert work() == {"7-5/work5"} and not list(folder.glob("*.unsaved"))
+
+
+@pytest.mark.parametrize("ends", ["killed", "143"])
+@pytest.mark.parametrize("reason, earlier, asked", [
+    ("TimeLimit", "checkpoint c@3 is saved", "requeue 7"), ("TimeLimit", "", "requeuehold 7"),
+    ("None", "checkpoint c@3 is saved", "")])
+def test_a_job_whose_checkpoint_fails_is_requeued_unless_cancelled(folder, ends, reason, earlier,
+                                                                   asked):
+    log = f"{earlier}\ngot SIGUSR1: the job will take a checkpoint, and stop"
+    assert allocation(folder, "", "n1", SAYS=log, REASON=reason, ENDS=ends) == asked

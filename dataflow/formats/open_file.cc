@@ -35,6 +35,7 @@ class InputStamp {
   /// False in a run that an older version began, which has no phases for that.
   bool compares_pieces() const { return compares_pieces_; }
   const std::optional<ClusterSize>& cluster() const { return cluster_; }
+  std::uint64_t saved_digest() const { return saved_digest_; }
 
  private:
   std::vector<std::string> leave_out_new_files(const Results& saved);
@@ -45,6 +46,7 @@ class InputStamp {
 
   std::vector<std::string> paths_;
   std::uint64_t stamp_;
+  std::uint64_t saved_digest_ = 0;
   bool compares_pieces_ = false;
   std::optional<ClusterSize> cluster_;
 };
@@ -166,6 +168,7 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     phase.gather_bytes("names", 0, std::as_bytes(std::span(names)));
   });
   cluster_ = cluster_size_in(job, saved);
+  saved_digest_ = saved.integer("bytes");
   compares_pieces_ = saved.integer("compares_pieces") != 0;
   if (saved.integer("least_digest") != saved.integer("greatest_digest")) {
     throw UsageError(describe() + kCopiesDiffer);
@@ -298,6 +301,8 @@ class StampedTable : public TableReader {
     std::set<std::string> others = files;
     for (const std::string& path : named) others.erase(path);
     if (!others.empty()) stamps_.emplace_back(job, std::vector(others.begin(), others.end()));
+    for (const InputStamp& stamp : stamps_) digest = scramble(digest) + stamp.saved_digest();
+    if (stamps_[0].saved_digest() == 0) digest = 0;
     files.insert(named.begin(), named.end());
     table_->compare_pieces(stamps_[0].compares_pieces() ? &job : nullptr);
   }

@@ -184,8 +184,9 @@ PartialFile::Crew PartialFile::Crew::of(const Results& results) {
   return {results.integer("generation"), results.integer("processes")};
 }
 
-PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need need)
-    : job_(job), name_(std::move(name)), need_(need) {
+PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need need,
+                         BeforeNaming before_naming)
+    : job_(job), name_(std::move(name)), need_(need), before_naming_(std::move(before_naming)) {
   std::vector<Tag> created_here;
   const Results results = job_.phase("create the output", [&](Phase& phase) {
     has_seen_creation_ = true;
@@ -415,6 +416,7 @@ Results PartialFile::take_the_name() const {
     if (need_ == Need::unwanted) return;
     // A check that was only replayed may be from before a stop.
     if (!has_seen_check_ && identity_of(path_)) return phase.max("is_unchecked", 1);
+    if (before_naming_ && identity_of(path_)) before_naming_(contents_);
     take_permissions(path_, name_);
     std::error_code error;
     fs::remove(spare_path_, error);

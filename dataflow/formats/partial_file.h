@@ -46,10 +46,13 @@ class PartialFile {
   using Create = std::function<EmptyFile(const std::string& path)>;
   /// Writes an item's bytes, and adds each of them to `written`.
   using Write = std::function<void(Phase&, std::uint64_t item, FileChecksum& written)>;
+  /// Runs on one worker, just before the rename. It may throw, which leaves the file as it is.
+  using BeforeNaming = std::function<void(const FileContents&)>;
 
   /// Collective. Creates NAME.partial-TAG, and removes those that earlier attempts and jobs left,
   /// unless a run that this job spares may need them.
-  PartialFile(Job& job, std::string name, const Create& create, Need need = Need::required);
+  PartialFile(Job& job, std::string name, const Create& create, Need need = Need::required,
+              BeforeNaming before_naming = {});
 
   /// It follows from the saved phases, so all workers agree on it.
   bool is_given_up() const { return is_given_up_; }
@@ -115,6 +118,7 @@ class PartialFile {
   Job& job_;
   std::string name_;
   Need need_;
+  BeforeNaming before_naming_;
   std::uint64_t tag_ = 0;
   mutable std::string path_;
   mutable std::string spare_path_;  // Of a file that was copied, or of a copy that was given up.

@@ -192,6 +192,8 @@ class TableReader {
   std::set<std::string> files_without_rows;
   /// The cluster in the first phase that opened those files, if one did.
   std::optional<ClusterSize> first_cluster;
+  /// Of all bytes of those files, if the run takes checkpoints. Otherwise 0.
+  std::uint64_t digest = 0;
   /// The name of the store's array that holds the rows, if one does.
   std::string array;
   /// For a snapshot that is read from HDF5: a file with its header.

@@ -4,6 +4,7 @@
 
 #include "api/client.h"
 #include "api/process_end.h"
+#include "base/hash.h"
 #include "base/log.h"
 #include "launcher/link/launcher_link.h"
 
@@ -131,6 +132,18 @@ bool Job::was_under_way() const { return client_->ask(&RankInfo::was_under_way);
 bool Job::spares_saved_run() const { return client_->is_beside_run(); }
 bool Job::takes_checkpoints() const {
   return !client_->runtime().settings().checkpoint.folder.empty();
+}
+
+uint64_t Job::start_digest() const {
+  const Settings& settings = client_->runtime().settings();
+  if (!takes_checkpoints() || !asks_to_resume(settings.start)) return 0;
+  std::string words = fmt::format("{} {} {}", settings.command.digest, settings.command.name,
+                                  settings.checkpoint.folder);
+  // Our own commands check their files themselves.
+  for (const auto& [name, digest] : settings.inputs.files) {
+    if (!settings.command.is_own) words += fmt::format(" {} {}", name, digest);
+  }
+  return uint64_t{1} << 32 | checksum(std::as_bytes(std::span(words)));
 }
 
 std::optional<std::string> Job::next_saved_phase() const {

@@ -1,9 +1,12 @@
 """What the science commands must not replace: their inputs, and files whose names they make up."""
+import shutil
+
 import h5py
 import numpy as np
 import pytest
 
 from test_individual_steps import STORE, plummer
+from test_stale_output import HOLDING, Hold
 
 CLUSTER = ("--workers", 2, "--threads", 1, "--cache", "32MiB")
 NBODY = ("nbody", "in.npy", "--dt", 0.125, "--softening", 0.1)
@@ -42,6 +45,39 @@ def test_only_the_names_of_the_runs_own_snapshots_are_in_its_way(run, folder):
     (folder / "run_000002.npy").unlink()
     run(*words).succeeds()
     assert "run_000006.npy. Give" in refusal(run(*NBODY, "--steps", 6, *words[len(NBODY) + 2:]))
+
+
+def test_a_file_that_takes_a_snapshots_name_during_the_run_is_spared(run, start, folder):
+    words = (*NBODY, "--steps", 4, "--snapshot-every", 2, "-o", "run.npy", *STORE, "--resume")
+    hold, later = Hold(folder, "rename"), folder / "run_000004.npy"
+    command = start(*words, *CLUSTER, env=HOLDING)
+    hold.wait_for_pid()
+    later.write_text("mine")
+    hold.release()
+    assert later.name in refusal(command) and later.name in refusal(run(*words))
+    assert later.read_text() == "mine"
+    run(*words, "--overwrite").succeeds()
+    assert len(np.load(later)) == 50
+
+
+@pytest.mark.parametrize("change", ["", "input", "snapshot", "checkpoints", "physics", "start"])
+def test_a_run_that_has_lost_its_store_knows_its_snapshots(run, folder, change):
+    words = (*NBODY, "--steps", 2, "--snapshot-every", 1, "-o", "run.h5", "--run", "batch")
+    run(*words, "--dir", "first", "--checkpoint", "saved").succeeds()
+    shutil.rmtree(folder / "saved")  # As before the first checkpoint.
+    np.save(folder / "in.npy", plummer(50)[::-1] if change == "input" else plummer(50))
+    if change == "snapshot":
+        with h5py.File(folder / "run_000002.h5", "r+") as file:
+            file["mass"][0] = 7
+    before = (folder / "run_000002.h5").read_bytes()
+    more = {"physics": ("--G", 2), "start": ("--start-over",)}.get(change, ())
+    again = run(*words, *more, "--dir", "second", "--checkpoint",
+                "other" if change == "checkpoints" else "saved")
+    if not change:
+        again.succeeds()
+    else:
+        assert "could replace" in refusal(again)
+        assert (folder / "run_000002.h5").read_bytes() == before
 
 
 def test_a_resume_with_another_output_spares_that_ones_snapshots(run, folder):

@@ -58,7 +58,7 @@ void BodyOutput::create_snapshot_file(TableHeader header) {
     }
     return file;
   };
-  snapshot_.emplace(job_, destination_.name, create, destination_.need);
+  snapshot_.emplace(job_, destination_.name, create, destination_.need, destination_.before_naming);
 }
 
 void BodyOutput::abandon() const { table_ ? table_->abandon() : snapshot_->remove(); }

@@ -145,6 +145,7 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
     : job_(job),
       name_(destination.name),
       need_(destination.need),
+      before_naming_(destination.before_naming),
       format_(destination.is_array ? nullptr : &format_of(name_)),
       rows_(rows),
       columns_(std::move(columns)),
@@ -169,7 +170,7 @@ void OutputTable::create_file(const Companion* within) {
     }
     return file;
   };
-  partial_.emplace(job_, name_, create, need_);
+  partial_.emplace(job_, name_, create, need_, before_naming_);
   if (format_->write == nullptr && !is_given_up() && partial_->places().size() < columns_.size())
     partial_->note_other_columns();
   if (within == nullptr) return;

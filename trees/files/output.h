@@ -17,6 +17,7 @@ struct Destination {
   /// Whether it is an array of the store. That replaces any of the same name, once it is whole.
   bool is_array = false;
   Need need = Need::required;  ///< An array is given up only if it is `unwanted`.
+  PartialFile::BeforeNaming before_naming = nullptr;  ///< Not for an array.
 };
 
 /// Throws UsageError if writing to `output` would replace a file of `input`, or its array.
@@ -100,6 +101,7 @@ class OutputTable {
   Job& job_;
   std::string name_;
   Need need_;
+  PartialFile::BeforeNaming before_naming_;
   const Format* format_;  // Null for an array.
   std::uint64_t rows_;
   Columns columns_;

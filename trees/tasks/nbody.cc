@@ -7,10 +7,12 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/hash.h"
 #include "dataflow/formats/finished_file.h"
 #include "trees/files/body_output.h"
 #include "trees/tasks/nbody_setup.h"
 #include "trees/tasks/nbody_snapshots.h"
+#include "trees/tasks/snapshot_log.h"
 
 namespace epocharray::trees {
 namespace {
@@ -43,19 +45,32 @@ double total_mass(Job& job, const Tree& tree) {
 struct FoundSnapshots {
   std::vector<std::string> names;
   bool has_first_options = true;  ///< The run began with the same series.
+  bool has_log = true;            ///< False if version 0.2 began the run.
 };
 
+/// What runs have in common if the later one only repeats the earlier, whose store was lost.
+std::uint64_t start_of(const Job& job, const TableReader& input, const NbodySetup& setup) {
+  if (job.start_digest() == 0 || (input.digest == 0 && !input.files.empty())) return 0;
+  const std::string physics = describe(setup.physics);
+  return scramble(scramble(job.start_digest()) + input.digest) +
+         checksum(std::as_bytes(std::span(physics)));
+}
+
 /// Collective. Refuses a new run if there are any.
-FoundSnapshots look_for_snapshots(Job& job, const NbodyTask& task, const NbodySetup& setup) {
+FoundSnapshots look_for_snapshots(Job& job, const NbodyTask& task, const NbodySetup& setup,
+                                  const SnapshotLog& log) {
   const SnapshotSeries series{.output = task.output,
                               .every = task.snapshot_every,
                               .last_step = setup.goal.steps,
                               .moments = setup.snapshot_at,
                               .is_comoving = setup.physics.expansion.has_value()};
   const auto look = [&] {
-    return task.overwrite ? std::vector<std::string>() : series.existing(job);
+    auto names = task.overwrite ? std::vector<std::string>() : series.existing(job);
+    std::erase_if(names, [&](const std::string& name) { return log.is_of_lost_run(name); });
+    return names;
   };
   FoundSnapshots found;
+  found.has_log = job.next_saved_phase().value_or(kNamesPhase) == kNamesPhase;
   if (job.next_saved_phase() && !job.was_under_way()) found.names = look();
   const std::string wanted = series.description();
   found.has_first_options =
@@ -66,12 +81,13 @@ FoundSnapshots look_for_snapshots(Job& job, const NbodyTask& task, const NbodySe
 class Run {
  public:
   Run(Job& job, const NbodyTask& task, const PointDecoder& input, NbodySetup& setup,
-      FoundSnapshots found)
+      FoundSnapshots found, const SnapshotLog& log)
       : job_(job),
         task_(task),
         input_(input),
         setup_(setup),
         found_(std::move(found)),
+        log_(log),
         state_{{setup.goal, task.snapshot_every, task.with_forces}} {}
 
   NbodyOutcome run() {
@@ -297,8 +313,15 @@ class Run {
     return !output.is_given_up();
   }
 
-  bool write_snapshot(const Destination& snapshot) {
+  bool write_snapshot(Destination snapshot) {
     if (!has_other_options()) check_snapshot_keeps_input(snapshot, input_.table());
+    snapshot.before_naming = [this, name = snapshot.name](const FileContents& contents) {
+      log_.add(name, contents);
+      if (task_.overwrite || !found_.has_log || log_.may_replace(name)) return;
+      throw UsageError(name +
+                       " is in the way of a snapshot, and is not as this run wrote it. Move it "
+                       "away or give --overwrite, and resume");
+    };
     return write(snapshot);
   }
 
@@ -353,6 +376,7 @@ class Run {
   const PointDecoder& input_;
   NbodySetup& setup_;
   FoundSnapshots found_;
+  const SnapshotLog& log_;
   State state_;
   Destination output_ = task_.output;
   std::vector<std::string> keep_ = task_.bodies.columns.keep;
@@ -383,7 +407,8 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   if (!task.output.is_array) check_keeps_input(task.output, input.table());
   NbodySetup setup(task, opened, job.next_saved_phase());
   check_snapshots(task, input.table(), setup.physics.expansion.has_value());
-  FoundSnapshots found = look_for_snapshots(job, task, setup);
+  const SnapshotLog log(job, task.output.name, start_of(job, input.table(), setup));
+  FoundSnapshots found = look_for_snapshots(job, task, setup, log);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);
   setup.agree_on_stepping(job, task);
@@ -398,7 +423,7 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
                     "would take that for the bodies' own",
                     fmt::join(renamed, ", "), kInputPrefix));
   }
-  NbodyOutcome outcome = Run(job, task, input, setup, std::move(found)).run();
+  NbodyOutcome outcome = Run(job, task, input, setup, std::move(found), log).run();
   outcome.skipped_rows = *opened.skipped_rows;
   return outcome;
 }

@@ -419,7 +419,6 @@ Results PartialFile::take_the_name() const {
     if (before_naming_ && identity_of(path_)) before_naming_(contents_);
     take_permissions(path_, name_);
     std::error_code error;
-    fs::remove(spare_path_, error);
     fs::rename(path_, name_, error);
     const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
     const bool was_gone = error == std::errc::no_such_file_or_directory;
@@ -428,6 +427,7 @@ Results PartialFile::take_the_name() const {
     if (error && !(was_gone && ours.is_same(identity_of(name_))))
       throw UsageError(path_ + ": " + error.message());
     folder.sync();
+    fs::remove(spare_path_, error);  // Until now, a checkpoint may have needed it.
     phase.gather("named", 0, 1);
   };
   return on_one_worker(job_, "name the output", rename);

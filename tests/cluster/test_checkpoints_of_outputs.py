@@ -1,5 +1,7 @@
 """A run goes on from a checkpoint that is older than its output."""
+import os
 import re
+import signal
 
 import numpy as np
 import pytest
@@ -28,3 +30,20 @@ def test_an_output_that_was_finished_after_the_checkpoint_is_taken_if_right(star
         (folder / name).write_bytes(whole[:-1] + last)
         refused = start(*again)
         assert refused.wait() == 2 and f"{name} is not what this run wrote" in refused.cause
+
+
+def test_a_crash_as_the_copy_of_an_output_is_named_leaves_the_checkpoint_usable(start, folder):
+    np.save(folder / "in.npy", np.random.default_rng(1).random((20_000, 3)))
+    knn = ["knn", "in.npy", "-o", "out.npy", "--cache", "16MiB", "--threads", 1, "--workers", 2,
+           "--run", "knn"]
+    writing, naming = Hold(folder, "write"), Hold(folder, "rename")
+    first = start(*knn, "--dir", "store", "--checkpoint", "ckpt", env=HOLDING)
+    writer = writing.wait_for_pid()
+    start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    os.kill(writer, signal.SIGKILL)  # So a copy gets the name.
+    naming.wait_for_pid()
+    first.kill()
+    naming.release()
+    start(*knn, "--from", "ckpt").succeeds()
+    start(*knn[:3], "right.npy", *knn[4:]).succeeds()
+    assert (folder / "out.npy").read_bytes() == (folder / "right.npy").read_bytes()

@@ -251,8 +251,7 @@ void PartialFile::check_named_file(Phase& phase) const {
   std::vector<std::uint64_t> lanes(sums.size());
   std::iota(lanes.begin(), lanes.end(), 0);
   const FileContents ours{identity ? identity->bytes : 0, {sums.begin(), sums.end()}};
-  // The checksum would not miss zeros at the end.
-  if (!identity || ours.bytes < writing_->bytes_at_creation ||
+  if (!identity || !has_right_end(name_, ours.bytes) ||
       !ours.matches(name_, lanes, job_.threads())) {
     throw UsageError(fmt::format("{}: {}, and {} is not what this run wrote", path_,
                                  std::generic_category().message(ENOENT), name_));
@@ -308,6 +307,7 @@ Results PartialFile::look_at_file() const {
       const std::optional<Identity> identity = identity_of(path_);
       if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
       if (!writing_) phase.max("has_unknown_writers", 1);
+      if (writing_ && !has_right_end(path_, identity->bytes)) phase.max("has_wrong_end", 1);
       phase.gather("identity", 0, *identity);
     });
   });
@@ -346,10 +346,19 @@ void PartialFile::finish() const {
   if (job_.next_saved_phase().value_or(kCheckPhase) == kCheckPhase) check_bytes();
 }
 
-/// The lanes that the file reaches can't show this, if it ends with a stripe or lacks only zeros.
-bool PartialFile::is_cut_short() const {
+/// Zeros add nothing to a checksum. Only text is created empty and grows, and it ends in no zero.
+bool PartialFile::has_right_end(const std::string& path, std::uint64_t bytes) const {
+  if (writing_->bytes_at_creation > 0) return bytes == writing_->bytes_at_creation;
+  std::byte last{1};
+  if (bytes > 0) File(path, O_RDONLY).read(bytes - 1, {&last, 1});
+  return last != std::byte{0};
+}
+
+/// The lanes that the file reaches can't show this, if it ends with a stripe or differs by zeros.
+bool PartialFile::has_wrong_size() const {
   const auto beyond = writing_->checksum.sums().subspan(contents_.sums.size());
-  return contents_.bytes < writing_->bytes_at_creation ||
+  return finished_->integer("has_wrong_end") != 0 ||
+         contents_.bytes < writing_->bytes_at_creation ||
          std::ranges::any_of(beyond, [](std::int64_t sum) { return sum != 0; });
 }
 
@@ -381,7 +390,7 @@ void PartialFile::check_bytes() const {
     has_seen_check_ = true;
     if (should_give_up()) {
       phase.max(kGivenUp, 1);
-    } else if (writing_ && is_cut_short()) {
+    } else if (writing_ && has_wrong_size()) {
       reject(phase);
     }
     phase.for_each(is_right.size(), [&](std::uint64_t lane) { check_lane(phase, lane); });

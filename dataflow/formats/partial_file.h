@@ -110,7 +110,8 @@ class PartialFile {
   bool may_have_its_name() const;
   void check_named_file(Phase& phase) const;
   Results look_at_file() const;
-  bool is_cut_short() const;
+  bool has_right_end(const std::string& path, std::uint64_t bytes) const;
+  bool has_wrong_size() const;
   void check_bytes() const;
   Results take_the_name() const;
   void change_to_a_copy(std::uint64_t bytes, std::uint64_t first_generation) const;

@@ -26,7 +26,7 @@ def test_an_output_that_was_finished_after_the_checkpoint_is_taken_if_right(star
     again = [*knn, "--workers", 3, "--from", "ckpt@" + re.search(r"epoch (\d+)", asked.stdout)[1]]
     start(*again).succeeds()
     assert [file.read_bytes() for file in folder.glob("out.*")] == [whole]
-    for last in bytes([whole[-1] ^ 1]), b"":
+    for last in bytes([whole[-1] ^ 1]), b"", whole[-1:] + bytes(2880):
         (folder / name).write_bytes(whole[:-1] + last)
         refused = start(*again)
         assert refused.wait() == 2 and f"{name} is not what this run wrote" in refused.cause

@@ -102,6 +102,22 @@ def test_a_partial_file_that_was_harmed_during_a_stop_is_not_named(
     assert outputs_in(folder) == [name]
 
 
+@pytest.mark.parametrize("name", ["out.fits", "out.csv"])
+def test_a_partial_file_that_has_grown_during_a_stop_is_not_named(start, folder, bodies, name):
+    search = ("knn", "in.npy", "-o", name, *STORE)
+    creation = Hold(folder, "sync")
+    command = start(*search, env=HOLDING)
+    creation.wait_for_pid()
+    rows = Hold(folder, "sync")
+    creation.release()
+    rows.wait_for_pid()
+    command.kill()
+    rows.release()
+    spoil_partial_files(folder, 2_880_000)
+    refused = start(*search, "--resume")
+    assert refused.wait() == 2 and "cut short or changed" in refused.stderr
+
+
 def test_a_partial_file_that_is_harmed_while_its_job_runs_is_not_named(start, folder, bodies):
     hold = Hold(folder, "write")
     command = start(*RUN, "-o", "out.npy", env=HOLDING)

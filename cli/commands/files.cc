@@ -96,7 +96,7 @@ class SavedTable : public TableReader {
 int to_file(Job& job, const TableReader& table, const std::string& path) {
   declare_task(job, fmt::format("a copy of {} as {} into '{}'", table.origin,
                                 record_type_of(table.columns), path));
-  OutputTable(job, {path}, table.rows, table.columns, table.header).copy_from(table);
+  export_table(job, table, path);
   std::string result = fmt::format("wrote {} rows to {}", table.rows, path);
   if (const std::vector<std::string> lost = annotations_lost_in(path, table); !lost.empty()) {
     result +=

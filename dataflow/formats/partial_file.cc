@@ -236,7 +236,7 @@ void PartialFile::note_other_columns() const {
 // A worker that has seen the creation never gives up for a missing file. It may be on a host that
 // lacks the folder, and another try would end in the same way.
 bool PartialFile::should_give_up() const {
-  if (need_ != Need::replaceable) return need_ == Need::unwanted;
+  if (need_ == Need::required || need_ == Need::unwanted) return need_ == Need::unwanted;
   return is_given_up_ || has_other_columns_ || (!has_seen_creation_ && !identity_of(path_));
 }
 
@@ -368,7 +368,7 @@ void PartialFile::check_bytes() const {
   const Identity ours = finished_->gathered<Identity>("identity").at(0);
   const auto reject = [&](const Phase& phase) {
     // Only a stop earns another try. A file system that spoils files would do so for ever.
-    if (need_ == Need::replaceable && !has_seen_creation_) return phase.max(kGivenUp, 1);
+    if (need_ != Need::required && !has_seen_creation_) return phase.max(kGivenUp, 1);
     throw UsageError(fmt::format(
         "{} was cut short or changed: it does not hold what this run wrote, so it does not become "
         "{}. To write it anew, {}",
@@ -412,10 +412,9 @@ void PartialFile::publish() const {
   }
   if (is_given_up_) return remove();
   if (!was_named || need_ == Need::unwanted) return;
-  const bool is_required = need_ == Need::required;
-  const char* const remedy = is_required ? kRemedy : kRemedyIfReplaceable;
+  const char* const remedy = need_ == Need::replaceable ? kRemedyIfReplaceable : kRemedy;
   // A replaceable file that is lost before it has its name is written anew, but not one after.
-  if (!is_required) expect_contents(job_, name_, contents_, remedy);
+  if (need_ != Need::required) expect_contents(job_, name_, contents_, remedy);
   check_still_exists(job_, name_, remedy);
 }
 
@@ -433,6 +432,7 @@ Results PartialFile::take_the_name() const {
     const bool was_gone = error == std::errc::no_such_file_or_directory;
     // Nobody has compared the contents of a replaceable file that has the name already.
     if (was_gone && need_ == Need::replaceable) return;
+    if (was_gone && need_ == Need::repeatable && !has_seen_creation_) return;
     if (error && !(was_gone && ours.is_same(identity_of(name_))))
       throw UsageError(path_ + ": " + error.message());
     folder.sync();

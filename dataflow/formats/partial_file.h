@@ -26,6 +26,7 @@ namespace epocharray::dataflow {
 /// phases then write nothing, and it is removed instead of named.
 enum class Need {
   required,     ///< It is an error if the file is gone.
+  repeatable,   ///< Required, but given up if it is gone or harmed after a stop.
   replaceable,  ///< The caller can write it again. It is given up if a stop has harmed it.
   unwanted,     ///< It is given up, unless it has its name already.
 };

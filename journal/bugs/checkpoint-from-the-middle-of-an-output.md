@@ -8,7 +8,6 @@ exports a file, and loses its disks before its next checkpoint, was stuck in the
 **Cause.** A resume from the store always meets the files as its last commit left them. One from a checkpoint meets later ones: the partial file has been renamed.
 
 **Fix.** If the partial file is gone and a file has its name, the remaining items only add to the checksum. The file is taken if the whole checksum matches.
-Putting off checkpoints during an output was rejected, since `knn` creates its output before it searches. A name that the run has written again since is still refused
-(`checkpoint-in-an-output-that-was-replaced` in tests/known_bugs).
+Putting off checkpoints during an output was rejected, since `knn` creates its output before it searches. An export [begins again](checkpoint-in-an-output-that-was-replaced.md) instead.
 
 **Test.** `tests/cluster/test_checkpoints_of_outputs.py`.

@@ -30,7 +30,7 @@ Names export_array(const ArrayHandle& handle, const std::string& type, const std
                    const Names& columns) {
   return handle.session->call([&](Job& job) {
     const auto table = select_columns(table_to_export(job, handle.existing(), type), columns);
-    OutputTable(job, {path}, table->rows, table->columns, table->header).copy_from(*table);
+    export_table(job, *table, path);
     return annotations_lost_in(path, *table);
   });
 }

@@ -2,10 +2,12 @@
 import os
 import re
 import signal
+import sys
 
 import numpy as np
 import pytest
 
+from harness import BUILD
 from test_stale_output import HOLDING, Hold
 
 
@@ -47,3 +49,30 @@ def test_a_crash_as_the_copy_of_an_output_is_named_leaves_the_checkpoint_usable(
     start(*knn, "--from", "ckpt").succeeds()
     start(*knn[:3], "right.npy", *knn[4:]).succeeds()
     assert (folder / "out.npy").read_bytes() == (folder / "right.npy").read_bytes()
+
+
+EXPORTS_TWICE = """
+import sys
+import epocharray as ea
+job = ea.join()
+x = job.array("x", 300_000)
+for step in 1, 2:
+    job.phase("fill", lambda phase: x.__setitem__(slice(None), step))
+    ea.export(x, "out." + sys.argv[1])
+"""
+
+
+@pytest.mark.parametrize("kind, call", [("npy", "write"), ("csv", "check"), ("npy", "rename")])
+def test_an_export_begins_again_if_a_later_one_has_taken_its_name(start, folder, kind, call):
+    program = ["--workers", 1, "--run", "twice", "--", sys.executable, "-c", EXPORTS_TWICE, kind]
+    python = {"PYTHONPATH": str(BUILD / "python")}
+    hold = Hold(folder, call)
+    first = start("run", "--dir", "store", "--checkpoint", "ckpt", *program, env=HOLDING | python)
+    hold.wait_for_pid()
+    asked = start("checkpoint", "ckpt", "--dir", "store").succeeds()
+    hold.release()
+    first.succeeds()
+    whole = (folder / f"out.{kind}").read_bytes()
+    source = "ckpt@" + re.search(r"epoch (\d+)", asked.stdout)[1]
+    start("run", "--from", source, *program, env=python).succeeds()
+    assert [file.read_bytes() for file in folder.glob("out.*")] == [whole]

@@ -295,6 +295,15 @@ void OutputTable::sort_from(const RawArray& records, std::uint64_t row_offset,
              });
 }
 
+void export_table(Job& job, const TableReader& table, const std::string& path) {
+  for (bool is_written = false; !is_written;) {
+    const OutputTable output(job, {.name = path, .need = Need::repeatable}, table.rows,
+                             table.columns, table.header);
+    output.copy_from(table);
+    is_written = !output.is_given_up();
+  }
+}
+
 Columns point_columns() {
   Columns columns = columns_of_record(Point::kRecordType, sizeof(Point));
   columns.resize(4);

@@ -119,4 +119,7 @@ class OutputTable {
 /// set.layout)`.
 Columns point_columns();
 
+/// Collective. Copies the table to a file. It begins again if a stop has cost it the rows so far.
+void export_table(Job& job, const TableReader& table, const std::string& path);
+
 }  // namespace epocharray::trees

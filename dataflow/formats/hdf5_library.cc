@@ -1,5 +1,6 @@
 #include "dataflow/formats/hdf5_library.h"
 
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -75,6 +76,24 @@ std::optional<Column> float_column(hid_t type) {
       return scalar('f', ieee.bytes);
   }
   return std::nullopt;
+}
+
+/// What a long double is depends on the processor. So it is opaque, with the tag by which h5py
+/// knows a type of NumPy's.
+constexpr char kNumpyTag[] = "NUMPY:";
+
+bool is_long_double(std::string_view type) {
+  return type == "<f16" || type == ">f16" || type == "<c32" || type == ">c32";
+}
+
+Column opaque_column(hid_t type) {
+  const std::unique_ptr<char, decltype(&H5free_memory)> tag(H5Tget_tag(type), H5free_memory);
+  const std::size_t bytes = H5Tget_size(type);
+  if (absl::string_view code = tag ? tag.get() : "";
+      absl::ConsumePrefix(&code, kNumpyTag) && is_long_double(std::string(code))) {
+    if (Column column{"", std::string(code)}; column.bytes() == bytes) return column;
+  }
+  return {"", fmt::format("|V{}", bytes)};
 }
 
 std::optional<Column> array_column(hid_t type) {
@@ -234,6 +253,7 @@ Handle element_type(const Column& column) {
   if (kind == 'c' && (bytes == 8 || bytes == 16)) return complex_type(bytes, order);
   Handle type(H5Tcreate(kind == 'S' ? H5T_STRING : H5T_OPAQUE, bytes));
   if (kind == 'S') H5Tset_strpad(*type, H5T_STR_NULLPAD);
+  if (is_long_double(column.type)) H5Tset_tag(*type, (kNumpyTag + column.type).c_str());
   return type;
 }
 
@@ -251,7 +271,7 @@ std::optional<Column> column_for(hid_t type) {
       if (H5Tis_variable_str(type) != 0) return std::nullopt;
       return Column{"", fmt::format("|S{}", bytes)};
     case H5T_OPAQUE:
-      return Column{"", fmt::format("|V{}", bytes)};
+      return opaque_column(type);
     case H5T_COMPOUND:
       if (!has_members(type, "r", "i") || (bytes != 8 && bytes != 16) ||
           H5Tget_member_class(type, 0) != H5T_FLOAT) {

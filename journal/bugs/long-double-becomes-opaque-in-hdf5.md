@@ -1,8 +1,14 @@
-# Long doubles become opaque in HDF5
+# `np.longdouble` became opaque bytes in HDF5
 
-Still open: see [its description](../../tests/known_bugs/long-double-becomes-opaque-in-hdf5/README.md).
+**Found by** an independent check of the formats.
 
-**Tried and undone.** They were written and read as HDF5's native long double. But a dataset of them had been left out of a table, and now came in.
-Such a table could no longer be exported to FITS or CSV, as tests/cluster/test_science.py showed. Writing them without reading them would lose the column in a round trip.
+**How it showed.** An export had such a column as `|V16`, and `ea.nbody` gave it back so.
 
-**Found by** an independent check of the science commands.
+**Cause.** `element_type` knows floats of 2, 4 and 8 bytes, and made all else opaque.
+
+**Fix.** The opaque type gets h5py's tag, `NUMPY:<f16`, from which h5py and our reader restore the type. The same holds for `<c32`.
+`H5T_NATIVE_LDOUBLE` was rejected. We would have to read it too, and other programs' long doubles, which are now left out, would then make outputs to FITS and CSV fail.
+
+**Test.** `long_doubles_keep_their_type_in_hdf5` in tests/cluster/test_whole_outputs.py.
+
+**Cost.** Other readers than h5py still see opaque bytes, beside the tag.

@@ -1,9 +1,11 @@
 """An output that has its name is whole and this job's, and a stopped `nbody` can always write one."""
+import itertools
 import os
 import signal
 import subprocess
 import sys
 
+import h5py
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
@@ -360,3 +362,17 @@ def test_a_fof_that_fails_leaves_both_older_files(start, folder, bodies):
     assert fof(0.25, env=losing(10_000)).wait() == 2 and contents() == older
     fof(0.25, "--resume").succeeds()
     assert all(new != old for new, old in zip(contents(), older))
+
+
+def test_long_doubles_keep_their_type_in_hdf5(start, folder):
+    rows = np.zeros(5, [("mjd", np.longdouble), ("pair", np.clongdouble, 2)])
+    rows["mjd"] = 60000 + np.arange(5) / np.longdouble(3)
+    rows["pair"] = rows["mjd"][:, None] * [1, 1j]
+    np.save(folder / "in.npy", rows)
+    start("import", "in.npy", "x", *STORE).succeeds()
+    start("export", "x", "out.h5", *STORE).succeeds()
+    start("import", "out.h5", "y", *STORE).succeeds()
+    start("export", "y", "back.npy", *STORE).succeeds()
+    with h5py.File(folder / "out.h5") as file:
+        for table, name in itertools.product([file, np.load(folder / "back.npy")], ["mjd", "pair"]):
+            assert_array_equal(table[name][:], rows[name], strict=True)

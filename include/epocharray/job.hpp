@@ -253,7 +253,7 @@ class Job : public Accumulating {
   /// fails. The message has both values, and nothing is committed.
   void parameter(std::string_view name, std::string_view value);
   template <class Number>
-  requires std::is_arithmetic_v<Number>
+    requires std::is_arithmetic_v<Number>
   void parameter(std::string_view name, Number value) {
     char text[64];
     parameter(name, std::string_view(text, std::to_chars(text, std::end(text), +value).ptr));
@@ -353,7 +353,7 @@ class Job : public Accumulating {
   ///     struct { int step = 0; double time = 0; } now;
   ///     job.loop("evolve", now, [&] { return now.time < end; }, [&] { ... });
   template <class State>
-  requires std::is_trivially_copyable_v<State>
+    requires std::is_trivially_copyable_v<State>
   void loop(std::string_view name, State& state, std::function<bool()> goes_on,
             std::function<void()> step) {
     const auto restore = [&](const std::string& saved) {

@@ -12,4 +12,7 @@
 
 **Cost.** A thread that takes one batch with `islice` and ends must be followed by `skip_remaining_items`.
 
-**Not chosen.** A flag for each thread in the library would refuse tasks that take one item each, and pipelines whose first stage moves between threads. So C and C++, which have no loop to observe, stay as they were. To hold every iterator to its end would refuse batches by `islice`, which look just like a `break`. So a thread that leaves a loop, and itself begins another over the same share, still counts as having gone on.
+**Not chosen.** A flag for each thread in the library would refuse tasks that take one item each, and pipelines whose first stage moves between threads. So C and C++, which have no loop to observe, stay as they were. To hold every iterator to its end would refuse batches by `islice`, which look just like a `break`. So a thread that leaves a loop, and itself begins another over the same share, counts as having gone on, unless an exception has ended the function of the first.
+
+**Since then.** At first that exception was missed too, as when one thread of a pool ran the failed task and the next. So a loop keeps its function's frame, which shows
+whether that has returned. For C++ see tests/known_bugs/exception-in-a-cpp-thread-of-a-share-commits.

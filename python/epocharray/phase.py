@@ -2,13 +2,14 @@
 import io
 import operator
 import pickle
+import sys
 import types
 from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _attempts, _masks, _native, _tasks, _units
+from . import _attempts, _masks, _native, _tasks, _unasked, _units
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -145,7 +146,11 @@ class _SharedItems(Iterator[Any]):
         self._latest_loops: dict[object, _Loop] = {}
 
     def __iter__(self) -> Iterator[Any]:
-        loop = self._latest_loops[_attempts.caller()] = _Loop(self)
+        caller = _attempts.caller()
+        former = self._latest_loops.get(caller)
+        if former is not None and former.was_ended_by_exception():
+            self._latest_loops[former] = former  # A pool's thread goes on with its next task.
+        loop = self._latest_loops[caller] = _Loop(self, sys._getframe().f_back)
         return loop
 
     def __next__(self) -> Any:
@@ -163,17 +168,21 @@ class _SharedItems(Iterator[Any]):
 
 
 class _Loop(Iterator[Any]):
-    def __init__(self, items: _SharedItems) -> None:
+    def __init__(self, items: _SharedItems, frame: Optional[types.FrameType]) -> None:
         self._items, self._has_ended, self._has_begun = items, False, False
+        self._frame = frame  # Of the function that runs the loop. It keeps that one's variables.
 
     def __next__(self) -> Any:
         try:
             item = next(self._items)
         except StopIteration:
-            self._has_ended = True
+            self._has_ended, self._frame = True, None
             raise
         self._has_begun = True
         return item
+
+    def was_ended_by_exception(self) -> bool:
+        return self.is_amid_item and self._frame is not None and _unasked.has_raised(self._frame)
 
     @property
     def is_amid_item(self) -> bool:

@@ -13,11 +13,15 @@ def write(name, text):
     return name
 
 
-def compile_c(source, program):
-    need("cc")
+def compile_cpp(source, program):
+    return compile_c(source, program, ("c++", "-std=c++20"))
+
+
+def compile_c(source, program, compiler=("cc",)):
+    need(compiler[0])
     libraries = (CHECKOUT / "build/lib").resolve()
     prepare(
-        "cc",
+        *compiler,
         "-O1",
         "-pthread",
         source,

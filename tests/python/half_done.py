@@ -567,6 +567,16 @@ def exception_in_one_of_several_loops(job):
         first = ThreadPoolExecutor(1).submit(lambda: [1 / (not bad) for _ in items]).exception()
         assert list(items) == [] or first
 
+    def on_one_thread_of_a_pool(phase, bad):
+        def work(items, fails):
+            for _ in items:
+                if fails:
+                    raise OSError
+
+        items = phase.share(100)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(work, items, bad), pool.submit(work, items, False)
+
     def in_tasks(phase, bad):
         async def work(items, fails):
             for _ in items:
@@ -584,7 +594,16 @@ def exception_in_one_of_several_loops(job):
         while ThreadPoolExecutor(1).submit(next, items, None).result() is not None:
             phase.sum("n", 1)
 
-    for body in in_threads, in_tasks:
+    def in_batches_of_a_function(phase):
+        def take(items):
+            return list(itertools.islice(items, 7))
+
+        items = phase.share(100)
+        while batch := take(items):
+            phase.sum("n", len(batch))
+
+    assert job.phase("count", in_batches_of_a_function)["n"] == 100
+    for body in in_threads, on_one_thread_of_a_pool, in_tasks:
         job.phase("sound", lambda phase, body=body: body(phase, False))
         with raises(ea.Error, match="skip_remaining_items"):
             job.phase("spoiled", lambda phase, body=body: body(phase, True))

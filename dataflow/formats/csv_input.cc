@@ -73,9 +73,10 @@ struct Quotes {
 
 class CsvReader : public TableReader {
  public:
-  CsvReader(Job& job, std::vector<std::string> paths)
+  CsvReader(Job& job, std::vector<std::string> paths, bool keeps_empty_rows)
       : paths_(std::move(paths)),
         inputs_(job, paths_),
+        keeps_empty_rows_(keeps_empty_rows),
         opened_(job.threads() + 1),
         parsed_(job.threads() + 1) {
     origin = paths_[0];
@@ -144,7 +145,7 @@ class CsvReader : public TableReader {
     }
     for (std::size_t i = 0; i < columns.size(); ++i)
       declared_[i] = std::max(declared_[i], head.declared[i]);
-    is_ecsv_ |= head.ecsv.has_value();
+    keeps_empty_rows_ |= head.ecsv.has_value();  // No spreadsheet writes that.
     merge_annotations(comments, *this);
   }
 
@@ -311,7 +312,7 @@ class CsvReader : public TableReader {
       }
     }
     std::vector<std::uint32_t> counts(chunks_.size());
-    bool keeps_all = is_ecsv_;  // No spreadsheet writes that.
+    bool keeps_all = keeps_empty_rows_;
     for (std::size_t index = chunks_.size(); index-- > 0;) {
       const Summary& summary = summaries[index];
       counts[index] = summary.rows - (keeps_all ? 0 : summary.last_empty_rows);
@@ -461,7 +462,7 @@ class CsvReader : public TableReader {
   InputFiles inputs_;
   Dialect dialect_;
   bool has_decimal_commas_ = false;
-  bool is_ecsv_ = false;
+  bool keeps_empty_rows_;
   bool has_empty_rows_ = false;  // At the end of a chunk, where the scan did not count them.
   std::vector<Declared> declared_;
   std::string first_with_columns_;
@@ -476,7 +477,7 @@ class CsvReader : public TableReader {
 
 std::shared_ptr<const TableReader> open_csv(Job& job, const Location& location) {
   check_has_no_part(location);
-  return std::make_shared<CsvReader>(job, location.paths);
+  return std::make_shared<CsvReader>(job, location.paths, location.keeps_empty_rows);
 }
 
 }  // namespace epocharray::dataflow

@@ -12,6 +12,7 @@ struct Location {
   std::vector<std::string> paths;
   std::string part;  ///< Which of a file's tables. Empty leaves the choice to the format.
   std::vector<std::string> key_columns;  ///< See open_file.
+  bool keeps_empty_rows = false;         ///< See open_file.
 };
 
 /// An output of at least this size has its data on a boundary of pages, if its format allows that.

@@ -293,7 +293,8 @@ class StampedTable : public TableReader {
   /// saves what it has read.
   StampedTable(Job& job, const Format& format, const Location& location)
       : stamps_{InputStamp(job, location.paths)},
-        table_(format.open(job, {stamps_[0].paths(), location.part, location.key_columns})) {
+        table_(format.open(job, {stamps_[0].paths(), location.part, location.key_columns,
+                                 location.keeps_empty_rows})) {
     const std::vector<std::string> named = stamps_[0].paths();
     TableReader::operator=(*table_);
     first_cluster = stamps_.front().cluster();
@@ -324,7 +325,8 @@ class StampedTable : public TableReader {
 }  // namespace
 
 std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part,
-                                             const std::vector<std::string>& key_columns) {
+                                             const std::vector<std::string>& key_columns,
+                                             bool keeps_empty_rows) {
   std::size_t colon = path_and_part.find(':');
   while (colon != std::string::npos && find_format(path_and_part.substr(0, colon)) == nullptr) {
     colon = path_and_part.find(':', colon + 1);
@@ -332,7 +334,7 @@ std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_a
   const std::string path = path_and_part.substr(0, colon);
   const std::string part = colon == std::string::npos ? "" : path_and_part.substr(colon + 1);
   const Format& format = format_of(path, Use::input);
-  const Location location{expand(path), part, key_columns};
+  const Location location{expand(path), part, key_columns, keeps_empty_rows};
   std::ranges::for_each(location.paths, check_is_no_stream);
   return std::make_shared<StampedTable>(job, format, location);
 }

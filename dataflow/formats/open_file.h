@@ -10,8 +10,10 @@ namespace epocharray::dataflow {
 /// Throws UsageError if this is a resumed run, and the files have changed since the run began.
 ///
 /// If the datasets of an HDF5 group differ in length, those among `key_columns` tell the table's
-/// length, and datasets of another are left out.
+/// length, and datasets of another are left out. So are the lines of separators alone that end a
+/// text table, unless it `keeps_empty_rows`.
 std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part,
-                                             const std::vector<std::string>& key_columns = {});
+                                             const std::vector<std::string>& key_columns = {},
+                                             bool keeps_empty_rows = false);
 
 }  // namespace epocharray::dataflow

@@ -278,3 +278,10 @@ def test_a_remark_below_commented_names_does_not_take_their_place(read):
     assert read("a.dat", "# ra and dec\n# l b r\n" + lines(" ")).dtype.names == ("l", "b", "r")
     with pytest.raises(ea.UsageError, match="Take the # away"):
         read("a.dat", "# x y z\n# last run only\n" + lines(" "))
+
+
+def test_a_search_that_skips_bad_rows_has_a_row_for_each_empty_one_at_the_end(job, tmp_path):
+    (path := tmp_path / "a.csv").write_text("id,x,y,z\n" + lines(start="7,") + ",,,\n")
+    for skip_bad, ids in (False, [1, 2, 1]), (True, [1, 2, 1, -1]):
+        ea.knn(job, path, 1, skip_bad=skip_bad, output=tmp_path / "out.npy")
+        assert np.load(tmp_path / "out.npy")["ids"].ravel().tolist() == ids

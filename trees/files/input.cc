@@ -118,9 +118,10 @@ RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std
 }
 
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path,
-                                              const std::vector<std::string>& key_columns) {
+                                              const std::vector<std::string>& key_columns,
+                                              bool keeps_empty_rows) {
   if (job.exists(name_or_path)) return table_of(job, job.open(name_or_path, kAnyLayout));
-  return open_file(job, name_or_path, key_columns);
+  return open_file(job, name_or_path, key_columns, keeps_empty_rows);
 }
 
 ArrayInfo array_for(const Job& job, const std::string& name, std::uint64_t rows,

@@ -9,7 +9,8 @@ namespace epocharray::trees {
 
 /// Collective. The store's array of that name if there is one, and otherwise as open_file.
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path,
-                                              const std::vector<std::string>& key_columns = {});
+                                              const std::vector<std::string>& key_columns = {},
+                                              bool keeps_empty_rows = false);
 /// The table in an array. If the array is a saved tree, the table that the tree was built from.
 /// With a `type`, as in ArrayInfo, the records are seen as that. It must keep any columns that have
 /// a unit or a null.

@@ -447,9 +447,10 @@ OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& ref
   }
   const std::string& weight = inputs.origins[0].columns.weight;
   for (auto& [name, columns, held, type] : inputs.origins) {
-    auto table = !job           ? held.value().table
-                 : type.empty() ? open_table(*job, name, coordinate_names(columns))
-                                : table_of(*job, job->open(name, kAnyLayout), type);
+    auto table = !job ? held.value().table
+                 : type.empty()
+                     ? open_table(*job, name, coordinate_names(columns), options.skip_bad)
+                     : table_of(*job, job->open(name, kAnyLayout), type);
     if (!references.name.empty() && SinglePoint::fits(*table))
       table = std::make_shared<SinglePoint>(table);
     if (columns.weight.empty() && !(weight + references.columns.weight).empty()) {

@@ -222,6 +222,8 @@ Head parse_head(const std::string& path, std::string_view text, std::uint64_t si
   };
   std::span<const Line> rows = top.lines;
   const bool is_named = head.ecsv || top.starts_with_names();
+  if (is_named && !head.ecsv && top.may_start_with_gaps())
+    head.place_of_doubtful_names = place(rows[0]);
   head.comments = top.comments;
   head.columns = named_by(rows[0], is_named, place(rows[0]));
   if (is_named) {

@@ -30,7 +30,8 @@ struct Head {
   std::optional<AstropyDescription> ecsv;
   Body body;
   bool has_rows = false;
-  bool has_unread_names = false;  ///< See TableHeader.
+  bool has_unread_names = false;        ///< See TableHeader.
+  std::string place_of_doubtful_names;  ///< See TableReader.
 };
 
 /// Whether this is a name that no program needs to quote. If it is quoted all the same, and so is

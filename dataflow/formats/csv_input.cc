@@ -137,6 +137,7 @@ class CsvReader : public TableReader {
       dialect_ = head.dialect;
       declared_ = head.declared;
       first_with_columns_ = path;
+      place_of_doubtful_names = head.place_of_doubtful_names;
     }
     if (!std::ranges::equal(head.columns, columns, {}, &Column::name, &Column::name) ||
         head.dialect.separator != dialect_.separator) {

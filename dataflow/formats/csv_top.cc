@@ -138,6 +138,19 @@ bool Top::starts_with_names() const {
   return any_text && !any_value;
 }
 
+bool Top::may_start_with_gaps() const {
+  const auto has_number = [](const Line& line) {
+    return std::ranges::any_of(line.fields, &Field::is_number);
+  };
+  if (std::ranges::none_of(lines, has_number)) return false;
+  Top filled = *this;
+  for (Field& field : filled.lines[0].fields) {
+    if (!field.is_quoted && is_word_for_missing(field.text))
+      field = {.text = "0", .is_number = true};
+  }
+  return !filled.starts_with_names();
+}
+
 std::vector<std::string> Top::names_in_comments(const std::string& path) const {
   const std::vector<std::string> all = absl::StrSplit(comments, '\n');
   std::vector<std::string> names;

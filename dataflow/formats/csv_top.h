@@ -26,6 +26,8 @@ struct Top {
   bool fits() const;
   /// Whether the first line holds names rather than values.
   bool starts_with_names() const;
+  /// Whether only bare words such as NA make names of it, as in "foo,NA" above "bar,1".
+  bool may_start_with_gaps() const;
   /// The names in the last line of a block of comments, as numpy.savetxt writes its header. Other
   /// programs put the names first, and remarks below. So there are none if another line
   /// contradicts, and the names of coordinates win over prose. Throws UsageError if they stand

@@ -163,6 +163,7 @@ class Selection : public TableReader {
     first_text = whole_->first_text;
     text_among_numbers = whole_->text_among_numbers;
     last_empty_rows = whole_->last_empty_rows;
+    place_of_doubtful_names = whole_->place_of_doubtful_names;
     snapshot_file = whole_->snapshot_file;
     for (const std::string& name : names) {
       const std::size_t index = column_named(*whole_, name);

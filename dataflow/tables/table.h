@@ -183,6 +183,8 @@ class TableReader {
   std::set<std::string> text_among_numbers;  ///< Those of these columns that have numbers too.
   /// How many lines of separators alone follow the last row.
   std::uint64_t last_empty_rows = 0;
+  /// The line of the names, if that may as well be a row with missing values.
+  std::string place_of_doubtful_names;
   /// For a column that `read` is known to refuse: why.
   std::map<std::string, std::string> unreadable;
   /// The files that hold the rows. A format need only list the files that its inputs link to:

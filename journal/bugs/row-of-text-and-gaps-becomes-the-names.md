@@ -12,4 +12,6 @@
 
 **Cost.** A table whose only column of numbers is named `NA` needs quotes.
 
-**Undone,** with its tests. It refused `name,NA` above `Vega,2`, a column of sodium that 0.2.0 reads rightly. The two files have the same form, so the bug is open.
+**Undone,** with its tests. It refused `name,NA` above `Vega,2`, a column of sodium that 0.2.0 reads rightly. The two files have the same form, so no reading is right for both.
+
+**Now** such a line is read as names, and `import` says that it may be a row, and how to mark either meaning. A search can't be misled, since all its columns of numbers would have to be called `NA` or the like. The test is `test_names_that_may_be_a_row_with_gaps_are_reported`.

@@ -285,3 +285,13 @@ def test_a_search_that_skips_bad_rows_has_a_row_for_each_empty_one_at_the_end(jo
     for skip_bad, ids in (False, [1, 2, 1]), (True, [1, 2, 1, -1]):
         ea.knn(job, path, 1, skip_bad=skip_bad, output=tmp_path / "out.npy")
         assert np.load(tmp_path / "out.npy")["ids"].ravel().tolist() == ids
+
+
+def test_names_that_may_be_a_row_with_gaps_are_reported(read):
+    with pytest.warns(UserWarning, match="line 1 was taken for names, but may be a row"):
+        assert read("a.csv", "name,NA\nVega,2\n").dtype.names == ("name", "NA")
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        assert len(read("a.csv", "a,b\nfoo,NA\nbar,1.5\n")) == 2
+        for text in '"foo","NA"\nbar,1.5\n', "foo,NA,EU\nbar,1.5,2\n":
+            assert read("a.csv", text).dtype.names[1] == "NA"

@@ -167,6 +167,11 @@ std::string describe_doubtful_lines(const TableReader& table) {
     parts.push_back(fmt::format("'{}' is text, since {} has no number there", column.name,
                                 table.first_text.at(column.name)));
   }
+  if (!table.place_of_doubtful_names.empty()) {
+    parts.push_back(table.place_of_doubtful_names +
+                    " was taken for names, but may be a row with missing values. If it is a row, "
+                    "put a line of names above it. If not, put the names in quotes");
+  }
   if (table.last_empty_rows > 0) {
     parts.push_back(
         fmt::format("lines of separators alone that were left out at the end of {1}: {0}",

@@ -17,7 +17,8 @@ ea_test(ledger_test SOURCES ledger/backends/contract_test.cc
         ledger/backends/damaged_member_test.cc ledger/backends/etcd_ledger_test.cc
         ledger/backends/ledger_folder_test.cc
         ledger/backends/patches_test.cc ledger/backends/record_split_test.cc
-        ledger/backends/relay_test.cc ledger/record/ledger_pool_test.cc DEPENDS ea_hosts ea_sim)
+        ledger/backends/relay_test.cc ledger/record/ledger_client_test.cc
+        ledger/record/ledger_pool_test.cc DEPENDS ea_hosts ea_sim)
 ea_test(store_test SOURCES storage/store/faults_test.cc storage/store/real_files_test.cc
         storage/store/deltas_test.cc storage/store/pages_test.cc
         storage/store/space_test.cc storage/store/workload.cc DEPENDS ea_store ea_sim ea_platform)

@@ -13,6 +13,15 @@ namespace {
 
 constexpr int kRetriesPerTimeout = 25;
 
+/// No swap does so, since a generation's members and its run are fixed.
+bool changes_running_generation(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
+  if (from.state() != wire::LedgerRecord::RUNNING || to.generation() != from.generation())
+    return false;
+  return to.state() != wire::LedgerRecord::RUNNING || to.run() != from.run() ||
+         !std::ranges::equal(to.members(), from.members(), {}, &wire::Member::process,
+                             &wire::Member::process);
+}
+
 /// What holds for every swap that a worker asks for, whatever its reason.
 void check_swap(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
   EA_CHECK(to.store() == from.store() && to.incarnation().id() == from.incarnation().id());
@@ -29,12 +38,7 @@ void check_swap(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
     EA_CHECK(to.commit_epoch() > from.commit_epoch());
     EA_CHECK(to.commit_epoch() == from.commit_epoch() + 1 || !to.has_job_committed());
   }
-  if (was_running && to.generation() == from.generation()) {
-    // A generation's members and its run are fixed.
-    EA_CHECK(to.state() == wire::LedgerRecord::RUNNING && to.run() == from.run());
-    EA_CHECK(std::ranges::equal(to.members(), from.members(), {}, &wire::Member::process,
-                                &wire::Member::process));
-  }
+  EA_CHECK(!changes_running_generation(from, to));
 }
 
 }  // namespace
@@ -61,9 +65,10 @@ Task<bool> LedgerClient::try_refresh() {
     if (exists() && record.incarnation().id() != record_.incarnation().id()) {
       throw Fenced("the store has been reopened since worker " + context_.settings.name + " began");
     }
-    // A restored etcd's revisions may have passed the known one already.
+    // A restored etcd's revisions may have passed the known one, and its generations caught up.
     has_gone_back = record.commit_epoch() < record_.commit_epoch() ||
-                    record.generation() < record_.generation();
+                    record.generation() < record_.generation() ||
+                    changes_running_generation(record_, record);
     if (!has_gone_back) take(std::move(record), reading.version);
   }
   if (has_gone_back) {

@@ -8,6 +8,7 @@
 #include "dataflow/formats/hdf5_output.h"
 #include "dataflow/formats/snapshot.h"
 #include "dataflow/formats/snapshot_forces.h"
+#include "dataflow/formats/swift_units.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/units.h"
 
@@ -17,8 +18,6 @@ namespace {
 using namespace hdf5;
 
 constexpr std::size_t kUsualTypes = 6;
-constexpr char kSwiftsPhysicalFactor[] =
-    "Conversion factor to physical CGS (including cosmological corrections)";
 
 /// The time since the big bang, in flat LCDM.
 double age_of(const Cosmology& cosmology) {
@@ -263,10 +262,18 @@ class SnapshotMaker {
     for (const Column& column : shape_.columns[index]) {
       places.push_back(add_dataset(*particles, path_, header_.kinds[index].rows, column));
     }
-    if (shape_.source->kind_tables.empty()) return;
-    const Handle source = open_for_reading(shape_.source->kind_tables[index]->snapshot_file);
+    if (!shape_.source->kind_tables.empty()) {
+      const Handle source = open_for_reading(shape_.source->kind_tables[index]->snapshot_file);
+      for (const Column& column : shape_.columns[index]) {
+        // The forces are new, and SWIFT's old ones may have had another power of the scale factor.
+        if (is_swift_ && shape_.joined.contains(column.name)) continue;
+        copy_attributes(*source, name + "/" + column.name);
+      }
+    }
+    if (!is_swift_) return;
+    const double scale_factor = header_.cosmology ? header_.cosmology->scale_factor : 1;
     for (const Column& column : shape_.columns[index])
-      copy_attributes(*source, name + "/" + column.name);
+      add_swifts_units(*file_, name, column.name, scale_factor, failure_);
   }
 
   void copy_attributes(hid_t source, const std::string& dataset) const {

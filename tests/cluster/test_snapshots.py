@@ -587,3 +587,21 @@ def test_a_machine_that_is_killed_while_a_snapshot_is_written_changes_no_value(s
         assert_array_equal(in_file(folder / "out.hdf5", name), joined(kinds, name))
     with h5py.File(folder / "out.hdf5") as file:
         assert_array_equal(file["PartType4/Metals"], kinds[4]["Metals"])
+
+
+@pytest.mark.parametrize("through_store", [False, True])
+def test_what_nbody_writes_for_swift_has_swifts_units(run, folder, through_store):
+    name, store = write_swift(folder, particles(), a=0.25), ()
+    if through_store:
+        run("import", name, name := "start", *(store := ("--dir", "store")))
+    run("nbody", name, "--partial-matter", "--steps", 0, "--forces", "-o", "out.hdf5", *store)
+    keys = [f"{base} exponent" for base in ("U_L", "U_M", "U_t", "U_I", "U_T", "a-scale")]
+    with h5py.File(folder / "out.hdf5") as file:
+        for dataset, exponents, in_cgs in (("Coordinates", [1, 0, 0, 0, 0, 1], MPC / 4),
+                                           ("Velocities", [1, 0, -1, 0, 0, 0], 1e5),
+                                           ("Acceleration", [1, 0, -2, 0, 0, -2], 1e10 / MPC * 16),
+                                           ("Potential", [2, 0, -2, 0, 0, -1], 1e10 * 4)):
+            found = file["PartType4"][dataset].attrs
+            assert [found[key][0] for key in keys] == exponents
+            factor = found["Conversion factor to physical CGS (including cosmological corrections)"]
+            assert_allclose(factor[0], in_cgs, rtol=1e-6)

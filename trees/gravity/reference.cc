@@ -45,6 +45,17 @@ double Reference::strength_of(const Refinement& refinement) const {
   return std::max(refinement.least_strength, std::hypot(double{x}, y, z) / per_acceleration_);
 }
 
+/// What keeps the potential accurate, whatever a light neighbour adds to the acceleration.
+double Reference::most_strength(const Body& body) const {
+  double mass = 0;
+  for (const Cell& root : roots_) mass += root.mass;
+  const Units& units = cells_.units();
+  const double potential = body.force.potential / (units.length * units.per_mass);
+  // In a box the potential's zero is arbitrary.
+  if (cells_.images() || mass == 0 || !std::isnormal(potential)) return kInfinity;
+  return tuning::kMostOverPotential * potential * potential / mass;
+}
+
 /// In units of the accuracy.
 double Reference::error_of(const Force& found, const Refinement& right) const {
   const auto miss = [&](int i) {
@@ -81,7 +92,10 @@ void Reference::walk(std::vector<Refinement>& unsettled, const Softening& soften
   std::vector<Probe> probes;
   for (const Refinement& one : unsettled) {
     const double allowed = share * strength_of(one);
-    probes.push_back({one.body->index, one.body->position, allowed * tolerance_,
+    // An estimate of the error uses only the acceleration.
+    const double most =
+        share < tuning::kSampleWalkShare ? share * most_strength(*one.body) : allowed;
+    probes.push_back({one.body->index, one.body->position, std::min(allowed, most) * tolerance_,
                       allowed * accuracy_ / tuning::kRoundingOfCells});
   }
   Images* images = cells_.images();

@@ -50,6 +50,7 @@ class Reference {
   /// those for which this settles it.
   void walk(std::vector<Refinement>& unsettled, const Softening& softening, double share);
   double error_of(const Force& found, const Refinement& right) const;
+  double most_strength(const Body& body) const;
   double strength_of(const Refinement& refinement) const;
 
   CellCache& cells_;

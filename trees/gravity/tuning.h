@@ -91,6 +91,10 @@ inline constexpr float kClumpWeight = 5.0f;
 inline constexpr float kClumpSize = 0.25f;
 inline constexpr float kClumpPull = 0.01f;
 
+/// For the tolerance, an acceleration counts as at most this many times the potential over the
+/// distance of the sources.
+inline constexpr float kMostOverPotential = 1;
+
 /// A source is opened, rather than handed down, for targets below this share of its radius.
 inline constexpr float kOpeningRatio = 0.7f;
 

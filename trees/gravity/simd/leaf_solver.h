@@ -238,8 +238,8 @@ class LeafSolver {
   /// The field of `sources` in float64, for each of some `lanes` of a group.
   [[gnu::noinline]] std::vector<Probe> walk(const Target& target, Mask lanes,
                                             std::span<const CellImage> sources) const {
-    const float tolerance =
-        target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
+    const float tolerance = std::min(target.strength, target.most_strength) * target.discount *
+                            evaluation_->tolerance * tuning::kLonePointShare;
     const double allowed = tuning::kRoundingShare * evaluation_->accuracy * target.strength;
     std::vector<Probe> probes;
     probes.reserve(kLanes);

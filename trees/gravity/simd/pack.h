@@ -13,8 +13,9 @@ struct Target {
   const Cell* cell = nullptr;
   float local[kLocalTerms] = {};  ///< The field of every source that has been dealt with.
   float strength = 0;             ///< An estimate of the acceleration of its points.
-  float discount = 1;             ///< A factor on its tolerances, where errors add up.
-  float assumed = 0;              ///< The largest `strength` of this cell and the cells above it.
+  float most_strength = 0;   ///< A limit on `strength` in tolerances, for the potential's sake.
+  float discount = 1;        ///< A factor on its tolerances, where errors add up.
+  float assumed = 0;         ///< The largest `strength` of this cell and the cells above it.
   float weakest = 0;         ///< Points whose accelerations are below this need lower tolerances.
   float far_images[4] = {};  ///< The far images' field at its centre, which `local` lacks.
 };
@@ -153,7 +154,8 @@ class Pack {
       discount_ = discount_ * select(softened, tuning::kSoftenedShare, 1.0f);
     }
     strictness_ =
-        inverse_root(evaluation.tolerance * share * strength_ * discount_ + kLeastTolerance);
+        inverse_root(evaluation.tolerance * share * min(strength_, most_strength_) * discount_ +
+                     kLeastTolerance);
   }
 
   /// A source that is too close to a target smaller than itself is opened, where `may_open` is not
@@ -207,6 +209,7 @@ class Pack {
   Target target(int lane) const {
     Target result{.cell = cells_[lane],
                   .strength = strength_[lane],
+                  .most_strength = most_strength_[lane],
                   .discount = discount_[lane],
                   .assumed = std::max(assumed_, strength_[lane])};
     std::copy_n(local_[lane], kLocalTerms, result.local);
@@ -223,29 +226,38 @@ class Pack {
   static constexpr int kLocalRows = (kLocalTerms + 3) / 4;
 
   /// Adds the sources' pulls as blurred points, and their sizes to `gross`, for one slice.
-  EA_INLINE void add_rough_pulls(Interactions sources, int part, Lanes (&pull)[3],
-                                 Lanes& gross) const {
+  /// Also sets `most_strength_`, which keeps the potential accurate: it follows the potential over
+  /// the sources' distance, whatever a light neighbour adds to the acceleration.
+  EA_INLINE void add_rough_pulls(Interactions sources, int part, Lanes (&pull)[3], Lanes& gross) {
     const Slice slice = view_.slice(part);
     const Register blur = view_.softening_squared.part[0] + power<2>(radius_.part[part]) + 1e-24f;
-    Register sums[3] = {}, sizes{};
+    Register sums[3] = {}, sizes{}, masses{}, depth{};
     for (const Interaction& interaction : sources) {
       const Cell& source = *interaction.source;
       Register away[3];
       const Register inverse =
           inverse_root(slice.separate(interaction, away, blur + power<2>(splat(source.spread))));
-      const Register strength =
-          select(interaction.lanes >> part * kWidth, source.mass * inverse * inverse, Register{});
+      const Register mass =
+          select(interaction.lanes >> part * kWidth, splat(source.mass), Register{});
+      const Register strength = mass * inverse * inverse;
+      masses += mass;
+      depth += mass * inverse;
       const Bearing bearing(away, inverse);
       unroll<0, 3>([&](auto i) EA_INLINE { sums[i] -= strength * bearing.u[i]; });
       sizes += strength * sum_of_sizes(bearing.u);
     }
     unroll<0, 3>([&](auto i) EA_INLINE { pull[i].part[part] += sums[i]; });
     gross.part[part] += float{kLengthOverSizes} * sizes;
+    const Register potential = kLarger(inherited_potential_.part[part], Register{}) + depth;
+    most_strength_.part[part] = masses > 0
+                                    ? tuning::kMostOverPotential * potential * (depth / masses)
+                                    : splat(std::numeric_limits<float>::max());
   }
 
   /// Gives each lane its row of `local_`.
   EA_INLINE void set_series(const Lanes* terms) {
     unroll<0, 3>([&](auto axis) EA_INLINE { inherited_pull_[axis] = terms[1 + axis]; });
+    inherited_potential_ = terms[0];
     for (int part = 0; part < slices_for(size()); ++part) {
       for (int row = 0; row < kLocalRows; ++row) {
         Register columns[4];
@@ -282,11 +294,11 @@ class Pack {
   Viewpoints view_;
   Lanes radius_;
   Lanes reach_;  // The radius, and what rounding may have moved the centre by.
-  Lanes strength_ = 0.0f;
+  Lanes strength_ = 0.0f, most_strength_ = 0.0f;
   Lanes discount_ = 1.0f;
   Lanes far_images_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   Lanes strictness_ = 0.0f;  // 1 / sqrt(tolerance). Until it is set, only geometry counts.
-  Lanes inherited_pull_[3];
+  Lanes inherited_potential_, inherited_pull_[3];
   float local_[kLanes][4 * kLocalRows];
 };
 

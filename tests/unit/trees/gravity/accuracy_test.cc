@@ -151,6 +151,30 @@ TEST(Accuracy, LightBodiesAroundACompactClump) {
   }
 }
 
+/// The clump gives its bodies their accelerations, but the others give them their potential.
+TEST(Accuracy, ThePotentialWithinALightClump) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Dice dice(seed);
+    Catalogue catalogue;
+    const double size = dice.between(1e-12, 1e-6);
+    const Position centre = dice.in_cube();
+    for (int i = 0; i < 1500; ++i) {
+      const auto [x, y, z] = dice.in_ball(size);
+      catalogue.add({centre[0] + x, centre[1] + y, centre[2] + z}, size * 1e-3);
+    }
+    for (int i = 0; i < 800; ++i) catalogue.add(dice.in_cube(), 1);
+    MemoryTree tree(catalogue.points, tree_shape());
+    Solver solver(tree, catalogue.settings);
+    const auto [points, forces] = sample(solver, tree.points(), false);
+    const std::vector<double> exact =
+        exact_forces(points, catalogue.points, catalogue.settings, catalogue.space);
+    double worst = 0;
+    for (std::size_t i = 0; i < points.size(); ++i)
+      worst = std::max(worst, std::abs(forces[i].potential / exact[4 * i + 3] - 1));
+    EXPECT_LT(worst, catalogue.settings.accuracy) << seed;
+  }
+}
+
 TEST(Accuracy, RepeatedPositionsNeedNoSecondTry) {
   for (const int copies : {3, 20}) {
     Dice dice(copies);

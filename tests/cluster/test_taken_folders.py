@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
 from probed import Committing
+from test_full_disks import fill, mount  # noqa: F401
 
 SMALL = "--cache", "32MiB", "--dir", "store"
 preloads = pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library loaded")
@@ -225,6 +226,29 @@ def test_of_two_stores_that_have_diverged_the_older_does_not_win_by_its_hosts(ma
     launch_with_checkpoints(job, folder, 3, 4)
     job.goes_on(3, 4)
     job.hosts.crash(3, 4)
+
+
+def test_a_job_notes_its_store_in_a_full_folder_of_checkpoints(mount, make_hosts, folder):  # noqa: F811
+    job, note = Committing(make_hosts(4), folder), folder / "saved/latest-store"
+    mount("ext4", folder / "saved")
+    stop_at_a_checkpoint(job, folder, 0, 1)
+    old_store = note.read_text().split()[0]
+    fill(folder / "saved")
+    launch_with_checkpoints(job, folder, 2, 3)
+    job.goes_on()
+    wait_until(lambda: old_store not in note.read_text(), "the note", 20)
+    job.hosts.crash(2, 3)
+
+
+def test_a_stopped_run_goes_on_from_its_checkpoint_on_hosts_that_were_mostly_wiped(make_hosts,
+                                                                                   folder):
+    job = Committing(make_hosts(3), folder)
+    stop_at_a_checkpoint(job, folder, 0, 1, 2)
+    for host in 0, 1:
+        job.hosts.destroy(host)
+    launch_with_checkpoints(job, folder, 0, 1, 2)
+    job.goes_on()
+    job.stop()
 
 
 def test_no_host_gives_way_beside_one_that_is_ahead_of_the_checkpoint(make_hosts, folder):

@@ -130,6 +130,10 @@ CommitHistory HostFolder::history_of_disks() const { return history_of(workers_)
 
 uint64_t HostFolder::latest_store() const { return read_latest_store(workers_.front()); }
 
+bool HostFolder::has_latest_job_stopped() const {
+  return epocharray::has_latest_job_stopped(workers_.front(), record_.binding.ledger);
+}
+
 /// The host's word is that of its foremost disk, so only that one must be as far as any has been.
 bool HostFolder::are_as_marked(const wire::Offer& offer) const {
   DiskPosition found, marked;
@@ -149,8 +153,7 @@ void HostFolder::note_caught_up() {
   std::error_code not_there;
   fs::remove(path_ / kEmptinessFile, not_there);
   if (!is_marked()) marking_.spawn(keep_marking());
-  if (!std::exchange(has_noted_store_, true))
-    note_latest_store(workers_.front(), record_.binding.store);
+  if (!std::exchange(has_noted_store_, true)) note_latest_store(workers_.front(), record_.binding);
   try {
     if (home_.copy_id() != record_.binding.copy_id)
       home_.settle(record_.binding.copyings, record_.binding.copy_id);

@@ -1,6 +1,10 @@
 #include "launcher/hosts/superseded_disks.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <sstream>
 
 #include "base/set_aside.h"
 #include "checkpoint/format/descent.h"
@@ -51,10 +55,39 @@ bool replaces(const fs::path& folder, const fs::path& old_folder) try {
   return false;
 }
 
-/// 0 if the folder of checkpoints has no such note.
-uint64_t noted_store(const fs::path& folder) {
-  return strtoull(read_file(folder / checkpoint::kLatestStoreName).value_or("").c_str(), nullptr,
-                  16);
+struct LatestJob {
+  uint64_t store = 0;
+  uint64_t ledger = 0;
+  bool operator==(const LatestJob&) const = default;
+};
+
+/// Zeros if the folder of checkpoints has no such note. An empty one names a store that nobody has.
+LatestJob read_note(const fs::path& folder) {
+  const std::optional<std::string> text = read_file(folder / checkpoint::kLatestStoreName);
+  LatestJob job;
+  if (text && !(std::istringstream(*text) >> std::hex >> job.store >> job.ledger))
+    return {.store = UINT64_MAX};
+  return job;
+}
+
+/// On a full disk, the old note must not stay. To overwrite it or to empty it takes no room.
+void write_note(const fs::path& folder, LatestJob job) {
+  const fs::path path = folder / checkpoint::kLatestStoreName;
+  const std::string text = fmt::format("{:016x} {:016x}\n", job.store, job.ledger);
+  try {
+    replace_file(path, text, Durability::synced);
+  } catch (const std::system_error&) {
+    const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+    if (!file) throw;
+    if (write_all(file.get(), text) && fsync(file.get()) == 0) return sync_folder(folder);
+    if (ftruncate(file.get(), 0) == 0 && fsync(file.get()) == 0) sync_folder(folder);
+    throw;
+  }
+}
+
+bool has_stop_mark(const Settings& job, uint64_t ledger) {
+  return fs::exists(
+      fmt::format("{}/{}{:016x}", job.checkpoint.folder, checkpoint::kStopMarkPrefix, ledger));
 }
 
 /// For a host whose workers have stayed out, as for want of room: whether the store that it has
@@ -63,7 +96,7 @@ bool have_others_restored(const fs::path& mark, const fs::path& old_folder) try 
   const uint64_t joined = last_joined_store(mark.parent_path());
   return joined != 0 && joined != raw(StoreInspector(old_folder).id()) &&
          !has_written_files(mark.parent_path() / old_folder.filename()) &&
-         joined == noted_store(read_file(mark).value_or(""));
+         joined == read_note(read_file(mark).value_or("")).store;
 } catch (const std::runtime_error&) {
   return false;
 }
@@ -74,8 +107,7 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t
   const Settings& job = workers.front();
   if (job.checkpoint.folder.empty() || job.start == Start::plain) return false;
   const auto last = run_now(checkpoint::read_last(*posix_folder(job.checkpoint.folder)));
-  const bool has_stopped = std::filesystem::exists(
-      fmt::format("{}/{}{:016x}", job.checkpoint.folder, checkpoint::kStopMarkPrefix, ledger));
+  const bool has_stopped = has_stop_mark(job, ledger);
   return last && std::ranges::all_of(workers, [&](const Settings& worker) {
            return is_superseded(StoreInspector(worker.data_folder), *last, has_stopped);
          });
@@ -86,24 +118,28 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t
 uint64_t read_latest_store(const Settings& job) try {
   const fs::path folder = job.checkpoint.folder;
   if (folder.empty()) return 0;
-  if (const uint64_t noted = noted_store(folder)) return noted;
+  if (const uint64_t noted = read_note(folder).store) return noted;
   const auto last = run_now(checkpoint::read_last(*posix_folder(folder)));
   return last ? last->store() : 0;
 } catch (const std::runtime_error&) {
   return 0;
 }
 
-void note_latest_store(const Settings& job, uint64_t store) try {
-  if (job.checkpoint.folder.empty() || job.start == Start::visit ||
-      noted_store(job.checkpoint.folder) == store)
-    return;
-  replace_file(fs::path(job.checkpoint.folder) / checkpoint::kLatestStoreName,
-               fmt::format("{:016x}\n", store), Durability::synced);
+void note_latest_store(const Settings& job, const LedgerBinding& ledger) try {
+  if (job.checkpoint.folder.empty() || job.start == Start::visit) return;
+  const LatestJob own{.store = ledger.store, .ledger = ledger.ledger};
+  if (read_note(job.checkpoint.folder) != own) write_note(job.checkpoint.folder, own);
 } catch (const std::system_error& error) {
-  if (read_latest_store(job) == store) return;  // Another host has written it at the same time.
   monitoring::announce(
       LogLevel::warning,
-      fmt::format("a later job may take an older store for this one: {}", error.what()));
+      fmt::format("the next job may not know that this store is the latest: {}", error.what()));
+}
+
+bool has_latest_job_stopped(const Settings& job, uint64_t ledger) try {
+  return !job.checkpoint.folder.empty() && read_note(job.checkpoint.folder).ledger == ledger &&
+         has_stop_mark(job, ledger);
+} catch (const std::system_error&) {
+  return false;
 }
 
 CommitHistory history_of(const std::vector<Settings>& workers) try {

@@ -8,6 +8,7 @@ They were noted at 5cf8f16e, so later fixes may have closed some.
 
 | Area | Lead | Evidence |
 |---|---|---|
+| saved | If a copy's first job crashes just as one host has noted the copy's id, and the next opens without that host, it is later refused as another copy. Without `--checkpoint`, `export` and `verify` can't know that a store is outdated. Such a `verify` may make it diverge, so that the next start refuses both stores. | Read |
 | saved | On a shared disk, a lost host that is listed again keeps its own old folder, even if a newer one has no host. A copy with linked folders that takes its original's path, after that has moved to another folder, is not refused. Three rebooted hosts that get wholly new names and lose a disk need `--rebuild-ledger`. | Read |
 | saved | One corrupt block, in place of the lost disk of `undone-commit-and-one-lost-disk-lose-data`; equal racks, in place of the unequal ones of `rack-cut-off-in-a-commit-...` | Read |
 | saved | A worker that is paused in a commit during a restore of etcd may get `EpochAborted` for an attempt that committed. | Read |

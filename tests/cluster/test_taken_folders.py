@@ -305,9 +305,16 @@ def test_a_folder_that_gave_way_can_be_discarded_once_the_other_hosts_have_resto
     job.wrapper = "sh", "-c", "sleep 600"  # Its worker stays out, as one without room does.
     launch_with_checkpoints(job, folder, 1, among=[2, 3, 1])
     job.goes_on(2, 3)
-    wait_until(lambda: start("discard", "--dir", job.hosts.folder(1)).wait() == 0, "the restore")
-    assert not list(folder.glob("*/*/set-aside/*"))
+    record = json.loads((job.hosts.launcher_folder(2) / "ledger.json").read_text())
+    store = record["binding"]["store"]
+    wait_until(lambda: f"{store:016x}" in (folder / "saved/latest-store").read_text(), "the note")
+    wait_until(job.launchers[1].workers, "the survivor to join the ledger")
     job.hosts.crash(1, 2, 3)
+    manifest = max((folder / "saved").glob("checkpoint-*"))
+    manifest.rename(folder / "manifest")  # As if the job had gone on from an earlier one.
+    assert start("discard", "--dir", job.hosts.folder(1)).wait() == 2
+    (folder / "manifest").rename(manifest)
+    assert "discarded" in start("discard", "--dir", job.hosts.folder(1)).succeeds().stdout
 
 
 def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):

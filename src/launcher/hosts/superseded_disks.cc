@@ -94,9 +94,15 @@ bool has_stop_mark(const Settings& job, uint64_t ledger) {
 /// joined has run from the checkpoints.
 bool have_others_restored(const fs::path& mark, const fs::path& old_folder) try {
   const uint64_t joined = last_joined_store(mark.parent_path());
-  return joined != 0 && joined != raw(StoreInspector(old_folder).id()) &&
-         !has_written_files(mark.parent_path() / old_folder.filename()) &&
-         joined == read_note(read_file(mark).value_or("")).store;
+  const fs::path checkpoints = read_file(mark).value_or("");
+  const StoreInspector old(old_folder);
+  if (joined == 0 || old.id() == StoreId::none || joined == raw(old.id()) ||
+      joined != read_note(checkpoints).store ||
+      has_written_files(mark.parent_path() / old_folder.filename()))
+    return false;
+  // The checkpoint that it gave way to may have been removed as damaged.
+  const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
+  return last && descends_from(*last, commit_on(old));
 } catch (const std::runtime_error&) {
   return false;
 }

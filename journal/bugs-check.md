@@ -475,3 +475,26 @@ At 113e6e5, 130 of the 131 scripts of ac2ff59's bugs hold. That of `one-digit-in
 | The soak with `--nbody`, two hours | 5b1c817 | 25,416 epochs, and no breach. All 58 snapshots have the bytes of the run without faults. **Two figures missed the mark of 10%:** etcd's memory rose from 57 to 67 MiB, as [before](soak.md), and the store of `nbody` from 5.1 to 5.7 MiB. The cause of that was not looked for. |
 | The main job on 1,000 workers, 4 million points, with a failure timeout of 20 s | 5b1c817 | The clean run passed. Under faults it got to epoch 25 of 106, at a load near 400. Then **a host that was brought back gave up** waiting for the ledger, whose members were still being changed. The faults lasted ten times as long as usual, but `--start-timeout` had not been raised. So no digests were compared. |
 | The same | 58256ef | Stopped during the clean run, since it starved the other checks |
+
+## Changed tests after 5cf8f16e
+
+Each was read by someone who did not make it. After b7e1ac04 that covers every changed or deleted line in tests/, apart from tests/known_bugs.
+
+| Change | Verdict |
+|---|---|
+| 4cdc2a38, the launchers' simulator: a new generation after a loss | As strict. The model now does what a real view change does, and no rule of the oracle has changed. |
+| 4cdc2a38, a rebuild may undo the last commit | **Weaker,** and accepted. It takes two or more hosts lost since that commit, with every record of it, and only one loss is promised. Earlier commits must still stay. |
+| cef5d398, the simulated operator rebuilds a store that stays shut | **Weaker:** any stall beside an empty disk passed. 33c43615 mends that: a launcher must have said that it waits only for hosts that were struck off. That wait is the cost of a fix for lost data. |
+| 88d8c88c, `sim_hosts` | As strict. The new behaviour is off unless a test asks for it. |
+| a4092de7, 6b9fc620, `namespaces.py`; `test_drain.py` | As strict. They add helpers and tests, and wrap lines. |
+| b296ed47, `test_notebook.py` | As strict. The assertions on the values are the same, and the new refusal is required too. |
+| 906ba44d, `g/h` and `W h-2` | They follow the new rule that a doubtful `h` stays a text. The case `g/h` was dropped, and 33c43615 has put it back. |
+| 1f739779, the script of substeps of light bodies | Stricter. Global steps had become the default, so without `--individual-steps` it could not fail. |
+| c298b2d4, a rollback may be reported by any host | As strict. The limit is still 60 s, and the later assertions are the same. |
+| f9df2015, 47914c4a, two tests for the script of a restored etcd | The second has the script's faults, and also checks each phase's outcome. It asked for one commit afterwards where the script asked for ten: **restored.** Its waits are the suite's 90 s for the script's 20 s, which bears only on speed. |
+| 10d73bcb, the advice may also name the huge copy | As strict. The stale file must still be named, and the case without one still requires that such copies are taken. |
+| 8d4ef552, `tasks_that_await_a_recovery` | As strict about the data: each task still counts once. It now requires a refusal where it required a write, and `drivers_that_wait_in_any_way` covers the programs that must work. |
+| bb0a0342, the manual's example of individual steps | The test is unchanged, and still requires substeps and snapshots. It no longer runs an unbound gas, whose [new cost](bugs/steps-follow-only-the-net-acceleration.md) is recorded. |
+| 9cba9630, b8d2191a, a row of totals and unnamed velocities | Accepted. The scripts wanted a guess. The tests require a refusal, and the right rows or neighbour once its advice is followed. |
+| `verdict` of the two storms, `crc32c`, `stop_at_a_checkpoint` | As strict. The code has only moved, or takes more options. |
+| An output that has grown by zeros, and the column `Drift` | Stricter. Each adds a case. |

@@ -95,7 +95,8 @@ def test_a_worker_that_starts_on_a_backup_beside_paused_ones_ends_nothing(make_h
         gate.unlink()
         time.sleep(2)  # For the new worker to read the backup first.
         send([0, 1], signal.SIGCONT)
-        job.goes_on()
+        for _ in range(10):
+            job.goes_on()
         job.stop()
 
 

@@ -232,7 +232,7 @@ Head parse_head(const std::string& path, std::string_view text, std::uint64_t si
     body.bytes.begin += rows[taken - 1].end;
     body.lines_before += rows[taken - 1].number;
     rows = rows.subspan(taken);
-  } else if (const auto names = top.names_in_comments(path); !names.empty()) {
+  } else if (const auto names = top.names_in_comments(); !names.empty()) {
     for (std::size_t i = 0; i < names.size(); ++i) head.columns[i].name = names[i];
     body.bytes.begin += top.comments.size();
     body.lines_before += std::ranges::count(top.comments, '\n');

@@ -33,8 +33,8 @@ const Top& tabs_or_blanks(const std::string& path, const Top& tabs, const Top& b
   };
   if (!has_field(tabs, joins_numbers)) return tabs;
   if (is_tsv && tabs.starts_with_names()) return tabs;
-  const bool names_fit_tabs = !tabs.names_in_comments(path).empty();
-  const bool names_fit_blanks = !blanks.names_in_comments(path).empty();
+  const bool names_fit_tabs = !tabs.names_in_comments().empty();
+  const bool names_fit_blanks = !blanks.names_in_comments().empty();
   if (names_fit_tabs != names_fit_blanks) return names_fit_tabs ? tabs : blanks;
   if (!has_numbers(tabs)) return blanks;
   if (!is_tsv) refuse(path, "tabs", "blanks");

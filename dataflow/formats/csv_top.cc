@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
-#include <fmt/format.h>
 
 namespace epocharray::dataflow::csv {
 namespace {
@@ -63,24 +62,6 @@ bool contradict(const std::vector<std::string>& names, const std::vector<std::st
     if (!is_same(names[i]) && std::ranges::any_of(names, is_same)) return true;
   }
   return false;
-}
-
-bool has_all(const std::vector<std::string>& names, std::initializer_list<const char*> wanted) {
-  return std::ranges::all_of(wanted, [&](const char* one) {
-    return std::ranges::any_of(names,
-                               [&](const auto& name) { return absl::EqualsIgnoreCase(name, one); });
-  });
-}
-
-bool name_coordinates(const std::vector<std::string>& names) {
-  return has_all(names, {"x", "y"}) || has_all(names, {"ra", "dec"});
-}
-
-bool are_prose(const std::vector<std::string>& words) {
-  const auto has = [&](const char* word) { return has_all(words, {word}); };
-  return (has("by") && !has("bx")) ||
-         std::ranges::any_of(std::array{"the", "of", "and", "with", "for", "from", "in", "on"},
-                             has);
 }
 
 }  // namespace
@@ -151,24 +132,12 @@ bool Top::may_start_with_gaps() const {
   return !filled.starts_with_names();
 }
 
-std::vector<std::string> Top::names_in_comments(const std::string& path) const {
+std::vector<std::string> Top::names_in_comments() const {
   const std::vector<std::string> all = absl::StrSplit(comments, '\n');
   std::vector<std::string> names;
   for (std::size_t end = all.size(); end > 0 && names.empty(); --end) {
     if (end == all.size() || absl::StripAsciiWhitespace(all[end]).empty())
       names = names_in_line(all[end - 1], *this);
-  }
-  for (auto line = all.rbegin(); line != all.rend() && !names.empty(); ++line) {
-    std::vector<std::string> rival = names_in_line(*line, *this);
-    if (name_coordinates(names) || contradict(names, rival)) break;
-    if (!name_coordinates(rival) || are_prose(rival) || has_all(names, {"col1"})) continue;
-    if (!are_prose(names)) {
-      throw UsageError(fmt::format(
-          "{}: either of the comments '{}' and '{}' may have the columns' names. Take the # away "
-          "from the one that does",
-          path, fmt::join(rival, " "), fmt::join(names, " ")));
-    }
-    names = std::move(rival);
   }
   for (const std::string& line : all) {
     if (contradict(names, names_in_line(line, *this))) return {};

@@ -30,9 +30,8 @@ struct Top {
   bool may_start_with_gaps() const;
   /// The names in the last line of a block of comments, as numpy.savetxt writes its header. Other
   /// programs put the names first, and remarks below. So there are none if another line
-  /// contradicts, and the names of coordinates win over prose. Throws UsageError if they stand
-  /// above other words.
-  std::vector<std::string> names_in_comments(const std::string& path) const;
+  /// contradicts.
+  std::vector<std::string> names_in_comments() const;
 
   Dialect dialect;
   std::string comments;     ///< All that precedes the first of `lines`.

@@ -272,12 +272,12 @@ def test_a_last_row_of_totals_is_refused_with_advice_that_works(read):
     assert len(read("a.csv", table + "Sum,1,2,3\nb,4,5,6\n")) == 5
 
 
-def test_a_remark_below_commented_names_does_not_take_their_place(read):
-    for head in "# x y z\n# made by hand\n", "# a b c\n# x y z\n", "x y z\n# last run only\n":
+def test_a_title_above_commented_names_does_not_take_their_place(read):
+    for title, names in itertools.product(("X vs Y", "RA Dec catalogue"), ("time in out", "l b r")):
+        rows = read("a.dat", f"# {title}\n# {names}\n" + lines(" "))
+        assert rows.dtype.names == tuple(names.split())
+    for head in "# a b c\n# x y z\n", "x y z\n# last run only\n":
         assert read("a.dat", head + lines(" ")).dtype.names == XYZ
-    assert read("a.dat", "# ra and dec\n# l b r\n" + lines(" ")).dtype.names == ("l", "b", "r")
-    with pytest.raises(ea.UsageError, match="Take the # away"):
-        read("a.dat", "# x y z\n# last run only\n" + lines(" "))
 
 
 def test_a_search_that_skips_bad_rows_has_a_row_for_each_empty_one_at_the_end(job, tmp_path):

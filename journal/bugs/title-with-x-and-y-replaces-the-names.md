@@ -1,0 +1,13 @@
+# A title with X and Y replaced commented names
+
+**Found by** an independent check of recent fixes to the clients.
+
+**How it showed.** Above `# time in out`, the title `# X vs Y` named the columns. `# RA Dec catalogue` above other names was refused.
+
+**Cause.** A fix for `# made by hand` below `# ra dec z` let an earlier line with the names of coordinates win over one with a word such as `by` or `in`, and refused it beside other words.
+
+**Fix.** That fix is undone. The last line counts again, as `numpy.savetxt` writes it.
+
+**Test.** `test_a_title_above_commented_names_does_not_take_their_place` in tests/python/test_text_tables.py.
+
+**Cost.** tests/known_bugs/remark-becomes-the-names is open again. Title and names have the same shape as names and remark, so only the words' meaning tells them apart. To refuse all such files would refuse those of `savetxt` with a title.

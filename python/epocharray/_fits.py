@@ -14,6 +14,14 @@ def is_row(value: Any) -> bool:
     return _units.comes_from("astropy", value) and hasattr(value, "array") and hasattr(value, "row")
 
 
+def _has_text(records: Any) -> bool:
+    """The numbers of an ASCII table that was made in memory stay blank until it is written."""
+    if getattr(records, "_heapoffset", 0):  # It was read. An old astropy forgets that in a slice.
+        return True
+    return any((np.char.strip(np.asarray(records)[name]) != b"").any()
+               for name in records.dtype.names if records[name].dtype.kind in "iuf")
+
+
 def split(records: Any, column: Any) -> tuple[NDArray[Any], Any, Any]:
     """A column's values, unit and mask. TNULL is a value as it is stored, before scaling."""
     values, unit = np.asarray(records[column.name]), column.unit or None
@@ -21,8 +29,12 @@ def split(records: Any, column: Any) -> tuple[NDArray[Any], Any, Any]:
     has_null = column.null not in (None, "")
     if stored.dtype.kind == "S" and (has_null or values.dtype.kind in "iuf"):  # An ASCII table.
         nulls = [str(column.null).strip().encode()] if has_null else []
-        blanks = [b""] if values.dtype.kind in "iuf" else []
-        return values, unit, np.isin(np.char.strip(stored), nulls + blanks)
+        text = np.char.strip(stored)
+        mask = np.isin(text, nulls)
+        if values.dtype.kind in "iuf" and _has_text(records):
+            # astropy reads a blank as 0 or NaN. Any other value has been filled in since.
+            mask |= (text == b"") & ((values == (column.bzero or 0)) | np.isnan(values))
+        return values, unit, mask
     if not has_null:
         return values, unit, False
     # But astropy adds an unsigned column's offset, as in `integer_null` of fits_input.cc.

@@ -126,3 +126,18 @@ def test_a_blank_number_of_an_ascii_table_is_missing(job, tmp_path):
     x = job.array("x", 2, [(name, "f8") for name in "xyz"])
     x[:] = fits.getdata(path)
     assert_array_equal(x["y"], [1, np.nan])
+
+
+def test_numbers_that_are_set_in_an_ascii_table_are_not_missing(job, tmp_path):
+    columns = [fits.Column(name, "I5", array=[0, value]) for name, value in zip("xy", (7, 77))]
+    table = fits.TableHDU.from_columns(columns)
+    x = job.array("x", 2, [(name, "f8") for name in "xy"])
+    for rows in table.data, list(table.data):
+        x[:] = rows
+        assert x[:].tolist() == [(0, 0), (7, 77)]
+    table.writeto(path := tmp_path / "in.fits")
+    path.write_bytes(path.read_bytes().replace(b"   77", b"     "))
+    rows = fits.getdata(path)
+    rows["y"][1] = 5
+    x[:] = rows
+    assert x[:].tolist() == [(0, 0), (7, 5)]

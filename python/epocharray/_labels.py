@@ -50,9 +50,11 @@ def _is_surely_a_label(name: str, label: Any) -> bool:
 
 def _split(array: Any, named: Sequence[str]) -> dict[Any, Any]:
     """A DataArray's second axis may have the names of its columns. After `Dataset.to_array`, its
-    first has them."""
+    first has them. Otherwise the labels of N x 2 or N x 3 numbers are those of points."""
     of_first, of_second = (_names_along(array, dim) for dim in array.dims)
-    if not of_second and any(axes <= set(map(str.lower, of_first)) for axes in AXES):
+    names = set(map(str.lower, of_first))
+    may_be_points = array.shape[1] in (2, 3) and array.dims[0] != "variable"
+    if not of_second and any(axes == names if may_be_points else axes <= names for axes in AXES):
         return dict(zip(of_first, array))
     if not _say_something(of_second, named):
         return {"position": array}

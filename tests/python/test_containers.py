@@ -101,6 +101,12 @@ def test_rows_with_names_are_read_as_their_table(names):
         assert ea.Tree(columns, **sky).knn(row, 1, **sky)["distances"].tolist() == [[0]]
 
 
+def test_points_that_are_labelled_a_to_z_are_points():
+    labels = {"site": list("abcdefghijklmnopqrstuvwxyz")}
+    points = pytest.importorskip("xarray").DataArray(POINTS[:26], labels, ("site", "axis"))
+    assert_array_equal(ea.knn(points, 1), ea.knn(POINTS[:26], 1))
+
+
 def test_rows_whose_names_make_no_difference_are_numbers():
     Point, Other = (collections.namedtuple("Point", names) for names in ("x y z", "a b c"))
     for rows in [Other(*row) for row in POINTS], [Point(*POINTS[0]), *POINTS[1:]]:

@@ -64,7 +64,7 @@ class Call(contextlib.ExitStack):
         if self.job is None and any(isinstance(table, Array) for table in inputs):
             self.job = join()
         if self.job is not None:
-            self.enter_context(self.job._leading())
+            self.enter_context(self.job._leading("call"))
         self.quiet = self.options.pop("quiet", False)
         self.as_astropy = self.options.pop("table", any(map(_tables.is_from_astropy, inputs)) or None)
         self.output = os.fspath(self.options.pop("output", ""))

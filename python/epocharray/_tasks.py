@@ -146,6 +146,11 @@ def _doubt_calls_of_old_threads(loop: Any) -> None:
         loop.call_soon_threadsafe = call_marked
 
 
+def futures() -> list[Any]:
+    """All of asyncio's, with its tasks."""
+    return _instances_in_asyncio("Future")[0]
+
+
 def _instances_in_asyncio(*classes: str) -> list[list[Any]]:
     kinds = tuple(getattr(sys.modules.get("asyncio"), name, ()) for name in classes)
     found = [each for each in gc.get_objects() if issubclass(type(each), kinds)] if kinds[0] else []

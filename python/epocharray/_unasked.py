@@ -5,16 +5,29 @@ import sys
 import traceback
 import types
 
+from . import _tasks
+
 # The modules that catch a task's exception, and keep it until somebody asks.
-_KEEPERS = ("concurrent.futures.thread", "multiprocessing.pool", "asyncio.tasks")
+_POOLS = ("concurrent.futures.thread", "multiprocessing.pool")
 
 
-def is_kept_by_task(error: BaseException) -> bool:
-    """A traceback begins where its exception was last caught. asyncio catches it in C, so there it
-    begins in the task's coroutine."""
-    trace = error.__traceback__
-    return trace is not None and (trace.tb_frame.f_globals.get("__name__") in _KEEPERS
-                                  or _has_ended_coroutine(trace))
+class Failure:
+    def __init__(self, error: BaseException) -> None:
+        self.error = error
+        # Those that it may reach. They know whether they were asked, so they must stay alive.
+        self._futures = [each for each in _tasks.futures() if not each.done()]
+
+    def is_kept_by_task(self) -> bool:
+        ended = [each for each in (*self._futures, *_tasks.futures())
+                 if self._is_in(getattr(each, "_exception", None))]
+        if ended:
+            return any(each._log_traceback for each in ended)
+        trace = self.error.__traceback__  # It begins where the exception was last caught.
+        return trace is not None and trace.tb_frame.f_globals.get("__name__") in _POOLS
+
+    def _is_in(self, error: object) -> bool:
+        members = getattr(error, "exceptions", None)  # Of an ExceptionGroup.
+        return error is self.error or (isinstance(members, tuple) and any(map(self._is_in, members)))
 
 
 def has_raised(frame: types.FrameType) -> bool:
@@ -23,16 +36,3 @@ def has_raised(frame: types.FrameType) -> bool:
     if is_running or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
         return False
     return "RETURN" not in dis.opname[frame.f_code.co_code[frame.f_lasti]]
-
-
-def _has_ended_coroutine(trace: types.TracebackType) -> bool:
-    """One that has caught the exception has stopped elsewhere, and not by raising it again."""
-    frame = trace.tb_frame
-    if not frame.f_code.co_flags & inspect.CO_COROUTINE:
-        return False
-    number, argument = frame.f_code.co_code[frame.f_lasti:frame.f_lasti + 2]
-    operation = dis.opname[number]
-    if operation == "CLEANUP_THROW":  # Since Python 3.12, an `await` may raise from there.
-        return frame.f_lineno == trace.tb_lineno
-    return (frame.f_lasti == trace.tb_lasti or operation == "RERAISE"
-            or (operation, argument) == ("RAISE_VARARGS", 0))

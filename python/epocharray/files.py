@@ -21,7 +21,8 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
     With `check`, a `position` must not be NaN or infinite.
     """
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
-    with job._leading(), rewording_errors(lambda text: with_arguments(text, "import_file", True)):
+    with job._leading("call"), rewording_errors(
+            lambda text: with_arguments(text, "import_file", has_job=True)):
         left_out, others, text = _science.import_file(job._job, os.fspath(path), name,
                                                       _names(columns), check)
     if text:

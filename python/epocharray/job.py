@@ -11,7 +11,8 @@ import pickle
 import sys
 import threading
 import time
-from typing import Any, Callable, ContextManager, Iterator, Optional, Sequence, TypeVar, Union
+from typing import (Any, Callable, ContextManager, Iterator, Literal, Optional, Sequence, TypeVar,
+                    Union)
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -57,7 +58,7 @@ def join() -> "Job":
 
 def leading_joined() -> ContextManager[None]:
     """As `Job._leading`, for a call that is given only an array."""
-    return _joined._leading() if _joined else contextlib.nullcontext()
+    return _joined._leading("call") if _joined else contextlib.nullcontext()
 
 
 def _has_launcher() -> bool:
@@ -200,25 +201,28 @@ class Job(Reductions):
     def __init__(self, native: _native.Job) -> None:
         super().__init__(native)
         self._collected_generation = self.generation
-        self._error_of_thread: Optional[BaseException] = None
+        self._errors_of_tasks: dict[str, _unasked.Failure] = {}
         # A notebook's cells are tasks, and no work of an attempt.
         self._own_loop = None if _is_at_prompt() else _attempts.OwnLoop(native)
 
     @contextlib.contextmanager
-    def _leading(self) -> Iterator[None]:
-        """Around a phase or sync. Keeps the error of the latest, if a thread or task has got it."""
-        self._error_of_thread = None
+    def _leading(self, kind: Literal["phase", "call"] = "phase") -> Iterator[None]:
+        """Around a phase or sync, or a science call. Keeps the error of the latest, if a thread or
+        task has got it. A science call does not make up for a phase."""
+        self._errors_of_tasks.pop("call", None)
+        self._errors_of_tasks.pop(kind, None)
         try:
             yield
         except BaseException as error:
             if _attempts.caller() is not threading.main_thread() and not _is_at_prompt():
-                self._error_of_thread = error
+                self._errors_of_tasks[kind] = _unasked.Failure(error)
             raise
 
     def _leave_unless_task_failed(self) -> None:
-        error = self._error_of_thread if self._job.is_open() else None
-        if error is not None and _unasked.is_kept_by_task(error):
-            return self.fail(f"{_describe(error)}, in a task whose result nobody has taken")
+        for failure in list(self._errors_of_tasks.values()) if self._job.is_open() else ():
+            if failure.is_kept_by_task():
+                return self.fail(
+                    f"{_describe(failure.error)}, in a task whose result nobody has taken")
         return self.leave()
 
     def _collect_after_abort(self) -> None:

@@ -105,7 +105,11 @@ def test_a_failed_phase_in_a_task_that_nobody_asks_fails_the_job(start, sequel, 
     ("try: fail()\n except Exception: pass", "", 0),
     ("try: fail()\n except Exception: await asyncio.sleep(99)", "", 0),
     ("try: fail()\n except Exception: raise OSError", "", 0),
-    ("await asyncio.to_thread(fail)", "try: await task\n except Exception: pass", 0)])
+    ("await asyncio.to_thread(fail)", "try: await task\n except Exception: pass", 0),
+    ("fail()", "await asyncio.gather(task, return_exceptions=True)", 0),
+    ("await asyncio.to_thread(fail)", "task.exception()", 0),
+    ("try: fail()\n except Exception: pass\n try: await asyncio.sleep(99)\n finally: id(0)",
+     "task.cancel()", 0)])
 def test_so_does_one_in_a_task_of_asyncio(folder, work, taken, code):
     source = PREAMBLE + f"""
 import asyncio, os
@@ -129,6 +133,17 @@ def test_so_does_a_failed_science_call(start, call):
     source = f"import concurrent.futures as f; f.ThreadPoolExecutor().submit({call})"
     job = run(start, "-c", PREAMBLE + source)
     assert job.wait(60) != 0 and "nobody has taken" in job.cause
+
+
+def test_a_science_call_does_not_hide_such_a_phase(folder):
+    source = PREAMBLE + """
+import concurrent.futures as f
+f.wait([f.ThreadPoolExecutor().submit(job.phase, "load", lambda _: 1 / 0)])
+ea.export(x, "out.npy")
+"""
+    done = subprocess.run([sys.executable, "-c", source], cwd=folder, text=True,
+                          env=os.environ | ENVIRONMENT, capture_output=True, timeout=120)
+    assert done.returncode == 1 and "nobody has taken" in done.stderr
 
 
 @pytest.mark.parametrize("end", ["job.leave()", "job.fail('enough')"])

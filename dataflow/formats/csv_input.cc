@@ -1,4 +1,3 @@
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -22,14 +21,6 @@ constexpr std::int64_t kNowhere = INT64_MAX;
 constexpr std::int64_t kNull = INT64_MIN;
 constexpr std::string_view kDigitsOfNull = "-9223372036854775808";
 constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
-
-bool is_label_of_totals(std::string_view field) {
-  if (field.ends_with(':')) field.remove_suffix(1);
-  return std::ranges::any_of(std::array{"total", "totals", "grand total", "sum", "mean", "average"},
-                             [&](const char* label) {
-                               return absl::EqualsIgnoreCase({field.data(), field.size()}, label);
-                             });
-}
 
 /// What the comments at the top of one file say of the columns that it has.
 struct Comments : TableReader {

@@ -150,7 +150,8 @@ class Readings {
       all[field] = std::max(all[field], to);
     };
     if (text.empty()) return raise(reals_, kEmpty);
-    if (text.find('\n') != std::string_view::npos) return raise(kinds_, kSeveralLines);
+    if (text.find('\n') != std::string_view::npos || csv::is_label_of_totals(text))
+      return raise(kinds_, kMisleadingText);
     if (!csv::is_plain_number(text))
       return raise(kinds_, csv::is_number(text) || csv::has_no_value(text) ? kOtherNumbers : kText);
     csv::Evidence number;
@@ -177,7 +178,7 @@ class Readings {
 
  private:
   // In each of these, the greatest over a column's values counts.
-  enum Kind { kPlainNumbers, kOtherNumbers, kText, kSeveralLines };
+  enum Kind { kPlainNumbers, kOtherNumbers, kText, kMisleadingText };
   enum Integer { kShort = 1, kLong };
   enum Real { kReal = 1, kEmpty };
 

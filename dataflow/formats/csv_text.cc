@@ -1,5 +1,7 @@
 #include "dataflow/formats/csv_text.h"
 
+#include <absl/strings/match.h>
+
 #include <fmt/format.h>
 
 #include <bit>
@@ -222,6 +224,14 @@ bool is_missing(std::string_view field) {
 bool is_word_for_missing(std::string_view field) {
   constexpr std::string_view kWords[] = {"NA", "N/A", "n/a", "<NA>", "None", "NULL", "\\N", "--"};
   return std::ranges::count(kWords, field) > 0;
+}
+
+bool is_label_of_totals(std::string_view field) {
+  if (field.ends_with(':')) field.remove_suffix(1);
+  return std::ranges::any_of(std::array{"total", "totals", "grand total", "sum", "mean", "average"},
+                             [&](const char* label) {
+                               return absl::EqualsIgnoreCase({field.data(), field.size()}, label);
+                             });
 }
 
 bool has_no_value(std::string_view field) {

@@ -97,6 +97,8 @@ bool is_missing(std::string_view field);
 bool is_word_for_missing(std::string_view field);
 /// Whether the field is NaN in a column of numbers: either of the two above.
 bool has_no_value(std::string_view field);
+/// Such as "Total" or "Mean:".
+bool is_label_of_totals(std::string_view field);
 bool is_number(std::string_view field);
 /// Whether the field is a number in its shortest form, which reading it as a number does not
 /// change.

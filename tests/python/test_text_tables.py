@@ -272,6 +272,13 @@ def test_a_last_row_of_totals_is_refused_with_advice_that_works(read):
     assert len(read("a.csv", table + "Sum,1,2,3\nb,4,5,6\n")) == 5
 
 
+def test_an_output_whose_last_row_is_named_total_is_read_back(job, read, tmp_path):
+    rows = np.array([("disc", 1, 2), ("total", 9, 9)], [("model", "S5"), ("a", "f8"), ("b", "f8")])
+    np.save(tmp_path / "in.npy", rows)
+    ea.export(ea.import_file(job, tmp_path / "in.npy", "first"), tmp_path / "out.csv")
+    assert read("a.csv", (tmp_path / "out.csv").read_text()).tolist() == rows.tolist()
+
+
 def test_a_title_above_commented_names_does_not_take_their_place(read):
     for title, names in itertools.product(("X vs Y", "RA Dec catalogue"), ("time in out", "l b r")):
         rows = read("a.dat", f"# {title}\n# {names}\n" + lines(" "))

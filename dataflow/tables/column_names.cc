@@ -67,9 +67,14 @@ bool is_named_motion(const std::string& name) {
          !has_word(name, {"pos", "position", "positions", "coords", "coordinates"});
 }
 
+bool may_be_named_position(const std::string& name) {
+  return is_named_position(name) || has_part(name, {"pos"});
+}
+
 bool is_named_position(const std::string& name) {
-  return has_part(name, {"pos", "coord", "centre", "center", "xyz"}) ||
-         has_word(name, {"x", "y", "z", "r", "px", "py", "pz", "cm", "com", "cop"});
+  return has_part(name, {"coord", "centre", "center", "xyz"}) ||
+         has_word(name, {"pos", "position", "positions", "x", "y", "z", "r", "px", "py", "pz", "cm",
+                         "com", "cop"});
 }
 
 }  // namespace epocharray::dataflow

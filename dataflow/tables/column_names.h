@@ -13,5 +13,7 @@ bool is_named_distance(const std::string& name);
 bool is_named_motion(const std::string& name);
 /// It may be that of a motion too, as "CentreOfMassVelocity" is.
 bool is_named_position(const std::string& name);
+/// True of "halopos" too, and so of "deposit".
+bool may_be_named_position(const std::string& name);
 
 }  // namespace epocharray::dataflow

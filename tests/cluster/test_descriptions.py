@@ -135,6 +135,12 @@ def test_velocities_are_not_wrapped_into_the_box(nearest, folder, source):
     assert nearest(*source.split(), "--open") == 48
 
 
+def test_a_deposit_is_not_taken_for_the_positions_in_the_box(nearest, folder):
+    table = Table({"location": SPEEDS, "deposit": SPEEDS}, meta={"BOXSIZE": 50.0})
+    table.write(folder / "in.fits")
+    assert nearest("in.fits", "--position", "location") == 2
+
+
 def test_a_box_without_a_unit_is_refused_for_axes_in_different_units(nearest, folder):
     table = Table(SPEEDS, names=list("xyz"), units=["kpc", "pc", "kpc"], meta={"BOXSIZE": 50.0})
     table.write(folder / "in.fits")

@@ -364,15 +364,14 @@ void PointDecoder::check_may_be_in_box(const Column& column) const {
   const auto& of_header = table_->header.units_of_constant;
   const std::optional<Unit> unit = parse_unit(column.unit);
   if (unit && of_header && conversion_factor((*of_header)[kOfLength], column.unit)) return;
-  const auto holds_positions = [](const Column& other) {
-    return is_named_position(other.name) && !is_named_motion(other.name);
-  };
-  const auto is_rival = [&](const Column& other) {
-    return holds_positions(other) && (is_vector(other) || other.name == "x" || other.name == "X");
+  const auto is_rival = [](const Column& other) {
+    return is_named_position(other.name) && !is_named_motion(other.name) &&
+           (is_vector(other) || other.name == "x" || other.name == "X");
   };
   // An unusual name is taken for that of the positions only if no other column's is.
-  const bool may_by_name = holds_positions(column) || (!is_named_motion(column.name) &&
-                                                       std::ranges::none_of(columns_, is_rival));
+  const bool may_by_name =
+      !is_named_motion(column.name) &&
+      (may_be_named_position(column.name) || std::ranges::none_of(columns_, is_rival));
   if (unit ? unit->is_length() || unit->dimension == Dimension{} : may_by_name) return;
   throw UsageError(fmt::format(
       "{}: its header has a box, but '{}' does not seem to hold positions. Give --open, "

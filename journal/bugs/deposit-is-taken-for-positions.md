@@ -1,0 +1,11 @@
+# A column `deposit` was taken for the positions
+
+**Found by** an independent check of recent fixes to the clients.
+
+**How it showed.** Beside it, `--position location` was refused for want of `--box`.
+
+**Cause.** Any name that contained `pos` counted as that of the positions.
+
+**Fix.** Another column is a rival only if `pos` or `position` is a word of its name.
+
+**Test.** `test_a_deposit_is_not_taken_for_the_positions_in_the_box` in tests/cluster/test_descriptions.py.

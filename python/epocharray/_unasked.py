@@ -27,7 +27,7 @@ class Failure:
 
     def _is_in(self, error: object) -> bool:
         members = getattr(error, "exceptions", None)  # Of an ExceptionGroup.
-        return error is self.error or (isinstance(members, tuple) and any(map(self._is_in, members)))
+        return error is self.error or (type(members) is tuple and any(map(self._is_in, members)))
 
 
 def has_raised(frame: types.FrameType) -> bool:

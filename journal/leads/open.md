@@ -57,3 +57,7 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 - Seen: a store that `ls` has restored with `--from` refuses another program's writes, although a direct `--from` allows them.
 - Read: modules past the 64th are not compared, nor are files that the opening host lacks.
 - Read: the simulator's audit of openings is skipped whole while any manifest is rotten.
+
+## From the gravity solver
+
+- Simulated: an error in 2% of the points or fewer can pass the solver's sample. The one known cause of such errors is [fixed](../bugs/a-force-error-in-few-points-passes-the-sample.md).

@@ -57,10 +57,8 @@ inline constexpr float kRepeatsShare = 0.4f;
 
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
-/// Multipoles are taken as Newtonian while the square of softening / r is below this, which shows
-/// no more than the processor's estimate of a square root does. The second is for refined roots.
-inline constexpr float kNewtonian = 4e-4f;
-inline constexpr float kFineNewtonian = 1e-6f;
+/// Multipoles are taken as Newtonian while the square of softening / r is below this.
+inline constexpr float kNewtonian = 1e-6f;
 /// Errors are larger near the joints of the spline. The tolerance of cells smaller than its reach
 /// is multiplied by this.
 inline constexpr float kSplineShare = 0.25f;
@@ -140,9 +138,6 @@ inline constexpr double kPassingShares[] = {0.65, 0.7, 0.8, 0.85};
 inline constexpr double kFailingShare = 2;
 /// Factors on the tolerance, for the tries of a call. After the last, every point gets a walk.
 inline constexpr float kTries[] = {1, 1.0f / 8, 1.0f / 64};
-/// In a tree of up to so many points, one between two heavy neighbours can break the rms with the
-/// processor's estimate of a square root alone. So there the roots are refined.
-inline constexpr std::uint64_t kFewPoints = 1 << 14;
 /// Near a lump of mass, a mesh errs by a share of the lump's pull. A point is redone if that pull
 /// is this many times its acceleration.
 inline constexpr double kMeshNeutralRatio = 10;
@@ -193,8 +188,6 @@ inline double least_acceleration(double spacing, double longest_side, double acc
 /// Where an acceleration is less than this share of the sum of its pulls' magnitudes, so many cells
 /// are near the tolerance that the tolerance must fall faster than the acceleration.
 inline constexpr float kCancellingShare = 0.7f;
-/// Below this factor on a tolerance, the processor's estimate of a square root would show.
-inline constexpr float kFineDiscount = 0.4f;
 /// How much more a source counts in the error estimate for each face of the box that it lies on.
 inline constexpr float kFaceWeight = 1.4f;
 /// kFaceWeight applies to sources whose spread is at most this share of the box.

@@ -14,9 +14,6 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// Below this accuracy, the processor's estimate of a square root would show in the result.
-constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
-
 /// At the default accuracy a call pins no more than the cache has room for, whatever the points.
 /// Most of the main job's calls need a third of these limits.
 constexpr CellCounts kLowerLimits{2000, CellCache::kRoom.leaves};
@@ -105,8 +102,6 @@ class Descent final : public Kernels {
             cells_.softening_for(call.kind),
             accuracy_,
             static_cast<float>(share * call.share * tolerance_),
-            accuracy_ < float{kFineAccuracy} || call.share <= tuning::kTries[1] ||
-                points <= tuning::kFewPoints,
             call.work,
             {.nodes = scaled(kMostUpperNodes + more_points / kPointsPerUpperNode)},
             {scaled(kLowerLimits.nodes), scaled(kLowerLimits.leaves)}};
@@ -176,7 +171,6 @@ class Descent final : public Kernels {
     evaluation.least_strength = images.least_acceleration();
     evaluation.mean_density = images.mean_density();
     if (run(evaluation) <= tuning::kOverestimate) return;
-    evaluation.refined = true;
     evaluation.tolerance *= tuning::kRepeatShare;
     weaknesses_.assign(evaluation.forces.size(), 0);
     evaluation.weaknesses = weaknesses_;
@@ -269,7 +263,7 @@ class Descent final : public Kernels {
       if (test.is_too_wide() && evaluation.wanted.size() > kLeafPoints)
         evaluation.must_be_split = true;
       if (evaluation.must_be_split) return;
-      evaluation.work.far_interactions += pack.add_fields(test.far(), true, series_sum_);
+      evaluation.work.far_interactions += pack.add_fields(test.far(), series_sum_);
       for (int lane = 0; lane < pack.size() && !evaluation.must_be_split; ++lane)
         visit(pack.target(lane), test.close().of(lane, level.places));
     }

@@ -19,9 +19,6 @@ struct Evaluation {
   Softening softening;
   float accuracy;   ///< The setting.
   float tolerance;  ///< For one interaction, as a share of the acceleration.
-  /// Whether square roots are taken to the last bit even within leaves, where interactions are
-  /// the most numerous and the weakest.
-  bool refined;
   Work& work;
   /// How many cells may be pinned by the upper half of the walk, and by the lower half for one pack
   /// of groups.

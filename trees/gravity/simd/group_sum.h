@@ -57,7 +57,7 @@ class Pairs {
       pull = potential * power<2>(distance.inverse) * factors.of[1];
       potential *= factors.of[0];
     } else {
-      const Register inverse = inverse_root<Law::kRefined>(squared);
+      const Register inverse = inverse_root<true>(squared);
       potential = mass * inverse;
       pull = potential * (inverse * inverse);
     }
@@ -116,15 +116,14 @@ class GroupSum {
   ///
   /// A close source that float32 would blur by more than `allowed`, such as one with copies of the
   /// targets, goes to walk(lanes, sources). That returns a Probe for each of those lanes.
-  void add(Sources far, Sources close, bool refined, float allowed, const auto& walk) {
+  void add(Sources far, Sources close, float allowed, const auto& walk) {
     most_blur_ = allowed * (kResolution / 0x1p-24f);
-    with_law(softening_, refined, [&]<class Law>(const Law& law) {
+    with_law(softening_, [&](const auto& law) {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
-      const std::size_t groups = Law::kRefined ? 8 : kMostGroups;
       for (int part = 0; part < slices_for(cell_.leaf_points); ++part)
         in_chunks(far, kMostCells, [&](Sources some) { add_far(law, part, some); });
-      in_chunks(close, groups, [&](Sources some) { add_points(law, some); });
+      in_chunks(close, kMostGroups, [&](Sources some) { add_points(law, some); });
     });
     for (int part = 0; part < kRegisters; ++part) {
       const Mask lanes = first_lanes(cell_.leaf_points) & first_lanes(kWidth) << part * kWidth;
@@ -147,7 +146,7 @@ class GroupSum {
 
  private:
   static constexpr std::size_t kMostCells = SplineSplit::kMost;
-  static constexpr std::size_t kMostGroups = 128;
+  static constexpr std::size_t kMostGroups = 8;
 
   /// Not inlined, or GCC would spread all coefficients over registers first, and then spill those.
   [[gnu::noinline]] void set_far(int part, const float* coefficients, const Register (&offset)[3]) {
@@ -182,14 +181,9 @@ class GroupSum {
     return none >= 0;
   }
 
-  template <bool kRefined>
   EA_INLINE void add_to_near(int part, const Register (&sum)[4]) {
     unroll<0, 4>([&](auto i) EA_INLINE {
-      if constexpr (kRefined) {
-        add_compensated(near_[i].part[part], lost_[i].part[part], sum[i]);
-      } else {
-        near_[i].part[part] += sum[i];
-      }
+      add_compensated(near_[i].part[part], lost_[i].part[part], sum[i]);
     });
   }
 
@@ -200,7 +194,7 @@ class GroupSum {
       for (int i = 0; i < 4; ++i) sum[i][lane] = probes[lane].field[i];
       met_itself_ |= Mask{probes[lane].met_itself} << part * kWidth << lane;
     }
-    add_to_near<true>(part, sum);
+    add_to_near(part, sum);
   }
 
   template <class Law>
@@ -228,7 +222,7 @@ class GroupSum {
       prefetch<sizeof(Cell::weighted) + 1>(source->weighted);
       Register away[3];
       const Register inverse =
-          inverse_root<Law::kRefined>(slice.separate(interaction, away, law.added(*source)));
+          inverse_root<true>(slice.separate(interaction, away, law.added(*source)));
       nearest = kLarger(nearest, inverse);
       end->bearing.set(away, inverse);
       end++->source = source;
@@ -237,7 +231,7 @@ class GroupSum {
       for (const auto& [bearing, source] : std::span(staged, end))
         Sighting<traces, Register>(*source, bearing).add_field(sum);
     });
-    add_to_near<Law::kRefined>(part, sum);
+    add_to_near(part, sum);
   }
 
   [[gnu::noinline]] void add_cells_within_spline(int part, Sources sources) {
@@ -250,7 +244,7 @@ class GroupSum {
       SplineSighting<Register>(*interaction.source, away, distance.inverse, distance.q)
           .add_field(sum);
     }
-    add_to_near<true>(part, sum);
+    add_to_near(part, sum);
   }
 
   template <class Law>
@@ -289,7 +283,7 @@ class GroupSum {
         }
       }
     }
-    for (int part = 0; part < parts; ++part) add_to_near<Law::kRefined>(part, sums[part]);
+    for (int part = 0; part < parts; ++part) add_to_near(part, sums[part]);
   }
 
   /// Leaves out the pairs of a target with itself. `places` are as `may_hold_targets` sets them.

@@ -11,11 +11,9 @@ namespace {
 
 enum class Form { plummer, plummer_with_kinds, spline };
 
-/// `Refined` asks for square roots to the last bit, and for sums that make up for their rounding.
-template <Form kForm, bool Refined>
+template <Form kForm>
 class Law {
  public:
-  static constexpr bool kRefined = Refined;
   static constexpr bool kSpline = kForm == Form::spline;
 
   EA_INLINE explicit Law(const Softening& softening)
@@ -34,8 +32,7 @@ class Law {
   /// Whether multipoles need their traces at any of these inverse distances.
   EA_INLINE bool needs_traces(Register inverse) const {
     if constexpr (kForm != Form::plummer) return !kSpline;
-    constexpr float kMost = kRefined ? tuning::kFineNewtonian : tuning::kNewtonian;
-    return at_most(inverse * common_ * inverse, splat(kMost)) != first_lanes(kWidth);
+    return at_most(inverse * common_ * inverse, splat(tuning::kNewtonian)) != first_lanes(kWidth);
   }
 
   const Softening& softening;
@@ -44,19 +41,14 @@ class Law {
   Register common_;
 };
 
-template <bool kRefined>
 EA_INLINE inline void with_law(const Softening& softening, const auto& use) {
   if (softening.kernel == Kernel::spline) {
-    use(Law<Form::spline, kRefined>(softening));
+    use(Law<Form::spline>(softening));
   } else if (softening.has_kinds) {
-    use(Law<Form::plummer_with_kinds, kRefined>(softening));
+    use(Law<Form::plummer_with_kinds>(softening));
   } else {
-    use(Law<Form::plummer, kRefined>(softening));
+    use(Law<Form::plummer>(softening));
   }
-}
-
-EA_INLINE inline void with_law(const Softening& softening, bool refined, const auto& use) {
-  refined ? with_law<true>(softening, use) : with_law<false>(softening, use);
 }
 
 EA_INLINE inline float spline_reach(float length) { return float{kSplineReach} * length; }

@@ -108,8 +108,7 @@ class LeafSolver {
     if (!group_opening_test_.is_complete() || !point_opening_test_.is_complete())
       return Outcome::incomplete;
 
-    evaluation.work.near_interactions +=
-        pack.add_fields(group_opening_test_.far(), evaluation.refined, series_sum_);
+    evaluation.work.near_interactions += pack.add_fields(group_opening_test_.far(), series_sum_);
     for (int lane = 0; lane < pack.size(); ++lane) solve_group(pack.target(lane), lane);
     return Outcome::solved;
   }
@@ -175,9 +174,7 @@ class LeafSolver {
     GroupSum sum(target, *leaf_, scattered_indices(cell), evaluation_->softening);
     const Sources far = point_opening_test_.far().of(group_lane, far_);
     const Sources close = point_opening_test_.close().of(group_lane, close_);
-    const bool cancels = evaluation_->far_images && target.discount < tuning::kFineDiscount;
-    sum.add(far, close, evaluation_->refined || cancels,
-            rounding_allowed(tuning::kOneSourceShare * target.strength),
+    sum.add(far, close, rounding_allowed(tuning::kOneSourceShare * target.strength),
             [&](Mask lanes, std::span<const CellImage> sources) {
               return walk(target, lanes, sources);
             });

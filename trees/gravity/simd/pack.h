@@ -196,13 +196,13 @@ class Pack {
   }
 
   /// Multipole to local. Returns the number of interactions, as Work counts them.
-  std::uint64_t add_fields(const Selection& sources, bool refined, SeriesSum& sum) {
+  std::uint64_t add_fields(const Selection& sources, SeriesSum& sum) {
     SeriesSum::Series targets[kLanes];
     for (int lane = 0; lane < size(); ++lane) {
       const Lanes* at = view_.position;
       targets[lane] = {{at[0][lane], at[1][lane], at[2][lane]}, radius_[lane], local_[lane]};
     }
-    sum.add(sources, {targets, cells_.size()}, softening_, refined);
+    sum.add(sources, {targets, cells_.size()}, softening_);
     return (sources.size() * size() + kLanes - 1) / kLanes;
   }
 

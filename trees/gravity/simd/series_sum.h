@@ -18,12 +18,11 @@ class SeriesSum {
   };
 
   /// The index of a target is its lane in `sources`.
-  void add(const Selection& sources, std::span<const Series> targets, const Softening& softening,
-           bool refined) {
+  void add(const Selection& sources, std::span<const Series> targets, const Softening& softening) {
     float lost[kLanes][terms_through(1)] = {};
     for (std::size_t first = 0; first < sources.size(); first += kMostBlocks * kWidth) {
       load_chunk(sources, first, softening);
-      with_law(softening, refined, [&](const auto& law) {
+      with_law(softening, [&](const auto& law) {
         for (std::size_t i = 0; i < targets.size(); ++i)
           add_chunk(law, targets[i], Integers{} + (1 << i), lost[i]);
       });
@@ -128,7 +127,7 @@ class SeriesSum {
     for (Staged* next = staged; const Block* block : blocks) {
       Register away[3];
       const Register root =
-          inverse_root<Law::kRefined>(separate(target, *block, away, law.added(block->softening)));
+          inverse_root<true>(separate(target, *block, away, law.added(block->softening)));
       const Register inverse = (block->targets & bit) == 0 ? Register{} : root;
       nearest = kLarger(nearest, inverse);
       next->bearing.set(away, inverse);

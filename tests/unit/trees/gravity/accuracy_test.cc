@@ -439,6 +439,21 @@ TEST(Accuracy, ALineOfUnevenMasses) {
   }
 }
 
+/// The same in a larger set, whose sample is thin. Every 25th point is heavy.
+TEST(Accuracy, LongLinesOfUnevenMasses) {
+  for (int seed = 0; seed < 3; ++seed) {
+    Dice dice(seed);
+    Catalogue catalogue;
+    for (int i = 0; i < 17'000; ++i) {
+      Position position{};
+      position[i % 2] = (i / 2 - 4249.5) / 100;
+      catalogue.add(position, i / 2 % 25 == 0 ? 1 + 0.1 * dice.uniform() : 1e-6);
+    }
+    for (const InstructionSet instructions : instruction_sets())
+      EXPECT_LT(solve(catalogue, false, instructions).error, 1) << seed;
+  }
+}
+
 /// One of ten shapes, about 1 across.
 std::vector<Position> random_shape(int count, Dice& dice) {
   const int shape = dice.below(10), side = std::cbrt(count), copies = dice.between(2, 300);

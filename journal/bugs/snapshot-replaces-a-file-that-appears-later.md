@@ -11,4 +11,6 @@ An extended attribute was tried first. NFS and Lustre may have none, and it stay
 
 **Test.** `a_file_that_takes_a_snapshots_name_during_the_run_is_spared` in tests/cluster/test_spared_files.py.
 
-**Cost.** A hidden file for each series, and a small synced write for each snapshot. Before it replaces a snapshot, one worker reads up to 16 of its 1,024 lanes, which is all of 64 MiB.
+**Cost.** A hidden file for each series, and a small synced write for each snapshot. Before it replaces a snapshot, one worker reads all of it.
+
+**Independent check.** At first only 16 of the 1,024 lanes were read, so an edit in a snapshot of 130 MB was missed. `an_edit_anywhere_in_a_large_snapshot_is_spared` shows that.

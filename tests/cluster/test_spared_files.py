@@ -80,6 +80,18 @@ def test_a_run_that_has_lost_its_store_knows_its_snapshots(run, folder, change):
         assert (folder / "run_000002.h5").read_bytes() == before
 
 
+def test_an_edit_anywhere_in_a_large_snapshot_is_spared(run, folder):
+    rows = np.zeros(2000, [("position", "f8", 3), ("spectrum", "f8", 4400)])  # 17 lanes.
+    rows["position"] = plummer(len(rows))["position"]
+    np.save(folder / "in.npy", rows)
+    words = (*NBODY, "--mass", 1, "--velocity", 0, "--steps", 1, "--snapshot-every", 1, "-o",
+             "run.npy", "--keep", "spectrum", "--resume", "--checkpoint", "saved")
+    run(*words, "--dir", "first").succeeds()
+    shutil.rmtree(folder / "saved")
+    np.load(folder / "run_000001.npy", mmap_mode="r+")["spectrum"][-1] = 7
+    assert "could replace" in refusal(run(*words, "--dir", "second"))
+
+
 def test_a_resume_with_another_output_spares_that_ones_snapshots(run, folder):
     words = (*NBODY, "--snapshot-every", 2, *STORE, "--resume")
     run(*words, "--steps", 2, "-o", "run.npy").succeeds()

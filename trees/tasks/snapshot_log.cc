@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <numeric>
 #include <sstream>
 
 #include "base/hash.h"
@@ -22,11 +23,9 @@ std::uint32_t key_of(const std::string& snapshot) {
   return checksum(std::as_bytes(std::span(name)));
 }
 
-/// One worker does this, so of a large file it reads only some lanes, which are spread over all.
 bool holds(const std::string& path, const FileContents& contents, int threads) try {
-  constexpr std::uint64_t kMostLanes = 16;
-  std::vector<std::uint64_t> lanes(std::min(kMostLanes, contents.sums.size()));
-  for (std::size_t i = 0; i < lanes.size(); ++i) lanes[i] = i * contents.sums.size() / lanes.size();
+  std::vector<std::uint64_t> lanes(contents.sums.size());
+  std::iota(lanes.begin(), lanes.end(), 0);
   return !lanes.empty() && contents.matches(path, lanes, threads);
 } catch (const UsageError&) {
   return false;

@@ -11,3 +11,6 @@
 **Test.** `a_run_that_has_lost_its_store_knows_its_snapshots` in tests/cluster/test_spared_files.py.
 
 **Cost.** None beyond the log. Without `--checkpoint` the input has no digest, so such a run still needs `--overwrite`.
+
+**Independent check.** At first any input without files counted as the same, so a program with other bodies in memory replaced the snapshots. Such rows now get a digest too,
+which costs one more reading in a run with checkpoints and snapshots. `bodies_from_memory_must_be_the_same_too` shows it.

@@ -1,10 +1,12 @@
 """What the science commands must not replace: their inputs, and files whose names they make up."""
 import shutil
+import sys
 
 import h5py
 import numpy as np
 import pytest
 
+from harness import BUILD, Command
 from test_individual_steps import STORE, plummer
 from test_stale_output import HOLDING, Hold
 
@@ -78,6 +80,22 @@ def test_a_run_that_has_lost_its_store_knows_its_snapshots(run, folder, change):
     else:
         assert "could replace" in refusal(again)
         assert (folder / "run_000002.h5").read_bytes() == before
+
+
+def test_bodies_from_memory_must_be_the_same_too(start, folder):
+    def simulate(bodies: np.ndarray) -> Command:
+        np.save(folder / "in.npy", bodies)
+        for name in "store", "saved":
+            shutil.rmtree(folder / name, ignore_errors=True)
+        return start("run", *CLUSTER, "--dir", "store", "--checkpoint", "saved", "--run", "batch",
+                     "--", sys.executable, "-c", "import numpy, epocharray as ea; "
+                     "ea.nbody(ea.join(), numpy.load('in.npy'), softening=0.1, dt=0.1, steps=2, "
+                     "snapshot_every=1, output='run.h5')", env={"PYTHONPATH": str(BUILD / "python")})
+
+    for _ in range(2):
+        simulate(plummer(50)).succeeds()
+    other = simulate(plummer(50)[::-1])
+    assert other.wait() != 0 and "could replace" in other.stderr
 
 
 def test_an_edit_anywhere_in_a_large_snapshot_is_spared(run, folder):

@@ -48,11 +48,33 @@ struct FoundSnapshots {
   bool has_log = true;            ///< False if version 0.2 began the run.
 };
 
-/// What runs have in common if the later one only repeats the earlier, whose store was lost.
-std::uint64_t start_of(const Job& job, const TableReader& input, const NbodySetup& setup) {
-  if (job.start_digest() == 0 || (input.digest == 0 && !input.files.empty())) return 0;
+/// Collective. For an input that has no files. It is 0 unless the run first `needs` it.
+std::uint64_t digest_of_rows(Job& job, const TableReader& input, bool needs) {
+  constexpr std::uint64_t kBytesPerItem = 1 << 20;
+  const std::string name = "digest the bodies";
+  if (job.next_saved_phase().value_or(needs ? name : "") != name) return 0;
+  const std::uint64_t bytes = row_bytes(input.columns), step = kBytesPerItem / bytes + 1;
+  const Results results = job.phase(name, [&](Phase& phase) {
+    phase.for_each(ceil_div(input.rows, step), [&](std::uint64_t item) {
+      std::vector<std::byte> rows(std::min(step, input.rows - item * step) * bytes);
+      input.read_all(item * step, rows);
+      phase.sum("digest", static_cast<std::int64_t>(scramble(scramble(item) + checksum(rows))));
+    });
+  });
+  return results.integer("digest");
+}
+
+/// Collective. What runs have in common if the later one only repeats the earlier, whose store was
+/// lost.
+std::uint64_t start_of(Job& job, const NbodyTask& task, const TableReader& input,
+                       const NbodySetup& setup) {
+  const bool needs = job.start_digest() != 0 && !task.output.is_array &&
+                     (task.snapshot_every > 0 || !task.snapshot_at.empty());
+  const std::uint64_t digest =
+      input.files.empty() ? digest_of_rows(job, input, needs) : input.digest;
+  if (!needs || digest == 0) return 0;
   const std::string physics = describe(setup.physics);
-  return scramble(scramble(job.start_digest()) + input.digest) +
+  return scramble(scramble(job.start_digest()) + digest) +
          checksum(std::as_bytes(std::span(physics)));
 }
 
@@ -407,7 +429,7 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   if (!task.output.is_array) check_keeps_input(task.output, input.table());
   NbodySetup setup(task, opened, job.next_saved_phase());
   check_snapshots(task, input.table(), setup.physics.expansion.has_value());
-  const SnapshotLog log(job, task.output.name, start_of(job, input.table(), setup));
+  const SnapshotLog log(job, task.output.name, start_of(job, task, input.table(), setup));
   FoundSnapshots found = look_for_snapshots(job, task, setup, log);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);

@@ -32,16 +32,29 @@ mkdir "$logs"
 # the checkpoints, as after a preemption.
 unsaved=epocharray-$SLURM_JOB_ID.unsaved
 nodes=${SLURM_JOB_NODELIST:-$allocation}
+stores=/tmp/epocharray-$USER-$SLURM_JOB_ID
+parked=epocharray-$SLURM_JOB_ID.stores
+# On one node: moves the earlier stores to the shared folder if they leave too little room.
+park='for old in "$0" "$0"-[0-9]*; do
+  [ -d "$old" ] || continue
+  [ $(df -k --output=avail "$old" | tail -1) -lt $((2 * $(du -sk "$old" | cut -f1))) ] || continue
+  to=$1/$SLURMD_NODENAME/${old##*/}
+  (umask 077 && mkdir -p "${to%/*}") || continue
+  if cp -aT "$old" "$to" && sync -f "$to"; then rm -rf -- "$old"; else rm -rf -- "$to"; fi
+done'
 if [[ -z ${STORE:-} ]]; then
   if [[ -e $unsaved ]]; then
-    # Go on from that store if all of it is here. Otherwise leave it alone.
+    # Go on from that store if all of it is here. Otherwise keep it.
     if read -r last_nodes last_store < "$unsaved" && [[ $last_nodes == "$nodes" ]] &&
       srun --no-kill test -d "$last_store"; then
       store=$last_store
+    else
+      srun --no-kill sh -c "$park" "$stores" "$parked" || true
     fi
   elif [[ $allocation != "$SLURM_JOB_ID" ]]; then
     # Slurm does not empty /tmp, and this job's earlier stores would only take room.
-    srun --no-kill sh -c 'rm -rf -- "$0" "$0"-[0-9]*' "/tmp/epocharray-$USER-$SLURM_JOB_ID" || true
+    srun --no-kill sh -c 'rm -rf -- "$0" "$0"-[0-9]*' "$stores" || true
+    rm -rf -- "$parked"
   fi
   echo "$nodes $store" > "$unsaved"
   sync "$unsaved"

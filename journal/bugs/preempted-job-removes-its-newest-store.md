@@ -11,4 +11,7 @@ One store for all allocations was rejected: a mix of old and new nodes, or a ret
 
 **Test.** `a_store_that_is_ahead_of_its_checkpoints_is_taken_up_or_kept` in tests/cluster/test_slurm.py. Under Slurm 22.05, a job that got `scontrol requeue` went on without sorting again.
 
-**Cost.** After a preemption, a node that is in the next allocation among other nodes needs room for two stores.
+**Cost.** After a preemption, a node that is in the next allocation among other nodes keeps its part of the old store.
+
+**Independent check.** That part made a job that fills half of /tmp end with `OutOfDisk`. So a node with less than twice its size free now moves it to the shared folder first, which takes time and room there.
+Removing it instead would bring the loss back. The test is `a_node_that_is_short_of_room_moves_its_old_store_away`.

@@ -182,3 +182,14 @@ def test_a_job_whose_checkpoint_fails_is_requeued_unless_cancelled(folder, ends,
                                                                    asked):
     log = f"{earlier}\ngot SIGUSR1: the job will take a checkpoint, and stop"
     assert allocation(folder, "", "n1", SAYS=log, REASON=reason, ENDS=ends) == asked
+
+
+def test_a_node_that_is_short_of_room_moves_its_old_store_away(folder):
+    (folder / "df").write_text("#!/bin/sh\necho -1")
+    (folder / "df").chmod(0o755)
+    allocation(folder, "", "n[1-2]")
+    allocation(folder, 1, "n[2-3]", ENDS="75", SLURMD_NODENAME="n2")
+    assert os.listdir(folder / "tmp") == ["epocharray-me-7-1"]
+    assert (folder / "epocharray-7.stores/n2/epocharray-me-7/work").exists()
+    allocation(folder, 2, "n[2-3]")
+    assert not (folder / "epocharray-7.stores").exists()

@@ -90,7 +90,8 @@ def test_bodies_from_memory_must_be_the_same_too(start, folder):
         return start("run", *CLUSTER, "--dir", "store", "--checkpoint", "saved", "--run", "batch",
                      "--", sys.executable, "-c", "import numpy, epocharray as ea; "
                      "ea.nbody(ea.join(), numpy.load('in.npy'), softening=0.1, dt=0.1, steps=2, "
-                     "snapshot_every=1, output='run.h5')", env={"PYTHONPATH": str(BUILD / "python")})
+                     "snapshot_every=1, output='run.h5')",
+                     env={"PYTHONPATH": str(BUILD / "python")})
 
     for _ in range(2):
         simulate(plummer(50)).succeeds()

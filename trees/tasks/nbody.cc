@@ -29,6 +29,8 @@ constexpr char kContentsMark = '\x1d';
 constexpr char kMomentsMark = '\x1a';
 /// Follows those, except in the states of version 0.1, which wrote velocities as float32.
 constexpr char kFloat64Mark[] = "\x1c";
+/// Follows the saved description of a run's snapshots, if they are logged from the start.
+constexpr char kLogMark[] = ", logged";
 
 double total_mass(Job& job, const Tree& tree) {
   const PassResults results = sweep(job, "weigh the bodies", tree, [](const Batch& batch) {
@@ -45,7 +47,7 @@ double total_mass(Job& job, const Tree& tree) {
 struct FoundSnapshots {
   std::vector<std::string> names;
   bool has_first_options = true;  ///< The run began with the same series.
-  bool has_log = true;            ///< False if version 0.2 began the run.
+  bool has_log = true;            ///< False if an older build began the run.
 };
 
 /// Collective. For an input that has no files. It is 0 unless the run first `needs` it.
@@ -95,8 +97,10 @@ FoundSnapshots look_for_snapshots(Job& job, const NbodyTask& task, const NbodySe
   found.has_log = job.next_saved_phase().value_or(kNamesPhase) == kNamesPhase;
   if (job.next_saved_phase() && !job.was_under_way()) found.names = look();
   const std::string wanted = series.description();
-  found.has_first_options =
-      check_names_are_free(job, wanted, [&] { return refusal_to_replace(look()); }) == wanted;
+  const std::string first =
+      check_names_are_free(job, wanted + kLogMark, [&] { return refusal_to_replace(look()); });
+  found.has_first_options = absl::StripSuffix(first, kLogMark) == wanted;
+  found.has_log &= first.ends_with(kLogMark);
   return found;
 }
 

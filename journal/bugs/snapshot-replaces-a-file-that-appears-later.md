@@ -14,3 +14,5 @@ An extended attribute was tried first. NFS and Lustre may have none, and it stay
 **Cost.** A hidden file for each series, and a small synced write for each snapshot. Before it replaces a snapshot, one worker reads all of it.
 
 **Independent check.** At first only 16 of the 1,024 lanes were read, so an edit in a snapshot of 130 MB was missed. `an_edit_anywhere_in_a_large_snapshot_is_spared` shows that.
+
+**Independent check.** A run that an earlier build had begun stopped at its own snapshot after a restore, since it had no log. The saved names now say whether a run has one. This was tried by hand, with that build.

@@ -10,7 +10,7 @@
 
 **Test.** `exception_in_one_of_several_loops` in tests/python/half_done.py.
 
-**Cost.** A thread that takes one batch with `islice` and ends must be followed by `skip_remaining_items`.
+**Cost.** At first, [batches were refused](batches-of-a-share-are-refused.md).
 
 **Not chosen.** A flag for each thread in the library would refuse tasks that take one item each, and pipelines whose first stage moves between threads. So C and C++, which have no loop to observe, stay as they were. To hold every iterator to its end would refuse batches by `islice`, which look just like a `break`. So a thread that leaves a loop, and itself begins another over the same share, counts as having gone on, unless an exception has ended the function of the first.
 

@@ -1,10 +1,4 @@
 """Whether an exception has ended a task, of a pool or of asyncio, whose result nobody has taken."""
-import dis
-import inspect
-import sys
-import traceback
-import types
-
 from . import _tasks
 
 # The modules that catch a task's exception, and keep it until somebody asks.
@@ -28,11 +22,3 @@ class Failure:
     def _is_in(self, error: object) -> bool:
         members = getattr(error, "exceptions", None)  # Of an ExceptionGroup.
         return error is self.error or (type(members) is tuple and any(map(self._is_in, members)))
-
-
-def has_raised(frame: types.FrameType) -> bool:
-    """Whether an exception has ended that call, of the calling thread or task."""
-    is_running = any(each is frame for each, _ in traceback.walk_stack(sys._getframe()))
-    if is_running or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
-        return False
-    return "RETURN" not in dis.opname[frame.f_code.co_code[frame.f_lasti]]

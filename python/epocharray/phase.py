@@ -2,14 +2,14 @@
 import io
 import operator
 import pickle
-import sys
 import types
 from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _attempts, _masks, _native, _tasks, _unasked, _units
+from . import _attempts, _masks, _native, _tasks, _units
+from ._shares import SharedItems
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -136,59 +136,6 @@ def check_has_run(returned: object) -> None:
                          "run. Give a plain function that runs it, as with asyncio.run or list")
 
 
-class _SharedItems(Iterator[Any]):
-    """Several threads may ask at once. The library knows only whether any of them has found the
-    end. So each `for` loop gets an iterator of its own, which tells whether it has."""
-
-    def __init__(self, share: _native.Share, item_at: Callable[[Any], Any]) -> None:
-        self.share, self._item_at, self._has_ended = share, item_at, False
-        # By thread or task, so that one may take its items in batches, as with `islice`.
-        self._latest_loops: dict[object, _Loop] = {}
-
-    def __iter__(self) -> Iterator[Any]:
-        caller = _attempts.caller()
-        former = self._latest_loops.get(caller)
-        if former is not None and former.was_ended_by_exception():
-            self._latest_loops[former] = former  # A pool's thread goes on with its next task.
-        loop = self._latest_loops[caller] = _Loop(self, sys._getframe().f_back)
-        return loop
-
-    def __next__(self) -> Any:
-        item = None if self._has_ended else self.share.next()
-        if item is None:
-            self._has_ended = True
-            raise StopIteration
-        return self._item_at(item)
-
-    def has_unfinished_loop(self) -> bool:
-        return any(loop.is_amid_item for loop in list(self._latest_loops.values()))
-
-    def forget_loops(self) -> None:
-        self._latest_loops.clear()
-
-
-class _Loop(Iterator[Any]):
-    def __init__(self, items: _SharedItems, frame: Optional[types.FrameType]) -> None:
-        self._items, self._has_ended, self._has_begun = items, False, False
-        self._frame = frame  # Of the function that runs the loop. It keeps that one's variables.
-
-    def __next__(self) -> Any:
-        try:
-            item = next(self._items)
-        except StopIteration:
-            self._has_ended, self._frame = True, None
-            raise
-        self._has_begun = True
-        return item
-
-    def was_ended_by_exception(self) -> bool:
-        return self.is_amid_item and self._frame is not None and _unasked.has_raised(self._frame)
-
-    @property
-    def is_amid_item(self) -> bool:
-        return self._has_begun and not self._has_ended
-
-
 class Phase(Reductions):
     """One attempt at a phase. Valid inside its body only, where any thread may contribute."""
 
@@ -196,7 +143,7 @@ class Phase(Reductions):
 
     def __init__(self, job: _native.Job, native: _native.Phase, attempt: _attempts.Attempt) -> None:
         super().__init__(job, attempt)
-        self._shares: list[_SharedItems] = []
+        self._shares: list[SharedItems] = []
         self._native = native
 
     @overload
@@ -213,8 +160,8 @@ class Phase(Reductions):
         A phase also fails if a `break` or an exception leaves items to nobody.
         """
         count, over, item_at = self._plan(items, rows)
-        latest = _SharedItems(self._native.share(count, over), item_at)
-        self._shares = [*filter(_SharedItems.has_unfinished_loop, self._shares), latest]
+        latest = SharedItems(self._native.share(count, over), item_at)
+        self._shares = [*filter(SharedItems.has_unfinished_loop, self._shares), latest]
         return latest
 
     def skip_remaining_items(self) -> None:
@@ -225,7 +172,7 @@ class Phase(Reductions):
             self._shares[-1].forget_loops()
 
     def _note_unfinished_loops(self) -> None:
-        if any(map(_SharedItems.has_unfinished_loop, self._shares)):
+        if any(map(SharedItems.has_unfinished_loop, self._shares)):
             self._job.note_half_done(
                 "a loop over a share was left before its end, so some items were not finished. "
                 "Catch exceptions inside the loop. To stop early on purpose, call "

@@ -610,6 +610,69 @@ def exception_in_one_of_several_loops(job):
     assert job.phase("count", in_batches_and_one_by_one)["n"] == 200
 
 
+def batches_of_a_share(job):
+    def nested(share):
+        return sum(len([first, *itertools.islice(share, 3)]) for first in share)
+
+    def pairs(share):
+        return sum(map(len, zip(share, share)))
+
+    def by_breaks(share):
+        count, before = 0, -1
+        while before < (before := count):
+            for _ in share:
+                count += 1
+                if count % 4 == 0:
+                    break
+        return count
+
+    def in_tasks(share):
+        async def take(in_a_loop):
+            batch = itertools.islice(share, 4)
+            return len([each for each in batch] if in_a_loop else list(batch))
+
+        count = 0
+        while size := asyncio.run(take(count % 8)):
+            count += size
+        return count
+
+    for way in nested, by_breaks, in_tasks:
+        found = job.phase("count", lambda phase, way=way: phase.sum("n", way(phase.share(24))))
+        assert found["n"] == 24
+    job.phase("pairs", lambda phase: pairs(phase.share(24)))
+
+
+def exception_before_a_second_loop(job):
+    def work(items, fails):
+        for _ in items:
+            if fails:
+                raise OSError
+
+    def in_one_function(share):
+        for fails in True, False:
+            with contextlib.suppress(OSError):
+                for _ in share:
+                    if fails:
+                        raise OSError
+
+    def in_a_pool(items_of_task):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(work, items_of_task(), True), pool.submit(work, items_of_task(), False)
+
+    def through_generators(share):
+        in_a_pool(lambda: (item for item in share))
+
+    def on_one_iterator(share):
+        in_a_pool(lambda items=iter(share): items)
+
+    def counted(share):
+        in_a_pool(lambda: enumerate(share))
+
+    for way in in_one_function, through_generators, on_one_iterator, counted:
+        with raises(ea.Error, match="skip_remaining_items"):
+            job.phase("spoiled", lambda phase, way=way: way(phase.share(100)))
+
+
 def old_generators(job):
     x, pending = job.array("x", job.size, "i8"), []
 

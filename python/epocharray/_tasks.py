@@ -12,8 +12,9 @@ import contextlib
 import contextvars
 import gc
 import sys
+import threading
 import weakref
-from typing import TYPE_CHECKING, Any, Iterable, Iterator, Optional
+from typing import TYPE_CHECKING, Any, Coroutine, Iterable, Iterator, Optional
 
 if TYPE_CHECKING:  # A program without tasks need not wait for this import.
     import asyncio
@@ -27,6 +28,7 @@ class Work:
         self.context = weakref.ref(context)
         self.maker: Optional[weakref.ref[Work]] = None if maker is None else weakref.ref(maker)
         self.leads = self.was_pending = self.was_refused = False
+        self.hides_mark = False  # Of its context, while it runs a step there.
         # It may be an aborted attempt's or not. To drop its change is as wrong as to count it.
         self.is_doubtful: bool = maker is not None and maker.is_doubtful and not maker.leads
 
@@ -38,6 +40,9 @@ _work: contextvars.ContextVar[Work] = contextvars.ContextVar("epocharray's work"
 _aborts = 0
 # A thread's context is out of an abort's reach. If this is behind, the thread may be an old one.
 _aborts_seen = contextvars.ContextVar("epocharray's aborts", default=0)
+_old_threads: "weakref.WeakSet[threading.Thread]" = weakref.WeakSet()  # Alive at an abort.
+# New tasks that were given a context which is marked.
+_guests: "weakref.WeakSet[_Guest]" = weakref.WeakSet()
 
 
 def current_work() -> Optional[Work]:
@@ -91,6 +96,7 @@ def mark_pending_work(body: Optional[Work]) -> None:
     loop, so there only what its `body` has made is old."""
     global _aborts
     _aborts += 1
+    _old_threads.update(threading.enumerate())
     loops, handles, futures = _instances_in_asyncio("AbstractEventLoop", "Handle", "Future")
     library = sys.modules.get("asyncio") if loops else None
     # A Runner uses the context of a task that has ended for later ones, so that must stay clean.
@@ -107,7 +113,11 @@ def mark_pending_work(body: Optional[Work]) -> None:
         for context, leads in pending:
             if body is None or loop is not running or context.get(_work) is body:
                 _mark(context, leads)
+        for guest in list(_guests):
+            if guest.loop is loop and (body is None or loop is not running):
+                guest.work.was_pending = True
         _doubt_calls_of_old_threads(loop)
+        _admit_new_tasks_to_old_contexts(loop)
 
 
 def _mark(context: contextvars.Context, leads: bool) -> None:
@@ -138,12 +148,60 @@ def _doubt_calls_of_old_threads(loop: Any) -> None:
     call_soon = type(loop).call_soon_threadsafe
 
     def call_marked(callback: Any, *args: Any, context: Any = None) -> Any:
-        if context is None and _aborts_seen.get() != _aborts:
+        if (context is None and _aborts_seen.get() != _aborts
+                and threading.current_thread() in _old_threads):
             context = contextvars.copy_context()
             _own_work(context).is_doubtful = True
         return call_soon(loop, callback, *args, context=context)
     with contextlib.suppress(AttributeError):
         loop.call_soon_threadsafe = call_marked
+
+
+class _Guest(Coroutine[Any, Any, Any]):
+    """A task's coroutine, whose steps are work of its own in a context that old tasks use too."""
+
+    def __init__(self, coroutine: Any, loop: Any, context: contextvars.Context) -> None:
+        self._coroutine, self.loop = coroutine, loop
+        self.work = Work(contextvars.copy_context())
+        self.work.context, self.work.hides_mark = weakref.ref(context), True
+        _guests.add(self)
+
+    def _step(self, step: Any, *args: Any) -> Any:
+        before = _work.set(self.work)
+        try:
+            return step(*args)
+        finally:
+            _work.reset(before)
+
+    def send(self, value: Any) -> Any:
+        return self._step(self._coroutine.send, value)
+
+    def throw(self, *args: Any) -> Any:
+        return self._step(self._coroutine.throw, *args)
+
+    def close(self) -> None:
+        self._coroutine.close()
+
+    def __await__(self) -> Any:
+        return self._coroutine.__await__()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._coroutine, name)
+
+
+def _admit_new_tasks_to_old_contexts(loop: Any) -> None:
+    """A task that is given a `context` belongs to its maker's attempt all the same."""
+    create_task = type(loop).create_task
+
+    def create_guest(coro: Any, **options: Any) -> Any:
+        context, maker = options.get("context"), current_work()
+        mark = None if context is None else context.get(_work)
+        if (mark and (mark.is_old() or mark.hides_mark) and not (maker and maker.is_old())
+                and isinstance(coro, Coroutine)):
+            coro = _Guest(coro, loop, options["context"])
+        return create_task(loop, coro, **options)
+    with contextlib.suppress(AttributeError):
+        loop.create_task = create_guest
 
 
 def futures() -> list[Any]:

@@ -334,7 +334,9 @@ class Job(Reductions):
             self._collect_after_abort()
 
         with self._leading():
-            return Results(self._job.phase(name, run_body))
+            results = Results(self._job.phase(name, run_body))
+        _attempts.note_commit()
+        return results
 
     def loop(self, name: str, state: State, goes_on: Callable[[State], object],
              step: Callable[[State], State]) -> State:

@@ -663,7 +663,8 @@ def exception_before_a_second_loop(job):
         in_a_pool(lambda: (item for item in share))
 
     def on_one_iterator(share):
-        in_a_pool(lambda items=iter(share): items)
+        items = iter(share)
+        in_a_pool(lambda: items)
 
     def counted(share):
         in_a_pool(lambda: enumerate(share))
@@ -702,6 +703,7 @@ def old_generators(job):
 
 def threads_that_write_through_an_event_loop(job):
     x, events, attempts = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
+    old_thread = ThreadPoolExecutor(1)
 
     def add_one(to):
         to[job.rank] += 1
@@ -711,10 +713,11 @@ def threads_that_write_through_an_event_loop(job):
 
     def body(phase, hand_over, is_named):
         attempts.append(phase)
+        events.run_until_complete(events.run_in_executor(old_thread, int))
         if len(attempts) == 1:
             raise ea.EpochAborted("a machine was lost")
         events.run_until_complete(
-            events.run_in_executor(None, hand_over, phase.on(x) if is_named else x))
+            events.run_in_executor(old_thread, hand_over, phase.on(x) if is_named else x))
         events.run_until_complete(asyncio.sleep(0.01))
 
     for hand_over in (lambda to: events.call_soon_threadsafe(add_one, to),
@@ -723,6 +726,107 @@ def threads_that_write_through_an_event_loop(job):
             job.phase("bare", lambda phase, way=hand_over: body(phase, way, False))
         job.phase("named", lambda phase, way=hand_over: body(phase, way, True))
     job.phase("look", lambda _: assert_array_equal(x[:], 2))
+
+
+def abort_once(job, body=id):
+    attempts = itertools.count()
+
+    def abort(phase):
+        body(phase)
+        if next(attempts) == 0:
+            raise ea.EpochAborted("a machine was lost")
+    job.phase("lose", abort)
+
+
+def new_threads_and_later_phases_after_an_abort(job):
+    x, events = job.array("x", job.size, "i8"), asyncio.new_event_loop()
+
+    def add_one():
+        x[job.rank] += 1
+
+    def adding():
+        yield add_one()
+
+    def through_a_new_thread(_):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(events.call_soon_threadsafe, add_one)
+        events.run_until_complete(asyncio.sleep(0))
+
+    older = adding()
+    abort_once(job, through_a_new_thread)
+    job.phase("thread", through_a_new_thread)
+    job.phase("generator", lambda _: next(older))
+    job.phase("look", lambda _: assert_array_equal(x[:], 3))
+
+
+def old_asynchronous_generators(job):
+    x, pending = job.array("x", job.size, "i8"), []
+
+    async def add_later():
+        x[job.rank] += 1
+        yield
+
+    async def resume_first():
+        pending.append(add_later())
+        if len(pending) > 1:
+            await pending[0].asend(None)
+
+    with raises(ea.Error, match="a generator that is older"):
+        abort_once(job, lambda _: asyncio.run(resume_first()))
+
+
+def old_generators_after_recover(job):
+    x = job.array("x", job.size, "i8")
+
+    def add(then=id):
+        x[job.rank] += 1
+        yield then(0)
+
+    job.sync()
+    old, driver = add(), add(lambda _: job.sync())
+    refuse_a_sync(job)
+    job.recover()
+    next(old)
+    with raises(ea.UsageError, match="a generator that is older"):
+        job.sync()
+    job.recover()
+    next(driver)
+    assert_array_equal(x[:], 1)
+
+
+def tasks_that_share_a_context(job):
+    if sys.version_info < (3, 11):  # No task could be given one.
+        return
+    x, events, left = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
+    shared, attempts = contextvars.copy_context(), itertools.count()
+
+    def add_one():
+        x[job.rank] += 1
+
+    async def add_in_task():
+        add_one()
+
+    async def add_three(go):
+        await go
+        events.call_soon(add_one)
+        await asyncio.wait([events.create_task(add_in_task(), context=shared)])
+        add_one()
+
+    def body(_):
+        go = events.create_future()
+        left.append((go, events.create_task(add_three(go), context=shared)))
+        events.run_until_complete(asyncio.sleep(0))
+        if (attempt := next(attempts)) < 2:
+            raise ea.EpochAborted("a machine was lost")
+        assert attempt == 2
+        for go, _ in left:
+            go.set_result(None)
+        events.run_until_complete(asyncio.wait([task for _, task in left]))
+        left[-1][1].result()
+
+    job.phase("add", body)
+    assert all(isinstance(task.exception(), ea.EpochAborted) for _, task in left[:2])
+    job.phase("look", lambda _: assert_array_equal(x[:], 3))
 
 
 def bodies_that_do_not_run(job):

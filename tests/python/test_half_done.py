@@ -34,7 +34,9 @@ def run(start, *arguments):
     "threads_that_write_through_an_event_loop", "drivers_that_wait_in_any_way",
     "a_driver_whose_refusal_nobody_sees", "later_callbacks_of_an_old_task",
     "callbacks_of_a_retry_under_a_runner", "such_callbacks_after_recover", "phases_in_a_coroutine",
-    "steps_that_a_thread_hands_to_a_loop", "batches_of_a_share", "exception_before_a_second_loop"])
+    "steps_that_a_thread_hands_to_a_loop", "batches_of_a_share", "exception_before_a_second_loop",
+    "new_threads_and_later_phases_after_an_abort", "old_asynchronous_generators",
+    "old_generators_after_recover", "tasks_that_share_a_context"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 

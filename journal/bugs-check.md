@@ -498,3 +498,4 @@ Each was read by someone who did not make it. After b7e1ac04 that covers every c
 | 9cba9630, b8d2191a, a row of totals and unnamed velocities | Accepted. The scripts wanted a guess. The tests require a refusal, and the right rows or neighbour once its advice is followed. |
 | `verdict` of the two storms, `crc32c`, `stop_at_a_checkpoint` | As strict. The code has only moved, or takes more options. |
 | An output that has grown by zeros, and the column `Drift` | Stricter. Each adds a case. |
+| 29e28bb9, a remark below commented names | **Weaker,** and accepted only because that fix was undone. The dropped case is the open bug `remark-becomes-the-names`. |

@@ -61,3 +61,8 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 ## From the gravity solver
 
 - Simulated: an error in 2% of the points or fewer can pass the solver's sample. The one known cause of such errors is [fixed](../bugs/a-force-error-in-few-points-passes-the-sample.md).
+
+## Known issues that a trial has refuted
+
+- "A resume misses zeros added to a file's end." A stopped program's finished `.npy` output was given 8 more zero bytes, and in a second trial 2,880. Both resumes failed, and named the file.
+  `test_an_output_that_was_finished_after_the_checkpoint_is_taken_if_right` has the same case for a checkpoint.

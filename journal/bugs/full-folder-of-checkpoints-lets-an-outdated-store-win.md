@@ -10,8 +10,6 @@
 
 **Other ways.** To fail the job would break the rule that a job runs on while its checkpoints fail. To remove the note would look like a folder of 0.2.0.
 
-**What it can't tell.** A job that can only read the folder leaves no trace there, and warns.
-
 **Test.** `a_job_notes_its_store_in_a_full_folder_of_checkpoints` in tests/cluster/test_taken_folders.py.
 
 **Cost.** After such a job, the next may need `--new` if a listed host is down.

@@ -7,7 +7,6 @@
 **Cause.** Only a worker of that host could show the restore, and none could run until the folder was gone.
 
 **Fix.** For a worker without files, `discard` also accepts that the store which the host has joined is the one in the checkpoints' [`latest-store`](outdated-store-wins-over-late-hosts-that-it-once-listed.md). A job writes that only after its restore.
-The last checkpoint must also descend from the old folder. The first version lacked that, and so trusted a job that had gone on from an earlier checkpoint.
 
 **Other ways.** The launcher could watch the ledger for the restore's commit. But it may have exited by then.
 

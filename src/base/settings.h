@@ -157,6 +157,8 @@ struct Settings {
   bool is_marked = false;
   /// This host was a witness of the ledger's opening, or has caught up with it since.
   bool has_opening = false;
+  /// Unless it is empty, the launcher's reason to refuse any job but a visit.
+  std::string why_only_visits;
   /// Once a worker of this launch has run in the job: an epoch after which that job has made every
   /// commit. The launcher remembers it, since all workers start again if the ledger is lost.
   uint64_t job_began_at = UINT64_MAX;

@@ -315,7 +315,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       for (Worker& each : workers_)
         each.settings.job_began_at = strtoull(report->text.c_str(), nullptr, 10);
       if (!std::exchange(has_taken_part_, true)) forget_input_folders(folder_, worker.settings);
-      caught_up_();
+      caught_up_(report->text.ends_with(kOfVisit));
       break;
     case Report::Kind::saved_phase:
       heard.saved_phase = true;

@@ -240,6 +240,21 @@ def test_a_job_notes_its_store_in_a_full_folder_of_checkpoints(mount, make_hosts
     job.hosts.crash(2, 3)
 
 
+def test_only_a_visit_runs_on_a_store_that_is_not_noted(mount, make_hosts, folder):  # noqa: F811
+    job, saved = Committing(make_hosts(4), folder), mount("ext4", folder / "saved")
+    stop_at_a_checkpoint(job, folder, 0, 1)
+    note = (saved / "latest-store").read_text()
+    look = "--cache", "32MiB", "--checkpoint", saved, "--", EPOCHARRAY, "ls"
+    for launcher in job.hosts.launch_all(*look, among=[2, 3]).values():
+        launcher.succeeds(90)
+    assert (saved / "latest-store").read_text() == note
+    subprocess.run(["mount", "-o", "remount,ro", saved], check=True)
+    launch_with_checkpoints(job, folder, 2, 3)
+    for launcher in job.launchers.values():
+        assert launcher.wait(30) != 0 and "is read-only" in launcher.cause
+        assert "won" not in launcher.stdout
+
+
 def test_a_stopped_run_goes_on_from_its_checkpoint_on_hosts_that_were_mostly_wiped(make_hosts,
                                                                                    folder):
     job = Committing(make_hosts(3), folder)

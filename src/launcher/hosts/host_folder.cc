@@ -149,11 +149,12 @@ bool HostFolder::are_as_marked(const wire::Offer& offer) const {
   return found >= marked;
 }
 
-void HostFolder::note_caught_up() {
+void HostFolder::note_caught_up(bool is_visit) {
   std::error_code not_there;
   fs::remove(path_ / kEmptinessFile, not_there);
   if (!is_marked()) marking_.spawn(keep_marking());
-  if (!std::exchange(has_noted_store_, true)) note_latest_store(workers_.front(), record_.binding);
+  if (!is_visit && !std::exchange(has_noted_store_, true))
+    note_latest_store(workers_.front(), record_.binding);
   try {
     if (home_.copy_id() != record_.binding.copy_id)
       home_.settle(record_.binding.copyings, record_.binding.copy_id);

@@ -56,7 +56,7 @@ class HostFolder {
   /// As in Settings.
   bool is_marked() const { return !marking_.empty(); }
   /// Whatever the folder was before, a worker has now brought it up to date.
-  void note_caught_up();
+  void note_caught_up(bool is_visit);
 
   /// If the workers' folders are empty, and that is not noted yet for the ledger of that opening:
   /// what identifies the first of them.

@@ -132,13 +132,24 @@ uint64_t read_latest_store(const Settings& job) try {
 }
 
 void note_latest_store(const Settings& job, const LedgerBinding& ledger) try {
-  if (job.checkpoint.folder.empty() || job.start == Start::visit) return;
+  if (job.checkpoint.folder.empty()) return;
   const LatestJob own{.store = ledger.store, .ledger = ledger.ledger};
   if (read_note(job.checkpoint.folder) != own) write_note(job.checkpoint.folder, own);
 } catch (const std::system_error& error) {
   monitoring::announce(
       LogLevel::warning,
       fmt::format("the next job may not know that this store is the latest: {}", error.what()));
+}
+
+std::string why_store_cannot_be_noted(const Settings& job, uint64_t store) {
+  const uint64_t latest = read_latest_store(job);
+  const std::string& folder = job.checkpoint.folder;
+  if (latest == 0 || latest == store || access(folder.c_str(), W_OK) == 0) return "";
+  return fmt::format(
+      "{0} is read-only, so it can't record that the run goes on in another store, and a later job "
+      "could go back to the old one. Nothing was saved. Make it writable, or use --from {0} with a "
+      "new --dir and another --checkpoint",
+      folder);
 }
 
 bool has_latest_job_stopped(const Settings& job, uint64_t ledger) try {

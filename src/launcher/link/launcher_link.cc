@@ -54,8 +54,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
     etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls, cache_bytes, disk_bytes,
     block_bytes, threads, hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
     save_interval, start_timeout, unavailable_timeout, leaves_two_copies, ask_after_epoch,
-    is_marked, has_opening, job_began_at, ended_processes, adapts_timeouts, launcher_port,
-    workers_on_host)
+    is_marked, has_opening, why_only_visits, job_began_at, ended_processes, adapts_timeouts,
+    launcher_port, workers_on_host)
 
 namespace {
 
@@ -254,8 +254,8 @@ void report_lease_holder(uint64_t process) {
   send({Report::Kind::lease_holder, LeaseHolder::of_this_process(process).text()});
 }
 
-void report_running(uint64_t job_began_at) {
-  send({Report::Kind::running, std::to_string(job_began_at)});
+void report_running(uint64_t job_began_at, bool is_visit) {
+  send({Report::Kind::running, std::to_string(job_began_at) + (is_visit ? kOfVisit : "")});
 }
 
 void report_commit(bool is_of_phase) {

@@ -255,17 +255,6 @@ def test_only_a_visit_runs_on_a_store_that_is_not_noted(mount, make_hosts, folde
         assert "won" not in launcher.stdout
 
 
-def test_a_stopped_run_goes_on_from_its_checkpoint_on_hosts_that_were_mostly_wiped(make_hosts,
-                                                                                   folder):
-    job = Committing(make_hosts(3), folder)
-    stop_at_a_checkpoint(job, folder, 0, 1, 2)
-    for host in 0, 1:
-        job.hosts.destroy(host)
-    launch_with_checkpoints(job, folder, 0, 1, 2)
-    job.goes_on()
-    job.stop()
-
-
 def test_no_host_gives_way_beside_one_that_is_ahead_of_the_checkpoint(make_hosts, folder):
     job = Committing(make_hosts(5), folder)
     stop_at_a_checkpoint(job, folder, 0, 1, 2, 3)

@@ -57,7 +57,8 @@ ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/runs_test.cc
         ledger/record/listed_hosts_test.cc ledger/record/quorum_test.cc
         ledger/record/transitions_test.cc
         DEPENDS ea_membership)
-ea_test(agent_test SOURCES ledger/agent/reconfiguration_test.cc DEPENDS ea_ledger_agent)
+ea_test(agent_test SOURCES ledger/agent/peer_table_test.cc ledger/agent/reconfiguration_test.cc
+        DEPENDS ea_ledger_agent)
 ea_test(health_test SOURCES cluster/health/judge_test.cc ledger/record/sick_leave_test.cc
         DEPENDS ea_health)
 ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metadata)

@@ -130,10 +130,6 @@ CommitHistory HostFolder::history_of_disks() const { return history_of(workers_)
 
 uint64_t HostFolder::latest_store() const { return read_latest_store(workers_.front()); }
 
-bool HostFolder::has_latest_job_stopped() const {
-  return epocharray::has_latest_job_stopped(workers_.front(), record_.binding.ledger);
-}
-
 /// The host's word is that of its foremost disk, so only that one must be as far as any has been.
 bool HostFolder::are_as_marked(const wire::Offer& offer) const {
   DiskPosition found, marked;
@@ -154,7 +150,7 @@ void HostFolder::note_caught_up(bool is_visit) {
   fs::remove(path_ / kEmptinessFile, not_there);
   if (!is_marked()) marking_.spawn(keep_marking());
   if (!is_visit && !std::exchange(has_noted_store_, true))
-    note_latest_store(workers_.front(), record_.binding);
+    note_latest_store(workers_.front(), record_.binding.store);
   try {
     if (home_.copy_id() != record_.binding.copy_id)
       home_.settle(record_.binding.copyings, record_.binding.copy_id);

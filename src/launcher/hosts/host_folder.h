@@ -49,7 +49,6 @@ class HostFolder {
   void set_disks_aside();
   CommitHistory history_of_disks() const;
   uint64_t latest_store() const;
-  bool has_latest_job_stopped() const;
   /// As in recovery/reopen/opening.h, when the disks were last examined.
   bool was_renamed() const { return was_renamed_; }
 

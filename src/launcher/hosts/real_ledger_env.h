@@ -46,7 +46,6 @@ class RealLedgerEnv final : public LedgerEnv {
   void set_disks_aside() override { folder_.set_disks_aside(); }
   CommitHistory history_of_disks() override { return folder_.history_of_disks(); }
   uint64_t latest_store() override { return folder_.latest_store(); }
-  bool has_latest_job_stopped() override { return folder_.has_latest_job_stopped(); }
   wire::DiskSummary in_brief(const wire::DiskSummary& disk) const override;
   OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms) override;
   MemberState member_state() const override;

@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <sstream>
-
 #include "base/set_aside.h"
 #include "checkpoint/format/descent.h"
 #include "checkpoint/format/names.h"
@@ -55,25 +53,18 @@ bool replaces(const fs::path& folder, const fs::path& old_folder) try {
   return false;
 }
 
-struct LatestJob {
-  uint64_t store = 0;
-  uint64_t ledger = 0;
-  bool operator==(const LatestJob&) const = default;
-};
-
-/// Zeros if the folder of checkpoints has no such note. An empty one names a store that nobody has.
-LatestJob read_note(const fs::path& folder) {
+/// 0 if the folder of checkpoints has no such note. An empty one names a store that nobody has.
+uint64_t read_note(const fs::path& folder) {
   const std::optional<std::string> text = read_file(folder / checkpoint::kLatestStoreName);
-  LatestJob job;
-  if (text && !(std::istringstream(*text) >> std::hex >> job.store >> job.ledger))
-    return {.store = UINT64_MAX};
-  return job;
+  if (!text) return 0;
+  const uint64_t store = strtoull(text->c_str(), nullptr, 16);
+  return store != 0 ? store : UINT64_MAX;
 }
 
 /// On a full disk, the old note must not stay. To overwrite it or to empty it takes no room.
-void write_note(const fs::path& folder, LatestJob job) {
+void write_note(const fs::path& folder, uint64_t store) {
   const fs::path path = folder / checkpoint::kLatestStoreName;
-  const std::string text = fmt::format("{:016x} {:016x}\n", job.store, job.ledger);
+  const std::string text = fmt::format("{:016x}\n", store);
   try {
     replace_file(path, text, Durability::synced);
   } catch (const std::system_error&) {
@@ -97,7 +88,7 @@ bool have_others_restored(const fs::path& mark, const fs::path& old_folder) try 
   const fs::path checkpoints = read_file(mark).value_or("");
   const StoreInspector old(old_folder);
   if (joined == 0 || old.id() == StoreId::none || joined == raw(old.id()) ||
-      joined != read_note(checkpoints).store ||
+      joined != read_note(checkpoints) ||
       has_written_files(mark.parent_path() / old_folder.filename()))
     return false;
   // The checkpoint that it gave way to may have been removed as damaged.
@@ -124,17 +115,16 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t
 uint64_t read_latest_store(const Settings& job) try {
   const fs::path folder = job.checkpoint.folder;
   if (folder.empty()) return 0;
-  if (const uint64_t noted = read_note(folder).store) return noted;
+  if (const uint64_t noted = read_note(folder)) return noted;
   const auto last = run_now(checkpoint::read_last(*posix_folder(folder)));
   return last ? last->store() : 0;
 } catch (const std::runtime_error&) {
   return 0;
 }
 
-void note_latest_store(const Settings& job, const LedgerBinding& ledger) try {
+void note_latest_store(const Settings& job, uint64_t store) try {
   if (job.checkpoint.folder.empty()) return;
-  const LatestJob own{.store = ledger.store, .ledger = ledger.ledger};
-  if (read_note(job.checkpoint.folder) != own) write_note(job.checkpoint.folder, own);
+  if (read_note(job.checkpoint.folder) != store) write_note(job.checkpoint.folder, store);
 } catch (const std::system_error& error) {
   monitoring::announce(
       LogLevel::warning,
@@ -150,13 +140,6 @@ std::string why_store_cannot_be_noted(const Settings& job, uint64_t store) {
       "could go back to the old one. Nothing was saved. Make it writable, or use --from {0} with a "
       "new --dir and another --checkpoint",
       folder);
-}
-
-bool has_latest_job_stopped(const Settings& job, uint64_t ledger) try {
-  return !job.checkpoint.folder.empty() && read_note(job.checkpoint.folder).ledger == ledger &&
-         has_stop_mark(job, ledger);
-} catch (const std::system_error&) {
-  return false;
 }
 
 CommitHistory history_of(const std::vector<Settings>& workers) try {

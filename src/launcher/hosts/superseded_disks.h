@@ -19,11 +19,9 @@ bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t
 /// have saved more than any checkpoint shows.
 uint64_t read_latest_store(const Settings& job);
 /// Only warns if it fails.
-void note_latest_store(const Settings& job, const LedgerBinding& ledger);
+void note_latest_store(const Settings& job, uint64_t store);
 /// Why no job may save anything on `store`, since that note would go on naming another. Or empty.
 std::string why_store_cannot_be_noted(const Settings& job, uint64_t store);
-/// Whether that latest job had this ledger, and has stopped at a checkpoint.
-bool has_latest_job_stopped(const Settings& job, uint64_t ledger);
 
 /// As in LauncherStatus.
 CommitHistory history_of(const std::vector<Settings>& workers);

@@ -100,7 +100,6 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
   opener_.make_offer();
   self_.is_superseded = self_.store != 0 && env_.are_disks_superseded();
   peers_.set_latest_store(env_.latest_store());
-  has_latest_job_stopped_ = env_.has_latest_job_stopped();
   scope_.spawn(consult_peers_forever());
   if (self_.order == options_.hosts.size()) scope_.spawn(call_listed_hosts_forever());
 }
@@ -304,27 +303,16 @@ bool LedgerAgent::is_held_by_another_copy(const Answers& answers) {
   return false;
 }
 
-/// Only at a job's start: a job that has run would lose its work since the checkpoint.
-bool LedgerAgent::has_checkpoint_all() const {
-  return self_.store != 0 && self_.offer_id != 0 && self_.promised.first == 0 &&
-         left_ledger_ == 0 && !options_.rebuild && self_.is_superseded &&
-         peers_.is_superseded(self_.store);
-}
-
-/// Only in another allocation: with the same list, the hosts that it misses are added ones that are
-/// late.
+/// Only at a job's start: a job that has run would lose its work since the checkpoint. And only in
+/// another allocation: with the same list, the hosts that it misses are added ones that are late.
 bool LedgerAgent::can_do_without_disks() const {
   const auto is_gone = [this](const std::string& host) {
     return std::ranges::count(options_.hosts, host) == 0;
   };
-  return has_checkpoint_all() &&
-         (std::ranges::any_of(record_.once_listed, is_gone) || peers_.has_sequel(self_.store));
-}
-
-/// Whether the checkpoint may stand in for a store that has lost too many disks: no job has run
-/// since this host's stopped there, so no unknown host can be further.
-bool LedgerAgent::can_replace_lost_disks() const {
-  return has_latest_job_stopped_ && has_checkpoint_all();
+  return self_.store != 0 && self_.offer_id != 0 && self_.promised.first == 0 &&
+         left_ledger_ == 0 && !options_.rebuild &&
+         (std::ranges::any_of(record_.once_listed, is_gone) || peers_.has_sequel(self_.store)) &&
+         self_.is_superseded && peers_.is_superseded(self_.store);
 }
 
 void LedgerAgent::give_up_disks() {
@@ -420,9 +408,7 @@ bool LedgerAgent::should_coordinate(const Answers& answers) const {
   const Duration waited = loop_.now() - searching_since_;
   if (self_.order < kSeedHosts)
     return self_.order == 0 || waited >= std::min(options_.failure_timeout, kGrace / 2);
-  if (waited >= kGrace && heard_of_.ledger == 0 &&
-      (can_do_without_disks() || can_replace_lost_disks()))
-    return true;
+  if (waited >= kGrace && heard_of_.ledger == 0 && can_do_without_disks()) return true;
   return waited >= kGrace && std::ranges::none_of(answers, [this](const LauncherStatus& other) {
            return may_coordinate(other) && comes_before(other, self_);
          });
@@ -478,11 +464,7 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   const bool lacks_only_unlisted = !plan->record && std::ranges::any_of(plan->silent, was_listed) &&
                                    std::ranges::none_of(options_.hosts, is_missed) &&
                                    std::ranges::none_of(callers, is_missed);
-  const bool lacks_only_lost =
-      !plan->record && plan->silent.empty() && plan->misplaced.empty() && !plan->empty.empty();
-  if (!hears_of_ledger && age() >= kGrace &&
-      ((lacks_only_unlisted && can_do_without_disks()) ||
-       (lacks_only_lost && can_replace_lost_disks())))
+  if (lacks_only_unlisted && !hears_of_ledger && age() >= kGrace && can_do_without_disks())
     co_return give_up_disks();
   if (is_due(*plan, offering) && missed_hosts_.size() == missed && !awaits_promised_ledger())
     co_await open(*plan);

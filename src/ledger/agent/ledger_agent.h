@@ -98,9 +98,7 @@ class LedgerAgent {
   std::vector<std::string> a_few_hosts();
   bool is_held_by_another_store(uint64_t store);
   bool is_held_by_another_copy(const Answers& answers);
-  bool has_checkpoint_all() const;
   bool can_do_without_disks() const;
-  bool can_replace_lost_disks() const;
   void give_up_disks();
 
   // Without a ledger.
@@ -151,7 +149,6 @@ class LedgerAgent {
   LauncherStatus self_;
   HostRecord record_;
   PeerTable peers_;
-  bool has_latest_job_stopped_ = false;  ///< When this launcher started.
   Callers callers_;
   bool some_were_silent_ = false;
   /// How far it has gone through the list of hosts, and at what age it may go on.

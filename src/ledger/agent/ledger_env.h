@@ -252,7 +252,6 @@ class LedgerEnv {
   virtual void set_disks_aside() {}
   virtual CommitHistory history_of_disks() { return {}; }
   virtual uint64_t latest_store() { return 0; }
-  virtual bool has_latest_job_stopped() { return false; }
   /// As in recovery/reopen.
   virtual wire::DiskSummary in_brief(const wire::DiskSummary& disk) const = 0;
   virtual OpeningPlan plan_opening(std::span<const wire::Offer> offers,

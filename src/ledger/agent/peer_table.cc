@@ -90,8 +90,8 @@ bool PeerTable::is_superseded(uint64_t store) const {
   });
 }
 
-bool PeerTable::must_heed_successor(uint64_t store) const {
-  return has_successor(store) && !has_sequel(latest_store_) && !is_superseded(latest_store_);
+bool PeerTable::must_heed(uint64_t store, uint64_t other) const {
+  return has_successor(store) && !has_sequel(other) && !is_superseded(other);
 }
 
 bool PeerTable::is_of_another_job(const std::string& host) const {
@@ -118,24 +118,25 @@ uint64_t PeerTable::best_known_store() const {
 bool PeerTable::outvotes(uint64_t store) const {
   const size_t others = std::ranges::count_if(entries_, [&](const auto& entry) {
     const uint64_t other = entry.second.store();
-    return other != 0 && other != store && !has_sequel(other) &&
-           !(store == latest_store_ && must_heed_successor(other));
+    return other != 0 && other != store && !has_sequel(other) && !must_heed(other, store);
   });
   return others >= sample_size() && 2 * others > count_believed();
 }
 
 bool PeerTable::is_contested(uint64_t store) const {
   int own = 0, own_at_work = 0, others = 0, others_at_work = 0;
+  bool is_outdated = false;
   for (const auto& [host, entry] : entries_) {
     if (entry.store() == 0 || (entry.store() != store && has_sequel(entry.store()))) continue;
     const LauncherStatus& status = entry.status;
     const bool is_own = entry.store() == store;
     ++(is_own ? own : others);
+    is_outdated = is_outdated || (!is_own && must_heed(store, entry.store()));
     (is_own ? own_at_work : others_at_work) +=
         status.state == LauncherState::ready && status.busy && !status.job_is_over;
   }
   if (others == 0 || own_at_work >= kHostsToCommit) return false;
-  return has_sequel(store) || must_heed_successor(store) || others_at_work >= kHostsToCommit ||
+  return has_sequel(store) || is_outdated || others_at_work >= kHostsToCommit ||
          own <= others + count_unheard();
 }
 

@@ -69,9 +69,9 @@ class PeerTable {
   size_t count_believed() const;
   size_t sample_size() const;
   void find_sequels();
-  /// Whether the successor of `store` has answered, and may have saved what no other store and no
-  /// checkpoint has. No number of hosts outweighs that.
-  bool must_heed_successor(uint64_t store) const;
+  /// Whether `store` is not the latest, and `other` may have saved what no store and no checkpoint
+  /// has. No number of hosts outweighs that.
+  bool must_heed(uint64_t store, uint64_t other) const;
 
   const std::vector<std::string>& listed_;
   std::map<std::string, Entry> entries_;

@@ -26,6 +26,8 @@ struct Cause {
   bool was_disconnected = false;
   /// Whether the suspect's machine was given up before the failure timeout (MachineWatch).
   bool was_early = false;
+  /// Whether the reporter's own disk is full, and the program would retry an aborted attempt.
+  bool may_spare_disk = false;
 
   /// Whether another attempt at the same epoch may fare better.
   bool worth_retrying() const {

@@ -57,7 +57,8 @@ Roster::Roster(const wire::LedgerRecord& record)
     }
     ranks_[raw(id)] = size();
     members_.push_back({id, static_cast<int>(machine_starts_.size()) - 1, member.address(),
-                        member.process(), member.has_commit(), member.shared_memory()});
+                        member.process(), member.has_commit(), member.shared_memory(),
+                        static_cast<int>(std::ranges::count(record.filled_workers(), raw(id)))});
     if (!member.is_leaving()) stayers_ = size();
   }
   machine_starts_.push_back(size());

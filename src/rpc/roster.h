@@ -22,6 +22,8 @@ class Roster {
     uint64_t process = 0;
     bool has_commit = false;
     uint64_t shared_memory = 0;
+    /// How many attempts at the generation's first epoch its full disk has aborted.
+    int times_filled = 0;
   };
 
   /// For a record whose view change has finished. It lists a machine's workers consecutively.

@@ -124,7 +124,12 @@ void GenerationState::on_error(const std::exception_ptr& error) {
   } catch (const DiskFailure&) {
     observer_.disk_failed(error);
   } catch (const std::exception&) {
-    abort(cause_of(error));
+    Cause cause = cause_of(error);
+    // A program that calls `sync` itself may expect OutOfDisk, and not retry after an abort.
+    cause.may_spare_disk = cause.kind == ErrorKind::out_of_disk &&
+                           context_.settings.start != Start::visit &&
+                           durable_state_.metadata().phases_saved_by(run_) > 0;
+    abort(std::move(cause));
   }
 }
 

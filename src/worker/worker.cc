@@ -232,8 +232,8 @@ Task<> Worker::start_view_change(Cause cause, WorkerId self) {
   if (cause.worth_retrying()) co_await ledger_.refresh();
   co_await ledger_.start_view_change(served_, cause, self);
   const std::optional<Cause> recorded = last_cause(ledger_.record());
-  if (cause.worth_retrying() && recorded && recorded->message == cause.message) {
-    context_.log(LogLevel::warning, "rolling back to the last commit: " + cause.message);
+  if (recorded && recorded->worth_retrying() && recorded->message.ends_with(cause.message)) {
+    context_.log(LogLevel::warning, "rolling back to the last commit: " + recorded->message);
   }
 }
 

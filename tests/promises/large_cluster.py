@@ -24,7 +24,7 @@ sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "cluster"))
 
 import namespaces
 from harness import EPOCHARRAY, Command, send
-from main_job_storm import verdict
+from main_job_storm import DIGESTS, verdict
 
 STEPS = ["knn and gravity 1", "gravity 2", "gravity 3"]
 PATIENCE_S = 1200

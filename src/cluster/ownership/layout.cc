@@ -20,6 +20,8 @@ constexpr int64_t kMinShareToRebalance = 4;
 /// When choosing the worker that rebuilds a copy, each extent that a worker must rebuild already
 /// counts as much as this many extents on its disk.
 constexpr int64_t kWeightOfRepair = 8;
+/// No disk gets fuller than this by taking copies from one that has filled.
+constexpr double kMostFillOfTaker = 0.8;
 
 using Workers = absl::InlinedVector<WorkerId, 4>;
 
@@ -126,6 +128,7 @@ void Layout::forget_amendments() {
   newly_lost_ = {};
   lost_ = derived_ != nullptr ? derived_->lost() : "";
   has_damaged_copies_ = false;
+  room_.forget_who_has_filled();
 }
 
 void Layout::set(ExtentId extent, Placement from, Placement to) {
@@ -141,11 +144,14 @@ void Layout::amend(const wire::BlockReport& block_report) {
                          std::any_of(members.begin(), members.end(),
                                      [&](auto& member) { return held(member.id) == 0; });
 
+  const bool relieves = copies_ == 2 && std::ranges::any_of(members, &Roster::Member::times_filled);
+
   room_ = Room(block_report, roster_, committed_.tally());
   Holdings holdings(block_report, roster_, committed_);
   RunWriter unavailable;
   committed_.scan([&](ExtentId extent, Placement placement) {
-    if (!rebalance && copies_ == 2 && holdings.is_plainly_sound(extent, placement)) return;
+    if (!rebalance && !relieves && copies_ == 2 && holdings.is_plainly_sound(extent, placement))
+      return;
     const Workers sources = holdings.sources(extent, placement);
     if (is_derived(extent)) return amend_derived(extent, placement, sources);
     if (sources.empty()) {
@@ -154,9 +160,10 @@ void Layout::amend(const wire::BlockReport& block_report) {
       return set(extent, placement, restore_copies(extent, {stand_in}, {&stand_in, 1}));
     }
     Placement amended = restore_copies(extent, placement, sources);
-    if (rebalance && amended == placement && sources.size() >= 2 &&
+    if (amended == placement && sources.size() >= 2 &&
         placement == Placement{sources[0], sources[1]}) {
-      amended = share_with_newcomer(placement, share);
+      if (relieves) amended = relieve_full_disk(extent, placement, sources);
+      if (rebalance && amended == placement) amended = share_with_newcomer(placement, share);
     }
     // With one machine left the job waits, and never uses this layout.
     EA_CHECK(is_safe(amended) || roster_.machines() == 1);
@@ -252,6 +259,31 @@ Placement Layout::restore_copies(ExtentId extent, Placement placement,
     second = choose_rebuilder(extent, roster_.partners(survivor), survivor);
   }
   return second == placement.owner ? Placement{second, survivor} : Placement{survivor, second};
+}
+
+/// A copy that moves keeps its room until the commit, but its rewrite goes elsewhere. A disk that
+/// has filled once gives copies only to emptier disks. The second time it gives up half of its
+/// copies, and the third time all.
+Placement Layout::relieve_full_disk(ExtentId extent, Placement placement,
+                                    std::span<const WorkerId> sources) const {
+  const WorkerId giver = room_.has_filled(placement.owner) ? placement.owner : placement.backup;
+  const WorkerId remaining = placement.other_than(giver);
+  const int times = roster_.member(giver).times_filled;
+  if (times == 0 || (times == 2 && 2 * held(giver) <= committed_.tally().held(giver)))
+    return placement;
+  std::vector<WorkerId> candidates = roster_.partners(remaining);
+  if (candidates.empty()) return placement;
+  const WorkerId taker =
+      choose_taker(roster_, candidates, remaining, raw(extent), [&](WorkerId worker) {
+        // An earlier attempt may have made the copy already.
+        return std::tuple(room_.crowding(worker), std::ranges::count(sources, worker) == 0,
+                          room_.fill(worker, 0));
+      });
+  const bool is_emptier = room_.fill(taker, 1) < room_.fill(giver, replaced_.held(giver));
+  if (room_.has_filled(taker) || room_.fill(taker, 1) > kMostFillOfTaker ||
+      (times == 1 && !is_emptier))
+    return placement;
+  return giver == placement.owner ? Placement{taker, remaining} : Placement{remaining, taker};
 }
 
 Placement Layout::share_with_newcomer(Placement placement, int64_t fair_share) const {

@@ -92,6 +92,8 @@ class Layout {
   WorkerId first_replica(ExtentId extent, std::span<const WorkerId> sources) const;
   void note_copies(ExtentId extent, Placement amended, std::span<const WorkerId> sources);
   Placement share_with_newcomer(Placement placement, int64_t fair_share) const;
+  Placement relieve_full_disk(ExtentId extent, Placement placement,
+                              std::span<const WorkerId> sources) const;
   int64_t fair_share() const;
   void set(ExtentId extent, Placement from, Placement to);
   void amend_derived(ExtentId extent, Placement placement, std::span<const WorkerId> sources);

@@ -46,9 +46,11 @@ bool Placer::has_room_for(int64_t extents) const {
 /// of the free room, since it can't know what the others choose: half of its own disk's, and an
 /// even share of the other half of each other disk's.
 Crowding Placer::crowding(WorkerId worker) const {
+  const Room& room = layout_.room();
+  // If all are near their quotas, the one that has filled still comes last.
+  if (room.has_filled(worker)) return {Crowding::Level::full, 1};
   if (limits_.is_filling(worker) || (worker == self_ && limits_.disk_is_filling()))
     return {Crowding::Level::full};
-  const Room& room = layout_.room();
   if (!room.has_small_disks()) return {};
   const uint64_t mean_bytes = limits_.mean_extent_bytes == 0
                                   ? room.mean_extent_bytes()
@@ -70,7 +72,7 @@ bool Placer::takes_copies() const {
 /// extents to one owner, so only a small disk holds it to its part.
 bool Placer::is_spared(WorkerId worker) const {
   return limits_.is_slow(worker) || limits_.is_filling(worker) ||
-         (layout_.room().is_small(worker) && crowding(worker));
+         layout_.room().has_filled(worker) || (layout_.room().is_small(worker) && crowding(worker));
 }
 
 Placement Placer::choose(WorkerId preferred, WorkerId reader, ExtentId extent) {

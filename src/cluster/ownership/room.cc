@@ -49,6 +49,7 @@ Room::Room(const wire::BlockReport& report, const Roster& roster, const Tally& c
     const WorkerId worker{static_cast<uint16_t>(disk.worker())};
     if (!roster.contains(worker)) throw Malformed("block report");
     disks_[raw(worker)] = {disk.capacity_bytes(), disk.used_bytes()};
+    disks_[raw(worker)].has_filled = roster.member(worker).times_filled > 0;
     has_small_disks_ |= is_small(worker);
     bytes += disk.used_bytes();
     if (disk.used_bytes() > 0) extents += committed.held(worker);
@@ -70,6 +71,7 @@ uint64_t Room::unrationed_bytes(WorkerId worker) const {
 }
 
 Crowding Room::crowding(WorkerId worker, const Demand& demand) const {
+  if (has_filled(worker)) return {Crowding::Level::full};
   const uint64_t due_bytes = demand.used_bytes + demand.new_copies * demand.bytes_per_copy;
   if (due_bytes <= unrationed_bytes(worker)) return {};
   const auto room_below = [&](uint64_t bytes) {
@@ -95,6 +97,17 @@ Crowding Room::crowding(WorkerId worker) const {
   // A small disk gets only the first few extents, which need not be like the rest.
   return crowding(worker, {disk.used_bytes, disk.assigned_copies + 1,
                            is_small(worker) ? most_extent_bytes_ : mean_extent_bytes_});
+}
+
+void Room::forget_who_has_filled() {
+  for (Disk& disk : disks_) disk.has_filled = false;
+}
+
+double Room::fill(WorkerId worker, int64_t more_copies) const {
+  const Disk disk = disk_of(worker);
+  const double copies = double(disk.assigned_copies) + double(more_copies);
+  return (double(disk.used_bytes) + copies * double(mean_extent_bytes_)) /
+         (double(disk.capacity_bytes) + 1);
 }
 
 void Room::assign_copy(WorkerId worker) {

@@ -20,7 +20,8 @@ struct Crowding {
     none,
     /// It should get no more than its part, by `pressure`.
     rationed,
-    /// It has said that it is above nine tenths already, or fills well ahead of the others.
+    /// It has said that it is above nine tenths already, or fills well ahead of the others. Or it
+    /// has filled in an earlier attempt at this epoch.
     full,
   };
 
@@ -64,11 +65,18 @@ class Room {
   Crowding crowding(WorkerId worker) const;
   void assign_copy(WorkerId worker);
 
+  bool has_filled(WorkerId worker) const { return disk_of(worker).has_filled; }
+  /// After a commit.
+  void forget_who_has_filled();
+  /// The part of the disk that would be in use with `more_copies` beside the assigned ones.
+  double fill(WorkerId worker, int64_t more_copies) const;
+
  private:
   struct Disk {
     uint64_t capacity_bytes = UINT64_MAX;
     uint64_t used_bytes = 0;
     uint64_t assigned_copies = 0;
+    bool has_filled = false;
   };
 
   uint64_t unrationed_bytes(WorkerId worker) const;

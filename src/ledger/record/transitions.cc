@@ -8,6 +8,7 @@
 
 #include "ledger/record/drains.h"
 #include "ledger/record/exclusion.h"
+#include "ledger/record/full_disks.h"
 #include "ledger/record/incarnation.h"
 #include "ledger/record/listed_hosts.h"
 #include "ledger/record/quorum.h"
@@ -113,6 +114,7 @@ void close_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) 
     record.set_last_rank_zero_machine(member_identity(record, record.members(0)).machine());
   }
   record.clear_members();
+  record.clear_filled_workers();
   call_off_drains(record, "the job has ended first");
   adopt_waiting_launches(record);
   forget_joiners(record);
@@ -130,6 +132,21 @@ wire::Run::State state_after(const std::optional<Cause>& failure) {
   return is_to_be_resumed ? wire::Run::UNFINISHED : wire::Run::FAILED;
 }
 
+/// Returns a cause that is worth retrying if the next attempt may have room, or else `cause`.
+Cause look_for_room(wire::LedgerRecord& record, const Cause& cause, WorkerId reporter) {
+  const bool keeps_leavers =
+      refuse_moving_drains(record, "too little disk would stay: " + cause.message);
+  const bool is_spared =
+      !keeps_leavers && cause.may_spare_disk && spare_full_disk(record, reporter);
+  const char* const remedy = recall_sick_for_good(record) ? "a sick machine is taken back: "
+                             : keeps_leavers              ? "a drain is refused: "
+                             : is_spared                  ? "a full disk is spared: "
+                                                          : nullptr;
+  if (remedy != nullptr) return {ErrorKind::epoch_aborted, remedy + cause.message};
+  record.clear_filled_workers();
+  return cause;
+}
+
 /// Shorter names first, so that worker 9 comes before worker 10.
 auto natural_order(const wire::Identity& identity) {
   return std::tuple(identity.machine().size(), std::string_view(identity.machine()),
@@ -145,16 +162,8 @@ void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId 
   }
   record.set_generation(record.generation() + 1);
   record.set_state(wire::LedgerRecord::OPEN);
-  // The job may well have room with the machines that were to leave.
-  const bool keeps_leavers =
-      cause.kind == ErrorKind::out_of_disk &&
-      refuse_moving_drains(record, "too little disk would stay: " + cause.message);
-  set_cause(record, keeps_leavers
-                        ? Cause{ErrorKind::epoch_aborted, "a drain is refused: " + cause.message}
-                        : cause);
-  if (cause.kind == ErrorKind::out_of_disk && recall_sick_for_good(record)) {
-    set_cause(record, {ErrorKind::epoch_aborted, "a sick machine is taken back: " + cause.message});
-  }
+  set_cause(record,
+            cause.kind == ErrorKind::out_of_disk ? look_for_room(record, cause, reporter) : cause);
   if (cause.origin != Cause::Origin::cluster) {
     add_failed_attempt(record, cause.origin == Cause::Origin::worker ? reporter : WorkerId::none);
   }
@@ -231,6 +240,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest) {
   record.clear_suspicions();
   record.clear_timeout_aborts();
   record.clear_failed_attempts();
+  record.clear_filled_workers();
   adopt_waiting_launches(record);
   if (drain_awaits_commit(record)) {
     note_copies_moved(record);

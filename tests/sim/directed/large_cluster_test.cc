@@ -84,6 +84,43 @@ TEST(LargeCluster, ADiskThatFillsAheadOfEqualOnesKeepsRoom) {
   script.finish();
 }
 
+/// Of eight machines, only the first writes. It owns all of the first `kOwn` extents. The quotas
+/// would take all copies several times over, but no news of a filling disk comes in time.
+constexpr uint64_t kOwn = 24;
+
+Script with_one_writer(uint64_t quota_extents, std::vector<Range> writes) {
+  std::vector<Body> bodies{[](Client& client) { return create(client, 1000 * kExtentBytes); }};
+  for (const Range extents : writes) {
+    bodies.emplace_back([=](Client& client) -> Task<> {
+      for (uint64_t extent = extents.begin; extent < extents.end; ++extent) {
+        const Range range{extent * kExtentBytes, (extent + 1) * kExtentBytes - 1};
+        if (client.rank_info().rank == 0) co_await client.put(kArray, range);
+      }
+    });
+  }
+  bodies.emplace_back(do_nothing);
+  return {{.machines = std::vector<int>(8, 1), .disk_bytes = quota_extents * kExtentBytes},
+          std::move(bodies)};
+}
+
+bool runs_out_of_disk(Script& script) {
+  script.run_until(
+      [&] { return script.cluster.is_finished() || script.was_told(ErrorKind::out_of_disk); });
+  return script.was_told(ErrorKind::out_of_disk);
+}
+
+TEST(LargeCluster, ADiskThatFillsWithRewritesGivesUpCopies) {
+  Script script = with_one_writer(kOwn * 3 / 2, {{0, kOwn}, {0, kOwn}});
+  ASSERT_FALSE(runs_out_of_disk(script));
+  EXPECT_GT(script.finish()["extents_repaired"], 0);
+}
+
+TEST(LargeCluster, AJobThatFitsNowhereGetsOutOfDiskAfterAFewAttempts) {
+  Script script = with_one_writer(kOwn, {{0, 8 * kOwn}});
+  EXPECT_TRUE(runs_out_of_disk(script));
+  EXPECT_LE(script.cluster.oracle.ledger().generation(), 10);
+}
+
 TEST(LargeCluster, Of48MachinesFinishes) { play(48); }
 
 // Too long for the suite. Run it with --gtest_also_run_disabled_tests.

@@ -262,14 +262,13 @@ Placement Layout::restore_copies(ExtentId extent, Placement placement,
 }
 
 /// A copy that moves keeps its room until the commit, but its rewrite goes elsewhere. A disk that
-/// has filled once gives copies only to emptier disks. The second time it gives up half of its
-/// copies, and the third time all.
+/// has filled once gives up half of its copies, and the second time all.
 Placement Layout::relieve_full_disk(ExtentId extent, Placement placement,
                                     std::span<const WorkerId> sources) const {
   const WorkerId giver = room_.has_filled(placement.owner) ? placement.owner : placement.backup;
   const WorkerId remaining = placement.other_than(giver);
   const int times = roster_.member(giver).times_filled;
-  if (times == 0 || (times == 2 && 2 * held(giver) <= committed_.tally().held(giver)))
+  if (times == 0 || (times == 1 && 2 * held(giver) <= committed_.tally().held(giver)))
     return placement;
   std::vector<WorkerId> candidates = roster_.partners(remaining);
   if (candidates.empty()) return placement;
@@ -277,12 +276,9 @@ Placement Layout::relieve_full_disk(ExtentId extent, Placement placement,
       choose_taker(roster_, candidates, remaining, raw(extent), [&](WorkerId worker) {
         // An earlier attempt may have made the copy already.
         return std::tuple(room_.crowding(worker), std::ranges::count(sources, worker) == 0,
-                          room_.fill(worker, 0));
+                          room_.fill_with_copy(worker));
       });
-  const bool is_emptier = room_.fill(taker, 1) < room_.fill(giver, replaced_.held(giver));
-  if (room_.has_filled(taker) || room_.fill(taker, 1) > kMostFillOfTaker ||
-      (times == 1 && !is_emptier))
-    return placement;
+  if (room_.has_filled(taker) || room_.fill_with_copy(taker) > kMostFillOfTaker) return placement;
   return giver == placement.owner ? Placement{taker, remaining} : Placement{remaining, taker};
 }
 

@@ -103,10 +103,9 @@ void Room::forget_who_has_filled() {
   for (Disk& disk : disks_) disk.has_filled = false;
 }
 
-double Room::fill(WorkerId worker, int64_t more_copies) const {
+double Room::fill_with_copy(WorkerId worker) const {
   const Disk disk = disk_of(worker);
-  const double copies = double(disk.assigned_copies) + double(more_copies);
-  return (double(disk.used_bytes) + copies * double(mean_extent_bytes_)) /
+  return double(disk.used_bytes + (disk.assigned_copies + 1) * mean_extent_bytes_) /
          (double(disk.capacity_bytes) + 1);
 }
 

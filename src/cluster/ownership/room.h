@@ -68,8 +68,8 @@ class Room {
   bool has_filled(WorkerId worker) const { return disk_of(worker).has_filled; }
   /// After a commit.
   void forget_who_has_filled();
-  /// The part of the disk that would be in use with `more_copies` beside the assigned ones.
-  double fill(WorkerId worker, int64_t more_copies) const;
+  /// The part of the disk that would be in use with one more copy than have been assigned.
+  double fill_with_copy(WorkerId worker) const;
 
  private:
   struct Disk {

@@ -15,6 +15,7 @@ using Members = std::vector<wire::Member>;
 
 /// Each try aborts the epoch, so a machine that is needed again and again is borne until a commit.
 constexpr uint32_t kMostTriesPerEpoch = 2;
+constexpr int kMembersForOneMissed = 8;
 
 Members without(Members members, const wire::LedgerRecord& record, std::string_view machine) {
   std::erase_if(members, [&](const wire::Member& member) {
@@ -164,6 +165,11 @@ void leave_out_sick(wire::LedgerRecord& record, Members& members) {
       members = std::move(others);
     }
   }
+}
+
+bool misses_room_of_sick(const wire::LedgerRecord& record) {
+  const auto out = std::ranges::count_if(record.sick_leaves(), &wire::SickLeave::is_out);
+  return out > 0 && kMembersForOneMissed * out >= machines_of_members(record).size();
 }
 
 bool end_sick_leave(wire::LedgerRecord& record, std::string_view machine) {

@@ -29,6 +29,9 @@ bool begin_sick_leave(wire::LedgerRecord& record, const wire::Sickness& sickness
 /// the others need. The record still lists the old members.
 void leave_out_sick(wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
+/// Whether the machines that are out are a good part of the job's.
+bool misses_room_of_sick(const wire::LedgerRecord& record);
+
 /// The workers then ask to join, as any others do. Each returns whether the record has changed.
 bool end_sick_leave(wire::LedgerRecord& record, std::string_view machine);
 bool end_all_sick_leaves(wire::LedgerRecord& record);

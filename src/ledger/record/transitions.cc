@@ -138,10 +138,13 @@ Cause look_for_room(wire::LedgerRecord& record, const Cause& cause, WorkerId rep
       refuse_moving_drains(record, "too little disk would stay: " + cause.message);
   const bool is_spared =
       !keeps_leavers && cause.may_spare_disk && spare_full_disk(record, reporter);
-  const char* const remedy = recall_sick_for_good(record) ? "a sick machine is taken back: "
-                             : keeps_leavers              ? "a drain is refused: "
-                             : is_spared                  ? "a full disk is spared: "
-                                                          : nullptr;
+  // A sick machine slows all others, so a large job first tries without it.
+  const bool is_recalled =
+      (!is_spared || misses_room_of_sick(record)) && recall_sick_for_good(record);
+  const char* const remedy = is_recalled     ? "a sick machine is taken back: "
+                             : keeps_leavers ? "a drain is refused: "
+                             : is_spared     ? "a full disk is spared: "
+                                             : nullptr;
   if (remedy != nullptr) return {ErrorKind::epoch_aborted, remedy + cause.message};
   record.clear_filled_workers();
   return cause;

@@ -84,10 +84,10 @@ TEST(LargeCluster, ADiskThatFillsAheadOfEqualOnesKeepsRoom) {
   script.finish();
 }
 
-/// Of eight machines, only the first writes. It owns all of the first `kOwn` extents. The quotas
-/// would take all copies several times over, but no news of a filling disk comes in time.
 constexpr uint64_t kOwn = 24;
 
+/// Of eight machines, only the first writes, so it owns all extents while it has room. Each phase
+/// writes a range of them, all but their last bytes, so that none moves to another owner.
 Script with_one_writer(uint64_t quota_extents, std::vector<Range> writes) {
   std::vector<Body> bodies{[](Client& client) { return create(client, 1000 * kExtentBytes); }};
   for (const Range extents : writes) {

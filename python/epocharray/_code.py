@@ -1,4 +1,4 @@
-"""Tells the launcher which modules are the program's own, so no worker restarts on an edit."""
+"""Tells the launcher which modules the program uses, so no worker restarts on an edit."""
 import os
 import sys
 import sysconfig
@@ -8,16 +8,19 @@ from typing import Any, Optional, Sequence
 from . import _native
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
-_THIS_PACKAGE = os.path.dirname(__file__) + os.sep  # A run may go on after an upgrade.
+_THIS_PACKAGE = os.path.dirname(__file__) + os.sep
+_SYSTEM = ("/usr/lib/", "/usr/lib64/")  # Its packages may be updated under any job.
 
 
 def _report(file: Optional[str], name: str = "") -> None:
-    """Installed packages are left out, since they have thousands of files."""
-    if not isinstance(file, str) or file.startswith(_STANDARD_LIBRARY):
+    """A resume compares only modules with a name, so a run may go on after an upgrade."""
+    if not isinstance(file, str):
         return
-    if not {"site-packages", "dist-packages"} & set(file.split(os.sep)):
-        name = "" if file.startswith(_THIS_PACKAGE) else name
-        _native.report_code(os.fsencode(file), os.fsencode(name))
+    is_installed = bool({"site-packages", "dist-packages"} & set(file.split(os.sep)))
+    if file.startswith(_SYSTEM if is_installed else _STANDARD_LIBRARY):
+        return
+    name = "" if is_installed or file.startswith(_THIS_PACKAGE) else name
+    _native.report_code(os.fsencode(file), os.fsencode(name))
 
 
 class _LaterImports:

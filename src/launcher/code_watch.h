@@ -23,6 +23,15 @@ class CodeWatch {
 
  private:
   std::map<std::filesystem::path, std::string> states_;  ///< Empty if the file is not compared.
+  /// Of the large files that the command names, as far as they are read.
+  struct Bytes {
+    std::string stamp;  ///< While it is the same, the file is not read again.
+    std::string state;
+  };
+  std::map<std::filesystem::path, Bytes> large_files_;
+
+  void note_bytes(const std::filesystem::path& file, uintmax_t& bytes_left);
+  bool has_other_bytes(const std::filesystem::path& file) const;
 };
 
 }  // namespace epocharray

@@ -372,3 +372,35 @@ def test_huge_copies_of_different_times_are_still_compared(
             os.utime(file.name, (host, host))
     jobs = list(hosts.launch_all(*words, env=ENV).values())
     wait_until(lambda: any("--may-differ 'huge'" in job.stderr for job in jobs), "a refusal", 30)
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize("name", ["table", "site-packages/model.py"])
+def test_a_restart_compares_large_inputs_and_packages(run, write, folder, name, is_edited):
+    def install(step):
+        padding = 2_000_000 if name == "table" else 0
+        (folder / name).write_text(f"STEP = {step} #" + " " * padding)
+        os.utime(folder / name, (1, 1))
+
+    (folder / "site-packages").mkdir()
+    install(1)
+    write("exec(open('table').read())" if name == "table" else
+          "sys.path.append('site-packages'); from model import STEP")
+    job = run(*PROGRAM, "table", workers=3)
+    job.wait_for_output("holding", times=9)
+    install(7 if is_edited else 1)
+    job.signal_machine("machine-2", signal.SIGKILL)
+    if is_edited:
+        job.wait_for_output("has changed after the job began", timeout_s=10)
+    else:
+        wait_for_holders(job, 4)
+    finish(folder, job)
+
+
+def test_a_resume_takes_an_upgraded_package(run, write, folder):
+    (folder / "site-packages").mkdir()
+    (folder / "site-packages/model.py").write_text("STEP = 1")
+    write("sys.path.append('site-packages'); from model import STEP")
+    stop(run(*PROGRAM))
+    (folder / "site-packages/model.py").write_text("STEP = 1  # Newer.")
+    finish(folder, run("--resume", *PROGRAM))

@@ -1,5 +1,7 @@
 #include "dataflow/formats/astropy.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <yaml-cpp/yaml.h>
 
@@ -16,10 +18,23 @@ std::string text_in(const YAML::Node& mapping, const char* key) {
   return value && !value.IsNull() ? value.as<std::string>() : "";
 }
 
+/// PyYAML writes an alias that is a key as `*id001:`, and yaml-cpp takes that colon for a part of
+/// the alias's name. So this puts a blank before it.
+std::string with_aliases_set_off(const std::string& yaml) {
+  std::vector<std::string> lines = absl::StrSplit(yaml, '\n');
+  for (std::string& line : lines) {
+    const std::size_t key = line.find_first_not_of(" -");
+    if (key == std::string::npos || line.compare(key, 3, "*id") != 0) continue;
+    const std::size_t end = line.find_first_not_of("0123456789", key + 3);
+    if (end != std::string::npos && line[end] == ':') line.insert(end, " ");
+  }
+  return absl::StrJoin(lines, "\n");
+}
+
 }  // namespace
 
 AstropyDescription::AstropyDescription(const std::string& yaml, const std::string& origin) try {
-  const YAML::Node all = YAML::Load(yaml);
+  const YAML::Node all = YAML::Load(with_aliases_set_off(yaml));
   if (all.IsNull()) return;
   for (const YAML::Node& item : all["datatype"]) {
     items.push_back({text_in(item, "name"), tidy_unit(text_in(item, "unit")),

@@ -62,14 +62,6 @@ void skip_line(std::string_view& text, Body& body) {
   ++body.lines_before;
 }
 
-/// The line "sep=;" tells a spreadsheet the separator.
-std::optional<char> separator_in_hint(std::string_view text) {
-  std::string line(text.substr(0, text.find('\n')));
-  std::erase_if(line, [](char c) { return c == '"' || c == '\r'; });
-  const bool is_hint = line.size() == 5 && absl::StartsWithIgnoreCase(line, "sep=");
-  return is_hint ? std::optional(line.back()) : std::nullopt;
-}
-
 /// A spreadsheet saves the empty rows above a table as separators alone.
 void skip_empty_rows_above_names(std::string_view& text, const Dialect& dialect, Body& body) {
   const std::string empty{dialect.separator, ' ', '\r', '\n'};
@@ -187,6 +179,13 @@ void take_columns_of_ecsv(const std::vector<AstropyDescription::Item>& items,
 }
 
 }  // namespace
+
+std::optional<char> separator_in_hint(std::string_view text) {
+  std::string line(text.substr(0, text.find('\n')));
+  std::erase_if(line, [](char c) { return c == '"' || c == '\r'; });
+  const bool is_hint = line.size() == 5 && absl::StartsWithIgnoreCase(line, "sep=");
+  return is_hint ? std::optional(line.back()) : std::nullopt;
+}
 
 bool is_word(std::string_view name) {
   return !is_missing(name) && !is_number(name) && absl::ascii_isalpha(name[0]) &&

@@ -44,4 +44,7 @@ Head parse_head(const std::string& path, std::string_view text, std::uint64_t si
                 const Dialect* known = nullptr);
 Head read_head(const InputFile& file, const Dialect* known = nullptr);
 
+/// A first line "sep=;" tells a spreadsheet the separator.
+std::optional<char> separator_in_hint(std::string_view text);
+
 }  // namespace epocharray::dataflow::csv

@@ -126,7 +126,8 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
     const char* rivals_of_comma = fields.size() == 1 ? "; \t" : ";";
     if (!line.starts_with('"') && line.find_first_of(rivals_of_comma) != std::string::npos)
       continue;
-    if (csv::Top(rows > 0 ? line + row : line, {}).starts_with_names()) return line;
+    if (csv::Top(rows > 0 ? line + row : line, {}).starts_with_names())
+      return csv::separator_in_hint(line) ? '\n' + line : line;  // Only a first line is a hint.
   }
   throw UsageError(path +
                    ": the names of the columns would be read back as a row, since some look like "

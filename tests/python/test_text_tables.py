@@ -302,3 +302,19 @@ def test_names_that_may_be_a_row_with_gaps_are_reported(read):
         assert len(read("a.csv", "a,b\nfoo,NA\nbar,1.5\n")) == 2
         for text in '"foo","NA"\nbar,1.5\n', "foo,NA,EU\nbar,1.5,2\n":
             assert read("a.csv", text).dtype.names[1] == "NA"
+
+
+@pytest.mark.parametrize("name", ["sep=;", "SEP=,", "sep=x"])
+def test_a_name_like_a_separators_hint_is_read_back(job, read, tmp_path, name):
+    np.save(tmp_path / "in.npy", rows := np.array([(1.5,), (2.5,)], [(name, "f8")]))
+    ea.export(ea.import_file(job, tmp_path / "in.npy", "named"), tmp_path / "a.csv")
+    back = read("a.csv")
+    assert (back.dtype, back.tolist()) == (rows.dtype, rows.tolist())
+
+
+def test_metadata_may_have_an_alias_as_a_key(read, tmp_path):
+    bands = ("g", "r")
+    meta = {"bands": bands, "offsets": {bands: 0.1}, "pairs": [{bands: bands}]}
+    Table(rows=ROWS, names=XYZ, meta=meta).write(tmp_path / "a.ecsv")
+    assert "*id001:" in (tmp_path / "a.ecsv").read_text()
+    assert read("a.ecsv").tolist() == ROWS

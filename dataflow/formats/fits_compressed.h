@@ -20,6 +20,9 @@ struct Tiling {
 };
 /// Nothing if the present extension is no such table.
 std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin);
+/// Rice has no checksum of its own. So if a column uses it, this reads the whole table, and throws
+/// UsageError if that contradicts its DATASUM.
+void check_rice_tiles(fitsfile* file, const std::string& origin);
 /// An ordinary table in memory, with that tile's rows.
 Handle uncompress_tile(fitsfile* file, const Tiling& tiling, std::uint64_t tile,
                        const std::string& origin);

@@ -403,6 +403,11 @@ class TiledReader : public TableReader {
 
   void read(const Wanted& wanted, std::uint64_t first_row,
             std::span<std::byte> into) const override {
+    if (first_row == 0) {  // So that not every worker reads the whole file.
+      const auto held = lock();
+      if (!is_checked_) check_rice_tiles(file_.get(), origin);
+      is_checked_ = true;
+    }
     for (const std::uint64_t bytes = row_bytes(columns); !into.empty();) {
       const std::uint64_t within = first_row % tiling_.tile_rows;
       const std::uint64_t count = std::min(tiling_.tile_rows - within, into.size() / bytes);
@@ -426,6 +431,7 @@ class TiledReader : public TableReader {
   Tiling tiling_;
   std::optional<std::array<double, 3>> box_;
   mutable Recent<FitsReader> tiles_;
+  mutable bool is_checked_ = false;  // Under lock().
 };
 
 std::shared_ptr<const TableReader> open_one(const InputFiles& inputs, const std::string& part,

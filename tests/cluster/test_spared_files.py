@@ -151,3 +151,14 @@ def test_an_output_spares_a_piece_that_lacks_the_chosen_kind(run, folder, part):
     before = (folder / "snap.1.hdf5").read_bytes()
     assert "replace this input" in refusal(run("knn", f"snap.0.hdf5:{part}", "-o", "snap.1.hdf5"))
     assert (folder / "snap.1.hdf5").read_bytes() == before
+
+
+def test_only_a_snapshot_within_the_steps_is_in_the_way(run, folder):
+    words = ("nbody", "in.npy", "--softening", 0.1, "--steps", 4, "--until", 0.01,
+             "--snapshot-every", 2, "-o", "run.npy")
+    (folder / "run_000006.npy").write_text("another run's")
+    (folder / "run_000004.npy").touch()
+    assert "could replace run_000004.npy" in refusal(run(*words))
+    (folder / "run_000004.npy").unlink()
+    run(*words).succeeds()
+    assert (folder / "run_000006.npy").read_text() == "another run's"

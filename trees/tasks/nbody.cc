@@ -88,17 +88,21 @@ FoundSnapshots look_for_snapshots(Job& job, const NbodyTask& task, const NbodySe
                               .last_step = setup.goal.steps,
                               .moments = setup.snapshot_at,
                               .is_comoving = setup.physics.expansion.has_value()};
-  const auto look = [&] {
-    auto names = task.overwrite ? std::vector<std::string>() : series.existing(job);
+  // A snapshot may cut a step in two. Should a resume go further, the log guards the files.
+  SnapshotSeries reached = series;
+  if (task.steps && !task.output.is_array && *task.steps < UINT64_MAX - series.moments.size())
+    reached.last_step = std::min(series.last_step, *task.steps + series.moments.size());
+  const auto look = [&](const SnapshotSeries& among) {
+    auto names = task.overwrite ? std::vector<std::string>() : among.existing(job);
     std::erase_if(names, [&](const std::string& name) { return log.is_of_lost_run(name); });
     return names;
   };
   FoundSnapshots found;
   found.has_log = job.next_saved_phase().value_or(kNamesPhase) == kNamesPhase;
-  if (job.next_saved_phase() && !job.was_under_way()) found.names = look();
+  if (job.next_saved_phase() && !job.was_under_way()) found.names = look(series);
   const std::string wanted = series.description();
-  const std::string first =
-      check_names_are_free(job, wanted + kLogMark, [&] { return refusal_to_replace(look()); });
+  const std::string first = check_names_are_free(job, wanted + kLogMark,
+                                                 [&] { return refusal_to_replace(look(reached)); });
   found.has_first_options = absl::StripSuffix(first, kLogMark) == wanted;
   found.has_log &= first.ends_with(kLogMark);
   return found;

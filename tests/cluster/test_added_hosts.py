@@ -168,3 +168,11 @@ def test_a_start_waits_for_the_workers_of_added_hosts_that_hold_data(make_hosts)
     for launcher in launchers:
         launcher.succeeds(90)
         assert "finished without this worker" not in launcher.stderr
+
+
+def test_a_host_that_is_added_without_tls_is_told_of_that_option(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    job.launch(*LISTED, among=LISTED)
+    job.goes_on()
+    job.launch(2, among=LISTED, options=("--host", job.hosts.addresses[2], "--no-tls"))
+    wait_until(lambda: "--no-tls" in job.launchers[2].stderr, "its warning", 30)

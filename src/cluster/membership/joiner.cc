@@ -72,7 +72,8 @@ Task<> Joiner::try_links() {
     if (unreached_.empty()) co_return forget_probes();
     context_.log(LogLevel::warning,
                  fmt::format("{} of the job's machines don't answer; joining later. If that lasts, "
-                             "a firewall may have closed the workers' ports",
+                             "a firewall may have closed the workers' ports, or this host may "
+                             "differ from them in --no-tls",
                              unreached_.size()));
   } else {
     if (unreached_.empty() || context_.loop.now() < next_try_of_links_) co_return;

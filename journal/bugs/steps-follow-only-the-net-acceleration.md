@@ -8,7 +8,7 @@ With `--individual-steps` a figure-eight triple blew up. A flyby at a speed of 1
 **Cause.** A step's length came from the net acceleration at one instant. That can cancel, and says nothing of speeds.
 
 **Fix.** A short walk (trees/gravity/surroundings.h) finds two measures that can't cancel: the strongest pull of one neighbour, and the squared frequency within the softening.
-A body whose squared speed is over three times its potential also limits all steps to a share of the time in which it changes its own potential, or its neighbour's (pace.h).
+A body whose squared speed is over three times its potential also limits all steps (flyby.h, since [a later fix](far-mass-hides-a-flyby.md)).
 
 **Trials.**
 
@@ -26,7 +26,7 @@ The potential alone would cost no walk, but as a bound on the frequency it is fa
 **Test.** tests/cluster/test_step_lengths.py.
 
 **Cost.** A chosen step takes 1.4 times as long for 200,000 bodies or a box of 32,768, and twice as long for a few thousand, in single runs on a shared machine. Fixed steps cost nothing more.
-A gas of unbound bodies takes many more steps: the 10,000 points of `generate clustered`, whose speeds are thousands of times that of escape, take 1,256 for 22. The manual's example is now a star cluster.
+A gas of unbound bodies takes many more steps: the 10,000 points of `generate clustered`, whose speeds are thousands of times that of escape, take 2,342 for 22, each two to three times as dear. The manual's example is now a star cluster.
 
 **Limits.** The energy of an orbit deep within the softening swings by up to 6.5% of its small excess over rest, as that of an orbit at the softening's edge always did. It does not drift, and falls with `--step-accuracy`.
 A passage that adds little to the potential of either body sets no step, as in any collisionless code.

@@ -134,3 +134,26 @@ def test_substeps_of_bodies_that_are_too_light_to_pull_each_other(start, folder)
                     0.2 * radius / speed, "--json", *CLUSTER).succeeds().result()
     assert figures["forces_per_point"] > figures["last"]["step"]
     assert figures["worst_energy_change"] < 1e-3
+
+
+@STEPS
+@pytest.mark.parametrize("masses, others", [((1, 1), 0), ((0, 1), 600), ((1, 0), 600)])
+def test_a_far_mass_does_not_hide_a_flyby(move, steps, masses, others):
+    bodies = with_far_dust([((-100, 0, 0), (0, 0, 0), masses[0]),
+                            ((100, 0.1, 0), (-200, 0, 0), masses[1]),
+                            ((0, 0, -1e4), (0, 0, 0), 1e5)], others)
+    after = move(bodies, steps, "--softening", 0.01, "--until", 2)
+    kick = after["velocity"][0, 1] - after["velocity"][1, 1]
+    assert kick == pytest.approx(2 * sum(masses) * 0.1 / (0.1**2 + 0.01**2) / 200, rel=0.03)
+
+
+@STEPS
+def test_a_binary_that_flies_away_takes_the_steps_of_one_at_rest(start, folder, steps):
+    def count_steps(speed: float) -> int:
+        pair = [((100, side * 0.005, 0), (speed, 0, side * 0.22), 1e-3) for side in (-1, 1)]
+        np.save(folder / "in.npy", np.r_[np.array(pair, BODY), plummer(1000)])
+        command = start("nbody", "in.npy", steps, "--softening", 0.005, "--until", 0.5, "--json",
+                        *CLUSTER)
+        return command.succeeds().result()["last"]["step"]
+
+    assert count_steps(30) < 1.5 * count_steps(0)

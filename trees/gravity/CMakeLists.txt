@@ -9,6 +9,6 @@ ea_numeric_library(gravity_kernels FAST
   DEPENDS ea_tree_memory absl::cleanup Boost::headers fmt::fmt)
 
 ea_numeric_library(gravity
-  SOURCES leapfrog.cc memory_steps.cc pace.cc rungs.cc simulation.cc split_steps.cc step_phases.cc
-          surroundings.cc tree_forces.cc mesh/job_mesh.cc
+  SOURCES flyby.cc leapfrog.cc memory_steps.cc pace.cc rungs.cc simulation.cc split_steps.cc
+          step_phases.cc surroundings.cc tree_forces.cc mesh/job_mesh.cc
   DEPENDS ea_gravity_kernels ea_tree_motion absl::cleanup fmt::fmt)

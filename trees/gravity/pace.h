@@ -10,8 +10,8 @@ namespace epocharray::trees::gravity {
 struct Pace {
   /// What its own steps must follow, even where the pulls cancel (surroundings.h).
   double local = 0;
-  /// For a body that is far too fast to be bound: the squared rate at which it crosses the field of
-  /// others, or carries its own past them. Those may be slow, so it limits the steps of all bodies.
+  /// The squared rate of its passages, or of a quicker one (flyby.h). The other body may be slow,
+  /// so this limits the steps of all.
   double flyby = 0;
 };
 

@@ -45,23 +45,20 @@ void add(Surroundings& sums, double mass, double count, double squared_distance,
   const double distance = std::sqrt(squared_distance);
   sums.pull =
       std::max(sums.pull, tide * distance * std::max(1 / (count * softening), kPeakPull * inverse));
-  sums.strongest = std::max(sums.strongest, mass / count * inverse * inverse);
-  sums.closeness = std::max(sums.closeness, inverse);
 }
 
 /// What one target needs, or the most that any of several needs.
 struct Needs {
   double floor = kInfinity;
   double softening = kInfinity;
-  double mass = 0;
 
-  /// Whether neither of the two masses could pull the other harder than the floor.
-  bool is_faint(double other_mass, double squared_gap) const {
-    return std::max(mass, other_mass) < floor * softening * (squared_gap + softening * softening);
+  /// Whether that mass pulls less hard than the floor.
+  bool is_faint(double mass, double squared_gap) const {
+    return mass < floor * softening * (squared_gap + softening * softening);
   }
-  bool can_ignore(double other_mass, double squared_gap) const {
+  bool can_ignore(double mass, double squared_gap) const {
     const double reach = kReachOfCore * softening;
-    return squared_gap > reach * reach && is_faint(other_mass, squared_gap);
+    return squared_gap > reach * reach && is_faint(mass, squared_gap);
   }
 };
 
@@ -84,7 +81,6 @@ class Walk {
     Needs needs{.floor = std::ranges::min(floors)};
     for (const Point& point : targets) {
       needs.softening = std::min(needs.softening, softening_of(settings_, point.id));
-      needs.mass = std::max<double>(needs.mass, point.mass);
     }
     const std::size_t end = pending_.size();
     for (std::size_t i = first; i < end; ++i) sort_out(*pending_[i], box, needs, far);
@@ -128,7 +124,7 @@ class Walk {
 
   Surroundings sum_up(const Point& target, double floor, std::span<Clump* const> groups,
                       Surroundings sums) const {
-    const Needs needs{floor, softening_of(settings_, target.id), target.mass};
+    const Needs needs{floor, softening_of(settings_, target.id)};
     const Box place{target.position, target.position};
     for (const Clump* group : groups) {
       if (needs.can_ignore(group->mass, space_.squared_gap(place, group->box))) continue;

@@ -13,10 +13,8 @@ inline constexpr double kPeakPull = 0.385;
 /// Each other body has a mass m, a distance r and a softened distance s = sqrt(r^2 + softening^2).
 /// In a box, only its nearest image counts. Near bodies count exactly, and far ones roughly.
 struct Surroundings {
-  double core = 0;       ///< The sum of m softening^2 / s^5: the squared frequency within a core.
-  double pull = 0;       ///< The greatest m r / s^3 / softening, or m / s^3 of a far clump.
-  double strongest = 0;  ///< The greatest m / s^2.
-  double closeness = 0;  ///< The greatest 1 / s.
+  double core = 0;  ///< The sum of m softening^2 / s^5: the squared frequency within a core.
+  double pull = 0;  ///< The greatest m r / s^3 / softening, or m / s^3 of a far clump.
 
   /// Like an acceleration over a softening. A body at the very centre of a softened mass counts
   /// that mass's greatest pull, so a chance encounter needs no shorter step there than beside it.

@@ -348,9 +348,19 @@ fs::path find_program(const std::string& name) {
 
 Inputs::Digests unread_inputs_of(const std::vector<std::string>& words) {
   Inputs::Digests inputs = folders_named_by(words);
+  if (words.empty()) return inputs;
+  // In the order of `add_bytes_of_large_files`.
+  uintmax_t bytes_left = kMaxContentBytes;
+  const auto is_read = [&](const fs::path& file) {
+    std::error_code ignored;
+    const uintmax_t size = is_large(file) ? fs::file_size(file, ignored) : 0;
+    if (size > bytes_left) return false;
+    bytes_left -= size;
+    return true;
+  };
+  is_read(find_program(words.front()));
   for (const std::string& path : files_named_by(words)) {
-    std::error_code error;
-    if (fs::file_size(path, error) > kMaxContentBytes && inputs.size() < 2 * kMaxFiles)
+    if (!is_read(path) && inputs.size() < 2 * kMaxFiles)
       inputs[name_of_input(path)] = digest_of_input(size_and_time(path));
   }
   return inputs;

@@ -22,7 +22,8 @@ bool is_of_system(const std::filesystem::path& file);
 std::filesystem::path find_program(const std::string& name);
 
 /// For each folder that the arguments name, a digest of its files' names, sizes and times, and for
-/// each file that is too large to read, of its size and time. Those may be this host's own.
+/// each file that is too large to read beside the others, of its size and time. Those may be this
+/// host's own.
 Inputs::Digests unread_inputs_of(const std::vector<std::string>& words);
 
 Command describe_command(const JobOptions& options);

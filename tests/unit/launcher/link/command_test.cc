@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
+#include "unit/temporary_folder.h"
+
 namespace epocharray {
 namespace {
 
@@ -18,6 +22,23 @@ TEST(Inputs, OnlyARelativePathHoldsOurOwnCommandToItsWorkingFolder) {
   for (const char* word : {"/data/out.h5", "0.5", "1.e-3", "--dt=2.E5"}) {
     EXPECT_FALSE(is_held_to_working_folder(word)) << word;
   }
+}
+
+TEST(Inputs, EachLargeFileIsEitherReadWholeOrWatchedByItsTime) {
+  const TemporaryFolder folder;
+  JobOptions options;
+  options.program = {"true"};
+  for (const char* name : {"a", "b", "c"}) {
+    const std::filesystem::path file = folder.path() + "/" + name;
+    std::ofstream(file).close();
+    std::filesystem::resize_file(file, 100 << 20);
+    options.program.push_back(file);
+  }
+  const Inputs read = describe_inputs(options, "host");
+  const Inputs::Digests unread = unread_inputs_of(options.program);
+  EXPECT_EQ(read.contents.size(), 2);
+  ASSERT_EQ(unread.size(), 1);
+  EXPECT_FALSE(read.contents.contains(unread.begin()->first));
 }
 
 }  // namespace

@@ -395,12 +395,29 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   end_step(Counter::sync_confirm_us);
   durable_state_.note_confirmed();
   checkpointer_.after_confirmation();
+  recall_sick_if_data_outgrow_disk();
   if (is_layout_stale) {
     co_return abort(
         {ErrorKind::epoch_aborted, "arrays were dropped, which makes room for repairs"});
   }
   is_syncing_ = false;
   observer_.changed();
+}
+
+/// A machine that returns makes room on the others only two commits later. So once they are full,
+/// it is too late to take it back.
+void GenerationState::recall_sick_if_data_outgrow_disk() {
+  constexpr uint64_t kCommitsAhead = 4;
+  const Store& store = durable_state_.store();
+  if (!misses_room_of_sick(ledger_.record()) || layout_->room().is_small(self())) return;
+  uint64_t bytes = 0;
+  for (const ExtentId extent : store.held()) bytes += store.stored_bytes(extent);
+  const uint64_t before = std::exchange(bytes_at_last_commit_, bytes);
+  if (bytes <= before) return;
+  const uint64_t usable_bytes = Room::usable_part(
+      room_of(store, roster_, self(), context_.settings.disk_bytes, observer_.free_disk_bytes()));
+  if (2 * bytes > usable_bytes && bytes + kCommitsAhead * (bytes - before) > usable_bytes)
+    scope_.spawn(ledger_.update(recall_sick_for_good));
 }
 
 void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_digest) {

@@ -96,6 +96,7 @@ class GenerationState {
   bool can_spare_machine() const;
   bool is_false_alarm_over() const;
   void admit_joiners_if_urgent();
+  void recall_sick_if_data_outgrow_disk();
   void start_repairs(std::vector<ExtentId> to_rebuild);
   void pay_for_metadata(uint64_t moves_bytes);
   void begin_attempt();
@@ -121,6 +122,7 @@ class GenerationState {
   std::optional<wire::Changes> drained_;  // All workers' changes, until the commit is applied.
   std::string obstacle_;
   int copies_when_blocked_ = 0;
+  uint64_t bytes_at_last_commit_ = UINT64_MAX;  // Known only while a sick machine is out.
   bool is_syncing_ = false;
   bool is_beginning_ = false;
   bool has_warned_of_one_copy_ = false;

@@ -187,6 +187,35 @@ TEST_P(Sickness, TheAttemptAfterAFullDiskHasTheMachineThatWasOut) {
   EXPECT_EQ(full_in_.size(), 1);
 }
 
+// In the end the copies fill two thirds of three disks, and would overflow two.
+TEST(SicknessAndGrowth, AMachineIsTakenBackWhileTheOthersStillHaveRoom) {
+  constexpr uint64_t kPhases = 30;
+  const uint64_t growth_bytes = 2 * kExtentBytes;
+  std::optional<Script> job;
+  const Body append = [&](Client& client) -> Task<> {
+    const uint64_t phase = client.phases_passed();
+    if (phase == 0) co_await create(client, kPhases * growth_bytes);
+    const auto node = std::ranges::find(job->cluster.nodes, client.name(), &Node::name);
+    co_await sleep(client.loop(), 2s * std::lround(1 / node->machine.processor_rate));
+    const Range range{phase * growth_bytes, (phase + 1) * growth_bytes};
+    if (std::cmp_equal(client.rank_info().rank, phase % client.rank_info().size))
+      co_await client.put(kArray, range);
+  };
+  Script& script = job.emplace(Scenario{.machines = {1, 1, 1},
+                                        .disk_bytes = kPhases * growth_bytes,
+                                        .failure_timeout = 5s,
+                                        .needs_quorums = true},
+                               std::vector<Body>(kPhases, append));
+  script.run_to_epoch(2);
+  script.machine(2).processor_rate = 0.1;
+  script.run_to_epoch(kPhases / 2);
+  EXPECT_NE(find_sick_leave(script.cluster.oracle.ledger(), "m2"), nullptr);
+  script.run_until(
+      [&] { return script.cluster.is_finished() || script.was_told(ErrorKind::out_of_disk); });
+  ASSERT_FALSE(script.was_told(ErrorKind::out_of_disk));
+  script.finish();
+}
+
 TEST_P(Sickness, TheLogSaysForWhomASyncHasWaitedLong) {
   const Body one_is_late = [](Client& client) -> Task<> {
     co_await sleep(client.loop(), client.name() == "m1/0" ? 40s : 0s);

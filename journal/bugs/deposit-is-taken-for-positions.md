@@ -9,3 +9,5 @@
 **Fix.** Another column is a rival only if `pos` or `position` is a word of its name.
 
 **Test.** `test_a_deposit_is_not_taken_for_the_positions_in_the_box` in tests/cluster/test_descriptions.py.
+
+**Left as it is.** Beside `position`, a column `birth` without a unit needs `--box`, though it may hold positions. Only its values tell it from velocities that are named `Drift`, and the box is chosen before any are read. To wrap those would be a wrong answer.

@@ -637,7 +637,8 @@ def test_positions_that_have_lost_their_unit_do_not_get_the_old_box(run, refused
 
 
 def test_nor_do_bare_numbers_under_new_names(run, refused, folder):
-    Table({"position": 10 * POSITION, "velocity": VELOCITY, "mass": MASS, "birth": 10 * POSITION[::-1]},
+    Table({"position": 10 * POSITION, "velocity": VELOCITY, "mass": MASS,
+           "birth": 10 * POSITION[::-1], "birth_pos": 10 * POSITION[::-1]},
           units={"position": "Mpc", "velocity": "km/s", "mass": "solMass"}).write(folder / "in.fits")
     run("nbody", "in.fits", "--box", 10, "--steps", 0, "-o", "out.fits")
     bodies = QTable.read(folder / "out.fits")
@@ -647,10 +648,13 @@ def test_nor_do_bare_numbers_under_new_names(run, refused, folder):
         bodies.write(folder / name)
     run("import", "new.fits", "new", *STORE)
     run("export", "new", "new.h5", *STORE)
-    for name, birth in ("new.fits", "birth"), ("new.ecsv", "birth_0,birth_1,birth_2"), ("new.h5", "birth"):
+    for name, birth in ("new.fits", "{0}"), ("new.ecsv", "{0}_0,{0}_1,{0}_2"), ("new.h5", "{0}"):
         pairs = "pairs", name, "--edges", "0,1", "--json"
         refused("has lost its unit", *pairs, "--position", "x,y,z")
-        assert run(*pairs, "--position", birth).result()["box"] == [10] * 3  # It never had one.
+        clear, unclear = (("--position", birth.format(stem)) for stem in ("birth_pos", "birth"))
+        assert run(*pairs, *clear).result()["box"] == [10] * 3  # It never had one.
+        refused("does not seem to hold positions", *pairs, *unclear)
+        assert run(*pairs, *unclear, "--box", 10).result()["box"] == [10] * 3
     assert run(*pairs, "--position", "x,y,z", "--units", "x=kpc,y=kpc,z=kpc").result()["box"] == [1e4] * 3
     refused("has lost", "nbody", "new.fits", "--mass", "m", "--steps", 0)
 

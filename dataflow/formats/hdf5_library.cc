@@ -172,6 +172,12 @@ Handle access_to(const std::string& path) {
   return access;
 }
 
+Handle without_times(hid_t kind) {
+  Handle properties(H5Pcreate(kind));
+  H5Pset_obj_track_times(*properties, false);
+  return properties;
+}
+
 Handle open_for_reading(const std::string& path) {
   const Handle access = access_to(path);
   return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access), path + ": HDF5 can't open it");

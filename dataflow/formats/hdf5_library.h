@@ -39,6 +39,8 @@ class Handle {
 /// The properties with which to open a file that exists. They ask for a lock unless its file system
 /// has none, as some mounts of NFS and Lustre don't.
 Handle access_to(const std::string& path);
+/// Creation properties of that `kind` which record no time, so that equal outputs have equal bytes.
+Handle without_times(hid_t kind);
 Handle open_for_reading(const std::string& path);
 /// In the order of their creation, if the file records that.
 std::vector<std::string> names_in(hid_t group);

@@ -32,7 +32,7 @@ Placement add_dataset(hid_t group, const std::string& path, std::uint64_t rows,
   const Handle space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr),
                      failure);
   const Handle type = element_type(column);
-  const Handle properties(H5Pcreate(H5P_DATASET_CREATE), failure);
+  const Handle properties = without_times(H5P_DATASET_CREATE);
   H5Pset_layout(*properties, H5D_CONTIGUOUS);
   H5Pset_alloc_time(*properties, H5D_ALLOC_TIME_EARLY);
   H5Pset_fill_time(*properties, H5D_FILL_TIME_NEVER);
@@ -51,7 +51,7 @@ Placement add_dataset(hid_t group, const std::string& path, std::uint64_t rows,
 Handle create_file(const std::string& path, std::uint64_t rows, std::uint64_t bytes) {
   const File says_why_not(path, O_WRONLY | O_CREAT);  // The library would not.
   const std::string failure = path + ": HDF5 can't write this file";
-  const Handle properties(H5Pcreate(H5P_FILE_CREATE), failure);
+  const Handle properties = without_times(H5P_FILE_CREATE);
   H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
   const Handle access = access_to(path);
   if (bytes >= kLargeFileBytes) H5Pset_alignment(*access, /*threshold=*/rows, kPageBytes);
@@ -83,7 +83,7 @@ std::vector<Placement> add_hdf5_table(const std::string& path, const std::string
   const auto held = lock();
   const std::string failure = path + ": HDF5 can't write this file";
   Handle file(H5Fopen(path.c_str(), H5F_ACC_RDWR, *access_to(path)), failure);
-  const Handle properties(H5Pcreate(H5P_GROUP_CREATE), failure);
+  const Handle properties = without_times(H5P_GROUP_CREATE);
   H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
   Handle group(H5Gcreate2(*file, name.c_str(), H5P_DEFAULT, *properties, H5P_DEFAULT), failure);
   std::vector<Placement> places;

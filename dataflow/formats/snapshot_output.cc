@@ -296,7 +296,7 @@ class SnapshotMaker {
     lengths.insert(lengths.end(), column.shape.begin(), column.shape.end());
     const int rank = static_cast<int>(lengths.size());
     const Handle all(H5Screate_simple(rank, lengths.data(), nullptr)),
-        properties(H5Pcreate(H5P_DATASET_CREATE));
+        properties = without_times(H5P_DATASET_CREATE);
     std::vector<hsize_t> start(rank);
     for (const ParticleKind& kind : header_.kinds) {
       start[0] = kind.first_row;

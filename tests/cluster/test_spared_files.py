@@ -1,6 +1,7 @@
 """What the science commands must not replace: their inputs, and files whose names they make up."""
 import shutil
 import sys
+import time
 
 import h5py
 import numpy as np
@@ -97,6 +98,59 @@ def test_bodies_from_memory_must_be_the_same_too(start, folder):
         simulate(plummer(50)).succeeds()
     other = simulate(plummer(50)[::-1])
     assert other.wait() != 0 and "could replace" in other.stderr
+
+
+@pytest.mark.parametrize("option", ["mass=1", "velocity=0", "box=100"])
+def test_a_program_with_other_options_spares_a_lost_runs_snapshots(start, folder, option):
+    def simulate(more: str) -> Command:
+        (folder / "options").write_text(f"dict({more})")
+        for name in "store", "saved":
+            shutil.rmtree(folder / name, ignore_errors=True)
+        return start("run", *CLUSTER, "--dir", "store", "--checkpoint", "saved", "--run", "batch",
+                     "--", sys.executable, "-c", "import epocharray as ea; "
+                     "ea.nbody(ea.join(), 'in.npy', softening=0.1, dt=0.1, steps=1, "
+                     "snapshot_every=1, output='run.npy', **eval(open('options').read()))",
+                     env={"PYTHONPATH": str(BUILD / "python")})
+
+    np.save(folder / "in.npy", plummer(50))
+    simulate("").succeeds()
+    first = (folder / "run_000001.npy").read_bytes()
+    other = simulate(option)
+    assert other.wait() != 0 and "in the way of a snapshot" in other.stderr
+    assert (folder / "run_000001.npy").read_bytes() == first
+    simulate(f"{option}, overwrite=True").succeeds()
+
+
+@pytest.mark.parametrize("kind", ["h5", "npy"])
+def test_a_run_that_cannot_write_its_log_may_write_a_snapshot_again(run, start, folder, kind):
+    (folder / f".run.{kind}.snapshots").mkdir()  # Even root can't write to that.
+    words = (*NBODY, "--steps", 2, "--snapshot-every", 1, "-o", f"run.{kind}", "--run", "batch")
+    hold, later = Hold(folder, "rename"), folder / f"run_000002.{kind}"
+    command = start(*words, "--dir", "first", *CLUSTER, env=HOLDING)
+    hold.wait_for_pid()
+    later.write_text("mine")
+    hold.release()
+    assert later.name in refusal(command)
+    later.unlink()
+    shutil.copytree(folder / "first", folder / "early")  # As a checkpoint would keep it.
+    run(*words, "--dir", "first").succeeds()
+    first = later.read_bytes()
+    run(*words, "--dir", "early").succeeds()
+    assert later.read_bytes() == first
+
+
+def test_a_snapshot_in_gadgets_layout_has_the_same_bytes_each_time(run, folder):
+    with h5py.File(folder / "ics.hdf5", "w") as file:
+        file.create_group("Header").attrs.update(
+            NumPart_Total=[0, 50, 0, 0, 0, 0], NumPart_ThisFile=[0, 50, 0, 0, 0, 0],
+            NumFilesPerSnapshot=1, MassTable=[0, 1, 0, 0, 0, 0], BoxSize=0.0, Time=0.0)
+        file["PartType1/Coordinates"] = file["PartType1/Velocities"] = plummer(50)["position"]
+    words = ("nbody", "ics.hdf5", *NBODY[2:], "--G", 1, "--steps", 1, "--snapshot-every", 1, "-o",
+             "run.hdf5", "--run", "batch", "--checkpoint", "saved")
+    run(*words, "--dir", "first").succeeds()
+    shutil.rmtree(folder / "saved")
+    time.sleep(1)  # HDF5's times are in seconds.
+    run(*words, "--dir", "second").succeeds()
 
 
 def test_an_edit_anywhere_in_a_large_snapshot_is_spared(run, folder):

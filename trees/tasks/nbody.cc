@@ -67,7 +67,7 @@ std::uint64_t digest_of_rows(Job& job, const TableReader& input, bool needs) {
 }
 
 /// Collective. What runs have in common if the later one only repeats the earlier, whose store was
-/// lost.
+/// lost. It only serves to refuse a run early: the contents decide what is replaced.
 std::uint64_t start_of(Job& job, const NbodyTask& task, const TableReader& input,
                        const NbodySetup& setup) {
   const bool needs = job.start_digest() != 0 && !task.output.is_array &&
@@ -347,7 +347,7 @@ class Run {
     if (!has_other_options()) check_snapshot_keeps_input(snapshot, input_.table());
     snapshot.before_naming = [this, name = snapshot.name](const FileContents& contents) {
       log_.add(name, contents);
-      if (task_.overwrite || !found_.has_log || log_.may_replace(name)) return;
+      if (task_.overwrite || !found_.has_log || log_.may_replace(name, contents)) return;
       throw UsageError(name +
                        " is in the way of a snapshot, and is not as this run wrote it. Move it "
                        "away or give --overwrite, and resume");

@@ -51,17 +51,18 @@ void SnapshotLog::add(const std::string& snapshot, const FileContents& contents)
   // It may be another user's.
 }
 
-bool SnapshotLog::may_replace(const std::string& snapshot) const {
+bool SnapshotLog::may_replace(const std::string& snapshot, const FileContents& contents) const {
   const File folder(folder_, O_RDONLY);  // NFS then forgets that the name was free.
   std::error_code ignored;
-  return !fs::exists(snapshot, ignored) || has(snapshot, /*counts_own_run=*/true);
+  return !fs::exists(snapshot, ignored) || holds(snapshot, contents, job_.threads()) ||
+         has(snapshot, /*of_own_run=*/true);
 }
 
 bool SnapshotLog::is_of_lost_run(const std::string& snapshot) const {
-  return start_ != 0 && has(snapshot, /*counts_own_run=*/false);
+  return start_ != 0 && has(snapshot, /*of_own_run=*/false);
 }
 
-bool SnapshotLog::has(const std::string& snapshot, bool counts_own_run) const {
+bool SnapshotLog::has(const std::string& snapshot, bool of_own_run) const {
   const std::uint64_t own_run = job_.run_id(), wanted = key_of(snapshot);
   std::ifstream log(path_);
   for (std::string line; std::getline(log, line);) {
@@ -70,7 +71,7 @@ bool SnapshotLog::has(const std::string& snapshot, bool counts_own_run) const {
     std::string contents;
     if (!(words >> run >> start >> key) || key != wanted || !std::getline(words, contents))
       continue;
-    const bool counts = run == own_run ? counts_own_run : start != 0 && start == start_;
+    const bool counts = of_own_run ? run == own_run : run != own_run && start == start_;
     if (counts && holds(snapshot, FileContents::decode(contents), job_.threads())) return true;
   }
   return false;

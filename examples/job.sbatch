@@ -34,26 +34,36 @@ unsaved=epocharray-$SLURM_JOB_ID.unsaved
 nodes=${SLURM_JOB_NODELIST:-$allocation}
 stores=/tmp/epocharray-$USER-$SLURM_JOB_ID
 parked=epocharray-$SLURM_JOB_ID.stores
-# On one node: moves the earlier stores to the shared folder if they leave too little room.
-park='for old in "$0" "$0"-[0-9]*; do
+# These options keep a step running when a node fails or ends early, whatever the site's defaults.
+on_each_node() { srun --no-kill --kill-on-bad-exit=0 --wait=0 "$@"; }
+# On one node: moves the earlier stores to the shared folder, since the job may need their room.
+# A store is whole under its name in one place or both, wherever this is cut off.
+park='umask 077
+for old in "$0" "$0"-[0-9]*; do
   [ -d "$old" ] || continue
-  [ $(df -k --output=avail "$old" | tail -1) -lt $((2 * $(du -sk "$old" | cut -f1))) ] || continue
   to=$1/$SLURMD_NODENAME/${old##*/}
-  (umask 077 && mkdir -p "${to%/*}") || continue
-  if cp -aT "$old" "$to" && sync -f "$to"; then rm -rf -- "$old"; else rm -rf -- "$to"; fi
+  if mkdir -p "${to%/*}" && rm -rf -- "$to" "$to.partial" "$0.moved" &&
+    cp -aT "$old" "$to.partial" && mv -T "$to.partial" "$to" && sync -f "$to" &&
+    mv -T "$old" "$0.moved"; then
+    echo "$SLURMD_NODENAME: moved $old to $to, since it may be ahead of the checkpoints." \
+      "It is removed after the next stop at a checkpoint. Or remove it once the job has finished."
+  else
+    echo "$SLURMD_NODENAME: could not move $old to $to. It stays, and takes room."
+  fi
+  rm -rf -- "$to.partial" "$0.moved"
 done'
 if [[ -z ${STORE:-} ]]; then
   if [[ -e $unsaved ]]; then
     # Go on from that store if all of it is here. Otherwise keep it.
     if read -r last_nodes last_store < "$unsaved" && [[ $last_nodes == "$nodes" ]] &&
-      srun --no-kill test -d "$last_store"; then
+      on_each_node test -d "$last_store"; then
       store=$last_store
     else
-      srun --no-kill sh -c "$park" "$stores" "$parked" || true
+      on_each_node sh -c "$park" "$stores" "$parked" || true
     fi
   elif [[ $allocation != "$SLURM_JOB_ID" ]]; then
     # Slurm does not empty /tmp, and this job's earlier stores would only take room.
-    srun --no-kill sh -c 'rm -rf -- "$0" "$0"-[0-9]*' "$stores" || true
+    on_each_node sh -c 'rm -rf -- "$0" "$0.moved" "$0"-[0-9]*' "$stores" || true
     rm -rf -- "$parked"
   fi
   echo "$nodes $store" > "$unsaved"
@@ -78,10 +88,9 @@ requeue_at_time_limit() {
 }
 trap requeue_at_time_limit EXIT
 
-# The first three options of srun keep this step running when a node fails, whatever the site's
-# defaults are. The run has a name, so the same command begins it and goes on with it.
+# The run has a name, so the same command begins it and goes on with it.
 status=0
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --output "$logs/%N.log" \
+on_each_node --output "$logs/%N.log" \
   epocharray run --workers-per-host "${WORKERS:-8}" --cache "${CACHE:-1GiB}" \
   --dir "$store" --checkpoint "$checkpoints" --run "${RUN:-batch}" \
   --secret-file "$secret" --report "$logs/report.html" -- "$@" || status=$?

@@ -14,4 +14,4 @@ One store for all allocations was rejected: a mix of old and new nodes, or a ret
 **Cost.** After a preemption, a node that is in the next allocation among other nodes keeps its part of the old store.
 
 **Independent check.** That part made a job that fills half of /tmp end with `OutOfDisk`. So a node with less than twice its size free now moves it to the shared folder first, which takes time and room there.
-Removing it instead would bring the loss back. The test is `a_node_that_is_short_of_room_moves_its_old_store_away`.
+Removing it instead would bring the loss back. The test is `a_node_moves_its_old_store_away_and_says_where`.

@@ -8,6 +8,6 @@
 
 **Fix.** A node with less than twice its part's size free first moves it to the shared folder. Removing it would bring the loss back.
 
-**Test.** `a_node_that_is_short_of_room_moves_its_old_store_away` in tests/cluster/test_slurm.py. It was not seen to fail, but the check's script did, and now passes.
+**Test.** `a_node_moves_its_old_store_away_and_says_where` in tests/cluster/test_slurm.py. It was not seen to fail, but the check's script did, and now passes.
 
 **Cost.** Time, and room in the shared folder.

@@ -134,8 +134,9 @@ def test_a_task_of_a_job_array_requeues_only_itself(folder, array, requeued):
 
 # It leaves a file in the store, and ends as SAYS and ENDS tell it to.
 SRUN = """#!/bin/bash
+echo "$1 $2 $3" >> steps
 while [[ $1 == --* ]]; do shift; done
-[[ $1 == *.log ]] || exec "$@"
+[[ $1 == *.log ]] || exec "$@" >> said
 echo "$SAYS" > "$1"
 while [[ $1 != --dir ]]; do shift; done
 mkdir -p "$2" && touch "$2/work$SLURM_RESTART_COUNT"
@@ -152,14 +153,16 @@ def allocation(folder: pathlib.Path, count: object, nodes: str, **variables: str
         (folder / name).chmod(0o755)
     script = (ROOT / "examples/job.sbatch").read_text().replace("/tmp/", f"{folder}/tmp/")
     job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "ENDS": "killed",
-           "SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(count), "SLURM_JOB_NODELIST": nodes}
+           "SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(count), "SLURM_JOB_NODELIST": nodes,
+           "SLURMD_NODENAME": "n2"}
     return subprocess.run(["bash", "-c", script, "job.sbatch", "true"], cwd=folder, check=False,
                           env=job | variables, text=True, stdout=subprocess.PIPE).stdout.strip()
 
 
 def test_a_store_that_is_ahead_of_its_checkpoints_is_taken_up_or_kept(folder):
     def work() -> set[str]:
-        return {str(path).rpartition("epocharray-me-")[2] for path in folder.glob("tmp/*/*")}
+        paths = *folder.glob("tmp/*/*"), *folder.glob("epocharray-7.stores/n2/*/*")
+        return {str(path).rpartition("epocharray-me-")[2] for path in paths}
 
     allocation(folder, "", "n[1-2]")
     allocation(folder, 1, "n[1-2]")
@@ -184,12 +187,28 @@ def test_a_job_whose_checkpoint_fails_is_requeued_unless_cancelled(folder, ends,
     assert allocation(folder, "", "n1", SAYS=log, REASON=reason, ENDS=ends) == asked
 
 
-def test_a_node_that_is_short_of_room_moves_its_old_store_away(folder):
-    (folder / "df").write_text("#!/bin/sh\necho -1")
-    (folder / "df").chmod(0o755)
+def test_a_node_moves_its_old_store_away_and_says_where(folder):
     allocation(folder, "", "n[1-2]")
-    allocation(folder, 1, "n[2-3]", ENDS="75", SLURMD_NODENAME="n2")
+    allocation(folder, 1, "n[2-3]", ENDS="75")
     assert os.listdir(folder / "tmp") == ["epocharray-me-7-1"]
     assert (folder / "epocharray-7.stores/n2/epocharray-me-7/work").exists()
+    assert "to epocharray-7.stores/n2/epocharray-me-7," in (folder / "said").read_text()
     allocation(folder, 2, "n[2-3]")
     assert not (folder / "epocharray-7.stores").exists()
+
+
+@pytest.mark.parametrize("failing", ["cp", "mv"])
+def test_an_old_store_stays_if_its_move_fails(folder, failing):
+    allocation(folder, "", "n[1-2]")
+    (folder / failing).symlink_to(shutil.which("false"))
+    assert allocation(folder, 1, "n[2-3]", ENDS="75") == "requeue 7"
+    assert (folder / "tmp/epocharray-me-7/work").exists()
+    assert not os.listdir(folder / "epocharray-7.stores/n2")
+    assert "could not move" in (folder / "said").read_text()
+
+
+def test_no_step_is_left_to_the_sites_wait_time(folder):
+    for count, nodes in enumerate(["n[1-2]", "n[1-2]", "n[2-3]"]):
+        allocation(folder, count, nodes)
+    assert set((folder / "steps").read_text().splitlines()) == {
+        "--no-kill --kill-on-bad-exit=0 --wait=0"}

@@ -1,5 +1,6 @@
 """Stores and checkpoints as earlier releases wrote them. Never replace an archive: add a later
 release's beside it. Those of three hosts had other addresses, and lack etcd's keys."""
+import hashlib
 import pathlib
 import re
 import shutil
@@ -13,6 +14,8 @@ from numpy.testing import assert_array_equal
 
 HERE = pathlib.Path(__file__).parent
 ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
+PYTHON = pathlib.Path("/usr/bin/python3")
+PYTHON_OF_THE_RUN = "a83c0370d91532c9"  # A resume rightly refuses another build of its program.
 each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 
 
@@ -88,7 +91,9 @@ def test_a_store_of_three_hosts_opens_whole(release, make_hosts, folder):
 def test_a_named_run_goes_on_from_its_store_or_its_checkpoint(removed, workers, start, folder):
     unpack("0.2.0-named-run", folder)
     shutil.rmtree(folder / removed)
+    has_same_python = hashlib.sha256(PYTHON.read_bytes()).hexdigest().startswith(PYTHON_OF_THE_RUN)
     job = start("run", "--run", "steps", "--workers", workers, "--machines", workers,
                 "--threads", 1, "--cache", "16MiB", "--dir", "store", "--checkpoint", "kept",
-                "--", "/usr/bin/python3", "steps.py", env=ENVIRONMENT).succeeds()
+                *([] if has_same_python else ["--may-differ", PYTHON]),
+                "--", PYTHON, "steps.py", env=ENVIRONMENT).succeeds()
     assert "as an unbroken run" in job.stdout and "step 2 is" not in job.stdout

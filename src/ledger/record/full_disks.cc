@@ -26,7 +26,7 @@ bool spare_full_disk(wire::LedgerRecord& record, WorkerId worker) {
       racks_with_room.insert(roster.rack_of(member.id));
     }
   }
-  return racks_with_room.size() >= 2 && 3 * filled <= roster.size() &&
+  return roster.machines() >= 3 && racks_with_room.size() >= 2 && 3 * filled <= roster.size() &&
          std::ranges::count(record.filled_workers(), raw(worker)) <= kMostRetriesForOneDisk &&
          record.filled_workers_size() <= kMostRetries;
 }

@@ -228,7 +228,7 @@ TEST(Driven, OutOfDiskInAPhase) {
     phase.for_each(array.chunks(), [&](Range range) { fill(array, range, 1); });
   };
   EXPECT_THROW(job.phase("too much", body), OutOfDisk);
-  EXPECT_LE(attempts, 3) << "it is retried only until over a third of the disks have filled";
+  EXPECT_LE(attempts, 1);
   job.phase("less", [&](Phase&) { EXPECT_TRUE(holds(array, {0, 100'000}, 0)); });
 }
 

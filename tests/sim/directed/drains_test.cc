@@ -75,6 +75,27 @@ TEST(Drains, AFaultAtAnyStepLosesNothing) {
   EXPECT_GE(counts["sim.machines_drained"], 2 * 20);  // A new ledger knows of no request.
 }
 
+// The disks know that the leavers are drained, but the ledger has not yet let them go.
+TEST(Drains, LeaversAreNoWitnessesOfAnOpening) {
+  auto counts = with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(on_hosts(scenario), steps_of(rewrite));
+    script.run_to_epoch(1);
+    for (const size_t machine : {2, 3}) script.faults.drain(script.machine(machine));
+    const Node& stayer = *script.machine(0).nodes.front();
+    script.run_until([&] {
+      return script.cluster.oracle.ledger().commit_epoch() >= 3 &&
+             summarize(stayer.disk, stayer.name).ledger().drained_size() == 2;
+    });
+    const bool is_in_time = !script.machine(2).is_gone;
+    script.faults.lose_ledger(1s);
+    auto own = script.finish();
+    own["losses_in_time"] = is_in_time;
+    return own;
+  });
+  EXPECT_GT(counts["losses_in_time"], 0);
+  EXPECT_EQ(counts["sim.machines_drained"], 2 * 25);
+}
+
 TEST(Drains, TheLastTwoMachinesStay) {
   Script script(on_hosts({}), steps_of(rewrite));
   script.run_to_epoch(1);

@@ -1,5 +1,6 @@
 #include "sim/job/ledger_loss.h"
 
+#include "ledger/record/drains.h"
 #include "ledger/record/ledger_record.h"
 #include "storage/store/replay.h"
 
@@ -36,8 +37,10 @@ ReopenPlan Operator::reopen(const Machine* absent) {
     for (size_t index = 0; index < listed.size(); ++index) {
       if (summaries[index].store() == 0 || std::exchange(listed[index]->machine.has_opening, true))
         continue;
+      const std::string& name = summaries[index].ledger().own_machine();
+      if (is_drained_for_good(plan.record, name)) continue;  // As in `Opening::plan`.
       wire::Machine& witness = *plan.record.add_commit_machines();
-      witness.set_name(summaries[index].ledger().own_machine());
+      witness.set_name(name);
       witness.set_rack(listed[index]->machine.rack);
     }
   }

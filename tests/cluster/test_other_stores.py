@@ -254,6 +254,18 @@ def test_a_mix_of_two_copies_is_refused_however_they_are_named(make_hosts, folde
     passes(stores.launch(second, stores.all, expect=1))
 
 
+def test_a_mix_of_two_copies_is_still_named_once_the_other_host_has_gone(make_hosts, folder):
+    stores = StoreAndCopy(make_hosts(2), folder)
+    for host in stores.all:
+        copy_folder(stores.path("store", host), stores.path("second", host))
+    stores.launch("second", [1], expect=1)
+    left = stores.launch("copy", [0], "--unavailable-timeout", 3, expect=1)[0]
+    left.wait_for_output("Give every host the same copy")
+    stores.hosts.crash(1)
+    assert left.wait(60) == 1
+    assert "Give every host the same copy" in left.cause and "--rebuild-ledger" not in left.cause
+
+
 def test_one_hosts_folder_may_be_moved_by_a_copy_and_a_removal(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(3), folder)
     shutil.rmtree(stores.path("store", 0))

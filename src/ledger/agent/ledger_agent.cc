@@ -298,6 +298,7 @@ bool LedgerAgent::is_held_by_another_copy(const Answers& answers) {
         "{} was given the copy of the store that is {} here. Give every host the same copy. If "
         "that folder is only left over, remove it",
         other.host, copy);
+    refusal_stands_until_ = loop_.now() + kGrace;
     return true;
   }
   return false;

@@ -16,6 +16,21 @@ from pytest import raises
 import epocharray as ea
 
 PAIR = np.dtype([("a", "f8"), ("b", "f8")])
+MEETINGS = itertools.count()
+
+
+def wait_for_all(job):
+    """A barrier that commits nothing."""
+    name = f"meeting {next(MEETINGS)}"
+    pathlib.Path(f"{name}.{job.rank}").touch()
+    while not all(os.path.exists(f"{name}.{rank}") for rank in range(job.size)):
+        time.sleep(0.002)
+
+
+def recover_in_step(job):
+    """If one worker aborts again at once, a late one's `recover` passes over both aborts."""
+    job.recover()
+    wait_for_all(job)
 
 
 def shares_that_are_left_early(job):
@@ -382,7 +397,7 @@ def tasks_that_await_a_recovery(job):
     async def recover():
         await asyncio.sleep(0)
         refuse_a_sync(job)
-        job.recover()
+        recover_in_step(job)
 
     async def add_after(waiting):
         await waiting
@@ -414,7 +429,7 @@ def drivers_that_wait_in_any_way(job):
                 raise ea.EpochAborted("a machine was lost")
             return [job.sync()]
         except ea.EpochAborted:
-            return job.recover()
+            return recover_in_step(job)
 
     async def poll(task):
         while not task.done():
@@ -445,7 +460,7 @@ def a_driver_whose_refusal_nobody_sees(job):
         action()
 
     async def drive():
-        await asyncio.ensure_future(call(lambda: (refuse_a_sync(job), job.recover())))
+        await asyncio.ensure_future(call(lambda: (refuse_a_sync(job), recover_in_step(job))))
         asyncio.get_running_loop().call_soon(x.__setitem__, job.rank, 1)
         await asyncio.sleep(0)
         with raises(ea.EpochAborted):
@@ -787,6 +802,7 @@ def old_generators_after_recover(job):
     refuse_a_sync(job)
     job.recover()
     next(old)
+    wait_for_all(job)  # The first to sync rolls the epoch back for all.
     with raises(ea.UsageError, match="a generator that is older"):
         job.sync()
     job.recover()

@@ -61,10 +61,14 @@ class AbortState {
 
   /// Replaces the previous cause, unless that one must not be retried and the program has not seen
   /// it yet. The program must hear of every phase that has failed, or it would fall out of step. So
-  /// another worker's exception then waits for its turn.
+  /// another worker's exception then waits for its turn. A failure that was thrown stands until the
+  /// program begins to recover, since the phase that it ends may still be running.
   void pass(Cause abort_cause) {
-    if (!has_unseen_failure() && later_failures_.empty()) return set(std::move(abort_cause));
-    if (abort_cause.kind == ErrorKind::job_failed && later_failures_.size() < kMaxLaterFailures) {
+    if (later_failures_.empty() && !has_unseen_failure()) {
+      if (!has_failure() || is_recovering_) return set(std::move(abort_cause));
+      if (!abort_cause.worth_retrying()) later_failures_.push_back(std::move(abort_cause));
+    } else if (abort_cause.kind == ErrorKind::job_failed &&
+               later_failures_.size() < kMaxLaterFailures) {
       later_failures_.push_back(std::move(abort_cause));
     }
   }
@@ -83,6 +87,7 @@ class AbortState {
       later_failures_.pop_front();
     }
     if (stopped_by_ || has_unseen_failure()) throw_if_any();
+    is_recovering_ = true;
   }
   void recovered() { abort_cause_.reset(); }
 
@@ -92,11 +97,13 @@ class AbortState {
   void set(Cause abort_cause) {
     abort_cause_ = std::move(abort_cause);
     was_thrown_ = false;
+    is_recovering_ = false;
   }
   bool has_unseen_failure() const { return has_failure() && !was_thrown_; }
 
   std::optional<Cause> abort_cause_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
   bool was_thrown_ = true;
+  bool is_recovering_ = false;  // From `abort_cause_`.
   std::deque<Cause> later_failures_;
   std::exception_ptr stopped_by_;
 };

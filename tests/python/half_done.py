@@ -810,6 +810,41 @@ def old_generators_after_recover(job):
     assert_array_equal(x[:], 1)
 
 
+def a_failed_phase_that_a_late_worker_has_seen(job):
+    """Rank 0 is still in its body when the next phase is aborted, or fails too."""
+    x = job.array("x", job.size, "i8")
+
+    def fail(_):
+        wait_for_all(job)
+        if job.rank == 1:
+            raise OSError("first")
+        with raises(ea.JobFailed, match="first"):
+            while True:
+                x[0] = 1
+        wait_for_all(job)
+        wait_for_all(job)
+
+    def go_on(error):
+        """Rank 1 holds rank 0 back until a second abort is behind it."""
+        def abort_first(_):
+            if job.rank == 1 and (attempt := next(attempts)) < 2:
+                wait_for_all(job)
+                if attempt == 0:
+                    raise error
+
+        attempts = itertools.count()
+        if not isinstance(error, ea.EpochAborted):
+            with raises(Exception, match="second"):
+                job.phase("second", abort_first)
+        job.phase("last", abort_first)
+
+    for error in ea.EpochAborted("a machine was lost"), OSError("second"):
+        job.phase("begin", id)
+        with raises(Exception, match="first"):
+            job.phase("first", fail)
+        go_on(error)
+
+
 def tasks_that_share_a_context(job):
     if sys.version_info < (3, 11):  # No task could be given one.
         return

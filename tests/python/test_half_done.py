@@ -36,7 +36,8 @@ def run(start, *arguments):
     "callbacks_of_a_retry_under_a_runner", "such_callbacks_after_recover", "phases_in_a_coroutine",
     "steps_that_a_thread_hands_to_a_loop", "batches_of_a_share", "exception_before_a_second_loop",
     "new_threads_and_later_phases_after_an_abort", "old_asynchronous_generators",
-    "old_generators_after_recover", "tasks_that_share_a_context"])
+    "old_generators_after_recover", "tasks_that_share_a_context",
+    "a_failed_phase_that_a_late_worker_has_seen"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 

@@ -499,3 +499,8 @@ Each was read by someone who did not make it. After b7e1ac04 that covers every c
 | `verdict` of the two storms, `crc32c`, `stop_at_a_checkpoint` | As strict. The code has only moved, or takes more options. |
 | An output that has grown by zeros, and the column `Drift` | Stricter. Each adds a case. |
 | 29e28bb9, a remark below commented names | **Weaker,** and accepted only because that fix was undone. The dropped case is the open bug `remark-becomes-the-names`. |
+| f7c3d883, the column `birth` | **Weaker.** It records that such a column now needs `--box`, which is a cost of b8d2191a. |
+| 6d98c255, threads that write through an event loop | **Narrower.** A thread that an old thread starts after the abort is no longer covered. That is a known issue. |
+| fa23c371, `job.sbatch`; 0d2ca732, another build of Python; the witnesses of a simulated opening | As strict. |
+| bb0a0342, the oracle of steps | The 6.5% for nuclei is within the leapfrog's bound. Two cases run for a shorter time than their scripts did. |
+| Barriers in the tests of aborts | The assertions are the same. They no longer cover a late `recover` that spans two aborts. |

@@ -360,7 +360,7 @@ def test_a_store_in_the_lower_layer_of_an_overlay_takes_a_job(start, folder):
     for name in "lower", "upper", "work", "merged":
         (folder / name).mkdir(0o700)
     start("generate", "uniform", "-n", 100, "--array", "p", "--dir", "lower/store").succeeds()
-    mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged"
+    mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged"  # noqa: F811
     if subprocess.run(mount.split(), cwd=folder, check=False).returncode != 0:
         pytest.skip("overlayfs can't be mounted")
     try:

@@ -64,17 +64,16 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
   app.add_flag("--shared-disk", worker.shared_disk,
                "Allow a --dir that the hosts share, as on NFS or Lustre; both copies of each block "
                "are then lost with that one disk or file server");
-  CLI::Option* etcd = app.add_option("--etcd", worker.etcd_endpoints,
-                                     "URLs of the site's etcd; without it, launchers start one")
-                          ->delimiter(',')
-                          ->allow_extra_args(false);
-  app.add_option("--etcd-prefix", worker.etcd_prefix, "The prefix of the job's keys in that etcd")
-      ->needs(etcd);
-  app.add_option("--etcd-ca", worker.etcd_ca_file, "That etcd's CA certificate, in PEM")
-      ->needs(etcd);
-  CLI::Option* key = app.add_option("--etcd-key", worker.etcd_key_file, "The key of --etcd-cert");
-  key->needs(app.add_option("--etcd-cert", worker.etcd_cert_file, "Our certificate for that etcd")
-                 ->needs(etcd, key));
+  const auto refuse_etcd = [](const std::string&) {
+    throw UsageError(
+        "the launchers always run their own etcd now. Leave out --etcd and the options that begin "
+        "with it, install etcd-server on every host, and open the two ports after --port between "
+        "the hosts. The store opens as it is");
+  };
+  app.add_option_function<std::string>("--etcd,--etcd-prefix,--etcd-ca,--etcd-cert,--etcd-key",
+                                       refuse_etcd)
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast)
+      ->group("");
   app.option_defaults()->group("Options");
 }
 
@@ -95,7 +94,6 @@ int run_among_hosts(HostList list, const HostOptions& given, JobOptions options)
   if (given.secret_file.empty()) {
     throw UsageError("several hosts need a --secret-file, with the same bytes on each");
   }
-  for (const std::string& url : options.worker.etcd_endpoints) Url::parse(url);
   options.worker.secret = read_secret(given.secret_file);
   if (options.worker.rack.empty()) {
     options.worker.rack = rack_from_scheduler();

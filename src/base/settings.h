@@ -178,12 +178,8 @@ struct Settings {
   std::string etcd_prefix;
   /// Its cluster id, or 0 for any.
   uint64_t etcd_cluster_id = 0;
-  /// If the launchers run that etcd: the URL at which this host's launcher lists its members.
+  /// The URL at which this host's launcher lists that etcd's members.
   std::string launcher_url;
-  /// If the site runs that etcd: PEM files, each optional.
-  std::string etcd_ca_file;
-  std::string etcd_cert_file;
-  std::string etcd_key_file;
 
   /// The name under which peers reach this worker, and its port (0 picks a free one).
   std::string host = "127.0.0.1";

@@ -15,18 +15,10 @@ constexpr int kFewMachines = 4;
 /// are a quorum.
 constexpr int kFewestRecorders = 3;
 
-/// Whether the last commit's other machines could go on from a backup of a site's etcd, and so
-/// undo what only `recorders` know to be committed.
-bool can_be_overruled(const MachineNames& recorders, const wire::LedgerRecord& record) {
-  const Quorums last(record.commit_machines());
-  const MachineNames others = last.without(recorders);
-  return last.is_quorum(others, others) && last.is_only_quorum(others);
-}
-
 /// The workers whose answers, with this machine's own record, confirm a commit. Apart from the
 /// first, they are on machines for which `may_ask` is true.
 std::vector<WorkerId> whom_to_ask(const Roster& roster, WorkerId self,
-                                  const wire::LedgerRecord& record, bool at_site,
+                                  const wire::LedgerRecord& record,
                                   const std::vector<bool>& may_ask) {
   const std::optional<WorkerId> parent = roster.parent(self);
   if (!parent && roster.machines() == 1) return {};
@@ -35,12 +27,9 @@ std::vector<WorkerId> whom_to_ask(const Roster& roster, WorkerId self,
   // A disk is not put back under a running worker, so every member counts as marked.
   const Quorums quorums(machines_of_members(record));
   MachineNames machines{roster.machine_name(self), roster.machine_name(asked.front())};
-  const int fewest = std::max(roster.machines() > kFewestRecorders ? kFewestRecorders : 0,
-                              at_site ? roster.machines() / 2 + 1 : 0);
+  const int fewest = roster.machines() > kFewestRecorders ? kFewestRecorders : 0;
   for (const int machine : roster.machines_to_ask(roster.member(self).machine)) {
-    if (std::ssize(machines) >= fewest && quorums.is_quorum(machines, machines) &&
-        !(at_site && can_be_overruled(machines, record)))
-      break;
+    if (std::ssize(machines) >= fewest && quorums.is_quorum(machines, machines)) break;
     if (!may_ask[machine]) continue;
     const WorkerId worker = roster.members_on(machine).front().id;
     if (machines.insert(roster.machine_name(worker)).second) asked.push_back(worker);
@@ -57,13 +46,11 @@ std::vector<WorkerId> whom_to_ask(const Roster& roster, WorkerId self,
 
 /// By machine. The confirmers are the root's machine, those that the root asks, and those through
 /// which the news reaches them. They contain the root's quorum, so each finds a quorum among them.
-std::vector<bool> choose_confirmers(const Roster& roster, const wire::LedgerRecord& record,
-                                    bool at_site) {
+std::vector<bool> choose_confirmers(const Roster& roster, const wire::LedgerRecord& record) {
   std::vector<bool> all(roster.machines(), true);
   if (roster.machines() <= kFewMachines) return all;
   std::vector<bool> is_confirmer(roster.machines());
-  for (const WorkerId asked :
-       whom_to_ask(roster, roster.members().front().id, record, at_site, all)) {
+  for (const WorkerId asked : whom_to_ask(roster, roster.members().front().id, record, all)) {
     for (std::optional worker = asked; worker; worker = roster.parent(*worker))
       is_confirmer[roster.member(*worker).machine] = true;
   }
@@ -78,10 +65,9 @@ CommitConfirmation::CommitConfirmation(Context& context, Peers& peers, Rounds& r
       peers_(peers),
       rounds_(rounds),
       store_(store),
-      has_confirmer_(choose_confirmers(peers.roster(), record, is_at_site(context.settings))) {
+      has_confirmer_(choose_confirmers(peers.roster(), record)) {
   if (is_confirmer(peers.self()))
-    asked_ = whom_to_ask(peers.roster(), peers.self(), record, is_at_site(context.settings),
-                         has_confirmer_);
+    asked_ = whom_to_ask(peers.roster(), peers.self(), record, has_confirmer_);
 }
 
 bool CommitConfirmation::is_confirmer(WorkerId worker) const {

@@ -40,7 +40,7 @@ class Ledger {
     not_yet,        ///< No, but there are enough machines to fix that. Also if unknown.
     wants_machine,  ///< No, and it knows of at most two machines that could run a voter.
     growing,        ///< Yes, but it has fewer voters than the job's machines allow.
-    enough,         ///< Yes, or the launchers are not responsible for that.
+    enough,         ///< Yes, or it is a folder on the job's only host.
   };
 
   virtual ~Ledger() = default;
@@ -55,11 +55,6 @@ class Ledger {
   virtual void swap(Version expected, std::string record, std::function<void(Swap)> done) = 0;
   /// A hint that this swap is likely to follow. It changes nothing that a read could see.
   virtual void expect_swap(Version /*expected*/, const std::string& /*record*/) {}
-
-  /// For a caller that has seen the record go back to an older state. A site's etcd, which may have
-  /// been restored from a backup, then serves this caller no more, and has the launchers replace
-  /// it.
-  virtual void abandon() {}
 
   /// Workers register for a generation here. A registration replaces the last one of the same name.
   /// It need not survive a power loss.

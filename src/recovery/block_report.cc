@@ -168,10 +168,6 @@ std::string find_obstacle(const Layout& layout, const Metadata& metadata,
                      settings.expected_machines, settings.machine);
 }
 
-std::string why_too_few(const wire::LedgerRecord& record, const Settings& settings) {
-  return is_at_site(settings) ? why_no_sole_quorum(record) : why_no_quorum(record);
-}
-
 Duties::Duties(const Layout& layout, DurableState& durable_state, WorkerId self) {
   // All other extents that the layout gives this worker are where the map says.
   const std::vector<ExtentId> held = durable_state.store().held();

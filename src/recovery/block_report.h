@@ -50,10 +50,6 @@ Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease);
 /// members. Empty if it can. A job that only looks after the store can do without those ranges.
 std::string find_obstacle(const Layout& layout, const Metadata& metadata, const Settings& settings);
 
-/// Why the record's members may not follow its last commit. Empty if they may. A site's etcd may
-/// have been restored from a backup, and so can't show that the absent machines have not gone on.
-std::string why_too_few(const wire::LedgerRecord& record, const Settings& settings);
-
 /// What this worker must do to bring its disk in line with the layout.
 struct Duties {
   Duties(const Layout& layout, DurableState& durable_state, WorkerId self);

@@ -6,7 +6,7 @@
 
 namespace epocharray {
 
-/// For the record's members, once all blocks have their copies. A site's etcd is taken to survive.
+/// For the record's members, once all blocks have their copies.
 /// `epoch` is the job's present one, since a worker's record may be from before the latest commits.
 Margin margin_of(const wire::LedgerRecord& record, uint64_t epoch);
 

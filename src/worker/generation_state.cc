@@ -4,6 +4,7 @@
 
 #include "cluster/membership/timeouts.h"
 #include "commit/derived_commit.h"
+#include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
 #include "ledger/record/sick_leave.h"
 #include "recovery/block_report.h"
@@ -208,7 +209,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   };
   lay_out(last_commit);
   std::string obstacle = find_obstacle(*layout_, last_commit, context_.settings);
-  if (obstacle.empty()) obstacle = why_too_few(record, context_.settings);
+  if (obstacle.empty()) obstacle = why_no_quorum(record);
   const int copies = !obstacle.empty() && layout_->unavailable().empty() ? 1 : 0;
   if (obstacle.empty()) {
     obstacle = co_await find_need_for_old_disks(context_, rounds_, *layout_, last_commit, holdings,

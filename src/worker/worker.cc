@@ -7,7 +7,6 @@
 #include "checkpoint/format/descent.h"
 #include "ledger/record/drains.h"
 #include "ledger/record/inputs.h"
-#include "ledger/record/quorum.h"
 #include "ledger/record/transitions.h"
 
 namespace epocharray {
@@ -195,7 +194,7 @@ Task<> Worker::roll_back(Cause cause) {
     co_await view_change.wait();
   }
   co_await durable_state_->store().quiesce();
-  const bool has_commit = co_await reconcile_disk();
+  const bool has_commit = durable_state_->reconcile(ledger_.record());
   const bool is_retried = last_cause(ledger_.record()).value_or(Cause()).worth_retrying();
   if (has_commit && (!is_retried || is_disk_full)) {
     // No retry will reuse the epoch's space: the Placer shuns a disk that looks full. And the
@@ -237,24 +236,8 @@ Task<> Worker::start_view_change(Cause cause, WorkerId self) {
   }
 }
 
-/// Only the root reads every commit, so a disk may be all that shows that a site's etcd has been
-/// restored. The worker then waits for its launcher to replace the ledger, and the worker too.
-Task<bool> Worker::reconcile_disk() {
-  for (;;) {
-    try {
-      co_return durable_state_->reconcile(ledger_.record());
-    } catch (const LedgerIsBehind&) {
-      if (!is_at_site(context_.settings) || !needs_quorums(ledger_.record())) throw;
-    }
-    ledger_.abandon();
-    if (served_ != Generation{})
-      interrupt({ErrorKind::fenced, "etcd has gone back to an older state than this disk's"});
-    co_await ledger_.refresh();
-  }
-}
-
 Task<bool> Worker::check_disk(const wire::LedgerRecord& record) {
-  const bool has_commit = co_await reconcile_disk();
+  const bool has_commit = durable_state_->reconcile(ledger_.record());
   // To register with the commit confirms it. The last process may have died between its two
   // records.
   if (has_commit && record.state() == wire::LedgerRecord::OPEN)

@@ -250,7 +250,6 @@ class Worker {
   Task<> roll_back(Cause cause);
   Task<bool> wait_for_suspect();
   Task<> start_view_change(Cause cause, WorkerId self);
-  Task<bool> reconcile_disk();
   Task<bool> check_disk(const wire::LedgerRecord& record);
   Task<bool> is_outdone(bool has_commit);
   void drop_connections_to_former_members();

@@ -1,4 +1,4 @@
-"""`epocharray run --hosts`: starting, ending, ports, strangers, schedulers and the site's etcd."""
+"""`epocharray run --hosts`: starting, ending, ports, strangers and schedulers."""
 import concurrent.futures
 import json
 import os
@@ -331,7 +331,9 @@ def test_hosts_come_from_slurm(lone_host):
 @pytest.mark.parametrize("options, complaint", [
     ("--hosts a,b", "--host"), ("--hosts a,a --host a", "twice"), ("--host a", "--hosts is needed"),
     ("--hosts a --host a --workers 2", "--workers-per-host"), ("--hosts a --host ../a", "../a"),
-    ("--hosts a --host a --port 65534", "--port"), ("--hosts a --host a --etcd b", "HOST:PORT")])
+    ("--hosts a --host a --port 65534", "--port"),
+    ("--hosts a --host a --etcd http://b:2379,http://c:2379", "Leave out --etcd"),
+    ("--hosts a --host a --etcd-ca ca.pem --etcd-prefix ours", "Leave out --etcd")])
 def test_nonsense_gets_one_line(lone_host, options, complaint):
     job = lone_host(*options.split(), "--", "true")
     assert job.wait(60) == 2
@@ -345,68 +347,6 @@ def test_etcd_stays_small_over_many_swaps(lone_host, folder):
     job.wait_for_output(f"won {swaps} ", timeout_s=600)
     database = next(folder.glob("store/*/etcd/member/snap/db"))
     assert database.stat().st_size < swaps * record_bytes / 3
-
-
-@pytest.fixture
-def site_etcd(lone_host, folder):
-    """An etcd with certificates that owe nothing to the job's secret. Gives the options for it."""
-    def certify(name, *more):
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj",
-                        f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt", *more],
-                       cwd=folder, check=True, capture_output=True)
-    certify("ca")
-    certify("site", "-CA", "ca.crt", "-CAkey", "ca.key",
-            "-addext", f"subjectAltName=IP:{lone_host.address}")
-    url, misnamed = (f"https://{lone_host.address[:-1]}{last}:2379" for last in "19")
-    with subprocess.Popen(
-            ["etcd", f"--listen-client-urls={url},{misnamed}", f"--advertise-client-urls={url}",
-             f"--listen-peer-urls=http://{lone_host.address}:2380", "--client-cert-auth",
-             "--trusted-ca-file=ca.crt", "--cert-file=site.crt", "--key-file=site.key"],
-            cwd=folder, stderr=(folder / "etcd.log").open("w")) as etcd:
-        try:
-            wait_until(lambda: "serving client requests" in (folder / "etcd.log").read_text(), "etcd")
-            yield url, misnamed, "--etcd-ca ca.crt --etcd-cert site.crt --etcd-key site.key".split()
-        finally:
-            etcd.kill()
-
-
-def test_a_sites_etcd_with_users_is_refused_with_the_remedy(lone_host, site_etcd, folder):
-    url, _, certificates = site_etcd
-    for words in "user add root:root", "user grant-role root root", "auth enable":
-        subprocess.run(f"etcdctl --endpoints {url} --cacert ca.crt --cert site.crt --key site.key "
-                       f"--dial-timeout 60s --command-timeout 60s {words}".split(), cwd=folder, check=True)
-    job = lone_host("--hosts", lone_host.address, "--dir", "store", "--etcd", url, *certificates, "--", "true")
-    assert job.wait(60) != 0 and "Leave out --etcd" in job.cause
-
-
-def test_a_program_that_changes_its_folder_finds_the_certificates_of_the_sites_etcd(lone_host, site_etcd, folder):
-    url, _, certificates = site_etcd
-    lone_host("--hosts", lone_host.address, "--etcd", url, *certificates, "--", "env", "--chdir=/",
-              EPOCHARRAY, "generate", "uniform", "-n", 10, "-o", folder / "points.npy").succeeds(60)
-
-
-def test_each_store_has_its_own_keys_in_the_sites_etcd(lone_host, site_etcd, folder):
-    url, misnamed, certificates = site_etcd
-    hosts = [lone_host.address[:-1] + last for last in "12"]
-
-    def counts(store):
-        launchers = [lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", store, "--etcd",
-                               url, *certificates, "--shared-disk", "--", PROBE, "stop") for host in hosts]
-        for launcher in launchers:
-            launcher.wait_for_output("won")
-        (folder / "stop").touch()
-        lines = [line for job in launchers for line in job.succeeds(60).stdout.splitlines()]
-        (folder / "stop").unlink()
-        return sorted(int(line.split()[2]) for line in lines)
-
-    first = counts("one")
-    assert first == list(range(1, len(first) + 1))
-    assert counts("two")[0] == 1
-    assert counts("one")[0] == 1  # So has each job.
-    assert not list(folder.glob("one/*/etcd"))
-
-    job = lone_host("--hosts", hosts[0], "--etcd", misnamed, *certificates, "--", "true")
-    assert job.wait(60) == 1 and "certificate verify failed" in job.stderr
 
 
 needs_mpirun = pytest.mark.skipif(not shutil.which("mpirun"), reason="Open MPI is not installed")

@@ -7,7 +7,6 @@ import time
 import pytest
 from harness import copy_folder, wait_until
 from probed import Committing
-from test_rebuild_ledger import empty_etcd
 
 # As in a container. Only the marks' folder is hidden, since the stores may be in /dev/shm too.
 WITH_OWN_MEMORY = ("unshare", "--mount", "sh", "-c",
@@ -86,20 +85,6 @@ def test_after_a_reboot_two_hosts_go_on_without_the_workers_of_the_third(make_ho
     job.hosts.heal()
     job.goes_on()
     job.stop()
-
-
-def test_a_launcher_is_paused_in_its_first_request_to_a_sites_etcd(make_hosts, folder):
-    hosts = make_hosts(2)
-    with empty_etcd(hosts, folder / "etcd") as site:
-        hosts.signal(1, signal.SIGSTOP)
-        launcher = hosts.launch(0, *site, "--", "true", among=[0])
-        connections = [*hosts.wrapper(0), "ss", "-Ht", "dst", hosts.addresses[1]]
-        wait_until(lambda: subprocess.check_output(connections), "its request")
-        hosts.signal(0, signal.SIGSTOP)
-        time.sleep(5)  # Longer than a request may take.
-        hosts.signal(0, signal.SIGCONT)
-        hosts.signal(1, signal.SIGCONT)
-        launcher.succeeds(60)
 
 
 def test_a_workers_files_are_put_back_after_a_reboot_and_before_any_sync(make_hosts, folder):

@@ -16,7 +16,6 @@ from test_rebuild_ledger import (
     PROGRAM,
     advice_of,
     are_refused,
-    empty_etcd,
     files_of,
     launch,
     ledgers_in,
@@ -141,30 +140,28 @@ def test_a_host_with_a_copy_of_the_store_keeps_out_of_the_ledger(make_hosts, fol
     passes(launch(hosts, [0, 1, 2], "--start-over", expect=2))
 
 
-@pytest.mark.parametrize("etcd", ["the launchers'", "a site's"])
-def test_a_copy_keeps_out_of_the_ledger_of_a_job_that_is_ending(make_hosts, start, folder, etcd):
+def test_a_copy_keeps_out_of_the_ledger_of_a_job_that_is_ending(make_hosts, start, folder):
     hosts, flag = make_hosts(3), folder / "flag"
     slow_end = "sh", "-c", '"$@"; until [ -e "$0" ]; do sleep 0.1; done', flag
 
     def run(name, on, *options, wrapper=(), **parameters):
         return {host: start("run", "--hosts", ",".join(hosts.addresses[:2]), "--secret-file", hosts.secret_file,
-                            "--dir", hosts.folder(host) / name, *site, *options, "--", *wrapper,
+                            "--dir", hosts.folder(host) / name, *options, "--", *wrapper,
                             *command_line(PROGRAM), wrapper=hosts.wrapper(host),
                             env=environment(words=1000, **parameters)) for host in on}
 
-    with empty_etcd(hosts, folder / "site") if etcd == "a site's" else contextlib.nullcontext(()) as site:
-        passes(run("store", [0, 1], write=1))
-        for host in 0, 1:
-            copy_folder(hosts.folder(host) / "store", hosts.folder(host) / "copy")
-        first = run("store", [0, 1], wrapper=slow_end, expect=1, write=2)
-        for launcher in first.values():
-            launcher.wait_for_output("PASSED")
-        hosts.crash(1)
-        second = run("copy", [1], expect=1)
-        second[1].wait_for_output("waiting for a ledger")
-        flag.touch()
-        first[0].wait(60)
-        passes(second | run("copy", [0], expect=1))
+    passes(run("store", [0, 1], write=1))
+    for host in 0, 1:
+        copy_folder(hosts.folder(host) / "store", hosts.folder(host) / "copy")
+    first = run("store", [0, 1], wrapper=slow_end, expect=1, write=2)
+    for launcher in first.values():
+        launcher.wait_for_output("PASSED")
+    hosts.crash(1)
+    second = run("copy", [1], expect=1)
+    second[1].wait_for_output("waiting for a ledger")
+    flag.touch()
+    first[0].wait(60)
+    passes(second | run("copy", [0], expect=1))
 
 
 class StoreAndCopy:

@@ -183,34 +183,7 @@ def test_it_can_be_run_again_after_a_crash_at_each_durable_step(make_hosts, vict
     passes(launchers)
 
 
-@contextlib.contextmanager
-def empty_etcd(hosts, data, *flags):
-    """A site's, on the last host. Gives the options for it."""
-    url = f"http://{hosts.addresses[-1]}:2379"
-    log = data.with_suffix(".log")
-    with subprocess.Popen([*hosts.wrapper(len(hosts.addresses) - 1), "etcd", "--data-dir", data,
-                           "--listen-client-urls", url, "--advertise-client-urls", url, *flags],
-                          stderr=log.open("w")) as etcd:
-        try:
-            wait_until(lambda: "client requests" in log.read_text(), "etcd")
-            yield "--etcd", url, "--etcd-prefix", "group/simulations"
-        finally:
-            etcd.kill()
-
-
-def test_a_job_goes_on_when_a_sites_etcd_has_lost_its_keys(make_hosts, folder):
-    hosts = make_hosts(3)
-    job = Committing(hosts, folder)
-    with empty_etcd(hosts, folder / "first") as site:
-        job.launch(0, 1, among=[0, 1], options=site)
-        job.goes_on()
-    with empty_etcd(hosts, folder / "second"):
-        job.launchers[0].wait_for_output("skipped 1 ")
-        job.goes_on()
-        job.stop()
-
-
-def test_a_copy_of_a_store_gets_its_own_ledger_in_a_sites_etcd(make_hosts, folder):
+def test_a_copy_of_a_store_is_a_store_of_its_own(make_hosts, folder):
     """The copy's job has one host more, which is empty."""
     hosts = make_hosts(3)
 
@@ -221,17 +194,16 @@ def test_a_copy_of_a_store_gets_its_own_ledger_in_a_sites_etcd(make_hosts, folde
             (folder / f"other-{host}").rename(hosts.folder(host))
             (folder / "aside").rename(folder / f"other-{host}")
 
-    with empty_etcd(hosts, folder / "site") as site:
-        passes(launch(hosts, [0, 1], *site, write=1))
-        for host in 0, 1:
-            copy_folder(hosts.folder(host), folder / f"other-{host}")
-        (folder / "other-2").mkdir()
-        swap_with_the_other_store()
-        passes(launch(hosts, [0, 1, 2], *site, expect=1, write=2))
-        swap_with_the_other_store()
-        passes(launch(hosts, [0, 1], *site, expect=1, write=3))
-        swap_with_the_other_store()
-        passes(launch(hosts, [0, 1, 2], *site, expect=2))
+    passes(launch(hosts, [0, 1], write=1))
+    for host in 0, 1:
+        copy_folder(hosts.folder(host), folder / f"other-{host}")
+    (folder / "other-2").mkdir()
+    swap_with_the_other_store()
+    passes(launch(hosts, [0, 1, 2], expect=1, write=2))
+    swap_with_the_other_store()
+    passes(launch(hosts, [0, 1], expect=1, write=3))
+    swap_with_the_other_store()
+    passes(launch(hosts, [0, 1, 2], expect=2))
 
 
 def test_a_snapshot_of_a_file_system_is_a_copy_and_a_moved_store_is_none(mount, make_hosts, folder):
@@ -239,28 +211,27 @@ def test_a_snapshot_of_a_file_system_is_a_copy_and_a_moved_store_is_none(mount, 
 
     def launch_in(path, *options, **parameters):
         hosts.folder = lambda host: path / str(host)
-        return launch(hosts, [0, 1], *site, *options, **parameters)
+        return launch(hosts, [0, 1], *options, **parameters)
 
-    with empty_etcd(hosts, folder / "site") as site:
-        passes(launch_in(disk / "first", write=1))
-        (disk / "first").rename(disk / "store")
-        passes(launch_in(disk / "store", expect=1, write=2))
-        for command in (["umount", clone], ["fsfreeze", "-f", disk], ["cp", "image-0", "image-2"],
-                        ["fsfreeze", "-u", disk], ["mount", "-o", "loop", "image-2", clone]):
-            subprocess.run(command, cwd=folder)
-        passes(launch_in(clone / "store", expect=2, write=3))
-        passes(launch_in(disk / "store", expect=2))
+    passes(launch_in(disk / "first", write=1))
+    (disk / "first").rename(disk / "store")
+    passes(launch_in(disk / "store", expect=1, write=2))
+    for command in (["umount", clone], ["fsfreeze", "-f", disk], ["cp", "image-0", "image-2"],
+                    ["fsfreeze", "-u", disk], ["mount", "-o", "loop", "image-2", clone]):
+        subprocess.run(command, cwd=folder)
+    passes(launch_in(clone / "store", expect=2, write=3))
+    passes(launch_in(disk / "store", expect=2))
 
 
 class Stores:
-    """On two hosts, with their ledgers in one site's etcd. Each has its name as its folder."""
+    """On two hosts. Each has its name as its folder."""
 
-    def __init__(self, hosts, folder, site):
-        self.hosts, self.folder, self.site = hosts, folder, site
+    def __init__(self, hosts, folder):
+        self.hosts, self.folder = hosts, folder
 
     def launch(self, name, *options, **parameters):
         self.hosts.folder = lambda host: self.folder / name / str(host)
-        return launch(self.hosts, [0, 1], *self.site, *options, **parameters)
+        return launch(self.hosts, [0, 1], *options, **parameters)
 
     def copy(self, name, copy):
         copy_folder(self.folder / name, self.folder / copy)
@@ -269,10 +240,9 @@ class Stores:
 @pytest.fixture
 def stores(make_hosts, folder):
     hosts = make_hosts(2)
-    with empty_etcd(hosts, folder / "site") as site:
-        stores = Stores(hosts, folder, site)
-        passes(stores.launch("store", write=1))
-        yield stores
+    stores = Stores(hosts, folder)
+    passes(stores.launch("store", write=1))
+    return stores
 
 
 def test_a_store_runs_beside_the_job_that_its_copy_runs_on_another_port(stores, folder):
@@ -292,16 +262,15 @@ def test_a_copy_on_other_hosts_leaves_the_original_as_it_is(make_hosts, folder, 
     def use(name):
         hosts.folder = lambda host: folder / name / str(host)
 
-    with empty_etcd(hosts, folder / "site") as site:
-        use("store")
-        passes(launch(hosts, [0, 1], *site, write=1))
-        use("copy")
-        (folder / "copy").mkdir()
-        for original, host in enumerate(among):
-            copy_folder(folder / f"store/{original}", hosts.folder(host))
-        passes(launch(hosts, among, *site, expect=1, write=2))
-        use("store")
-        passes(launch(hosts, [0, 1], *site, expect=1))
+    use("store")
+    passes(launch(hosts, [0, 1], write=1))
+    use("copy")
+    (folder / "copy").mkdir()
+    for original, host in enumerate(among):
+        copy_folder(folder / f"store/{original}", hosts.folder(host))
+    passes(launch(hosts, among, expect=1, write=2))
+    use("store")
+    passes(launch(hosts, [0, 1], expect=1))
 
 
 def test_a_backup_that_is_put_back_into_its_folders_opens_as_it_was(stores, folder):
@@ -313,41 +282,21 @@ def test_a_backup_that_is_put_back_into_its_folders_opens_as_it_was(stores, fold
     passes(stores.launch("store", expect=1, write=3))
 
 
-def test_a_sites_etcd_keeps_only_the_keys_of_a_stores_last_job(stores):
-    passes(stores.launch("store", expect=1, write=2))
-    keys = subprocess.check_output(
-        [
-            *stores.hosts.wrapper(1),
-            "etcdctl",
-            "--endpoints",
-            stores.site[1],
-            "--command-timeout=60s",
-            "get",
-            "--prefix",
-            "--keys-only",
-            "",
-        ],
-        text=True,
-    )
-    assert keys.count("/record") == 1
-
-
-def test_a_store_in_a_sites_etcd_may_lie_in_a_folder_whose_name_is_no_utf_8(stores):
+def test_a_store_may_lie_in_a_folder_whose_name_is_no_utf_8(stores):
     name = b"\xff".decode(errors="surrogateescape")
     passes(stores.launch(name, write=1))
     passes(stores.launch(name, expect=1))
 
 
-def test_one_host_of_a_store_in_a_sites_etcd_may_get_another_name(make_hosts, folder):
+def test_one_host_of_a_store_may_get_another_name(make_hosts, folder):
     hosts = make_hosts(3)
-    with empty_etcd(hosts, folder / "site") as site:
-        passes(launch(hosts, [0, 1], *site, write=1))
-        hosts.folder(2).mkdir(exist_ok=True)
-        hosts.launcher_folder(1).rename(hosts.launcher_folder(2))
-        passes(launch(hosts, [0, 2], *site, expect=1, write=2))
+    passes(launch(hosts, [0, 1], write=1))
+    hosts.folder(2).mkdir(exist_ok=True)
+    hosts.launcher_folder(1).rename(hosts.launcher_folder(2))
+    passes(launch(hosts, [0, 2], expect=1, write=2))
 
 
-def test_a_store_in_a_sites_etcd_may_move_and_take_back_a_folder_that_was_replaced(stores, folder):
+def test_a_store_may_move_and_take_back_a_folder_that_was_replaced(stores, folder):
     stores.copy("store", "other disk")
     shutil.rmtree(folder / "store")
     passes(stores.launch("other disk", "--port", 15000, expect=1, write=2))
@@ -358,87 +307,14 @@ def test_a_store_in_a_sites_etcd_may_move_and_take_back_a_folder_that_was_replac
         passes(first | stores.launch(name, only=[1], expect=step, write=step + 1))
 
 
-def test_folders_that_are_copied_one_at_a_time_keep_their_ledger_in_a_sites_etcd(make_hosts, folder):
+def test_folders_that_are_copied_one_at_a_time_stay_one_store(make_hosts, folder):
     hosts = make_hosts(2)
-    with empty_etcd(hosts, folder / "site") as site:
-        passes(launch(hosts, [0, 1], *site, write=1))
-        for host in 0, 1:
-            copy_folder(hosts.folder(host), folder / "backup")
-            shutil.rmtree(hosts.folder(host))
-            (folder / "backup").rename(hosts.folder(host))
-            passes(launch(hosts, [0, 1], *site, expect=1 + host, write=2 + host))
-
-
-def test_a_sites_etcd_that_is_full_says_so_and_needs_no_rebuild(make_hosts, folder):
-    hosts = make_hosts(3)
-    with empty_etcd(hosts, folder / "site", "--quota-backend-bytes=1000000") as site:
-        def etcdctl(*arguments):
-            return subprocess.run([*hosts.wrapper(2), "etcdctl", "--endpoints", site[1], "--write-out=json",
-                                   *arguments], capture_output=True, text=True)
-
-        passes(launch(hosts, [0, 1], *site, write=1))
-        wait_until(lambda: "space exceeded" in etcdctl("put", "other", "x" * 100_000).stderr, "a full etcd")
-        for launcher in launch(hosts, [0, 1], *site, *IMPATIENT).values():
-            assert launcher.wait(90) != 0
-            assert "etcdctl compact" in launcher.cause and REBUILD not in launcher.cause
-        revision = json.loads(etcdctl("get", "none").stdout)["header"]["revision"]
-        for remedy in ("compact", "--physical", str(revision)), ("defrag",), ("alarm", "disarm"):
-            assert etcdctl(*remedy).returncode == 0
-        passes(launch(hosts, [0, 1], *site, expect=1, write=2))
-
-
-def test_a_rebuild_in_a_sites_etcd_that_is_full_says_so(make_hosts, folder):
-    hosts = make_hosts(3)
-    with empty_etcd(hosts, folder / "site", "--quota-backend-bytes=1000000") as site:
-        passes(launch(hosts, [0, 1], *site, write=1))
-        put = [*hosts.wrapper(2), "etcdctl", "--endpoints", site[1], "put", "other", "x" * 100_000]
-        wait_until(lambda: b"space exceeded" in subprocess.run(put, capture_output=True).stderr, "a full etcd")
-        are_refused(launch(hosts, [0, 1], *site, REBUILD, "--start-timeout", 20), "etcdctl compact")
-
-
-def test_a_rebuild_tries_again_when_a_sites_etcd_was_out_for_a_while(stores):
-    """The first host is cut off from it after its first check."""
-    job = stores.launch("store", REBUILD, "--start-timeout", 300, only=[0], expect=1, write=2)
-    wait_until(lambda: "takes no part" in job[0].stderr, "its wait for the second host", 90)
-    stores.hosts.block_port(0, 2379)
-    job |= stores.launch("store", REBUILD, "--start-timeout", 300, only=[1], expect=1, write=2)
-    wait_until(lambda: "The last try failed" in job[0].stderr, "a try that fails", 180)
-    stores.hosts.heal()
-    passes(job)
-
-
-def test_urls_of_two_clusters_are_refused(make_hosts, folder):
-    hosts = make_hosts(3)
-    other = f"http://{hosts.addresses[-1]}:2479"
-    flags = ("--listen-client-urls", other, "--advertise-client-urls", other, "--listen-peer-urls",
-             "http://localhost:2480", "--initial-cluster-token", "other")
-    with empty_etcd(hosts, folder / "first") as site, empty_etcd(hosts, folder / "second", *flags):
-        are_refused(launch(hosts, [0, 1], "--etcd", f"{site[1]},{other}", write=1), "members of one etcd")
-
-
-def test_a_second_cluster_that_is_silent_at_the_start_is_never_believed(make_hosts, folder):
-    hosts = make_hosts(2)
-    job, other = Probed(hosts, folder), f"http://{hosts.addresses[-1]}:2479"
-    flags = ("--listen-client-urls", other, "--advertise-client-urls", other, "--listen-peer-urls",
-             "http://localhost:2480", "--initial-cluster-token", "other")
-    with empty_etcd(hosts, folder / "first") as site:
-        first, = hosts.pids(1, "etcd")
-        job.launch(0, 1, options=("--etcd", f"{site[1]},{other}"))
-        job.goes_on()
-        with empty_etcd(hosts, folder / "second", *flags):
-            send(first, signal.SIGSTOP)
-            time.sleep(4)  # The workers turn to the other URL.
-            send(first, signal.SIGCONT)
-            job.goes_on()
-            assert not any("went back" in each.stderr for each in job.launchers.values())
-            assert all(other in each.stderr for each in job.launchers.values())
-
-
-def test_a_job_whose_list_a_sites_etcd_will_not_take_is_refused(make_hosts, folder):
-    hosts = make_hosts(3)
-    with empty_etcd(hosts, folder / "site", "--max-request-bytes=1000") as site:
-        are_refused(hosts.launch_all(*site, "--workers-per-host", 10, "--threads", 1, "--cache", "8MiB", "--",
-                                     EPOCHARRAY, "ls", among=[0, 1]), "a larger --max-request-bytes")
+    passes(launch(hosts, [0, 1], write=1))
+    for host in 0, 1:
+        copy_folder(hosts.folder(host), folder / "backup")
+        shutil.rmtree(hosts.folder(host))
+        (folder / "backup").rename(hosts.folder(host))
+        passes(launch(hosts, [0, 1], expect=1 + host, write=2 + host))
 
 
 def test_one_host_without_its_ledger_is_not_taken_for_a_new_store(make_store, start):

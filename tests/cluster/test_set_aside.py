@@ -9,7 +9,7 @@ import pytest
 from harness import EPOCHARRAY, allocated_bytes, copy_folder, send, wait_until
 from programs import Store
 from test_full_disks import fill, mount  # noqa: F401
-from test_rebuild_ledger import (PROGRAM, REBUILD, WORDS, die_at_fsync, empty_etcd,
+from test_rebuild_ledger import (PROGRAM, REBUILD, WORDS, die_at_fsync,
                                  launch, passes, wait_for_commit)
 
 SET_ASIDE = "so it is set aside in"
@@ -76,26 +76,25 @@ def test_an_original_outlives_a_job_that_began_on_one_of_its_folders(make_hosts,
 
 def test_an_original_joins_a_copy_that_has_moved_to_other_hosts(make_hosts, folder):
     hosts = make_hosts(4)
-    with empty_etcd(hosts, folder / "site") as site:
-        def run(stores, *options, **parameters):
-            hosts.folder = lambda host: folder / stores[host] / str(host)
-            return passes(launch(hosts, list(stores), *site, *options, **parameters))
+    def run(stores, *options, **parameters):
+        hosts.folder = lambda host: folder / stores[host] / str(host)
+        return passes(launch(hosts, list(stores), *options, **parameters))
 
-        run({0: "store", 1: "store"}, write=1)
-        for path in (folder / "store").glob("*/*/ledger.json"):  # As an earlier version wrote it.
-            binding = json.loads(path.read_text())
-            kept = binding.keys() - {"folder", "path", "host", "checksum"}
-            path.write_text(json.dumps({key: binding[key] for key in kept}))
-        copy_folder(folder / "store", folder / "copy")
-        (folder / "store").rename(folder / "original")
-        for first in 0, 1, 2:
-            run(dict.fromkeys(range(first, 4), "copy"), expect=first + 1, write=first + 2)
-        for host in 0, 1:
-            shutil.rmtree(folder / f"copy/{host}")
-        run({0: "original", 1: "original", 2: "copy", 3: "copy"}, expect=4, write=5)
-        for host in 0, 1:
-            put_back(hosts.launcher_folder(host))
-        run({0: "original", 1: "original"}, REBUILD, expect=1)
+    run({0: "store", 1: "store"}, write=1)
+    for path in (folder / "store").glob("*/*/ledger.json"):  # As an earlier version wrote it.
+        binding = json.loads(path.read_text())
+        kept = binding.keys() - {"folder", "path", "host", "checksum"}
+        path.write_text(json.dumps({key: binding[key] for key in kept}))
+    copy_folder(folder / "store", folder / "copy")
+    (folder / "store").rename(folder / "original")
+    for first in 0, 1, 2:
+        run(dict.fromkeys(range(first, 4), "copy"), expect=first + 1, write=first + 2)
+    for host in 0, 1:
+        shutil.rmtree(folder / f"copy/{host}")
+    run({0: "original", 1: "original", 2: "copy", 3: "copy"}, expect=4, write=5)
+    for host in 0, 1:
+        put_back(hosts.launcher_folder(host))
+    run({0: "original", 1: "original"}, REBUILD, expect=1)
 
 
 def with_an_old_folder(store, folder, words=WORDS):

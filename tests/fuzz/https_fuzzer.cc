@@ -39,7 +39,7 @@ Task<> parse(RealLoop& loop, const Tls& tls, Parser parser, int descriptor,
     if (parser == Parser::response) co_await read_response(*socket);
     if (parser == Parser::tls_listener)
       co_await tcp::TlsSession::answer(*socket, *tls.context, entry);
-    if (parser == Parser::tls_caller) co_await tcp::TlsSession::call(*socket, *tls.context, "");
+    if (parser == Parser::tls_caller) co_await tcp::TlsSession::call(*socket, *tls.context);
     EA_CHECK(parser <= Parser::response);
   } catch (const std::runtime_error&) {
     // That is how it refuses.

@@ -17,11 +17,6 @@ def erase_ledger(cluster, hosts):
     for host in hosts:
         host.boot()
         sh(f"rm -rf {host.own_folder}/etcd*; sync -f {host.disk}")
-    if cluster.shape.site_etcd:
-        cluster.site_etcd.kill()
-        cluster.site_etcd.wait()
-        sh(f"rm -r {cluster.folder}/etcd")
-        cluster.start_site_etcd()
 
 
 def reopen(cluster, hosts):

@@ -21,7 +21,6 @@ from pathlib import Path
 SUBNET = "10.83.0"
 SWITCH = f"{SUBNET}.254"
 PORT = 14700
-SITE_ETCD = f"http://{SWITCH}:{PORT + 1}"
 TIMEOUT = 2  # --failure-timeout
 PATIENCE = 150  # Seconds without the commits that are due, after which a job counts as stuck.
 DESCRIPTORS = 2048  # For each process on a host: fewer than a stranger has.
@@ -176,9 +175,6 @@ class Cluster:
         self.hosts_made = shape.hosts
         self.list_hosts()
         self.outcomes = (folder / "record" / "outcomes").open("a+")
-        if shape.site_etcd:
-            self.run_command += ["--etcd", SITE_ETCD]
-            self.start_site_etcd()
 
     @contextlib.contextmanager
     def setting(self, **changes):
@@ -195,11 +191,6 @@ class Cluster:
         self.hosts_made += 1
         self.hosts.append(Host(self, self.hosts_made))
         return self.hosts[-1]
-
-    def start_site_etcd(self):
-        self.site_etcd = subprocess.Popen(
-            ["etcd", "--data-dir", self.folder / "etcd", "--listen-client-urls", SITE_ETCD,
-             "--advertise-client-urls", SITE_ETCD], stderr=subprocess.DEVNULL)
 
     def note(self, kind, **fields):
         with (self.folder / "record" / "driver").open("a") as file:

@@ -86,11 +86,6 @@ def kill_rank_0s_workers_once_they_have_left(cluster, *hosts):
 @fault
 def kill_etcd_everywhere(cluster, *hosts):
     send([pid for host in hosts for pid in host.pids("etcd")], signal.SIGKILL)
-    if cluster.shape.site_etcd:
-        cluster.site_etcd.kill()
-        cluster.site_etcd.wait()
-        linger(cluster)
-        cluster.start_site_etcd()
 
 
 @fault

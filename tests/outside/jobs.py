@@ -2,23 +2,23 @@
 
 import collections
 
-Shape = collections.namedtuple("Shape", "hosts workers threads block style tls site_etcd ipv6",
+Shape = collections.namedtuple("Shape", "hosts workers threads block style tls ipv6",
                                defaults=[False])
 SHAPES = {
-    "five": Shape(5, 2, 2, 16384, "phases", False, False),
-    "three": Shape(3, 2, 3, 65536, "loop", True, False),
-    "four": Shape(4, 1, 4, 4096, "loop", False, False),
-    "crowded": Shape(3, 3, 2, 4096, "phases", True, False),
-    "site": Shape(6, 3, 1, 16384, "loop", False, True),
-    "two": Shape(2, 2, 2, 16384, "phases", False, False),
-    "small": Shape(3, 1, 2, 16384, "loop", False, False),
-    "threads": Shape(3, 2, 12, 4096, "phases", False, False),
-    "threads_tls": Shape(2, 2, 12, 16384, "loop", True, False),
-    "ipv6": Shape(3, 2, 2, 16384, "phases", True, False, True),
-    "eight": Shape(8, 1, 1, 16384, "phases", False, False),
-    "passes": Shape(3, 2, 2, 16384, "passes", False, False),
-    "passes_five": Shape(5, 1, 3, 4096, "passes", True, False),
-    "passes_lean": Shape(4, 2, 1, 65536, "passes", False, False),
+    "five": Shape(5, 2, 2, 16384, "phases", False),
+    "three": Shape(3, 2, 3, 65536, "loop", True),
+    "four": Shape(4, 1, 4, 4096, "loop", False),
+    "crowded": Shape(3, 3, 2, 4096, "phases", True),
+    "six": Shape(6, 3, 1, 16384, "loop", False),
+    "two": Shape(2, 2, 2, 16384, "phases", False),
+    "small": Shape(3, 1, 2, 16384, "loop", False),
+    "threads": Shape(3, 2, 12, 4096, "phases", False),
+    "threads_tls": Shape(2, 2, 12, 16384, "loop", True),
+    "ipv6": Shape(3, 2, 2, 16384, "phases", True, True),
+    "eight": Shape(8, 1, 1, 16384, "phases", False),
+    "passes": Shape(3, 2, 2, 16384, "passes", False),
+    "passes_five": Shape(5, 1, 3, 4096, "passes", True),
+    "passes_lean": Shape(4, 2, 1, 65536, "passes", False),
 }
 
 # Without `faults`, a job goes through all of FAULTS in a random order.
@@ -32,10 +32,10 @@ RETURNS = ["pause_a_member_across_a_reopening", "pause_amid_hits_across_a_reopen
 GROUPS = {  # Each group is a job on each of its shapes.
     "interrupted": (["two", "three", "five"], ["interrupt_reopening"] * 2),
     "returns": (["two", "small", "four"], RETURNS),
-    "mistakes": (["two", "small", "site"], ["run_the_old_command_after_a_reopening",
-                                            "restore_a_disk_from_before_a_reopening",
-                                            "wake_amid_hits_beside_the_old_ledger"]),
-    "ledger": (["two", "three", "five", "site"], REOPENINGS),
+    "mistakes": (["two", "small", "six"], ["run_the_old_command_after_a_reopening",
+                                           "restore_a_disk_from_before_a_reopening",
+                                           "wake_amid_hits_beside_the_old_ledger"]),
+    "ledger": (["two", "three", "five", "six"], REOPENINGS),
     "folders": (["three", "four"], ["remove_live_folder", "rename_live_folder",
                                     "replace_live_folder", "overwrite_live_folder"]),
     "files": (["crowded", "four"], [

@@ -9,7 +9,7 @@ import struct
 import subprocess
 import time
 
-from cluster import DESCRIPTORS, PORT, SWITCH, TIMEOUT, Host, sh
+from cluster import DESCRIPTORS, PORT, TIMEOUT, Host, sh
 from faults import fault, kill_worker, with_etcd
 
 ALL_PROTOCOLS, SYN = 3, 2
@@ -98,8 +98,7 @@ def listen_in(host, seconds, provoke):
                 payloads.append(packet[20 + offset // 16 * 4:])
                 if flags == SYN or (key in openings and len(openings[key]) < 20_000):
                     openings[key] += payloads[-1]
-    return payloads, [(key[0], data) for key, data in openings.items()
-                      if data and key[0][0] != SWITCH]  # The site guards its own etcd.
+    return payloads, [(key[0], data) for key, data in openings.items() if data]
 
 
 @fault

@@ -52,12 +52,8 @@ void Lease::choose_other_machines() {
 
 /// Workers that answer have been running since they caught up, so their machines count as marked.
 bool Lease::is_quorum(const MachineNames& machines) const {
-  // A site's etcd may show this generation from a backup, while other machines have gone on.
-  const bool must_be_only = is_at_site(context_.settings);
-  if (must_be_only && 2 * std::ssize(machines) < peers_.roster().machines()) return false;
   const auto holds_in = [&](const std::optional<Quorums>& quorums) {
-    return !quorums || (quorums->is_quorum(machines, machines) &&
-                        (!must_be_only || quorums->is_only_quorum(machines)));
+    return !quorums || quorums->is_quorum(machines, machines);
   };
   return machines.size() > 1 && holds_in(own_quorums_) &&
          (peers_.stamp().epoch > first_epoch_ || holds_in(first_quorums_));
@@ -115,11 +111,6 @@ Task<> Lease::ping_other_machine(size_t index) {
   other_machines_[index].is_asked = false;
   std::optional<Time>& heard_as_of = other_machines_[index].heard_as_of;
   heard_as_of = std::max(heard_as_of.value_or(asked), asked);
-  // A majority takes all answers but one, and to weigh it after each of hundreds would hold up the
-  // loop.
-  if (is_at_site(context_.settings) &&
-      std::ranges::count_if(other_machines_, &OtherMachine::is_asked) > 1)
-    co_return;
   extend_from_ledger();
 }
 

@@ -56,7 +56,7 @@ void DurableState::check_belongs_to(const wire::LedgerRecord& record) const {
   const Stamp theirs = wire::last_commit(record);
   if ((mine.epoch >= theirs.epoch && mine != theirs) ||
       raw(store_->prepared().value_or(mine).generation) > record.generation()) {
-    throw LedgerIsBehind(fmt::format(
+    throw UsageError(fmt::format(
         "{} (epoch {}) knows of later events than the ledger (epoch {}) does. Was the ledger "
         "restored from a backup? Nothing was erased",
         folder, raw(mine.epoch), raw(theirs.epoch)));
@@ -68,9 +68,6 @@ bool DurableState::reconcile(const wire::LedgerRecord& record) {
   // This writes nothing, so a disk that is refused stays as it is.
   if (store_->has_recorded_prepared() && !has_undone_prepare(record)) commit();
   check_belongs_to(record);
-  // A site's etcd may be put back under a running worker, so its word alone undoes no prepare.
-  if (is_at_site(context_.settings) && prepared() && prepared() != last_commit_id(record))
-    is_inherited_ = true;
   if (prepared() == last_commit_id(record)) {
     context_.counters.add(Counter::commits_learned_from_ledger);
     commit();

@@ -10,12 +10,6 @@
 
 namespace epocharray {
 
-/// A disk has worked with this very ledger, and has come further than its record.
-class LedgerIsBehind : public UsageError {
- public:
-  using UsageError::ErrorOf;
-};
-
 /// Moves the store and the metadata together from one commit to the next, and keeps them in line
 /// with the ledger.
 class DurableState {

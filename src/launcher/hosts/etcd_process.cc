@@ -44,7 +44,7 @@ fs::path find_etcd() {
   for (const fs::path folder : folders) {
     if (access((folder / "etcd").c_str(), X_OK) == 0) return fs::absolute(folder / "etcd");
   }
-  throw UsageError("etcd was not found: install etcd-server, or name the site's with --etcd");
+  throw UsageError("etcd was not found: install etcd-server");
 }
 
 /// etcd takes options from variables too, which the user may have set for another etcd.
@@ -68,8 +68,7 @@ bool check_version(const fs::path& program) {
   sscanf(text.c_str(), "etcd Version: %d.%d.%d", &major, &minor, &patch);
   if (major == 3 && minor >= 4 && minor <= 6) return minor > 4 || patch >= 23;
   throw UsageError(fmt::format(
-      "{} says '{}', and epocharray needs etcd 3.4 to 3.6. Install one (apt install etcd-server), "
-      "or use the site's with --etcd",
+      "{} says '{}', and epocharray needs etcd 3.4 to 3.6. Install one (apt install etcd-server)",
       program.string(), text.substr(0, text.find('\n'))));
 }
 

@@ -104,9 +104,8 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
 uint64_t descriptors_needed(const HostList& hosts, const JobOptions& options) {
   const uint64_t count = hosts.hosts.size();
   const uint64_t workers = count * options.workers.value_or(1);
-  const bool may_run_member = options.worker.etcd_endpoints.empty();
   const uint64_t marks = options.workers.value_or(1);
-  return 2 * count + marks + (may_run_member ? 4 * workers / wanted_voters(int(count)) : 0);
+  return 2 * count + marks + 4 * workers / wanted_voters(int(count));
 }
 
 /// Checks etcd's ports too, because any host may be given a member later, in the middle of a
@@ -132,7 +131,6 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .self = hosts.self,
       .rack = options.worker.rack,
       .job = identify_job(hosts, options),
-      .at_site = !options.worker.etcd_endpoints.empty(),
       .may_be_new = options.may_be_new,
       .rebuild = options.rebuild_ledger,
       .failure_timeout = options.worker.failure_timeout,
@@ -195,7 +193,6 @@ class HostLauncher final : LedgerAgent::Workers {
   enum class Stage { finding_ledger, working, concluding, lingering, done };
 
   Task<> run() {
-    if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
     co_await wait_for_ledger();
     first_worker_.why_only_visits =
         why_store_cannot_be_noted(first_worker_, agent_.binding().store);
@@ -329,62 +326,6 @@ class HostLauncher final : LedgerAgent::Workers {
     co_return co_await relay->answer(std::move(request));
   }
 
-  /// Fails if the site's etcd can't be used. Otherwise each worker would, minutes later.
-  Task<> try_site_etcd() {
-    const std::vector<std::string>& urls = options_.worker.etcd_endpoints;
-    const uint64_t cluster = co_await wait_for_site_etcd();
-    for (size_t index = 0; urls.size() > 1 && index < urls.size(); ++index) {
-      const std::vector<std::string> one{urls[index]};
-      uint64_t found = cluster;
-      try {
-        found = co_await within(loop_, kMemberLimit, cluster_at(one));
-      } catch (const std::runtime_error&) {
-        monitoring::announce(
-            LogLevel::warning,
-            fmt::format("{} of --etcd does not answer, so it is not known to be of one cluster "
-                        "with the others",
-                        urls[index]));
-      }
-      if (found == cluster) continue;
-      throw UsageError(fmt::format(
-          "--etcd must list members of one etcd, but {} is of another cluster than some of the "
-          "others. Nothing was changed",
-          urls[index]));
-    }
-  }
-
-  /// An etcd that does not answer may be restarting, so it gets the start timeout.
-  Task<uint64_t> wait_for_site_etcd() {
-    const Time deadline = loop_.now() + options_.worker.start_timeout;
-    // The time may have run out while this host was paused, so the first failure never counts.
-    for (bool is_first_try = true;; is_first_try = false) {
-      try {
-        co_return co_await cluster_at(options_.worker.etcd_endpoints);
-      } catch (const EtcdClient::NoAnswer& error) {
-        if (!is_first_try && loop_.now() >= deadline) throw;
-        if (is_first_try) {
-          monitoring::announce(
-              LogLevel::warning,
-              fmt::format("{}. Waiting for it, until --start-timeout", error.what()));
-        }
-      } catch (const std::runtime_error&) {
-        if (!is_first_try) throw;
-      }
-    }
-  }
-
-  /// The id of the site's etcd, from the first of these that serves a read.
-  Task<uint64_t> cluster_at(std::vector<std::string> urls) {
-    const Settings& site = options_.worker;
-    EtcdClient client(loop_,
-                      tls_from_files(site.etcd_ca_file, site.etcd_cert_file, site.etcd_key_file));
-    client.set_endpoints(urls);
-    const Json request =
-        etcd::get(site.etcd_prefix.empty() ? "epocharray/" : site.etcd_prefix + "/");
-    const Json reply = co_await client.call("kv/range", request);
-    co_return etcd::number_at(reply.at("header"), "cluster_id");
-  }
-
   /// Stays while other hosts' workers of this job may need this host's member of the ledger.
   Task<> linger() {
     const Time since = loop_.now();
@@ -514,7 +455,7 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
       has_run_succeeded = note_start(folder.path(), options.program, workers);
   });
 
-  if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
+  if (hosts.hosts.size() == 2 && hosts.order() == 0) {
     monitoring::announce(LogLevel::warning,
                          "with two hosts, losing one for good may take --rebuild-ledger");
   }
@@ -542,11 +483,6 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   options.machines = 1;
   options.is_on_several_hosts = true;
   options.hosts = hosts.hosts;
-  // The workers open these, and a program may change its working folder before it joins.
-  Settings& site = options.worker;
-  for (std::string* file : {&site.etcd_ca_file, &site.etcd_cert_file, &site.etcd_key_file}) {
-    if (!file->empty()) *file = fs::absolute(*file);
-  }
   check_options(options);
   if (options.rebuild_ledger && hosts.order() == hosts.hosts.size()) {
     throw UsageError("with --rebuild-ledger, every host must be in --hosts");
@@ -559,7 +495,8 @@ int run_on_host(const HostList& hosts, JobOptions options) {
         fmt::format("{} holds a store of one host, made without --hosts", options.folder));
   }
   // A folder for each host, in case --dir is on a file system that they share.
-  if (!options.folder.empty()) take_folder_of_former_name(options.folder, hosts, site.shared_disk);
+  if (!options.folder.empty())
+    take_folder_of_former_name(options.folder, hosts, options.worker.shared_disk);
   const StoreFolder folder(options.folder, hosts.self);
   std::vector<Settings> workers;
   const Outcome outcome = run_in(folder, hosts, options, workers);

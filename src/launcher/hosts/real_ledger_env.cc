@@ -34,15 +34,7 @@ constexpr const char* kHostsKey = "/hosts/";
 constexpr Duration kTimeToCreate = 20s;
 constexpr std::string_view kPollPath = "/launcher?";
 
-std::string prefix_of(const Settings& settings, uint64_t ledger) {
-  return fmt::format("{}/{:016x}",
-                     settings.etcd_prefix.empty() ? "epocharray" : settings.etcd_prefix, ledger);
-}
-
-Tls tls_for_etcd(const Settings& settings) {
-  if (settings.etcd_endpoints.empty()) return tls_from_secret(settings.secret);
-  return tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file, settings.etcd_key_file);
-}
+std::string prefix_of(uint64_t ledger) { return fmt::format("epocharray/{:016x}", ledger); }
 
 std::string path_of(const LedgerEnv::PollOptions& poll) {
   Json json{{"with_offer", poll.with_offer},
@@ -74,19 +66,16 @@ std::string encode_status(const LauncherStatus& status) {
 
 class RealLedgerEnv::Api final : public EtcdApi {
  public:
-  explicit Api(RealLedgerEnv& env) : env_(env), client_(env.loop_, tls_for_etcd(env.settings_)) {
-    // A URL that was silent when the launcher checked them may be of another cluster.
-    if (env.settings_.etcd_endpoints.size() > 1) client_.keep_to_one_cluster();
-  }
+  explicit Api(RealLedgerEnv& env)
+      : env_(env), client_(env.loop_, tls_from_secret(env.settings_.secret)) {}
 
   Api& aim(uint64_t ledger, const std::vector<std::string>& endpoints) {
-    prefix_ = prefix_of(env_.settings_, ledger);
+    prefix_ = prefix_of(ledger);
     client_.set_endpoints(endpoints);
-    if (env_.member_) client_.require_cluster_id(ledger);
+    client_.require_cluster_id(ledger);
     return *this;
   }
   void use_endpoint(size_t index) { client_.use_endpoint(index); }
-  uint64_t cluster_id() const { return client_.cluster_id(); }
   std::string endpoint_in_use() const { return client_.current_endpoint(); }
   Task<Json> create(const ClusterStatus& status, std::string_view record) {
     return client_.call("kv/txn", create_ledger_request(prefix_, status, record, random_id()));
@@ -100,8 +89,6 @@ class RealLedgerEnv::Api final : public EtcdApi {
     co_return reply.contains("kvs") ? etcd::bytes_at(reply["kvs"].at(0), "value") : "";
   }
 
-  Task<> erase_keys() { return change("kv/deleterange", etcd::get_all_under(prefix_ + "/")); }
-
   Task<wire::LedgerRecord> read_record() {
     const std::string bytes = co_await read_etcd_record(client_, prefix_);
     co_return parse_ledger_record(bytes);
@@ -113,8 +100,8 @@ class RealLedgerEnv::Api final : public EtcdApi {
 
   Task<StatusReading> read_status() override {
     const StatusReading reading = co_await read_cluster_status(client_, prefix_);
-    if (reading.revision != 0 || !env_.member_) co_return reading;
-    // Nobody deletes keys in the launchers' own etcd, so this member is damaged.
+    if (reading.revision != 0) co_return reading;
+    // Nobody deletes keys, so this member is damaged.
     client_.distrust_answers();
     throw std::runtime_error("its list of members is missing");
   }
@@ -185,18 +172,15 @@ RealLedgerEnv::RealLedgerEnv(RealLoop& loop, const HostList& hosts, const Settin
       settings_(settings),
       folder_(folder),
       http_(loop, tls_from_secret(settings_.secret), kAskedAtOnce),
+      member_(loop, hosts, settings.secret, folder.path() / "etcd"),
       any_voter_(std::make_unique<Api>(*this)),
-      own_member_(std::make_unique<Api>(*this)) {
-  if (settings_.etcd_endpoints.empty())
-    member_.emplace(loop, hosts, settings_.secret, folder.path() / "etcd");
-}
+      own_member_(std::make_unique<Api>(*this)) {}
 
 RealLedgerEnv::~RealLedgerEnv() = default;
 
 void RealLedgerEnv::point_at(const LedgerBinding& binding, Settings& settings) const {
-  settings.etcd_prefix = prefix_of(settings_, binding.ledger);
-  settings.etcd_cluster_id = member_ ? binding.ledger : any_voter_->cluster_id();
-  if (!member_) return;
+  settings.etcd_prefix = prefix_of(binding.ledger);
+  settings.etcd_cluster_id = binding.ledger;
   settings.etcd_endpoints = endpoints_of(binding);
   // Workers begin with the first endpoint, so that is the one which this launcher knows to answer.
   std::ranges::rotate(settings.etcd_endpoints,
@@ -205,7 +189,7 @@ void RealLedgerEnv::point_at(const LedgerBinding& binding, Settings& settings) c
 }
 
 std::vector<std::string> RealLedgerEnv::endpoints_of(const LedgerBinding& binding) const {
-  std::vector<std::string> endpoints = settings_.etcd_endpoints;
+  std::vector<std::string> endpoints;
   for (const EtcdMember& member : binding.members) {
     if (!member.learner) endpoints.push_back(hosts_.etcd_client_url(member.host).text());
   }
@@ -266,23 +250,15 @@ OpeningPlan RealLedgerEnv::plan_opening(std::span<const wire::Offer> offers,
   return epocharray::plan_opening(offers, terms, options);
 }
 
-MemberState RealLedgerEnv::member_state() const {
-  return member_ ? member_->state() : MemberState::none;
-}
-
-void RealLedgerEnv::erase_member() {
-  if (member_) member_->erase();
-}
-
 Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, wire::LedgerRecord record) {
-  LedgerBinding binding{.ledger = random_id()};
-  if (member_) member_->start_new_cluster(binding.ledger);
-  for (const Time limit = loop_.now() + kTimeToCreate; member_ && binding.member_id == 0;) {
-    if (loop_.now() >= limit || member_->state() == MemberState::failing) {
-      const bool is_full = tells_of_full_disk(member_->trouble());
+  LedgerBinding binding;
+  member_.start_new_cluster(random_id());
+  for (const Time limit = loop_.now() + kTimeToCreate; binding.member_id == 0;) {
+    if (loop_.now() >= limit || member_.state() == MemberState::failing) {
+      const bool is_full = tells_of_full_disk(member_.trouble());
       throw std::runtime_error(fmt::format("its first member, on {}, {} ({})", hosts_.self,
                                            is_full ? "is out of disk" : "does not start",
-                                           member_->trouble()));
+                                           member_.trouble()));
     }
     try {
       const EtcdApi::Probe probe = co_await local_etcd(0).probe();
@@ -290,15 +266,11 @@ Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, wire::Led
       binding.member_id = probe.member_id;
       binding.members.push_back(
           {.id = binding.member_id, .host = hosts_.self, .rack = settings_.rack});
-      member_->note_healthy();
+      member_.note_healthy();
     } catch (const std::runtime_error&) {
       // It is still starting.
     }
   }
-  // A site's etcd would otherwise keep the keys of every job. No worker is left to read these.
-  const LedgerBinding old = folder_.load().binding;
-  if (!member_ && old.store == record.store() && old.members.empty() && record.old_lease_ms() == 0)
-    co_await any_voter_of(old).erase_keys();
   status.members = binding.members;
   const std::string bytes = serialize(std::move(record));
   co_await any_voter_of(binding).create(status, bytes);

@@ -16,8 +16,7 @@ std::string encode_status(const LauncherStatus& status);
 
 class RealLedgerEnv final : public LedgerEnv {
  public:
-  /// If the workers' `settings` have etcd endpoints, those are a site's. All
-  /// arguments must outlive it. Throws UsageError.
+  /// All arguments must outlive it. Throws UsageError.
   RealLedgerEnv(RealLoop& loop, const HostList& hosts, const Settings& settings,
                 HostFolder& folder);
   ~RealLedgerEnv() override;
@@ -48,14 +47,12 @@ class RealLedgerEnv final : public LedgerEnv {
   uint64_t latest_store() override { return folder_.latest_store(); }
   wire::DiskSummary in_brief(const wire::DiskSummary& disk) const override;
   OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms) override;
-  MemberState member_state() const override;
-  void note_healthy() override { member_->note_healthy(); }
-  std::string member_trouble() const override { return member_ ? member_->trouble() : ""; }
-  void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
-  void erase_member() override;
-  void expect_removal_of_member(bool is_expected) override {
-    if (member_) member_->expect_removal(is_expected);
-  }
+  MemberState member_state() const override { return member_.state(); }
+  void note_healthy() override { member_.note_healthy(); }
+  std::string member_trouble() const override { return member_.trouble(); }
+  void start_member(const std::vector<EtcdMember>& cluster) override { member_.start(cluster); }
+  void erase_member() override { member_.erase(); }
+  void expect_removal_of_member(bool is_expected) override { member_.expect_removal(is_expected); }
   Task<LedgerBinding> create_ledger(ClusterStatus status, wire::LedgerRecord record) override;
   EtcdApi& etcd(const LedgerBinding& binding) override;
   EtcdApi& local_etcd(uint64_t ledger) override;
@@ -73,8 +70,7 @@ class RealLedgerEnv final : public LedgerEnv {
   HostFolder& folder_;
   HttpClient http_;
   std::set<std::string> refusing_;
-  /// Nothing if the ledger is in a site's etcd.
-  std::optional<EtcdProcess> member_;
+  EtcdProcess member_;
   std::unique_ptr<Api> any_voter_;
   uint64_t has_chosen_voter_of_ = 0;
   std::unique_ptr<Api> own_member_;

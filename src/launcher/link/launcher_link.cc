@@ -50,12 +50,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
     Settings, checkpoint, name, machine, rack, is_rack_a_hint, launch, command, inputs,
     listed_hosts, expected_workers, start_order, expected_machines, start, spares_saved_run,
     spoils_saved_run, only_reads, is_search, earlier_launches, data_folder, folder_place,
-    shared_disk, ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
-    etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls, cache_bytes, disk_bytes,
-    block_bytes, threads, hot_relief, machine_sharing, scrub_bytes_per_s, failure_timeout,
-    save_interval, start_timeout, unavailable_timeout, leaves_two_copies, ask_after_epoch,
-    is_marked, has_opening, why_only_visits, job_began_at, ended_processes, adapts_timeouts,
-    launcher_port, workers_on_host)
+    shared_disk, ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url, host,
+    port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief, machine_sharing,
+    scrub_bytes_per_s, failure_timeout, save_interval, start_timeout, unavailable_timeout,
+    leaves_two_copies, ask_after_epoch, is_marked, has_opening, why_only_visits, job_began_at,
+    ended_processes, adapts_timeouts, launcher_port, workers_on_host)
 
 namespace {
 
@@ -70,9 +69,8 @@ constexpr std::array kReportKinds{"code",    "output",      "joining",       "le
                                   "rerun",   "exit",        "checkpoint",    "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
-constexpr std::array kPathSettings{
-    "/data_folder",   "/ledger_folder",     "/etcd_ca_file",    "/etcd_cert_file",
-    "/etcd_key_file", "/checkpoint/folder", "/checkpoint/from", "/checkpoint/request_folder"};
+constexpr std::array kPathSettings{"/data_folder", "/ledger_folder", "/checkpoint/folder",
+                                   "/checkpoint/from", "/checkpoint/request_folder"};
 using Pointer = nlohmann::json::json_pointer;
 
 std::string text_of(const Settings& settings) {

@@ -1,6 +1,5 @@
 // The key through which the controller of the launchers' own etcd (ledger/agent/controller.h) tells
-// launchers and workers which members that etcd has, and how many losses it would survive. A site's
-// etcd has the key too, and it never changes.
+// launchers and workers which members that etcd has, and how many losses it would survive.
 #pragma once
 
 #include <algorithm>

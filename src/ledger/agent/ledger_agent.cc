@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/free_space.h"
 #include "epocharray/errors.hpp"
 #include "ledger/record/quorum.h"
 
@@ -169,8 +168,7 @@ void LedgerAgent::note_ending(const wire::Ending& ending) {
 
 bool LedgerAgent::is_needed_by_others() const {
   if (self_.state != State::ready) return !self_.has_failed;
-  return options_.at_site ? created_ledger_at_.has_value()
-                          : env_.member_state() != MemberState::none;
+  return env_.member_state() != MemberState::none;
 }
 
 void LedgerAgent::set_leaving(bool is_leaving) {
@@ -179,7 +177,7 @@ void LedgerAgent::set_leaving(bool is_leaving) {
 }
 
 bool LedgerAgent::may_leave() const {
-  if (options_.at_site || self_.state == State::searching) return true;
+  if (self_.state == State::searching) return true;
   return self_.state == State::ready && read_at_ >= leaving_since_ + kTimeToBeHeard &&
          std::ranges::count(self_.binding.members, options_.self, &EtcdMember::host) == 0;
 }
@@ -334,10 +332,7 @@ Task<> LedgerAgent::search() {
   const auto first = std::ranges::min_element(answers, comes_before);
   if (first != answers.end() && comes_before(*first, self_) && first->state < State::waiting) {
     self_.obstacle = first->obstacle;
-    const bool was_opening =
-        self_.promised.first != 0 && first->promised.first == self_.promised.first;
-    if (first->has_failed && (options_.rebuild || (was_opening && options_.at_site)))
-      co_return fail(first->obstacle);
+    if (first->has_failed && options_.rebuild) co_return fail(first->obstacle);
   }
   look_for_ledger(answers, store);
   if (should_coordinate(answers)) co_await coordinate(store);
@@ -375,10 +370,7 @@ void LedgerAgent::look_for_ledger(const Answers& answers, uint64_t store) {
                                   answer.state == State::ready && answer.busy &&
                                   !answer.job_is_over;
                          }) >= 2;
-  if (ledger.members.empty() != options_.at_site) {
-    self_.obstacle = fmt::format("other hosts were started {} --etcd, unlike this one",
-                                 options_.at_site ? "without" : "with");
-  } else if (ledger.number < record_.number) {
+  if (ledger.number < record_.number) {
     self_.obstacle = fmt::format(
         "this host's folder has been opened since the job on {} began, and may be from a copy of "
         "the store. Put the right folder back, or run: {}",
@@ -391,7 +383,7 @@ void LedgerAgent::look_for_ledger(const Answers& answers, uint64_t store) {
   } else if (!is_in_use && !has_heard_enough() && ledger.opening != self_.promised.first) {
     self_.obstacle = "there is one, but few of the listed hosts have answered yet";
   } else {
-    if (ledger.ledger != left_ledger_ && !options_.at_site) {
+    if (ledger.ledger != left_ledger_) {
       self_.obstacle = fmt::format("most of its members must be up and in reach, on {}",
                                    fmt::join(hosts_of(ledger.members), ", "));
     }
@@ -587,9 +579,8 @@ Task<> LedgerAgent::open(OpeningPlan plan) {
   } catch (const std::exception& error) {
     failure_to_create_ = fmt::format(". The last try failed: {}", error.what());
     self_.obstacle = "a new one is being made" + failure_to_create_;
-    if (options_.at_site && tells_of_full_disk(error.what())) fail(error.what());
     // Another host may fare better.
-    next_try_ = loop_.now() + (options_.at_site ? kIdlePoll : kGrace);
+    next_try_ = loop_.now() + kGrace;
     env_.erase_member();
     enter(State::searching);
   }
@@ -616,9 +607,7 @@ Task<> LedgerAgent::check_ledger() {
         newest.revision > self_.binding.revision)
       co_return bind(newest);
   }
-  if (reading_ && reading_->revision == 0)
-    co_return co_await leave_ledger("etcd has lost its keys");
-  if (!is_answering && !options_.at_site && is_beyond_hope(answers))
+  if (!is_answering && is_beyond_hope(answers))
     co_return co_await leave_ledger("the ledger has lost too many of its members");
   if (is_out_of_everybodys_reach(answers) && !std::exchange(has_given_way_, true)) {
     next_try_ = loop_.now() + 3 * kGrace;
@@ -634,7 +623,7 @@ bool LedgerAgent::is_out_of_everybodys_reach(const Answers& answers) const {
     return other.binding.ledger == self_.binding.ledger;
   };
   return created_ledger_at_ && loop_.now() >= *created_ledger_at_ + 2 * kGrace &&
-         !options_.at_site && std::ranges::count_if(answers, has_tried_in_vain) >= 2 &&
+         std::ranges::count_if(answers, has_tried_in_vain) >= 2 &&
          std::ranges::count_if(answers, has_joined) == 1;
 }
 
@@ -702,9 +691,8 @@ Task<> LedgerAgent::follow_ledger_forever() {
   while (!self_.has_failed) {
     try {
       co_await follow_ledger();
-    } catch (const std::exception& error) {
+    } catch (const std::exception&) {
       reading_.reset();
-      if (options_.at_site) self_.obstacle = error.what();
     }
     co_await sleep(loop_, poll_period());
   }
@@ -712,13 +700,12 @@ Task<> LedgerAgent::follow_ledger_forever() {
 
 Task<> LedgerAgent::follow_ledger() {
   EtcdApi& etcd = env_.etcd(target());
-  if (!is_registered_ && !options_.at_site) co_await etcd.register_host();
+  if (!is_registered_) co_await etcd.register_host();
   is_registered_ = true;
   const StatusReading reading = co_await etcd.read_status();
   // It may have promised itself to a newer opening meanwhile.
   if (self_.has_failed || target().number < record_.number) co_return;
   reading_ = reading;
-  if (reading.revision == 0) co_return;
   read_at_ = loop_.now();
   apply_status(reading);
   // A host that has lost its member waits for a new status, which a damaged member may never show.
@@ -733,7 +720,7 @@ Task<> LedgerAgent::follow_ledger() {
                                     : "it is up, but its members are still being changed";
   const bool is_stable = reading.is_current() && status.tolerance >= 0 &&
                          reading.fault_tolerance(1) != Ledger::Tolerance::not_yet;
-  if (options_.at_site || (is_stable && !status.tentative)) enter(State::ready);
+  if (is_stable && !status.tentative) enter(State::ready);
 }
 
 void LedgerAgent::apply_status(const StatusReading& reading) {
@@ -798,7 +785,6 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
   read_at_ = loop_.now();
   able_since_.reset();
   enter(State::waiting);
-  if (options_.at_site) return;
   member_.emplace(
       loop_, env_,
       Controller::Setup{binding.ledger, 0, options_.failure_timeout, options_.hosts, known_hosts_,
@@ -826,8 +812,7 @@ bool LedgerAgent::has_heard_enough() const { return peers_.has_sample() || age()
 /// hundreds polled as often, answering them would take a good part of each member's machine.
 Duration LedgerAgent::poll_period() const {
   if (self_.is_leaving) return 2 * kFastPoll;
-  const bool at_rest = self_.state == State::ready && reading_ &&
-                       (options_.at_site || !reading_->status.reconfiguring);
+  const bool at_rest = self_.state == State::ready && reading_ && !reading_->status.reconfiguring;
   const Duration per_host = at_rest ? 100ms : self_.state == State::ready ? 40ms : 2ms;
   const Duration by_order = self_.binding.member_id != 0 ? 0ms : per_host * int64_t(self_.order);
   return std::clamp(by_order, at_rest ? kIdlePoll : kFastPoll, kSlowestPoll);

@@ -20,8 +20,6 @@ class LedgerAgent {
     std::string self;
     std::string rack;
     JobIdentity job;
-    /// The ledger is in a site's etcd, so there are no members to look after.
-    bool at_site = false;
     /// --new: the operator vouches that the hosts which stay silent hold no store.
     bool may_be_new = false;
     /// --rebuild-ledger: the operator vouches that the hosts which are not listed are gone.

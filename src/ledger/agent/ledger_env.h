@@ -42,9 +42,9 @@ struct Proposal {
 
 /// The ledger that a launcher belongs to.
 struct LedgerBinding {
-  /// etcd's cluster id, or a random number in a site's etcd. 0 for no ledger.
+  /// etcd's cluster id. 0 for no ledger.
   uint64_t ledger = 0;
-  /// As of this revision of the status key. Empty in a site's etcd.
+  /// As of this revision of the status key.
   std::vector<EtcdMember> members;
   uint64_t revision = 0;
   /// The id of the member that was last started on this host.
@@ -268,8 +268,8 @@ class LedgerEnv {
   /// While this is set, the member's end is no reason for a warning.
   virtual void expect_removal_of_member(bool /*is_expected*/) {}
 
-  /// Makes a ledger with that status and that record. Unless it is in a site's etcd, its only
-  /// member is on this host. Throws std::runtime_error.
+  /// Makes a ledger with that status and that record. Its only member is on this host. Throws
+  /// std::runtime_error.
   virtual Task<LedgerBinding> create_ledger(ClusterStatus status, wire::LedgerRecord record) = 0;
   /// Clients of a ledger. The first uses any of its voters, and the second only this host's member.
   virtual EtcdApi& etcd(const LedgerBinding& binding) = 0;

@@ -5,10 +5,6 @@ namespace {
 
 using Found = ConfirmedReads::Found;
 
-/// Two members must answer, even while one is down. Our endpoints are all the voters, and any
-/// quorum of several has two. A site's may be only some of them.
-constexpr size_t kSiteEndpointsToConfirm = 3;
-
 /// A transaction that writes nothing is served as a linearizable read, with no disk I/O.
 Json request_for(const std::vector<Json>& ranges) {
   Json request;
@@ -42,15 +38,10 @@ Task<Found> read_ranges(EtcdClient& client, std::vector<Json> ranges) {
   co_return found_in(reply);
 }
 
-bool ConfirmedReads::knows_second_member() const {
-  return first_.endpoint_count() >= (is_ours_ ? 2 : kSiteEndpointsToConfirm);
-}
-
 /// A lone voter may have gained others at any time. Its list of members comes from its log, and not
 /// from its database.
 Task<bool> ConfirmedReads::has_second_member() {
   if (knows_second_member()) co_return true;
-  if (!is_ours_) co_return false;
   const Json list = co_await first_.call("cluster/member/list", Json::object());
   std::vector<std::string> voters;
   for (const Json& member : list.at("members")) {

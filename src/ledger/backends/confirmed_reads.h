@@ -19,9 +19,8 @@ class ConfirmedReads {
     uint64_t member = 0;
   };
 
-  /// Both clients must have the same endpoints. `is_ours` is false for a site's etcd.
-  ConfirmedReads(EtcdClient& first, EtcdClient& second, bool is_ours)
-      : first_(first), second_(second), is_ours_(is_ours) {}
+  /// Both clients must have the same endpoints.
+  ConfirmedReads(EtcdClient& first, EtcdClient& second) : first_(first), second_(second) {}
 
   /// Call it after a member has answered. If there is no second, that one's word is taken.
   Task<bool> has_second_member();
@@ -39,12 +38,12 @@ class ConfirmedReads {
   void change_members();
 
  private:
-  bool knows_second_member() const;
+  /// The endpoints are all the voters, and any quorum of several has two.
+  bool knows_second_member() const { return first_.endpoint_count() >= 2; }
   Task<bool> is_confirmed(const Found& found, std::vector<Json> ranges);
 
   EtcdClient& first_;
   EtcdClient& second_;
-  const bool is_ours_;
 };
 
 /// Asks one member for its latest state.

@@ -102,11 +102,9 @@ Task<bool> EtcdClient::ping() {
 
 Json EtcdClient::parse_own_reply(const HttpResponse& response, uint64_t revision_seen) {
   Json reply = etcd::parse_reply(response);
-  if (cluster_id_ == 0 && keeps_to_one_cluster_)
-    cluster_id_ = etcd::number_at(reply.at("header"), "cluster_id");
   if (cluster_id_ == 0) return reply;
   if (etcd::number_at(reply.at("header"), "cluster_id") != cluster_id_) {
-    throw std::runtime_error("it is another store's, or of another cluster than the rest");
+    throw std::runtime_error("it is another store's, or another job's");
   }
   const uint64_t revision = etcd::number_at(reply.at("header"), "revision");
   if (revision < revision_seen && endpoints_.size() > 1) {
@@ -159,14 +157,10 @@ Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, boo
       co_return reply;
     } catch (const std::runtime_error& error) {
       move_on_from(cursor);
-      const bool is_overdue = loop_.now() - start >= limit;
-      if (is_overdue) try_limit = limit + limit / 2;
+      if (loop_.now() - start >= limit) try_limit = limit + limit / 2;
       const bool sent = dynamic_cast<const NotSent*>(&error) == nullptr;
-      if ((sent && !repeatable) || loop_.now() >= deadline) {
-        const std::string why = fmt::format("etcd at {}: {}", url.text(), error.what());
-        if (is_overdue || dynamic_cast<const NotConnected*>(&error) != nullptr) throw NoAnswer(why);
-        throw std::runtime_error(why);
-      }
+      if ((sent && !repeatable) || loop_.now() >= deadline)
+        throw std::runtime_error(fmt::format("etcd at {}: {}", url.text(), error.what()));
     }
     co_await sleep(loop_, kPauseBetweenTries + extra_timeout_ / kTimeoutsPerPause);
   }
@@ -241,23 +235,10 @@ Json put_if_unchanged(std::string_view key, uint64_t revision, std::string_view 
 
 Json parse_reply(const HttpResponse& response) {
   Json reply = Json::parse(response.body, nullptr, false);
-  if (!reply.is_object()) {
-    // With users and roles, etcd's gateway says in plain text that it ignores a CommonName.
-    const bool has_users = response.body.starts_with("CommonName");
-    throw std::runtime_error(
-        has_users ? "it has users and roles, which epocharray can't use. Leave out --etcd, or name "
-                    "one without `auth enable`"
-                  : fmt::format("HTTP status {}, and no JSON", response.status));
-  }
-  if (response.status == 200) return reply;
-  std::string message = reply.value("message", "an unnamed error");
-  // Compaction discards the history of all keys, so in a site's etcd it is not ours to do.
-  if (message.ends_with("database space exceeded")) {
-    message +=
-        ". Each commit adds to etcd's history. Have its keeper run `etcdctl compact`, `defrag` and "
-        "`alarm disarm`, and start it with --auto-compaction-retention=1h";
-  }
-  throw std::runtime_error(message);
+  if (!reply.is_object())
+    throw std::runtime_error(fmt::format("HTTP status {}, and no JSON", response.status));
+  if (response.status != 200) throw std::runtime_error(reply.value("message", "an unnamed error"));
+  return reply;
 }
 
 /// The second is the word of gRPC, whose own limit is a little higher than etcd's.

@@ -17,10 +17,6 @@ class EtcdClient {
  public:
   /// Of a request and its answer. The timeout of a try follows what earlier ones of its size took.
   enum class Size { small, large };
-  /// A call's last try has found nobody there, or has run out of time.
-  struct NoAnswer : std::runtime_error {
-    using std::runtime_error::runtime_error;
-  };
 
   /// `on_trouble` is called when a try fails: a good time to look for newer endpoints.
   EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble = nullptr);
@@ -34,9 +30,6 @@ class EtcdClient {
   /// than one that the client had seen before the request. Only a member with a damaged database
   /// gives such an answer.
   void require_cluster_id(uint64_t cluster_id);
-  /// Requires the id of the first cluster that answers.
-  void keep_to_one_cluster() { keeps_to_one_cluster_ = true; }
-  uint64_t cluster_id() const { return cluster_id_; }
   /// The index wraps around. Without this call the client begins with a random endpoint.
   void use_endpoint(size_t index) { cursor_ = index; }
   /// Adds `extra` to the timeout of each try. A try that is given up costs the server a new
@@ -88,7 +81,6 @@ class EtcdClient {
   Duration failure_timeout_{};
   Duration extra_timeout_{};
   uint64_t cluster_id_ = 0;
-  bool keeps_to_one_cluster_ = false;
   /// The highest in any answer of that cluster.
   uint64_t revision_seen_ = 0;
 };

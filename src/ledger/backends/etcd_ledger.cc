@@ -62,11 +62,6 @@ Json swap_request(const std::string& prefix, Ledger::Version expected,
   return request;
 }
 
-/// A condition of a transaction.
-Json has_value(const std::string& key, std::string_view value) {
-  return {{"key", etcd::encode(key)}, {"target", "VALUE"}, {"value", etcd::encode(value)}};
-}
-
 std::string record_in(const ConfirmedReads::Found& found) {
   if (version_in(found) == 0) return "";
   return RecordSplit().join(version_in(found), parts_in(found)).value();
@@ -102,12 +97,10 @@ class EtcdLedger final : public Ledger {
         registration_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
         status_lifetime_(std::min<Duration>(kStatusLifetime, settings.failure_timeout / 5)),
-        tls_(is_ours() ? tls_from_secret(settings.secret)
-                       : tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file,
-                                        settings.etcd_key_file)),
+        tls_(tls_from_secret(settings.secret)),
         etcd_(loop, tls_, [this] { trouble_.notify_all(); }),
         second_(loop, tls_, [this] { trouble_.notify_all(); }),
-        confirmed_(etcd_, second_, is_ours()) {
+        confirmed_(etcd_, second_) {
     for (EtcdClient* client : {&etcd_, &second_}) {
       client->set_endpoints(settings.etcd_endpoints);
       client->require_cluster_id(settings.etcd_cluster_id);
@@ -116,9 +109,9 @@ class EtcdLedger final : public Ledger {
       client->extend_timeouts(kTimeoutPerWorker * settings.start_order);
       client->allow_for(settings.failure_timeout);
     }
-    if (is_ours()) etcd_.use_endpoint(0);
-    if (is_ours()) background_.spawn(follow_members());
-    if (is_ours()) background_.spawn(prefer_own_host());
+    etcd_.use_endpoint(0);
+    background_.spawn(follow_members());
+    background_.spawn(prefer_own_host());
   }
 
   void read(Version known, std::function<void(Reading)> done) override {
@@ -130,9 +123,6 @@ class EtcdLedger final : public Ledger {
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override {
     calls_.start(catching(swap(expected, split_.split(expected, record, loop_.random()))),
                  std::move(done));
-  }
-  void abandon() override {
-    if (!is_ours() && !std::exchange(is_abandoned_, true)) background_.spawn(erase_status());
   }
   void post(std::string name, std::string value, std::function<void(std::string)> done) override {
     calls_.start<Registrations>(
@@ -156,39 +146,7 @@ class EtcdLedger final : public Ledger {
   }
 
  private:
-  /// Whether the launchers keep this etcd, and not the site.
-  bool is_ours() const { return !launcher_url_.empty(); }
-
-  /// A launcher that finds no status leaves the ledger, and opens the store from its disks.
-  Task<> erase_status() {
-    const Json request = etcd::get(prefix_ + kStatusKey);
-    for (;;) {
-      try {
-        co_await etcd_.call("kv/deleterange", request);
-        co_return;
-      } catch (const std::runtime_error&) {
-        etcd_.distrust_answers();
-      }
-      co_await sleep(loop_, kEndpointsRefreshPause);
-    }
-  }
-
-  /// Its revisions repeat, so a version no longer names one record.
-  void check_is_not_abandoned() const {
-    if (is_abandoned_) throw std::runtime_error("it has gone back to an older state");
-  }
-
-  /// A restored etcd may have reached the same version again, with another record.
-  void note_delta(Version version, const std::string& delta) {
-    if (is_ours() || version < delta_version_) return;
-    if (version == delta_version_ && delta != delta_) abandon();
-    check_is_not_abandoned();
-    delta_version_ = version;
-    delta_ = delta;
-  }
-
   Task<Reading> read(Version known) {
-    check_is_not_abandoned();
     for (const bool with_base : {known == 0 && !route_.fetch, true}) {
       const ConfirmedReads::Found found =
           co_await confirmed_.read(record_ranges(prefix_, with_base));
@@ -208,11 +166,9 @@ class EtcdLedger final : public Ledger {
   std::optional<Reading> reading_from(const ConfirmedReads::Found& found, Version known,
                                       std::string_view fetched_base = {}) {
     const Version version = version_in(found);
-    if (version == 0) return Reading();
+    if (version == 0 || version == known) return Reading{.version = version};
     try {
       const RecordSplit::Parts parts = parts_in(found);
-      note_delta(version, parts.delta);
-      if (version == known) return Reading{.version = version};
       std::optional<std::string> record = fetched_base.empty()
                                               ? split_.join(version, parts)
                                               : split_.join(version, parts.delta, fetched_base);
@@ -227,10 +183,7 @@ class EtcdLedger final : public Ledger {
 
   /// A swap that is said to have lost needs no second member, because its caller reads next.
   Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
-    check_is_not_abandoned();
-    Json request = swap_request(prefix_, expected, parts);
-    if (expected != 0 && expected == delta_version_)
-      request["compare"].push_back(has_value(prefix_ + kDeltaKey, delta_));
+    const Json request = swap_request(prefix_, expected, parts);
     Json reply;
     try {
       reply = co_await etcd_.call_once("kv/txn", request, parts.base ? Size::large : Size::small);
@@ -253,7 +206,6 @@ class EtcdLedger final : public Ledger {
         throw std::runtime_error("two of its members disagree about a write");
       }
     }
-    note_delta(swap.version, parts.delta);
     split_.join(swap.version, parts);
     co_return swap;
   }
@@ -283,7 +235,6 @@ class EtcdLedger final : public Ledger {
 
   Task<Tolerance> fault_tolerance(int machines) {
     const Time asked = loop_.now();
-    if (!is_ours()) co_return Tolerance::enough;
     if (asked < status_expires_ && status_.fault_tolerance(machines) == Tolerance::enough)
       co_return Tolerance::enough;
     try {
@@ -358,13 +309,9 @@ class EtcdLedger final : public Ledger {
   /// Until the status has been held against them.
   std::optional<std::set<std::string>> new_machines_;
   RecordSplit split_;
-  /// The latest that a site's etcd has shown.
-  Version delta_version_ = 0;
-  std::string delta_;
   /// The registrations as of a revision, by key, so that only newer ones have to travel.
   std::map<std::string, std::string> registry_;
   uint64_t registry_revision_ = 0;
-  bool is_abandoned_ = false;
   Scope background_;
   Calls calls_{loop_};
 };

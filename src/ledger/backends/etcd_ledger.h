@@ -17,7 +17,7 @@ struct BaseRoute {
 
 /// The ledger of a job on several hosts. The record is in two keys (record_split.h), and its
 /// version is the revision of the delta's last change. As `open_ledger`; throws UsageError for a
-/// bad URL or certificate file.
+/// bad URL.
 std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings,
                                          BaseRoute route = {});
 

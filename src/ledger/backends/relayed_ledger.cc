@@ -43,10 +43,6 @@ class RelayedLedger final : public Ledger {
   void expect_swap(Version /*expected*/, const std::string& /*record*/) override {
     if (std::exchange(shares_reads_, false)) etcd_->read(0, [](const Reading&) {});
   }
-  void abandon() override {
-    shares_reads_ = false;
-    etcd_->abandon();
-  }
   void ping(std::function<void(bool)> done) override { etcd_->ping(std::move(done)); }
   void avoid(const std::string& machine) override {
     etcd_->avoid(machine);
@@ -139,7 +135,7 @@ class RelayedLedger final : public Ledger {
 std::unique_ptr<Ledger> open_relayed_ledger(RealLoop& loop, const Settings& settings) {
   const bool is_large =
       workers_per_host(settings) >= kFewestWorkersForPool || passes_bases_on(settings);
-  if (settings.launcher_url.empty() || !is_large) return open_etcd_ledger(loop, settings);
+  if (!is_large) return open_etcd_ledger(loop, settings);
   return std::make_unique<RelayedLedger>(loop, settings);
 }
 

@@ -65,14 +65,15 @@ Task<bool> LedgerClient::try_refresh() {
     if (exists() && record.incarnation().id() != record_.incarnation().id()) {
       throw Fenced("the store has been reopened since worker " + context_.settings.name + " began");
     }
-    // A restored etcd's revisions may have passed the known one, and its generations caught up.
+    // A ledger that has lost writes may have passed the known version, and caught up in
+    // generations.
     has_gone_back = record.commit_epoch() < record_.commit_epoch() ||
                     record.generation() < record_.generation() ||
                     changes_running_generation(record_, record);
     if (!has_gone_back) take(std::move(record), reading.version);
   }
   if (has_gone_back) {
-    abandon();
+    trouble_ = "it has gone back to an older state";
     co_return false;
   }
   if (context_.loop.now() - asked <= longest_delay_) {
@@ -81,11 +82,6 @@ Task<bool> LedgerClient::try_refresh() {
   }
   trouble_ = why_too_slow_;
   co_return false;
-}
-
-void LedgerClient::abandon() {
-  trouble_ = "it has gone back to an older state";
-  ledger_.abandon();
 }
 
 void LedgerClient::refuse_answers_slower_than(Duration delay, std::string why) {
@@ -133,8 +129,8 @@ Task<> LedgerClient::update(Change change, std::optional<Draft> draft) {
     if (swap.is_too_large) {
       throw RecordTooLarge(fmt::format(
           "a job of {} workers is too large for the ledger, since etcd refuses their list. If a "
-          "host has just been added, --resume without it. Or have that etcd started with a larger "
-          "--max-request-bytes. Or make a store in another --dir, with fewer --workers-per-host "
+          "host has just been added, --resume without it. Or make a store in another --dir, with "
+          "fewer --workers-per-host "
           "and more --threads",
           changed.members_size()));
     }

@@ -15,9 +15,7 @@ class RecordTooLarge : public UsageError {
 
 constexpr const char* kNoRoomForHost =
     "the job goes on without this host, since etcd refuses a list of workers that has this host's "
-    "too. Give it fewer --workers-per-host and more --threads, in an empty --dir. Or have that "
-    "etcd "
-    "started with a larger --max-request-bytes";
+    "too. Give it fewer --workers-per-host and more --threads, in an empty --dir";
 
 class LedgerClient {
  public:
@@ -40,8 +38,6 @@ class LedgerClient {
   Task<> refresh();
   /// As Ledger::ping.
   Task<bool> ping();
-  /// As Ledger::abandon.
-  void abandon();
 
   /// Calls `change` on the current record and swaps the result in, until that wins or `change`
   /// returns false. A swap whose reply was lost may have won, so `change` must recognize its own

@@ -56,12 +56,6 @@ Attendance attendance_of(const wire::LedgerRecord& record) {
   return {members, holders, marked};
 }
 
-bool is_majority(const MachineNames& some, const MachineNames& all) {
-  const size_t twice = 2 * in_both(some, all).size();
-  return twice > all.size() ||
-         (twice == all.size() && (all.empty() || some.contains(*all.begin())));
-}
-
 }  // namespace
 
 Quorums::Quorums(const MachineList& machines) {
@@ -119,10 +113,6 @@ bool Quorums::may_go_on(const MachineNames& members, const MachineNames& holders
   return is_quorum(holders, marked) || (without(members).empty() && is_all_but_one_rack(holders));
 }
 
-bool Quorums::is_only_quorum(const MachineNames& members) const {
-  return !is_sturdy(without(members)) || is_majority(members, without({}));
-}
-
 bool Quorums::outlast_any_rack(const MachineList& members) const {
   MachineNames all;
   for (const wire::Machine& machine : members) all.insert(machine.name());
@@ -158,27 +148,6 @@ std::string why_no_quorum(const wire::LedgerRecord& record) {
       "{} without {} (an added host replaces it only in a new start, with --rebuild-ledger and a "
       "new --hosts)",
       kTooFewMachines, fmt::join(absent, ", "));
-}
-
-std::string why_no_sole_quorum(const wire::LedgerRecord& record) {
-  if (std::string why = why_no_quorum(record); !why.empty() || !needs_quorums(record)) return why;
-  const Attendance here = attendance_of(record);
-  const Quorums quorums(record.commit_machines());
-  // One of two machines is a quorum with any other host, and before the first commit any two are.
-  const bool is_small = record.commit_machines_size() < 3;
-  MachineNames all = quorums.without({});
-  if (!all.empty() && quorums.without(here.holders).empty()) return "";
-  if (is_small) all.merge(listed_hosts(record));
-  MachineNames sure = in_both(is_small ? here.members : here.holders, all);
-  MachineNames absent;
-  std::ranges::set_difference(all, sure, std::inserter(absent, absent.end()));
-  if (absent.empty()) return "";
-  // One that is not marked may have forgotten.
-  const auto doubtful = std::ranges::find_if(
-      sure, [&](const std::string& each) { return !here.marked.contains(each); });
-  if (doubtful != sure.end()) sure.erase(doubtful);
-  if (is_small ? is_majority(sure, all) : quorums.is_only_quorum(sure)) return "";
-  return fmt::format("{} without {}", kTooFewMachines, fmt::join(absent, ", "));
 }
 
 }  // namespace epocharray

@@ -35,9 +35,6 @@ class Quorums {
   /// Whether a generation of `members` may follow the commit.
   bool may_go_on(const MachineNames& members, const MachineNames& holders,
                  const MachineNames& marked) const;
-  /// Of two quorums that share no machine, this holds for one at most: the one with most of the
-  /// machines, or with half of them and the first by name.
-  bool is_only_quorum(const MachineNames& members) const;
   /// Whether `members`, who hold the commit and are marked, keep a quorum without any one rack.
   bool outlast_any_rack(const MachineList& members) const;
 
@@ -65,18 +62,11 @@ inline bool needs_quorums(const wire::LedgerRecord& record) {
   return record.incarnation().number() != 0;
 }
 
-inline bool is_at_site(const Settings& settings) {
-  return !settings.etcd_endpoints.empty() && settings.launcher_url.empty();
-}
-
 /// How `why_no_quorum` begins.
 constexpr const char* kTooFewMachines = "too few of the last commit's machines are here to go on";
 constexpr const char* kTooFewListedHosts = "too few of the listed hosts are here to go on";
 
 /// Why the record's members are too few to follow its last commit. Empty if they are enough.
 std::string why_no_quorum(const wire::LedgerRecord& record);
-/// The same for a ledger that may have been restored from a backup. Any two groups that follow one
-/// record must then share a host that remembers the first.
-std::string why_no_sole_quorum(const wire::LedgerRecord& record);
 
 }  // namespace epocharray

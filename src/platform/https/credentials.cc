@@ -128,12 +128,6 @@ void check_policy_allows(const Context& context) {
       "each other. Ask for them to be allowed in its policy (openssl.cnf, or OPENSSL_CONF)");
 }
 
-void check_loaded(int result, const std::string& file) {
-  if (result == 1) return;
-  ERR_clear_error();
-  throw UsageError(fmt::format("'{}' is not a readable certificate, or its key, in PEM", file));
-}
-
 }  // namespace
 
 Credentials derive_credentials(const std::string& secret, const std::string& host) {
@@ -158,21 +152,6 @@ Tls tls_from_secret(const std::string& secret, const std::string& host) {
   SSL_CTX_set_max_cert_list(context.get(), 1 << 10);
   [[maybe_unused]] static const bool kIsAllowed = (check_policy_allows(context), true);
   return {context};
-}
-
-Tls tls_from_files(const std::string& authority_file, const std::string& certificate_file,
-                   const std::string& key_file) {
-  Context context = strict_context();
-  SSL_CTX* const raw = context.get();
-  check_loaded(authority_file.empty() ? SSL_CTX_set_default_verify_dir(raw)
-                                      : SSL_CTX_load_verify_file(raw, authority_file.c_str()),
-               authority_file);
-  if (!certificate_file.empty()) {
-    check_loaded(SSL_CTX_use_certificate_chain_file(raw, certificate_file.c_str()),
-                 certificate_file);
-    check_loaded(SSL_CTX_use_PrivateKey_file(raw, key_file.c_str(), SSL_FILETYPE_PEM), key_file);
-  }
-  return {context, true};
 }
 
 }  // namespace epocharray

@@ -25,17 +25,10 @@ Credentials derive_credentials(const std::string& secret, const std::string& hos
 
 struct Tls {
   std::shared_ptr<ssl_ctx_st> context;
-  /// Whether a server's certificate must bear the name that was dialled.
-  bool checks_names = false;
 };
 
 /// Admits any holder of the secret, under any name, and nobody else. `host` is the name in our
 /// own certificate, which only etcd looks at.
 Tls tls_from_secret(const std::string& secret, const std::string& host = "localhost");
-
-/// For a client of somebody else's server. Without `authority_file` it trusts the system's
-/// authorities; the other two may be empty too. Throws UsageError.
-Tls tls_from_files(const std::string& authority_file, const std::string& certificate_file,
-                   const std::string& key_file);
 
 }  // namespace epocharray

@@ -32,8 +32,6 @@ Task<HttpResponse> HttpClient::post(Url url, std::string path, std::string json,
   std::shared_ptr<Socket> socket = take_idle(url);
   try {
     if (!socket) socket = co_await within(loop_, limits.connect, connect(url));
-  } catch (const NotConnected&) {
-    throw;
   } catch (const std::runtime_error& error) {
     throw NotSent(error.what());
   }
@@ -58,16 +56,8 @@ std::shared_ptr<Socket> HttpClient::take_idle(const Url& url) {
 Task<std::shared_ptr<Socket>> HttpClient::connect(const Url& url) {
   const std::vector<tcp::Address> addresses = co_await tcp::resolve(loop_, url.host);
   if (addresses.empty()) throw std::runtime_error("unknown host");
-  std::shared_ptr<Socket> socket;
-  try {
-    socket = co_await tcp::connect_to_any(loop_, addresses, url.port);
-  } catch (const std::system_error& error) {
-    throw NotConnected(error.what());
-  }
-  if (url.secure) {
-    const std::string name = tls_.checks_names ? url.host : "";
-    co_await tcp::TlsSession::call(*socket, *tls_.context, name);
-  }
+  const std::shared_ptr<Socket> socket = co_await tcp::connect_to_any(loop_, addresses, url.port);
+  if (url.secure) co_await tcp::TlsSession::call(*socket, *tls_.context);
   co_return socket;
 }
 

@@ -13,12 +13,6 @@ class NotSent : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// No server has accepted the connection.
-class NotConnected : public NotSent {
- public:
-  using NotSent::NotSent;
-};
-
 /// Posts JSON, and keeps connections open for the next time. Calls may overlap. Use it on the loop.
 class HttpClient {
  public:

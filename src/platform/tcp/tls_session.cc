@@ -93,9 +93,8 @@ Task<> TlsSession::start(Socket& socket, Role role, Digest key) {
   socket.encrypt_with(std::move(session));
 }
 
-Task<> TlsSession::call(Socket& socket, SSL_CTX& context, std::string peer_name) {
+Task<> TlsSession::call(Socket& socket, SSL_CTX& context) {
   auto session = std::make_unique<TlsSession>(socket, Role::caller, context, Digest());
-  if (!peer_name.empty()) SSL_set1_host(session->ssl_, peer_name.c_str());
   co_await session->shake_hands();
   socket.encrypt_with(std::move(session));
 }

@@ -20,9 +20,8 @@ class TlsSession {
   /// Returns with all further traffic on the socket encrypted. Throws std::system_error. This is
   /// TLS 1.3 for ends that already share a key, as workers do, and needs no certificates.
   static Task<> start(Socket& socket, Role role, Digest key);
-  /// The same with the certificates of `context`, for HTTP. Unless `peer_name` is empty, the other
-  /// end's certificate must bear it.
-  static Task<> call(Socket& socket, SSL_CTX& context, std::string peer_name);
+  /// The same with the certificates of `context`, for HTTP.
+  static Task<> call(Socket& socket, SSL_CTX& context);
   /// The listener's side of `call`. Each step of the cryptography waits for a turn of `entry`.
   static Task<> answer(Socket& socket, SSL_CTX& context, UnprovenSockets::Entry& entry);
 

@@ -187,7 +187,6 @@ Settings Cluster::settings_of(const Node& node) const {
           .has_opening = node.machine.has_opening,
           .ended_processes = node.ended_processes,
           .data_folder = node.name,
-          .etcd_endpoints = std::vector<std::string>(scenario.is_at_site),
           .launcher_port = 1,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
           .disk_bytes = scenario.first_disk_bytes != 0 && &node.machine == &machines.front()

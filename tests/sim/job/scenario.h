@@ -55,7 +55,6 @@ struct Scenario {
   bool pools_ledger_calls = false;
   /// The store is one on several hosts (ledger/record/quorum.h).
   bool needs_quorums = false;
-  bool is_at_site = false;  ///< The workers take the ledger for a site's etcd.
   bool machine_sharing = true;
   /// If not, the job commits without repairs that find no room, as `export` does.
   bool leaves_two_copies = true;

@@ -34,20 +34,12 @@ void set_status(FakeEtcd& etcd, size_t member, const std::string& value) {
   });
 }
 
-Settings begin_with_one_member(const FakeEtcd& etcd) {
-  return {.etcd_endpoints = {etcd.url(0)},
-          .launcher_url = "http://127.0.0.1:1",
-          .secret = generate_secret()};
-}
+Settings begin_with_one_member(const FakeEtcd& etcd) { return settings_for({etcd.url(0)}); }
 
 /// The parameter is the damaged member. Clients begin with member 0.
 class DamagedMember : public testing::TestWithParam<size_t> {
  protected:
-  Settings settings() const {
-    return {.etcd_endpoints = {etcd_.url(0), etcd_.url(1), etcd_.url(2)},
-            .launcher_url = "http://127.0.0.1:1",
-            .secret = generate_secret()};
-  }
+  Settings settings() const { return settings_for({etcd_.url(0), etcd_.url(1), etcd_.url(2)}); }
 
   FakeEtcd etcd_;
   BlockingLedger root_{settings()};
@@ -96,7 +88,8 @@ TEST_P(DamagedMember, DoesNotStopTheWrites) {
 
 TEST_P(DamagedMember, IsCaughtByTheChecksumIfItIsTheOnlyEndpoint) {
   etcd_.damage(GetParam(), change_every_value);
-  BlockingLedger ledger({.etcd_endpoints = {etcd_.url(GetParam())}});
+  etcd_.set_voters(1);
+  BlockingLedger ledger(settings_for({etcd_.url(GetParam())}));
   EXPECT_THAT(ledger.read().error, testing::HasSubstr("damaged"));
 }
 
@@ -154,7 +147,7 @@ TEST(FaultTolerance, RestsOnNoVoterOutsideTheJobThatWasNotSeenSinceItsViewChange
 
 TEST(ConfirmedReads, AreNotStarvedByWrites) {
   FakeEtcd etcd;
-  BlockingLedger ledger({.etcd_endpoints = {etcd.url(0), etcd.url(1), etcd.url(2)}});
+  BlockingLedger ledger(settings_for({etcd.url(0), etcd.url(1), etcd.url(2)}));
   etcd.keep_writing(etcd::put(Settings().etcd_prefix + "/notices/worker", "registration"));
   ledger.read();
   EXPECT_THAT(ledger.registrations().values, testing::ElementsAre("registration"));

@@ -36,29 +36,17 @@ class SilentServer {
 
 TEST(EtcdLedger, ASwapWithoutAnAnswerIsUnknownAndNotSentAgain) {
   SilentServer first, second;
-  BlockingLedger ledger({.etcd_endpoints = {first.url(), second.url()}});
+  BlockingLedger ledger(settings_for({first.url(), second.url()}));
   EXPECT_THAT(ledger.swap(0, "record").error, HasSubstr("no answer in time"));
   EXPECT_EQ(first.connections() + second.connections(), 1);
 }
 
 TEST(EtcdLedger, AReadTriesEveryEndpointAndThenGivesUp) {
   SilentServer first, second;
-  BlockingLedger ledger({.etcd_endpoints = {first.url(), second.url()}});
+  BlockingLedger ledger(settings_for({first.url(), second.url()}));
   EXPECT_THAT(ledger.read().error, HasSubstr("no answer in time"));
   EXPECT_GE(first.connections(), 1);
   EXPECT_GE(second.connections(), 1);
-}
-
-TEST(EtcdLedger, ARestoredEtcdAtTheSameVersionPassesNeitherASwapNorARead) {
-  FakeEtcd etcd;
-  const Settings settings{.etcd_endpoints = {etcd.url(0)}};
-  BlockingLedger paused(settings), other(settings);
-  const Ledger::Version backup = paused.swap(0, "backup").version;
-  const Ledger::Version version = paused.swap(backup, "one history").version;
-  etcd.damage(0, [](FakeEtcd::Database& revisions) { revisions.pop_back(); });
-  ASSERT_EQ(other.swap(backup, "another").version, version);
-  EXPECT_FALSE(paused.swap(version, "its sequel").won);
-  EXPECT_THAT(paused.read(version).error, HasSubstr("gone back"));
 }
 
 std::string noise(size_t bytes) {
@@ -69,7 +57,8 @@ std::string noise(size_t bytes) {
 
 TEST(EtcdLedger, ALongListThatIsSlowToComeIsReadInTheEnd) {
   FakeEtcd etcd;
-  const Settings settings{.etcd_endpoints = {etcd.url(0)}};
+  etcd.set_voters(1);
+  const Settings settings = settings_for({etcd.url(0)});
   BlockingLedger writer(settings), reader(settings);
   const Ledger::Version first = writer.swap(0, "short").version;
   ASSERT_TRUE(writer.swap(first, noise(10'000)).won);

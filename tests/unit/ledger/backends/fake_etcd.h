@@ -12,9 +12,18 @@
 #include <mutex>
 #include <thread>
 
+#include "base/settings.h"
+#include "launcher/link/secret.h"
 #include "ledger/backends/etcd_client.h"
 
 namespace epocharray {
+
+/// For a worker whose launcher does not answer.
+inline Settings settings_for(std::vector<std::string> endpoints) {
+  return {.etcd_endpoints = std::move(endpoints),
+          .launcher_url = "http://127.0.0.1:1",
+          .secret = generate_secret()};
+}
 
 /// Destroy its clients first.
 class FakeEtcd {
@@ -111,8 +120,8 @@ class FakeEtcd {
     bool succeeded = true;
     for (const Json& test : request.value("compare", Json::array())) {
       const auto found = keys.find(etcd::bytes_at(test, "key"));
-      const char* field = test["target"] == "VALUE" ? "value" : "mod_revision";
-      succeeded &= test[field] == (found == keys.end() ? "0" : found->second[field]);
+      succeeded &=
+          test["mod_revision"] == (found == keys.end() ? "0" : found->second["mod_revision"]);
     }
     Json reply{{"succeeded", succeeded}};
     for (const Json& step : request.value(succeeded ? "success" : "failure", Json::array())) {

@@ -15,14 +15,12 @@ class ShownLedger final : public Ledger {
   void read(Version known, std::function<void(Reading)> done) override {
     done({.version = known + 1, .record = serialize(shown)});
   }
-  void abandon() override { is_abandoned = true; }
   void swap(Version, std::string, std::function<void(Swap)>) override { FAIL(); }
   void post(std::string, std::string, std::function<void(std::string)>) override { FAIL(); }
   void registrations(std::function<void(Registrations)>) override { FAIL(); }
   void fault_tolerance(int, std::function<void(Tolerance)>) override { FAIL(); }
 
   wire::LedgerRecord shown;
-  bool is_abandoned = false;
 };
 
 wire::LedgerRecord record_of(uint64_t generation, wire::LedgerRecord::State state,
@@ -46,11 +44,11 @@ bool may_follow(const wire::LedgerRecord& known, const wire::LedgerRecord& next)
   EXPECT_TRUE(run_now(client.try_refresh()));
   ledger.shown = next;
   const bool is_taken = run_now(client.try_refresh());
-  EXPECT_EQ(ledger.is_abandoned, !is_taken);
+  EXPECT_EQ(client.trouble().empty(), is_taken);
   return is_taken;
 }
 
-TEST(LedgerClient, ARestoredLedgerThatRepeatsARunningGenerationIsAbandoned) {
+TEST(LedgerClient, ALedgerThatRepeatsARunningGenerationIsNotBelieved) {
   using Record = wire::LedgerRecord;
   const Record known = record_of(5, Record::RUNNING, 1);
   EXPECT_FALSE(may_follow(known, record_of(5, Record::RUNNING, 2)));

@@ -107,38 +107,6 @@ bool goes_on(std::string_view commit, std::string_view members, std::string_view
   return why_no_quorum(view_change(commit, members, listed)).empty();
 }
 
-TEST(Quorums, GroupsThatFollowOneRecordOfASiteShareAHostThatRemembers) {
-  enum First { sound, wiped, unmarked };
-  const struct {
-    const char *commit, *members, *listed;
-    First first;
-    bool may_go_on;
-  } kCases[] = {
-      {"", "de", "abcde", sound, false},
-      {"", "cde", "abcde", sound, true},
-      {"", "cde", "abcde", wiped, false},
-      {"", "a", "a", wiped, true},
-      {"ad", "de", "abcde", sound, false},
-      {"ad", "ad", "abcde", unmarked, true},
-      {"ab", "ac", "abc", sound, true},
-      {"ab", "ab", "ab", wiped, true},
-      {"abc", "bc", "abc", sound, true},
-      {"abcd", "abc", "abcd", unmarked, true},
-      {"abcdef", "abc", "abcdef", sound, true},
-      {"abcdef", "def", "abcdef", sound, false},
-      {"abcdef", "adef", "abcdef", sound, true},
-      {"abcdef", "adef", "abcdef", wiped, false},
-      {"abcdef", "adef", "abcdef", unmarked, false},
-  };
-  for (const auto& each : kCases) {
-    wire::LedgerRecord record = view_change(each.commit, each.members, each.listed);
-    if (each.first == wiped) record.mutable_members(0)->clear_has_commit();
-    if (each.first != sound) record.mutable_members(0)->clear_is_marked();
-    EXPECT_EQ(why_no_sole_quorum(record).empty(), each.may_go_on)
-        << each.commit << " / " << each.members << " / " << each.first;
-  }
-}
-
 TEST(Quorums, AMachineIsLeftOutOnlyIfItKnowsOfTwoThatGoOn) {
   EXPECT_FALSE(goes_on("ab", "ax"));
   EXPECT_FALSE(goes_on("ab", "axy"));

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/check.h"
 #include "base/run_list.h"
 
 namespace epocharray {
@@ -13,6 +14,7 @@ namespace {
 /// only if a count shows that there are some.
 std::string missing_extents(const OwnershipMap& map, std::span<const ExtentId> held,
                             WorkerId self) {
+  EA_CHECK(std::ranges::is_sorted(held));
   const int64_t present =
       std::ranges::count_if(held, [&](ExtentId extent) { return map.at(extent).includes(self); });
   if (present == map.tally().held(self)) return "";

@@ -1,5 +1,7 @@
 #include "recovery/catch_up.h"
 
+#include "base/check.h"
+
 namespace epocharray {
 namespace {
 
@@ -34,6 +36,7 @@ Task<> catch_up(Context& context, DurableState& durable_state, const wire::Ledge
                 std::optional<Metadata> fetched) {
   if (!fetched) {
     // The members have recorded the commit before they registered, and they are a quorum.
+    EA_CHECK(durable_state.has_last_commit(record));
     durable_state.store().confirm_commit();
     if (!durable_state.has_undone_prepare(record))
       co_await durable_state.give_back_inherited_space();
@@ -42,6 +45,7 @@ Task<> catch_up(Context& context, DurableState& durable_state, const wire::Ledge
   }
   if (record.commit_epoch() != 0) context.counters.add(Counter::snapshots_installed);
   co_await durable_state.install_snapshot(record, std::move(*fetched));
+  EA_CHECK(durable_state.has_last_commit(record));
 }
 
 void SnapshotServer::answer(Incoming call) {

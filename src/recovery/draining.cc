@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "ledger/record/drains.h"
 #include "recovery/block_report.h"
 
@@ -16,6 +17,7 @@ uint64_t bytes_for_an_epoch(DurableState& durable_state) {
 
 bool has_room_without_a_machine(const Roster& roster, DurableState& durable_state, WorkerId self,
                                 uint64_t quota_bytes, uint64_t free_bytes) {
+  EA_CHECK(roster.machines() > 1);
   const uint64_t bytes = bytes_for_an_epoch(durable_state);
   const uint64_t share_bytes = bytes / (roster.machines() - 1);
   const uint64_t slack_bytes = share_bytes / 2;  // Shares are uneven, and manifests grow too.

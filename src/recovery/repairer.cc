@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace epocharray {
 namespace {
 
@@ -24,6 +26,7 @@ Repairer::Repairer(Context& context, Peers& peers, const Layout& layout, Store& 
       finished_(context.loop) {}
 
 Task<> Repairer::run(std::vector<ExtentId> extents) {
+  EA_CHECK(!running_);
   running_ = true;
   const Time start = context_.loop.now();
   // Shuffle the extents, because neighbouring ones tend to have the same source.
@@ -64,6 +67,7 @@ Task<BlockMask> Repairer::list_blocks(ExtentId extent, std::vector<WorkerId>& so
 }
 
 Task<> Repairer::rebuild(ExtentId extent) {
+  EA_CHECK(layout_.at(extent).includes(peers_.self()));
   std::vector<WorkerId> sources = sources_of(extent);
   const BlockMask stored = co_await list_blocks(extent, sources);
 
@@ -178,6 +182,7 @@ Task<> Repairer::wait() const {
 }
 
 Task<> Repairer::wait_without(std::vector<ExtentId> unwanted) {
+  EA_CHECK(std::ranges::is_sorted(unwanted));
   unwanted_ = std::move(unwanted);
   return wait();
 }

@@ -55,7 +55,7 @@ ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_
         DEPENDS ea_base)
 ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/runs_test.cc
         ledger/record/listed_hosts_test.cc ledger/record/quorum_test.cc
-        ledger/record/transitions_test.cc
+        ledger/record/invariants_test.cc ledger/record/transitions_test.cc
         DEPENDS ea_membership)
 ea_test(agent_test SOURCES ledger/agent/peer_table_test.cc ledger/agent/reconfiguration_test.cc
         DEPENDS ea_ledger_agent)

@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
+#include "ledger/record/invariants.h"
 #include "ledger/record/ledger_pool.h"
 #include "ledger/record/retry_limit.h"
 #include "ledger/record/transitions.h"
@@ -12,34 +11,6 @@ namespace epocharray {
 namespace {
 
 constexpr int kRetriesPerTimeout = 25;
-
-/// No swap does so, since a generation's members and its run are fixed.
-bool changes_running_generation(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
-  if (from.state() != wire::LedgerRecord::RUNNING || to.generation() != from.generation())
-    return false;
-  return to.state() != wire::LedgerRecord::RUNNING || to.run() != from.run() ||
-         !std::ranges::equal(to.members(), from.members(), {}, &wire::Member::process,
-                             &wire::Member::process);
-}
-
-/// What holds for every swap that a worker asks for, whatever its reason.
-void check_swap(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
-  EA_CHECK(to.store() == from.store() && to.incarnation().id() == from.incarnation().id());
-  EA_CHECK(to.block_bytes() == from.block_bytes() && to.copies() >= from.copies());
-  EA_CHECK(to.generation() == from.generation() || to.generation() == from.generation() + 1);
-
-  const bool was_running = from.state() == wire::LedgerRecord::RUNNING;
-  if (to.commit_epoch() == from.commit_epoch()) {
-    EA_CHECK(to.commit_generation() == from.commit_generation());
-    EA_CHECK(to.map_digest() == from.map_digest());
-  } else {
-    // Only a running generation commits, and a program only one epoch at a time.
-    EA_CHECK(was_running && to.commit_generation() == from.generation());
-    EA_CHECK(to.commit_epoch() > from.commit_epoch());
-    EA_CHECK(to.commit_epoch() == from.commit_epoch() + 1 || !to.has_job_committed());
-  }
-  EA_CHECK(!changes_running_generation(from, to));
-}
 
 }  // namespace
 

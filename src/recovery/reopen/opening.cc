@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "epocharray/errors.hpp"
 #include "ledger/record/drains.h"
 #include "ledger/record/incarnation.h"
+#include "ledger/record/invariants.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
 #include "recovery/reopen/present_names.h"
@@ -411,6 +413,19 @@ OpeningPlan plan_despite_a_stranger(const Offers& offers, const OpeningTerms& te
   throw;
 }
 
+/// What holds for the first record of every ledger, whichever rule has allowed the opening.
+void check_first_record(const wire::LedgerRecord& record, std::span<const wire::Offer> offers) {
+  check_record(record);
+  EA_CHECK(record.state() == wire::LedgerRecord::ENDED);
+  EA_CHECK(decode(record.incarnation().base()) == last_commit_id(record));
+  for (const wire::Offer& offer : offers) EA_CHECK(record.incarnation().number() > offer.number());
+  // A host must promise to leave its old job before it counts, and so must have answered.
+  for (const wire::Machine& machine : record.commit_machines()) {
+    const auto offer = std::ranges::find(offers, machine.name(), &wire::Offer::host);
+    EA_CHECK(offer != offers.end() && is_witness(*offer));
+  }
+}
+
 }  // namespace
 
 OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms,
@@ -428,6 +443,7 @@ OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms
   }
   for (wire::Drain& drain : *plan.record->mutable_drains())
     drain.set_is_listed(std::ranges::count(terms.listed_by_all, drain.machine()) != 0);
+  check_first_record(*plan.record, offers);
   return plan;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/check.h"
 #include "base/run_list.h"
 #include "cluster/metadata/catalogue.h"
 #include "epocharray/errors.hpp"
@@ -466,6 +467,8 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
       plan.stale_disks.push_back(disk->name());
     }
   }
+  EA_CHECK(plan.usable_disks.contains(leader.name()));
+  EA_CHECK(last_commit_id(plan.record) == committed(leader));
   plan.absent_machines.assign(absent.begin(), absent.end());
   plan.damage = describe_damage(summaries);
   check_loses_no_commit(plan, summaries, back_to_epoch);

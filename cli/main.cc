@@ -110,6 +110,20 @@ int parse_and_run(int argc, char** argv) {
   return kExitUsage;
 }
 
+int run_command(int argc, char** argv) try {
+  arguments().assign(argv + 1, argv + argc);
+  const int code = parse_and_run(argc, argv);
+  const std::optional<std::string> trouble = monitoring::check_standard_output();
+  if (code == 0 && trouble) throw std::runtime_error(*trouble);
+  return code;
+} catch (const UsageError& error) {
+  report_failure(error.what());
+  return kExitUsage;
+} catch (const std::exception& error) {
+  report_failure(error.what());
+  return kExitFailure;
+}
+
 }  // namespace
 
 std::vector<std::string> own_command_line() {
@@ -121,18 +135,12 @@ std::vector<std::string> own_command_line() {
 }  // namespace epocharray::cli
 
 int main(int argc, char** argv) {
-  using namespace epocharray;
-  cli::arguments().assign(argv + 1, argv + argc);
-  try {
-    const int code = cli::parse_and_run(argc, argv);
-    const std::optional<std::string> trouble = monitoring::check_standard_output();
-    if (code == 0 && trouble) throw std::runtime_error(*trouble);
-    return code;
-  } catch (const UsageError& error) {
-    report_failure(error.what());
-    return cli::kExitUsage;
-  } catch (const std::exception& error) {
-    report_failure(error.what());
-    return cli::kExitFailure;
-  }
+  // A parent that ignores SIGCHLD, or reaps all children, never gets the exit code. So the Python
+  // package asks for it in the output. The workers that this process starts must not print theirs.
+  constexpr const char* kAsksForCode = "EPOCHARRAY_PRINT_EXIT_CODE";
+  const bool prints_code = std::getenv(kAsksForCode) != nullptr;
+  unsetenv(kAsksForCode);
+  const int code = epocharray::cli::run_command(argc, argv);
+  if (prints_code) std::printf("\n{\"exit_code\": %d}\n", code);
+  return code;
 }

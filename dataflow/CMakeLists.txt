@@ -39,5 +39,5 @@ ea_install_headers(
   passes/thread_scratch.h
   shuffle/components.h shuffle/disjoint_sets.h shuffle/sample.h shuffle/shuffle.h
   shuffle/sorted_records.h
-  tables/combine.h tables/dtype.h tables/table.h
+  tables/combine.h tables/cosmology.h tables/dtype.h tables/table.h
   formats/file_checksum.h formats/open_file.h formats/partial_file.h)

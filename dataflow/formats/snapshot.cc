@@ -182,8 +182,10 @@ std::optional<Cosmology> cosmology_of(hid_t file) {
                    parameter(file, {"Omega_lambda", "OmegaLambda", "Omega_Lambda"}).value_or(0),
                    swift_time_unit(file) ? 0 : 0.5,
                    0,
-                   parameter(file, {"w_0"}).value_or(-1),
-                   parameter(file, {"w_a"}).value_or(0)};
+                   parameter(file, kW0Names).value_or(-1),
+                   parameter(file, kWaNames).value_or(0),
+                   parameter(file, kRadiationNames),
+                   parameter(file, {"Omega_nu_0"}).value_or(0)};
 }
 
 /// In cgs. Each is 0 if the file doesn't say. Except in SWIFT, lengths and masses are in these
@@ -274,7 +276,7 @@ bool is_softening_dataset(const std::string& name) {
 
 std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names) {
   for (const char* name : names) {
-    for (const char* group : {"Units", "Cosmology", "Parameters", "RuntimePars", "Header"}) {
+    for (const char* group : kParameterGroups) {
       if (const auto values = numbers_attribute(file, group, name); !values.empty())
         return values[0];
     }
@@ -333,9 +335,9 @@ Snapshot::Snapshot(hid_t file)
   const bool has_h = !swift_time_unit(file) && hubble_parameter > 0 && hubble_parameter != 1;
   length_unit_ = spell_unit(units.length, {"pc", "kpc", "Mpc", "cm"}, has_h ? "/h" : "");
   mass_unit_ = spell_unit(units.mass, {"g", "solMass"}, has_h ? "/h" : "");
-  if (!cosmology || cosmology->scale_factor == 1 || cosmology->velocity_exponent == 0) {
-    velocity_unit_ = spell_unit(units.velocity, {"km/s", "cm/s"}, "");
-  }
+  const std::string speed = spell_unit(units.velocity, {"km/s", "cm/s"}, "");
+  if (!header_.has_root_of_a()) velocity_unit_ = speed;
+  if (cosmology && cosmology->velocity_exponent != 0) cosmology->peculiar_unit = speed;
   if (header_.gravitational_constant)
     header_.units_of_constant = {length_unit_, velocity_unit_, mass_unit_};
 }

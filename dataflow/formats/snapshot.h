@@ -26,6 +26,15 @@ std::string usual_name(const std::string& name);
 /// Whether SWIFT or GIZMO has each particle's softening under that name.
 bool is_softening_dataset(const std::string& name);
 
+/// The names that the codes give to Omega_r, w0 and wa. SWIFT's come first.
+inline constexpr auto kRadiationNames = {"Omega_r", "Omega_Radiation", "OmegaRadiation",
+                                         "Omega_radiation", "OmegaR"};
+inline constexpr auto kW0Names = {"w_0", "w0", "DarkEnergyConstantW"};
+inline constexpr auto kWaNames = {"w_a", "wa"};
+/// The groups in which the codes keep their parameters.
+inline constexpr auto kParameterGroups = {"Units", "Cosmology", "Parameters", "RuntimePars",
+                                          "Header"};
+
 /// The first number under any of these names, in any group in which one of the codes keeps them.
 std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names);
 /// An option with which AREPO or GADGET-4 was built. NaN if it is no number.

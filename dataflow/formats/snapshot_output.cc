@@ -1,6 +1,7 @@
 #include "dataflow/formats/snapshot_output.h"
 
 #include <fmt/format.h>
+#include <boost/math/quadrature/gauss_kronrod.hpp>
 
 #include <cmath>
 
@@ -19,13 +20,17 @@ using namespace hdf5;
 
 constexpr std::size_t kUsualTypes = 6;
 
-/// The time since the big bang, in flat LCDM.
+/// The time since the big bang. It is not finite if the densities or H0 are unknown.
 double age_of(const Cosmology& cosmology) {
-  const double x = std::sqrt(cosmology.omega_lambda / cosmology.omega_matter *
-                             std::pow(cosmology.scale_factor, 3));
-  const double without_lambda = 2 * std::pow(cosmology.scale_factor, 1.5) /
-                                (3 * cosmology.hubble_constant * std::sqrt(cosmology.omega_matter));
-  return without_lambda * (x > 0 ? std::asinh(x) / x : 1);
+  constexpr unsigned kMostHalvings = 15;
+  if (!(cosmology.omega_matter > 0)) return NAN;
+  // With a = scale_factor x root^2, the integrand is smooth at the big bang.
+  const auto integrand = [&](double root) {
+    return 2 / (root * cosmology.contents().hubble_ratio(cosmology.scale_factor * root * root));
+  };
+  return boost::math::quadrature::gauss_kronrod<double, 31>::integrate(integrand, 0, 1,
+                                                                       kMostHalvings, 1e-13) /
+         cosmology.hubble_constant;
 }
 
 double in_cgs(const std::string& unit) { return parse_unit(unit).value_or(Unit{0}).in_cgs; }
@@ -50,7 +55,11 @@ class SnapshotMaker {
     } else {
       complete_for_gadget();
     }
-    if (!header_.cosmology) mark_as_static();
+    if (header_.cosmology) {
+      write_contents(*header_.cosmology);
+    } else {
+      mark_as_static();
+    }
     replace_stale_forces();
     std::vector<Placement> places;
     for (std::size_t kind = 0; kind < header_.kinds.size(); ++kind) add_kind(kind, places);
@@ -226,6 +235,26 @@ class SnapshotMaker {
     }
   }
 
+  /// Writes the radiation and the dark energy of the run, where the copied header has others.
+  void write_contents(const Cosmology& cosmology) const {
+    const auto write = [&](std::initializer_list<const char*> names, double value,
+                           std::optional<double> implied) {
+      const std::optional<double> copied = parameter(*file_, names);
+      if ((copied ? copied : implied) == value) return;
+      if (!copied) group(is_swift_ ? "Cosmology" : "Header").set(*names.begin(), value);
+      for (const char* place : kParameterGroups) {
+        if (!exists(place)) continue;
+        for (const char* name : names) group(place).update(name, value);
+      }
+      if (!is_swift_) return;
+      const std::string swifts = fmt::format("Cosmology:{}", *names.begin());
+      group("Parameters").set_text(swifts.c_str(), fmt::to_string(value));
+    };
+    if (cosmology.omega_radiation) write(kRadiationNames, *cosmology.omega_radiation, std::nullopt);
+    write(kW0Names, cosmology.dark_energy_w0, -1);
+    write(kWaNames, cosmology.dark_energy_wa, 0);
+  }
+
   /// The source's header may say that space expands, or seem to: an Omega and a time of 1 do.
   void mark_as_static() const {
     if (!Snapshot(*file_).header().cosmology) return;
@@ -322,6 +351,8 @@ class SnapshotMaker {
       read.first_row = kind.first_row;
       read.rows = kind.rows;
     }
+    if (known.cosmology && header_.cosmology && header_.cosmology->peculiar_unit.empty())
+      known.cosmology->peculiar_unit.clear();
     const auto length_unit = [](const TableHeader& of) {
       return of.units_of_constant ? of.units_of_constant->front() : "";
     };

@@ -12,12 +12,33 @@
 
 namespace epocharray::dataflow {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_parameter,
-                                                omega_matter, omega_lambda, velocity_exponent,
-                                                hubble_constant, dark_energy_w0, dark_energy_wa)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunRecord, kernel, softening, accuracy,
                                                 step_accuracy, dt, individual_steps,
                                                 lacks_matter_unasked)
+
+constexpr std::pair<const char*, double Cosmology::*> kNumbersOfCosmology[] = {
+    {"scale_factor", &Cosmology::scale_factor},
+    {"hubble_parameter", &Cosmology::hubble_parameter},
+    {"omega_matter", &Cosmology::omega_matter},
+    {"omega_lambda", &Cosmology::omega_lambda},
+    {"velocity_exponent", &Cosmology::velocity_exponent},
+    {"hubble_constant", &Cosmology::hubble_constant},
+    {"dark_energy_w0", &Cosmology::dark_energy_w0},
+    {"dark_energy_wa", &Cosmology::dark_energy_wa},
+    {"omega_neutrinos", &Cosmology::omega_neutrinos}};
+
+void to_json(nlohmann::json& json, const Cosmology& cosmology) {
+  for (const auto& [name, member] : kNumbersOfCosmology) json[name] = cosmology.*member;
+  if (cosmology.omega_radiation) json["omega_radiation"] = *cosmology.omega_radiation;
+  if (!cosmology.peculiar_unit.empty()) json["peculiar_unit"] = cosmology.peculiar_unit;
+}
+
+void from_json(const nlohmann::json& json, Cosmology& cosmology) {
+  cosmology = {.peculiar_unit = json.value("peculiar_unit", "")};
+  for (const auto& [name, member] : kNumbersOfCosmology)
+    cosmology.*member = json.value(name, cosmology.*member);
+  if (json.contains("omega_radiation")) cosmology.omega_radiation = json["omega_radiation"];
+}
 
 void to_json(nlohmann::json& json, const ParticleKind& kind) {
   json = {{"type", kind.type},           {"first_row", kind.first_row},
@@ -109,6 +130,7 @@ Json json_of(const TableHeader& header, const Columns& columns) {
   if (!header.lost_softening.empty()) json["lost_softening"] = header.lost_softening;
   if (!header.foreign_kernel.empty()) json["foreign_kernel"] = header.foreign_kernel;
   put(json, "run", header.run);
+  put(json, "link", header.link);
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
   if (!header.left_out.empty()) json["left_out"] = header.left_out;
   if (header.has_unread_names) json["unread_names"] = true;
@@ -168,6 +190,7 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   header.lost_softening = json.value("lost_softening", header.lost_softening);
   header.foreign_kernel = json.value("foreign_kernel", header.foreign_kernel);
   get(json, "run", header.run);
+  get(json, "link", header.link);
   header.other_particles = json.value("other_particles", header.other_particles);
   add_new_names(json.value("left_out", std::vector<std::string>()), header.left_out);
   header.has_unread_names = json.value("unread_names", header.has_unread_names);
@@ -196,7 +219,9 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
   const auto is_misread = [&](const Column& column) {
     return degrees_in(column.unit).value_or(0) > 1 || (column.null && !has_empty_fields);
   };
-  if (header == TableHeader() && std::ranges::none_of(columns, is_misread)) return "";
+  // The link alone changes no later answer, and is not worth a line that other readers trip over.
+  if (header == TableHeader{.link = header.link} && std::ranges::none_of(columns, is_misread))
+    return "";
   return std::string(kAnnotationComment) + encode_annotations(header, columns);
 }
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "dataflow/passes/layout.h"
+#include "dataflow/tables/cosmology.h"
 #include "epocharray/job.hpp"
 
 namespace epocharray::dataflow {
@@ -46,23 +47,6 @@ std::vector<std::byte> missing_row(const Columns& columns);
 /// Copies consecutive values of `value_bytes` each to their place, `offset`, in each of `rows`.
 void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, std::uint64_t offset,
                 std::span<std::byte> rows);
-
-/// The expanding universe of a snapshot whose coordinates are comoving.
-struct Cosmology {
-  double scale_factor = 1;
-  double hubble_parameter = 1;  ///< h.
-  double omega_matter = 0;
-  double omega_lambda = 0;
-  /// A stored velocity times the scale factor to this power is the peculiar velocity.
-  double velocity_exponent = 0;
-  /// H0, in the unit of the velocities over that of the positions. 0 if the units are not known.
-  double hubble_constant = 0;
-  /// The equation of state of dark energy is w0 + wa (1 - a).
-  double dark_energy_w0 = -1;
-  double dark_energy_wa = 0;
-
-  friend bool operator==(const Cosmology&, const Cosmology&) = default;
-};
 
 /// The rows that come from one group `PartTypeN` of a snapshot.
 struct ParticleKind {
@@ -125,6 +109,8 @@ struct TableHeader {
   /// The softening kernel of the code that wrote the rows, if `nbody` has no such kernel.
   std::string foreign_kernel;
   std::optional<RunRecord> run;
+  /// For a catalogue of groups: the linking length, in the unit of its centres, or in degrees.
+  std::optional<double> link;
   /// The snapshot's kinds of particle that are not among these rows.
   std::vector<std::string> other_particles;
   /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.

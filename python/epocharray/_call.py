@@ -90,15 +90,16 @@ class Call(contextlib.ExitStack):
             self.output = default_array if self.job else os.path.join(self.folder, "output.h5")
         if self.output:
             self.options["output"] = self.output
+            if self.job is not None:
+                self.options["is_array"] = not _is_file(self.output)
         if self.job is None:
             return _command.run(self.command, self.options, self.folder, self._say, self._reword)
         with _wording.rewording_errors(self._reword):
             with _ending_at_ctrl_c(self.job):
                 from . import _science  # Only now, since it loads HDF5 and CFITSIO.
                 run: Callable[..., dict[str, Any]] = getattr(_science, self.command)
-                figures = run(self.job._job, {**self.options, **callbacks,
-                                              "explain": lambda line: self._say(self._reword(line)),
-                                              "is_array": not _is_file(self.output)})
+                callbacks["explain"] = lambda line: self._say(self._reword(line))
+                figures = run(self.job._job, self.options | callbacks)
                 if _is_at_prompt():  # Or the call's last drops would wait for the user's next sync.
                     self.job.sync()
                 return figures
@@ -318,6 +319,10 @@ def _plain(name: str, value: Any) -> Any:
         return str(value).split(",") if isinstance(value, (str, int, float)) else list(value)
     if name in ("units", "reference_units"):
         return [f"{column}={_units.text_of(unit)}" for column, unit in value.items()]
+    if name == "cosmology":
+        if isinstance(value, Mapping):
+            return [f"{key}={number}" for key, number in value.items()]
+        return ",".join(map(str, np.ravel(value).tolist())).split(",")
     if isinstance(value, np.generic):
         value = value.item()
     return str(value) if name in VALUES else value
@@ -326,7 +331,10 @@ def _plain(name: str, value: Any) -> Any:
 def _holds_values(option: Any) -> bool:
     if _units.has_unit(option):
         return True
-    return np.ndim(option) > 0 and np.asarray(option).dtype.kind in "iuf"
+    parts = np.asarray(option)
+    is_text = parts.dtype.kind not in "biuf" and all(
+        isinstance(part, (str, bytes)) for part in parts.flat)
+    return parts.ndim > 0 and not is_text
 
 
 def _is_file(output: str) -> bool:

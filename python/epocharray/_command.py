@@ -47,24 +47,28 @@ def import_file(path: str, array: str, folder: str) -> str:
 def _execute(words: list[str], folder: str, say: Callable[[str], None],
              reword: Callable[[str], str]) -> dict[str, Any]:
     child = subprocess.Popen([_executable(), *words],
-                             env=os.environ | {"TMPDIR": folder}, stdin=subprocess.DEVNULL,
+                             env=os.environ | {"TMPDIR": folder, "EPOCHARRAY_PRINT_EXIT_CODE": "1"},
+                             stdin=subprocess.DEVNULL,
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
     figures: dict[str, Any] = {}
     cause = ""
     try:
         for line in child.stdout or ():
             if line.startswith("{"):
-                figures = json.loads(line)
-                continue
-            line = reword(line.rstrip())
-            cause = line.removeprefix(LAUNCHERS_PREFIX)
-            say(line)
+                figures |= json.loads(line)
+            elif line := reword(line.rstrip()):
+                cause = line.removeprefix(LAUNCHERS_PREFIX)
+                say(line)
         child.wait()
     finally:
         _stop(child)
-    if child.returncode != 0:
-        kind: type[Error] = UsageError if child.returncode == EXIT_USAGE else JobFailed
-        raise kind(cause or f"`epocharray {words[0]}` ended with the code {child.returncode}")
+    # `returncode` is always 0 if this process ignores SIGCHLD, or reaps all of its children.
+    code = figures.pop("exit_code", None)
+    if code is None:
+        raise JobFailed(f"`epocharray {words[0]}` was killed" + (cause and f", after: {cause}"))
+    if code != 0:
+        kind: type[Error] = UsageError if code == EXIT_USAGE else JobFailed
+        raise kind(cause or f"`epocharray {words[0]}` ended with the code {code}")
     return figures
 
 

@@ -122,6 +122,8 @@ class Rows:
     def add_values(self, option: str, values: Any, name: str) -> str:
         """Adds the values as a column, and returns its name. One number stands for all rows."""
         values, unit, mask, doubt = _as_column(values)
+        if values.dtype.kind in "bO":
+            values = values.astype(np.float64)
         if values.ndim == 0:
             values, mask = np.broadcast_to(values, self.count), np.broadcast_to(mask, self.count)
         if len(values) != self.count:

@@ -17,9 +17,11 @@ _SETTINGS = ("box", "length-unit", "radius", "link", "edges", "log-bins", "min-m
 _OF_CLUSTER = ("workers", "machines", "threads", "cache", "disk", "dir", "block-size", "resume",
                "resume-changed", "start-over")
 
-# An option, and then perhaps what can only be its value: COLUMN=UNIT, a list, or a number.
+# An option, and then perhaps what can only be its value: NAME=NUMBER,..., COLUMN=UNIT, a list, or a
+# number.
 _OPTION = re.compile(r"""(?<![^\s(])--(?P<name>[A-Za-z][\w-]*)(?![\w-]|\.\w)
-                         (?:[ =](?P<value>'[^']*=[^']*' | [\w.]+=\w+ | \w+(?:,\w+)+
+                         (?:[ =](?P<value>(?P<numbers>(?:,?\w+=-?\d+(?:\.\d+)?(?:e[-+]?\d+)?)+\b)
+                                          | '[^']*=[^']*' | [\w.]+=\w+ | \w+(?:,\w+)+
                                           | spline\b | plummer\b
                                           | -?\d+(?:\.\d+)?(?:e[-+]?\d+)?\w*))?""", re.VERBOSE)
 
@@ -37,6 +39,8 @@ def with_arguments(message: str, call: str, has_job: bool) -> str:
         keyword = name.replace("-", "_")
         if name in _FLAGS:
             return f"`{keyword}=True`" + message[found.end("name"):found.end()]
+        if name == "cosmology" and found["numbers"]:
+            return f"`{keyword}={value!r}`"
         return f"`{keyword}={_literal(value)}`" if value else f"`{keyword}`"
 
     return _OPTION.sub(argument, message)

@@ -61,7 +61,10 @@ PointDecoder decoder_for(const std::string& descr, const std::string& annotation
   table->origin = "the points";
   table->columns = columns_of(Literal::parse(descr));
   decode_annotations(annotations, *table);
-  return PointDecoder(table, Options(keywords).columns(), PointDecoder::Dynamics::read);
+  Options options(keywords);
+  trees::ColumnChoice columns = options.columns();
+  options.take_dynamics(columns);
+  return PointDecoder(table, columns, PointDecoder::Dynamics::read);
 }
 
 py::tuple units_of(const std::string& descr, const std::string& annotations,

@@ -18,14 +18,15 @@ void Options::take(const std::string& name, std::vector<double>& values) {
   take<std::vector<double>>(name, values);
 }
 
+void Options::take_dynamics(trees::ColumnChoice& columns) {
+  take("velocity", columns.velocity);
+  take("mass", columns.mass);
+}
+
 trees::ColumnChoice Options::columns(const std::string& prefix) {
   trees::ColumnChoice columns;
   take(prefix + "position", columns.position);
   take(prefix + "sky", columns.sky);
-  take(prefix + "velocity", columns.velocity);
-  take(prefix + "mass", columns.mass);
-  take(prefix + "weight", columns.weight);
-  take(prefix + "keep", columns.keep);
   take(prefix + "units", columns.units);
   return columns;
 }

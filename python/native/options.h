@@ -26,9 +26,11 @@ class Options {
   /// A single number is taken as a list of one.
   void take(const std::string& name, std::vector<double>& values);
 
+  /// These three take only the columns that every call has.
   trees::ColumnChoice columns(const std::string& prefix = "");
   trees::PointInput points() { return table("input", ""); }
   trees::PointInput references() { return table("reference", "reference_"); }
+  void take_dynamics(trees::ColumnChoice& columns);
   /// The result refers to this object, and must not outlive it.
   trees::InputOptions input();
   trees::Destination output();

@@ -52,6 +52,8 @@ py::dict nbody(Session& session, const py::dict& keywords) {
   Options options(keywords);
   NbodyTask task;
   task.bodies = options.points();
+  options.take_dynamics(task.bodies.columns);
+  options.take("keep", task.bodies.columns.keep);
   task.input = options.input();
   task.output = options.output();
   options.take("G", task.gravitational_constant);
@@ -59,7 +61,9 @@ py::dict nbody(Session& session, const py::dict& keywords) {
   options.take("kernel", task.kernel);
   options.take("accuracy", task.accuracy);
   options.take("static", task.is_static);
-  options.take("cosmology", task.cosmology);
+  std::optional<std::vector<std::string>> cosmology;
+  options.take("cosmology", cosmology);
+  if (cosmology) task.cosmology = parse_cosmology(*cosmology);
   options.take("steps", task.steps);
   options.take("until", task.until);
   options.take("to_redshift", task.to_redshift);
@@ -98,7 +102,8 @@ KnnTask knn_task(Options& options) {
 TreeTask tree_task(Options& options) {
   TreeTask task{.points = options.points(), .input = options.input()};
   options.take("name", task.name);
-  options.output();  // A tree has no output, so these keywords are taken and ignored.
+  options.take_dynamics(task.points.columns);
+  options.take("weight", task.points.columns.weight);
   options.finish();
   return task;
 }
@@ -118,6 +123,8 @@ PairsTask pairs_task(Options& options) {
                  .references = options.references(),
                  .output = options.output(),
                  .input = options.input()};
+  options.take("weight", task.points.columns.weight);
+  options.take("reference_weight", task.references.columns.weight);
   options.take("edges", task.edges);
   std::optional<int> log_bins;
   options.take("log_bins", log_bins);
@@ -133,6 +140,7 @@ py::dict figures_of(const PairTotals& totals) {
 
 FofTask fof_task(Options& options) {
   FofTask task{.points = options.points(), .output = options.output(), .input = options.input()};
+  options.take_dynamics(task.points.columns);
   options.take("link", task.link);
   options.take("min_members", task.min_members);
   options.finish();

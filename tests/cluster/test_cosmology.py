@@ -153,7 +153,8 @@ def test_a_header_that_does_not_suit_is_refused_or_warned_of(nbody, folder):
         return command.wait(), command.stdout + command.stderr
 
     code, said = with_header("--dt", 0.1, OmegaLambda=0.0)
-    assert code == 2 and "flat LCDM, but its header has Omega_m = 0.31 and Omega_Lambda = 0" in said
+    assert code == 2
+    assert "a flat universe, but its header has Omega_m = 0.31 and Omega_Lambda = 0" in said
     assert with_header("--steps", 0, OmegaLambda=0.0)[0] == 0
     code, said = with_header("--dt", 0.1, "--until", 1)
     assert code == 2 and "--to-redshift" in said

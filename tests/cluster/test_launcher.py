@@ -198,6 +198,12 @@ def test_without_a_dir_the_store_is_removed(start, folder):
     assert os.listdir(scratch) == []
 
 
+def test_an_empty_tmpdir_is_none_and_an_absent_one_is_named(start, folder):
+    start("run", "--workers", 1, "--", "true", env={"TMPDIR": ""}).succeeds()
+    job = start("run", "--workers", 1, "--", "true", env={"TMPDIR": str(folder / "absent")})
+    assert job.wait() == 2 and "absent for a temporary store. Set TMPDIR" in job.stderr
+
+
 @pytest.mark.parametrize("options", [
     "--workers 0", "--workers -3", "--workers many", "--workers 2 --machines 3", "--cache 12XB",
     "--cache -1", "--cache 1KiB", "--disk nan", "--disk 1e40", "--block-size 5000", "--block-size 0",

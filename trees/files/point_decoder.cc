@@ -429,6 +429,7 @@ TableHeader PointDecoder::converted_header() const {
     convert(kind.max_physical_softening, 1, 0);
   }
   if (header.run) convert(header.run->softening, 1, 0);
+  if (header.link) convert(*header.link, 1, 0);
   return header;
 }
 

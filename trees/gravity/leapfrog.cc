@@ -61,7 +61,7 @@ void check_finite(const Sums& sums) {
 }
 
 double Expansion::hubble_rate(double scale_factor) const {
-  return hubble_constant * std::sqrt(omega_matter / std::pow(scale_factor, 3) + (1 - omega_matter));
+  return hubble_constant * contents.hubble_ratio(scale_factor);
 }
 
 double Expansion::kick(double scale_factor, double length) const {

@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "dataflow/tables/cosmology.h"
 #include "trees/gravity/settings.h"
 #include "trees/remainders.h"
 
@@ -16,7 +17,7 @@ namespace epocharray::trees::gravity {
 /// needs only an integral over the background (Quinn, Katz, Stadel and Lake 1997).
 struct Expansion {
   double hubble_constant = 1;  ///< In the unit of the velocities over that of the positions.
-  double omega_matter = 1;
+  dataflow::Contents contents = {};
 
   double hubble_rate(double scale_factor) const;
   /// The integrals of dt / a and of dt / a^2, while ln a grows by `length` from that scale factor.

@@ -1,4 +1,4 @@
 ea_numeric_library(tree_tasks
   SOURCES searches.cc input_trees.cc inputs.cc knn.cc nbody.cc nbody_setup.cc
-          nbody_snapshots.cc snapshot_log.cc
+          given_cosmology.cc group_catalogue.cc nbody_snapshots.cc snapshot_log.cc
   DEPENDS ea_fof ea_gravity ea_knn ea_pairs ea_tree_files ea_tree_resident fmt::fmt)

@@ -13,8 +13,6 @@ namespace {
 
 using gravity::Physics;
 
-/// Headers round their densities, and some count radiation apart.
-constexpr double kMostCurvature = 1e-3;
 constexpr double kMostErrorOfDensity = 0.01;
 constexpr char kTakeAllMatter[] =
     "To take all particles, name the original snapshot as FILE:all. To move only these, give "
@@ -194,47 +192,9 @@ constexpr std::string_view kSavedIndividual = "nbody without --global-step";
                   steps, option));
 }
 
-/// monofonIC leaves the cosmology to SWIFT's parameter file. Returns a line for the user.
-std::string complete_cosmology(const std::vector<double>& given, std::optional<Cosmology>& known) {
-  if (given.size() != 2 || !(given[0] > 0 && given[0] <= 1 && given[1] > 0 && given[1] < 10))
-    throw UsageError("--cosmology takes Omega_m and h, as in 0.31,0.68");
-  if (!known || known->omega_matter != 0)
-    throw UsageError("--cosmology is only for a header that has a redshift, but no Omega_m");
-  known->omega_matter = given[0];
-  known->omega_lambda = 1 - given[0];
-  if (known->velocity_exponent == 0) {  // SWIFT's units. In those of the other codes, h cancels.
-    known->hubble_constant *= given[1] / known->hubble_parameter;
-    known->hubble_parameter = given[1];
-  }
-  return fmt::format("Omega_m = {} and h = {}, as given", given[0], given[1]);
-}
-
-void check_flat_lcdm(const Cosmology& cosmology, const std::string& origin) {
-  if (cosmology.omega_matter == 0) {
-    throw UsageError(origin +
-                     ": its header has a redshift, but no Omega_m. Give --cosmology OMEGA_M,h for "
-                     "comoving steps, or --static for a system that does not expand");
-  }
-  const auto refuse = [&](const std::string& what) {
-    throw UsageError(
-        fmt::format("{}: comoving steps need flat LCDM, but its header has {}. To take its numbers "
-                    "as those of a system that does not expand, give --static",
-                    origin, what));
-  };
-  if (!(cosmology.omega_matter > 0 && cosmology.omega_matter <= 1 + kMostCurvature &&
-        std::abs(cosmology.omega_matter + cosmology.omega_lambda - 1) <= kMostCurvature)) {
-    refuse(fmt::format("Omega_m = {:g} and Omega_Lambda = {:g}", cosmology.omega_matter,
-                       cosmology.omega_lambda));
-  }
-  if (cosmology.dark_energy_w0 != -1 || cosmology.dark_energy_wa != 0) {
-    refuse(
-        fmt::format("w0 = {:g} and wa = {:g}", cosmology.dark_energy_w0, cosmology.dark_energy_wa));
-  }
-}
-
 /// The stored velocities stay as they are, and the kicks and drifts take their scale into account.
 void expand(const Cosmology& cosmology, Physics& physics) {
-  physics.expansion = gravity::Expansion{cosmology.hubble_constant, cosmology.omega_matter};
+  physics.expansion = gravity::Expansion{cosmology.hubble_constant, cosmology.contents()};
   physics.start_time = cosmology.scale_factor;
   physics.momentum_scale = std::pow(cosmology.scale_factor, 1 + cosmology.velocity_exponent);
 }
@@ -341,14 +301,19 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened,
                        const std::optional<std::string>& next_saved_phase)
     : header(opened.points().converted_header()), explanation(opened.explanation) {
   const PointDecoder& input = opened.points();
-  if (!task.cosmology.empty())
-    explanation.push_back(complete_cosmology(task.cosmology, header.cosmology));
+  header.link.reset();
+  if (const auto line = complete_cosmology(task.cosmology, header.cosmology))
+    explanation.push_back(*line);
   const bool is_comoving = header.cosmology && opened.space.periodic() && !task.is_static;
   physics.start_time = header.time.value_or(0);
   if (is_comoving) expand(*header.cosmology, physics);
   choose_steps(task);
   const bool takes_steps = !gravity::Leapfrog(physics).has_reached(goal);
-  if (is_comoving && takes_steps) check_flat_lcdm(*header.cosmology, input.table().origin);
+  if (!is_comoving && takes_steps && task.cosmology != GivenCosmology())
+    throw UsageError(
+        "--cosmology is for a periodic box that expands, and not with --open or --static");
+  if (is_comoving && takes_steps)
+    check_expansion_is_known(*header.cosmology, input.table().origin, task.partial_matter);
   // An output of `nbody` has the bodies that were chosen for the run that wrote it.
   allows_partial_matter_ =
       task.partial_matter || names_kinds(task.bodies.name) || next_saved_phase == kBeginPhase ||
@@ -414,7 +379,8 @@ void NbodySetup::agree_on_stepping(Job& job, const NbodyTask& task) {
 
 std::optional<std::string> NbodySetup::derive_hubble_constant(double total_mass,
                                                               const Space& space) {
-  auto& [hubble_constant, omega_matter] = *physics.expansion;
+  auto& [hubble_constant, contents] = *physics.expansion;
+  const double omega_matter = contents.omega_matter;
   const double density = total_mass / (space.length(0) * space.length(1) * space.length(2));
   const double matter_term = 8 * std::numbers::pi / 3 * physics.gravitational_constant * density;
   const bool is_from_density = hubble_constant == 0;
@@ -424,9 +390,10 @@ std::optional<std::string> NbodySetup::derive_hubble_constant(double total_mass,
     if (gravity::Leapfrog(physics).has_reached(goal)) return std::nullopt;
     throw UsageError("H0 follows neither from the header's units nor from G and the density");
   }
-  std::string line =
-      fmt::format("comoving, with Omega_m = {:g} and H0 = {:.6g}{}", omega_matter, hubble_constant,
-                  is_from_density ? ", from G and the density" : "");
+  std::string line = fmt::format("comoving, with Omega_m = {:g}{} and H0 = {:.6g}{}{}",
+                                 omega_matter, describe_beyond_lcdm(contents), hubble_constant,
+                                 is_from_density ? ", from G and the density" : "",
+                                 contents.omega_radiation == 0 ? ", without radiation" : "");
   const auto object = [&](const std::string& fault) {
     if (allows_partial_matter_ || gravity::Leapfrog(physics).has_reached(goal))
       return fmt::format("{}. Warning: {}", line, fault);
@@ -452,13 +419,14 @@ std::string describe(const Physics& physics) {
   std::vector<double> lengths{physics.settings.softening};
   if (!physics.settings.kinds.empty()) lengths.clear();
   for (const gravity::KindSoftening& kind : physics.settings.kinds) lengths.push_back(kind.length);
-  return fmt::format("{} steps {} {}, {} softening {}, accuracy {}, G {}",
+  return fmt::format("{} steps {} {}, {} softening {}, accuracy {}, G {}{}",
                      physics.expansion ? "comoving" : "static",
                      physics.runs_backward ? "backward" : "forward",
                      physics.dt != 0 ? fmt::format("of {}", physics.dt)
                                      : fmt::format("of accuracy {}", physics.step_accuracy),
                      name_of(physics.settings.kernel), fmt::join(lengths, ","),
-                     physics.settings.accuracy, physics.gravitational_constant);
+                     physics.settings.accuracy, physics.gravitational_constant,
+                     physics.expansion ? describe_beyond_lcdm(physics.expansion->contents) : "");
 }
 
 }  // namespace epocharray::trees

@@ -5,10 +5,10 @@
 #include <cmath>
 
 #include "dataflow/shuffle/sorted_records.h"
-#include "dataflow/tables/dtype.h"
 #include "trees/fof/fof.h"
 #include "trees/pairs/matches.h"
 #include "trees/resident/searches.h"
+#include "trees/tasks/group_catalogue.h"
 #include "trees/tasks/in_process.h"
 #include "trees/tasks/input_trees.h"
 
@@ -17,26 +17,11 @@ namespace {
 
 constexpr char kCatalogue[] = "groups";
 
-Columns catalogue_columns(const PointDecoder::Units& units) {
-  Columns columns = columns_of_record(fof::Group::kRecordType, sizeof(fof::Group));
-  columns[*find_column(columns, "mass")].unit = units.mass;
-  columns[*find_column(columns, "centre")].unit = units.length;
-  columns[*find_column(columns, "velocity")].unit = units.velocity;
-  return columns;
-}
-
-/// What the input has left in doubt becomes NaN.
-void put_in_users_terms(const PointDecoder& input, std::span<fof::Group> groups) {
-  for (fof::Group& group : groups) {
-    group.mass *= input.doubts().mass ? NAN : input.mass_scale();
-    for (int axis = 0; input.doubts().velocity && axis < 3; ++axis) group.velocity[axis] = NAN;
-  }
-}
-
-void write_catalogue(fof::Groups& groups, const PointDecoder& input, const OutputTable& output) {
+void write_catalogue(fof::Groups& groups, const GroupCatalogue& catalogue,
+                     const OutputTable& output) {
   const auto produce = [&](Phase& phase, std::uint64_t item, const OutputTable::Sink& sink) {
     groups.list(phase, item, [&](std::uint64_t first, std::span<fof::Group> some) {
-      put_in_users_terms(input, some);
+      catalogue.put_in_users_terms(some);
       sink(first, std::as_writable_bytes(some));
     });
   };
@@ -56,17 +41,6 @@ void write_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
   output.write_rows(by_row, [](const std::byte* record, std::byte* row) {
     std::memcpy(row, record + sizeof(Point::id), sizeof(std::int64_t));
   });
-}
-
-/// Records the box, so that the catalogue's centres can be the input of another command in the same
-/// space.
-TableHeader header_for(const OpenedInputs& inputs) {
-  TableHeader header;
-  if (!inputs.space.periodic()) return header;
-  header.box = inputs.space.lengths();
-  if (const std::string& unit = inputs.points().units().length; !unit.empty())
-    header.units_of_constant = {unit, "", ""};
-  return header;
 }
 
 constexpr std::size_t kRowsPerWrite = 1 << 16;
@@ -197,10 +171,11 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   check_keeps_input(task.output, input.table());
   check_keeps_input(companion_of(task.output, kCatalogue), input.table());
   check_companion_is_free(job, task.output, kCatalogue, "members");
+  const GroupCatalogue catalogue(inputs, task.link);
   begin_task(job,
              fmt::format("fof of '{}' into '{}' (link {}, at least {} members)", task.points.name,
                          task.output.name, task.link, task.min_members),
-             inputs.explanation, task.input.explain);
+             catalogue.explanation(), task.input.explain);
   check_writable(job, task.output);
 
   const InputTrees trees(job, "_fof", inputs, kSearchTreeShape);
@@ -208,9 +183,9 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
                      {Distances(inputs).radius_in_tree(task.link), task.min_members});
   trees.drop();
   const OutputTable output(job, task.output, input.table().rows, {{"group", "<i8"}},
-                           header_for(inputs),
-                           Companion{kCatalogue, groups.size(), catalogue_columns(input.units())});
-  write_catalogue(groups, input, output.companion());
+                           catalogue.header(),
+                           Companion{kCatalogue, groups.size(), catalogue.columns()});
+  write_catalogue(groups, catalogue, output.companion());
   write_numbers(job, groups, trees.points(), output);
   return {input.table().rows, groups.size(), groups.largest(), *inputs.skipped_rows};
 }
@@ -292,16 +267,16 @@ void run_fof(const Process& process, const FofTask& task) {
   const PointDecoder& input = inputs.points();
   const ResidentTrees trees(process.threads, inputs, kSearchTreeShape);
   const std::uint64_t rows = input.table().rows;
+  const GroupCatalogue catalogue(inputs, task.link);
   std::byte* const numbers =
-      process.make_table(rows, {{"group", "<i8"}}, header_for(inputs)).data();
-  std::byte* catalogue = nullptr;
+      process.make_table(rows, {{"group", "<i8"}}, catalogue.header()).data();
+  std::byte* listed = nullptr;
   const auto begin = [&](std::uint64_t groups) {
-    catalogue =
-        process.make_table(groups, catalogue_columns(input.units()), header_for(inputs)).data();
+    listed = process.make_table(groups, catalogue.columns(), catalogue.header()).data();
   };
   const auto write = [&](std::uint64_t first, std::span<fof::Group> some) {
-    put_in_users_terms(input, some);
-    std::ranges::copy(std::as_bytes(some), catalogue + first * sizeof(fof::Group));
+    catalogue.put_in_users_terms(some);
+    std::ranges::copy(std::as_bytes(some), listed + first * sizeof(fof::Group));
   };
   find_groups(process.threads, trees.points(),
               {Distances(inputs).radius_in_tree(task.link), task.min_members}, begin, write,

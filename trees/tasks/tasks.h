@@ -5,6 +5,7 @@
 
 #include "trees/files/output.h"
 #include "trees/gravity/simulation.h"
+#include "trees/tasks/given_cosmology.h"
 #include "trees/tasks/inputs.h"
 
 namespace epocharray::trees {
@@ -42,8 +43,7 @@ struct NbodyTask {
   std::optional<double> accuracy;
   /// Space does not expand, although the header has a cosmology.
   bool is_static = false;
-  /// Omega_m and h, for a header that has a redshift but no Omega_m.
-  std::vector<double> cosmology;
+  GivenCosmology cosmology;
   /// Runs although the bodies lack a snapshot's gas, or don't add up to its Omega_m. It is off
   /// since the forces are then wrong (journal/bugs/cosmological-run-leaves-out-the-gas.md).
   bool partial_matter = false;

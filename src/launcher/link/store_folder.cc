@@ -35,7 +35,14 @@ constexpr const char* kGrowthFile = "launcher.growth";
 constexpr const char* kLockFile = "launcher.lock";
 
 fs::path make_temporary_folder() {
-  std::string path = fs::absolute(fs::temp_directory_path()) / "epocharray-XXXXXX";
+  const char* const named = std::getenv("TMPDIR");
+  const fs::path parent = named != nullptr && *named != '\0' ? named : "/tmp";
+  if (std::error_code unknown; !fs::is_directory(parent, unknown)) {
+    throw UsageError(fmt::format(
+        "there is no folder {} for a temporary store. Set TMPDIR to a folder, or give --dir",
+        parent.string()));
+  }
+  std::string path = fs::absolute(parent) / "epocharray-XXXXXX";
   check_way_is_safe(path);
   if (mkdtemp(path.data()) == nullptr) throw_errno("make the folder", path);
   return path;

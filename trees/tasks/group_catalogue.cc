@@ -1,0 +1,82 @@
+#include "trees/tasks/group_catalogue.h"
+
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "dataflow/formats/snapshot.h"
+#include "dataflow/tables/dtype.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// Whether the velocities are read from the column to which the header's convention applies: a
+/// snapshot's, or that of an output of `nbody`. A catalogue's SubhaloVel, say, has its own.
+bool reads_stored_velocities(const PointDecoder& input) {
+  const std::vector<std::size_t> columns = input.columns_of(PointDecoder::Role::velocity);
+  if (columns.empty()) return false;
+  const Column& column = input.table().columns[columns[0]];
+  const std::string name(absl::StripSuffix(column.name, "_0"));
+  return hdf5::usual_name(name) == hdf5::kVelocities || (name == "velocity" && column.unit.empty());
+}
+
+/// H0 in the units of the columns that are read, or 0 if the header's units don't convert to those.
+double hubble_constant_of(const PointDecoder& input) try {
+  return input.converted_header().cosmology.value().hubble_constant;
+} catch (const UsageError&) {
+  return 0;  // The groups don't depend on it.
+}
+
+}  // namespace
+
+GroupCatalogue::GroupCatalogue(const OpenedInputs& inputs, double link)
+    : inputs_(&inputs), velocity_unit_(inputs.points().units().velocity) {
+  const PointDecoder& input = inputs.points();
+  if (std::isfinite(link)) header_.link = link * inputs.length_factor;
+  if (inputs.space.periodic()) {
+    header_.box = inputs.space.lengths();
+    if (!input.units().length.empty()) header_.units_of_constant = {input.units().length, "", ""};
+  }
+  header_.cosmology = input.table().header.cosmology;
+  if (!header_.cosmology) return;
+  Cosmology& cosmology = *header_.cosmology;
+  if (reads_stored_velocities(input)) {
+    to_peculiar_ = std::pow(cosmology.scale_factor, cosmology.velocity_exponent);
+    if (velocity_unit_.empty()) velocity_unit_ = cosmology.peculiar_unit;
+  }
+  cosmology.velocity_exponent = 0;
+  cosmology.peculiar_unit.clear();
+  cosmology.hubble_constant = hubble_constant_of(input);
+}
+
+Columns GroupCatalogue::columns() const {
+  const PointDecoder::Units& units = inputs_->points().units();
+  Columns columns = columns_of_record(fof::Group::kRecordType, sizeof(fof::Group));
+  columns[find_column(columns, "mass").value()].unit = units.mass;
+  columns[find_column(columns, "centre").value()].unit = units.length;
+  columns[find_column(columns, "velocity").value()].unit = velocity_unit_;
+  return columns;
+}
+
+std::vector<std::string> GroupCatalogue::explanation() const {
+  std::vector<std::string> lines = inputs_->explanation;
+  if (to_peculiar_ != 1) {
+    lines.push_back(
+        fmt::format("the groups get peculiar velocities, which are {:.6g} times the stored ones",
+                    to_peculiar_));
+  }
+  return lines;
+}
+
+void GroupCatalogue::put_in_users_terms(std::span<fof::Group> groups) const {
+  const PointDecoder& input = inputs_->points();
+  const double to_velocity = input.doubts().velocity ? NAN : to_peculiar_;
+  for (fof::Group& group : groups) {
+    group.mass *= input.doubts().mass ? NAN : input.mass_scale();
+    for (int axis = 0; axis < 3; ++axis)
+      group.velocity[axis] = static_cast<float>(group.velocity[axis] * to_velocity);
+  }
+}
+
+}  // namespace epocharray::trees

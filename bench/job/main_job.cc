@@ -83,14 +83,12 @@ class MainJob {
       const trees::Motion motion = take_step(step);
       const std::string name = fmt::format("sort {}", step + 1);
       stages_.time(name, [&] { tree_ = rebuild(job_, motion); });
-      stages_.check("check " + name,
-                    [&] { judge(take_census(job_, tree_, expectation()), "in " + name); });
+      check("check " + name, [&] { judge(take_census(job_, tree_, expectation()), "in " + name); });
     }
     const trees::Motion motion = take_step(options_.steps);
     trees::PointSet set;
     stages_.time("drift", [&] { set = settle(job_, motion); });
-    stages_.check("check points",
-                  [&] { judge(take_census(job_, set, expectation()), "at the end"); });
+    check("check points", [&] { judge(take_census(job_, set, expectation()), "at the end"); });
     if (!options_.picture.empty()) draw_points(job_, set.points.array(), options_.picture);
     if (!options_.keep) set.drop();
   }
@@ -99,6 +97,14 @@ class MainJob {
 
  private:
   Expectation expectation() const { return {source_, expected_}; }
+
+  /// Runs an untimed check, and prints its verdict at once: a long job may be stopped early.
+  void check(const std::string& name, const std::function<void()>& work) {
+    const std::size_t earlier = failures_.size();
+    stages_.check(name, work);
+    const auto found = std::span(failures_).subspan(earlier);
+    stages_.print(name, found.empty() ? "right" : fmt::format("WRONG: {}", fmt::join(found, "; ")));
+  }
 
   void require(bool condition, const std::string& failure) {
     if (!condition) failures_.push_back(failure);
@@ -129,7 +135,7 @@ class MainJob {
   void search_only() {
     stages_.time("knn", [&] { store_neighbourhoods(job_, tree_, kNeighbours); });
     search_seconds_ = stages_.total("knn").seconds;
-    stages_.check("check knn", [&] {
+    check("check knn", [&] {
       check_neighbours(read_probes(job_, tree_, choose_probes(points_, kProbes, options_.seed)));
       judge(take_census(job_, tree_, expectation()), "by the sort");
     });
@@ -180,8 +186,8 @@ class MainJob {
     interactions_ += motion.results.integer("interactions", Reduce::sum);
     search_seconds_ +=
         motion.results.real("search seconds", Reduce::sum) / stages_.first().integer("threads");
-    stages_.check("check " + name,
-                  [&] { check_step(step, motion.results.gathered<ForceProbe>("probes")); });
+    check("check " + name,
+          [&] { check_step(step, motion.results.gathered<ForceProbe>("probes")); });
     return motion;
   }
 

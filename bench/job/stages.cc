@@ -93,12 +93,13 @@ void Stages::probe() {
   });
 }
 
+void Stages::print(const std::string& name, const std::string& text) const {
+  if (job_.rank() == 0 && !is_replaying_) fmt::print(stderr, "{}: {}\n", name, text);
+}
+
 void Stages::run(const std::string& name, bool is_check, const std::function<void()>& work) {
-  const auto print = [&](const std::string& text) {
-    if (job_.rank() == 0 && !is_replaying_) fmt::print(stderr, "{}: {}\n", name, text);
-  };
   const double started_unix_s = latest_.real("unix_s");
-  if (!is_check) print("started");
+  if (!is_check) print(name, "started");
   if (on_start_) on_start_(name);
   work();
   latest_ = report("end of " + name);
@@ -111,7 +112,7 @@ void Stages::run(const std::string& name, bool is_check, const std::function<voi
   stage.cores = CoreReport(latest_);
   stage.peak_disk_bytes = latest_.integer("disk_bytes");
   stage.rss_over_cache_bytes = latest_.integer("rss_over_cache_bytes");
-  print(fmt::format("{:.2f} s{}", stage.seconds, is_check ? " (not counted)" : ""));
+  print(name, fmt::format("{:.2f} s{}", stage.seconds, is_check ? " (not counted)" : ""));
 }
 
 Stage Stages::total(std::string_view prefix) const {

@@ -37,6 +37,9 @@ class Stages {
   void time(const std::string& name, const std::function<void()>& work);
   void check(const std::string& name, const std::function<void()>& work) { run(name, true, work); }
 
+  /// Prints a line on the stage, once for the job, unless the stage was only replayed.
+  void print(const std::string& name, const std::string& text) const;
+
   const std::vector<Stage>& all() const { return stages_; }
   /// What `probe_disk` gave before the first timed stage, and after each.
   const std::vector<double>& disk_probes() const { return disk_probes_; }

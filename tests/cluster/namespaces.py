@@ -184,15 +184,28 @@ class Hosts:
                   "add chain inet loss output { type filter hook output priority 0; }\n"
                   f"add rule inet loss output oif eth0 {rule}\n")
 
+    def lose_packets_at_switch(self, host, percent):
+        """Each way, for good. A sender hears of what its own host drops, but not of these."""
+        rule = f"port{host} numgen random mod 100 < {percent} drop"
+        chain = f"type filter hook forward priority 0; iifname {rule}; oifname {rule};"
+        subprocess.run(["ip", "netns", "exec", self._switch, "nft",
+                        f"table bridge loss{host} {{ chain lose {{ {chain} }}; }}"], check=True)
+
+    def ends_of_link(self, host):
+        """The namespace and the name of each of its two devices."""
+        return [(self._switch, f"port{host}"), (self.namespace(host), "eth0")]
+
+    def limit_link(self, host, mbit_s):
+        limit = f"root handle 1: tbf rate {mbit_s}mbit burst 128k latency 100ms".split()
+        for namespace, device in self.ends_of_link(host):
+            subprocess.run(["tc", "-n", namespace, "qdisc", "replace", "dev", device, *limit],
+                           check=True)
+
     @contextlib.contextmanager
     def narrow_link(self, host, mbit_s):
-        ends = [(self._switch, f"port{host}"), (self.namespace(host), "eth0")]
-        limit = f"tbf rate {mbit_s}mbit burst 128k latency 100ms".split()
-        for namespace, device in ends:
-            subprocess.run(["tc", "-n", namespace, "qdisc", "add", "dev", device, "root", *limit],
-                           check=True)
+        self.limit_link(host, mbit_s)
         yield
-        for namespace, device in ends:
+        for namespace, device in self.ends_of_link(host):
             subprocess.run(["tc", "-n", namespace, "qdisc", "del", "dev", device, "root"],
                            check=True)
 

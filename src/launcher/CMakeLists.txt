@@ -13,5 +13,5 @@ ea_library(launch
 ea_library(hosts
   SOURCES hosts/etcd_process.cc hosts/host_folder.cc hosts/host_launcher.cc hosts/host_list.cc
           hosts/host_drain.cc hosts/job_status.cc hosts/other_hosts.cc hosts/real_ledger_env.cc
-          hosts/folder_home.cc hosts/former_names.cc hosts/superseded_disks.cc
+          hosts/folder_home.cc hosts/former_names.cc hosts/medium.cc hosts/superseded_disks.cc
   DEPENDS ea_launch ${CMAKE_DL_LIBS})

@@ -17,6 +17,7 @@ CORES = len(os.sched_getaffinity(0))
 # In a container without a volume, jobs on several hosts would be refused.
 if subprocess.getoutput('stat --file-system --format=%T "${TMPDIR:-/tmp}"') == "overlayfs":
     os.environ["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"
+os.environ["EPOCHARRAY_STORE_IN_MEMORY"] = "1"  # The same on tmpfs, where long checks run fastest.
 
 
 def crc32c(data):

@@ -44,6 +44,7 @@ def main(case):
         os.environ.update(
             PYTHONPATH=str(CHECKOUT / "build/python"),
             TMPDIR="/run/case",
+            EPOCHARRAY_STORE_IN_MEMORY="1",
             OPENBLAS_NUM_THREADS="1",
             PYTHONDONTWRITEBYTECODE="1",
         )

@@ -100,6 +100,7 @@ class Host:
                                         "OUTSIDE_SLEEP,OUTSIDE_BAD_READS,OUTSIDE_DELAY"}
         if sh(f"stat --file-system --format=%T {self.cluster.folder}").strip() == "overlayfs":
             environment["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"  # Or it is refused.
+        environment["EPOCHARRAY_STORE_IN_MEMORY"] = "1"  # The images may be on tmpfs.
         if not self.uses_io_uring:
             environment["EPOCHARRAY_NO_IO_URING"] = "1"
         with self.log.open("a") as log:

@@ -10,6 +10,7 @@
 #include "launcher/hosts/former_names.h"
 #include "launcher/hosts/host_drain.h"
 #include "launcher/hosts/job_status.h"
+#include "launcher/hosts/medium.h"
 #include "launcher/hosts/other_hosts.h"
 #include "launcher/hosts/real_ledger_env.h"
 #include "launcher/hosts/superseded_disks.h"
@@ -448,7 +449,10 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
   bool has_run_succeeded = false;
   noting_refusal(options, folder.path(), [&] {
     if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
-    if (hosts.hosts != std::vector{hosts.self}) check_is_on_a_volume(folder.path());
+    if (hosts.hosts != std::vector{hosts.self}) {
+      check_media(folder.path(), options.worker);
+      check_is_on_a_volume(folder.path());
+    }
     if (!options.worker.shared_disk && !options.folder.empty()) revoke_grants_in(options.folder);
     workers = lay_out_host(folder, hosts, options);
     if (!options.folder.empty())

@@ -4,7 +4,6 @@
 #include <grp.h>
 #include <pwd.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -24,13 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kTrustVariable = "EPOCHARRAY_TRUST_PARENTS";
 constexpr const char* kTrustCheckpointsVariable = "EPOCHARRAY_TRUST_CHECKPOINTS";
-
-/// By the numbers that statfs gives.
-constexpr std::pair<uint32_t, const char*> kNetworkFileSystems[] = {
-    {0x00006969, "NFS"},      {0x0BD00BD0, "Lustre"}, {0x47504653, "GPFS"}, {0x19830326, "BeeGFS"},
-    {0x00C36400, "Ceph"},     {0xFF534D42, "CIFS"},   {0xFE534D42, "SMB"},  {0x5346414F, "AFS"},
-    {0x6B414653, "AFS"},      {0xAAD7AAEA, "PanFS"},  {0x01161970, "GFS2"}, {0x7461636F, "OCFS2"},
-    {0x20030528, "OrangeFS"}, {0x18031977, "WekaFS"}};
 
 /// Of a link itself, and not of its target.
 std::optional<struct stat> status_of(const fs::path& path) {
@@ -184,23 +176,13 @@ void check_has_no_checkpoints(const fs::path& dir) {
 
 void check_disk_is_own(const fs::path& folder, const std::string& self,
                        const std::vector<std::string>& hosts) {
-  if (hosts == std::vector{self}) return;
-  const auto refuse_as_shared = [&](const std::string& sign) {
-    throw UsageError(fmt::format(
-        "{} {}, so both copies of each block would be lost with one disk or file server. Give "
-        "--dir a folder on each host's own disk, or add --shared-disk if you mean to rely on that "
-        "one",
-        folder.parent_path().string(), sign));
-  };
-  if (struct statfs system{}; statfs(folder.c_str(), &system) == 0) {
-    for (const auto& [type, name] : kNetworkFileSystems) {
-      if (uint32_t(system.f_type) == type) refuse_as_shared(fmt::format("is on {}", name));
-    }
-  }
   for (const std::string& host : hosts) {
-    if (host != self && has_had_a_launcher(folder.parent_path() / host)) {
-      refuse_as_shared(fmt::format("has the folder of the host {} too", host));
-    }
+    if (host == self || !has_had_a_launcher(folder.parent_path() / host)) continue;
+    throw UsageError(fmt::format(
+        "{} has the folder of the host {} too, so both copies of each block would be lost with one "
+        "disk or file server. Give --dir a folder on each host's own disk, or add --shared-disk if "
+        "you mean to rely on that one",
+        folder.parent_path().string(), host));
   }
 }
 

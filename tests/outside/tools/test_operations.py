@@ -137,6 +137,7 @@ def test_status_and_report_name_who_holds_up_a_sync():
 def test_three_hosts_lose_one_with_its_disk(then, monkeypatch):
     if subprocess.getoutput("stat --file-system --format=%T .") == "overlayfs":
         monkeypatch.setenv("EPOCHARRAY_NO_MAPPED_WRITERS", "1")  # Or it is refused.
+    monkeypatch.setenv("EPOCHARRAY_STORE_IN_MEMORY", "1")  # The same on tmpfs.
     points = catalogue(400_000)
     Path("secret").touch(0o600), Path("secret").write_text("sixteen letters." * 2)
     with contextlib.ExitStack() as stack:
